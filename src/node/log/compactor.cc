@@ -25,8 +25,8 @@ uint64_t Compactor::most_worth_copying() const {
   const uint64_t chunk_bytes = device_.layout().chunk_bytes;
   if (space_.fill() < kDearCopiesFrom) return chunk_bytes / 8;
   // The copies must take less room than they free, though a long record may end a chunk early.
-  return std::max(chunk_bytes * 2 / 5 + log::kMaxRecordBytes, chunk_bytes * 3 / 4) -
-         log::kMaxRecordBytes;
+  return std::max(chunk_bytes * 2 / 5 + log::kMaxDataBytes, chunk_bytes * 3 / 4) -
+         log::kMaxDataBytes;
 }
 
 Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {

@@ -15,6 +15,7 @@ namespace millpond::logstore {
 namespace {
 
 constexpr uint64_t kMinChunkBytes = log::kMaxRecordBytes + 64 * kKiB;
+static_assert(framed_bytes(1, log::kMaxDataBytes) + 2 * kBlockBytes <= kMinChunkBytes);
 constexpr uint64_t kMaxChunkBytes = 32 * kMiB;
 constexpr uint64_t kChunksWanted = 256;
 constexpr uint64_t kMinLogBytes = 2 * kMiB;
@@ -27,10 +28,12 @@ constexpr uint64_t kSpareAt = Layout::kFirstChunkAt - kBlockBytes;
 
 struct Superblock {
   static constexpr std::array<char, 16> kMagic{"millpond log"};
-  static constexpr uint32_t kVersion = 3;
+  static constexpr uint32_t kVersion = 4;
+  // A log has this one until its first record of pieces, so that an upgrade can be taken back.
+  static constexpr uint32_t kVersionWithoutPieces = 3;
 
   std::array<char, 16> magic = kMagic;
-  uint32_t version = kVersion;
+  uint32_t version = kVersionWithoutPieces;
   uint32_t own_checksum = 0;  // of the whole block, with this field zero
   NodeId node = 0;
   Layout layout;
@@ -129,7 +132,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
   check_usable(superblock, path, size, node);
   // Version 2 is the same without pointers, and 1 without packed records too. Their programs would
   // misread those.
-  superblock.version = Superblock::kVersion;
+  superblock.version = std::max(superblock.version, Superblock::kVersionWithoutPieces);
   superblock.own_checksum = superblock.expected_checksum();
 
   // A killed process may have left writes that can be read but are not yet durable.
@@ -142,7 +145,26 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
                    drive::block_of(block));
 }
 
-Task<uint64_t> Device::audit() { return drive::mend_twins(*file_, {kSpareAt, 0}, superblock_); }
+Task<uint64_t> Device::audit() {
+  const Semaphore::Permit alone = co_await superblock_at_rest_->acquire();
+  co_return co_await drive::mend_twins(*file_, {kSpareAt, 0}, superblock_);
+}
+
+Task<> Device::raise_version_and_write(Window window) {
+  Semaphore::Permit alone = co_await superblock_at_rest_->acquire();
+  if (auto raised = load<Superblock>(superblock_); raised.version < Superblock::kVersion) {
+    raised.version = Superblock::kVersion;
+    raised.own_checksum = raised.expected_checksum();
+    const Bytes block = drive::block_of(bytes_of(raised));
+    for (const uint64_t at : {kSpareAt, uint64_t{0}}) {
+      co_await file_->rewrite(at, block, File::Durability::kOnReturn);
+    }
+    superblock_ = block;
+  }
+  takes_pieces_ = true;
+  alone = {};
+  co_await write(window);
+}
 
 Task<bool> Device::is_blank(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
@@ -219,6 +241,7 @@ Task<std::optional<std::vector<Listing>>> Device::read_summary(ChunkId chunk,
 }
 
 Task<> Device::write(const Window& window) {
+  if (expects_pieces_ && !takes_pieces_) return raise_version_and_write(window);
   written_bytes_ += window.bytes().size();
   return file_->rewrite(window.start(), window.bytes(), File::Durability::kOnReturn);
 }

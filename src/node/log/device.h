@@ -10,6 +10,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::logstore {
 
@@ -49,6 +50,8 @@ class Device {
   }
   // Durable on return.
   Task<> write(const Window& window);
+  // The next write first raises the format's version, to keep out programs that would misread them.
+  void expect_pieces() { expects_pieces_ = true; }
   // Fills a chunk that was never used, so that appends find its space allocated, and stamps both
   // its ends with generation 0.
   Task<> prepare(ChunkId chunk);
@@ -57,9 +60,14 @@ class Device {
   Device(std::unique_ptr<drive::WatchedFile> file, Layout layout, Bytes superblock)
       : file_(std::move(file)), layout_(layout), superblock_(std::move(superblock)) {}
 
+  Task<> raise_version_and_write(Window window);
+
   std::unique_ptr<drive::WatchedFile> file_;
   Layout layout_;
   Bytes superblock_;
+  std::unique_ptr<Semaphore> superblock_at_rest_ = std::make_unique<Semaphore>();
+  bool expects_pieces_ = false;
+  bool takes_pieces_ = false;
   uint64_t written_bytes_ = 0;
 };
 

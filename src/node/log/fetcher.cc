@@ -12,7 +12,10 @@ Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
     const Entry* entry = index_.find(request.disk(), name.epoch(), name.seq());
     if (entry == nullptr) continue;
     wanted.push_back({request.disk(), name.epoch(), *entry});
-    data_bytes += entry->guest_bytes();
+    // A host may count pieces by their own size, with no padding, or by the guest's.
+    data_bytes += entry->pieces && !entry->lost
+                      ? std::min(entry->length, entry->data_bytes() - kSectorBytes + 1)
+                      : entry->guest_bytes();
   }
   if (data_bytes > log::kMaxFetchBytes ||
       wanted.size() > log::kMaxFetchBytes / sizeof(log::RecordHeader)) {
@@ -26,7 +29,7 @@ Task<Rope> Fetcher::fetch(pb::FetchRequest request) {
   for (const Stored& record : found.records) {
     if (record.listing.entry.lost) continue;
     reply.push_back(Bytes::copy(bytes_of(record.listing.header())));
-    if (!record.data.empty()) reply.push_back(guest_data(record.listing.entry, record.data));
+    if (!record.data.empty()) reply.push_back(checked_data(record.listing.entry, record.data));
   }
   co_return reply;
 }

@@ -20,23 +20,26 @@ uint32_t table_checksum(const Header& header, ByteSpan table) {
 
 }  // namespace
 
-Bytes guest_data(const Entry& entry, const Bytes& stored) {
-  if (entry.packed_sectors != 0) {
+Bytes checked_data(const Entry& entry, const Bytes& stored) {
+  if (entry.packed_sectors != 0 && !entry.pieces) {
     return log::unpack_checked(stored, entry.length, entry.data_checksum);
   }
   return checksum(stored) == entry.data_checksum ? stored : Bytes();
 }
 
 Listing Listing::of(const log::RecordHeader& header) {
+  const bool pieces = header.kind == log::Kind::kPieces;
   return {.disk = header.disk,
           .epoch = header.epoch,
           .entry = {.seq = header.seq,
                     .mark = header.mark,
                     .length = header.length,
                     .offset_sectors = header.offset / kSectorBytes,
+                    .packed_sectors = pieces ? ceil_div(header.packed_bytes, kSectorBytes) : 0,
                     .zero = header.kind == log::Kind::kZero,
                     .recovery = header.recovery != 0,
                     .pointer = header.kind == log::Kind::kPointer,
+                    .pieces = pieces,
                     .data_checksum = header.data_checksum}};
 }
 
@@ -51,6 +54,10 @@ log::RecordHeader Listing::header() const {
                            .recovery = static_cast<uint16_t>(entry.recovery),
                            .data_checksum = entry.data_checksum};
   if (entry.pointer) header.kind = log::Kind::kPointer;
+  if (entry.pieces) {
+    header.kind = log::Kind::kPieces;
+    header.packed_bytes = entry.packed_sectors * kSectorBytes;
+  }
   log::seal(header);
   return header;
 }
@@ -88,7 +95,7 @@ std::optional<Bytes> Window::data(const Entry& entry) const {
   if (entry.data_bytes() == 0) return Bytes();
   if (!holds(entry.position(), entry.data_bytes())) return std::nullopt;
   Bytes data = bytes_.slice(entry.position() - start_, entry.data_bytes());
-  if (guest_data(entry, data).empty()) return std::nullopt;
+  if (checked_data(entry, data).empty()) return std::nullopt;
   return data;
 }
 
@@ -105,7 +112,7 @@ void Window::put_table(Header header, uint64_t table_position, std::span<const L
 uint64_t Window::put_batch(Header header, std::span<Listing> listings,
                            std::span<const Bytes> data) {
   uint64_t data_bytes = 0;
-  for (const Bytes& piece : data) data_bytes += piece.size();
+  for (const Listing& listing : listings) data_bytes += listing.entry.data_bytes();
   header.position = start_;
   header.bytes = static_cast<uint32_t>(framed_bytes(listings.size(), data_bytes));
   CHECK(holds(start_, header.bytes) && listings.size() == data.size());
@@ -114,11 +121,12 @@ uint64_t Window::put_batch(Header header, std::span<Listing> listings,
   uint64_t position = start_ + header.bytes - data_bytes;
   std::fill(at(start_), at(position), 0);
   for (size_t i = 0; i < listings.size(); ++i) {
-    CHECK(listings[i].entry.data_bytes() == data[i].size());
+    const uint64_t padded = round_up(data[i].size(), kSectorBytes);
+    CHECK(listings[i].entry.data_bytes() == padded);
     listings[i].entry.sector =
         static_cast<uint32_t>((data[i].empty() ? start_ : position) / kSectorBytes);
-    std::copy_n(data[i].data(), data[i].size(), at(position));
-    position += data[i].size();
+    std::fill(std::copy_n(data[i].data(), data[i].size(), at(position)), at(position + padded), 0);
+    position += padded;
   }
   put_table(header, start_ + sizeof(Header), listings);
   return header.bytes;

@@ -36,14 +36,15 @@ struct Entry {
   Seq mark = 0;
   uint64_t length = 0;
   uint64_t offset_sectors : 46 = 0;
-  uint64_t packed_sectors : 10 = 0;  // zero unless its data is packed
+  uint64_t packed_sectors : 10 = 0;  // zero unless its data is compressed, or is pieces
   uint64_t zero : 1 = 0;
   uint64_t recovery : 1 = 0;
   uint64_t lost : 1 = 0;  // its data was found damaged
   uint64_t pointer : 1 = 0;
   uint64_t copied : 1 = 0;  // forward, so it may lie after later records
   uint64_t torn : 1 = 0;    // of a mark: see Marks
-  uint64_t unused : 2 = 0;
+  uint64_t pieces : 1 = 0;
+  uint64_t unused : 1 = 0;
   uint32_t data_checksum = 0;
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 
@@ -58,8 +59,8 @@ struct Entry {
 };
 static_assert(sizeof(Entry) == 40);
 
-// The guest's bytes, from a record's data as it is stored. Empty if they fail their checksum.
-Bytes guest_data(const Entry& entry, const Bytes& stored);
+// A record's data as a fetch gives it, from how it is stored. Empty if it fails its checksum.
+Bytes checked_data(const Entry& entry, const Bytes& stored);
 
 // One line of the table of a batch or a summary.
 struct Listing {
@@ -72,8 +73,11 @@ struct Listing {
   uint64_t stored_bytes() const { return sizeof(Listing) + entry.data_bytes(); }
   uint64_t credits() const { return admission::credits_for(entry.guest_bytes()); }
   uint64_t pool_bytes() const {
-    return admission::pool_bytes_for(entry.offset_sectors * kSectorBytes, entry.length,
-                                     entry.zero || entry.pointer);
+    const uint64_t offset = entry.offset_sectors * kSectorBytes;
+    return entry.pieces
+               ? admission::pool_bytes_for_pieces(offset, entry.length,
+                                                  entry.packed_sectors * kSectorBytes)
+               : admission::pool_bytes_for(offset, entry.length, entry.zero || entry.pointer);
   }
 };
 static_assert(sizeof(Listing) == 56);
@@ -121,7 +125,8 @@ class Window {
   std::optional<Bytes> data(const Entry& entry) const;  // as it is stored
 
   // For whoever allocated the bytes. `header` needs only what the arguments do not tell.
-  // A batch starts the window, and its size is returned. Sets each listing's sector.
+  // A batch starts the window, and its size is returned. Sets each listing's sector, and pads
+  // its data.
   uint64_t put_batch(Header header, std::span<Listing> listings, std::span<const Bytes> data);
   // The one block of an empty batch that reaches to `end`.
   void put_cover(Header header, uint64_t end);

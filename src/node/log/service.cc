@@ -160,6 +160,7 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
   Listing listing = Listing::of(header);
   if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
+  if (listing.entry.pieces) storage_->device.expect_pieces();
   writer_.submit(
       {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});
 }
@@ -173,8 +174,7 @@ void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
     if (verdict == Verdict::kDurable) {
       reclaimer_.note_stored(listing.disk, append.from->connection, now);
       governor_.note_stored(listing.disk, listing.credits());
-      if (listing.entry.data_bytes() <= kSmallRecordBytes)
-        options_.small_records.add(listing.stored_bytes());
+      if (is_small(listing.entry)) options_.small_records.add(listing.stored_bytes());
     }
   }
 }

@@ -50,7 +50,7 @@ void Writer::submit(Append append) {
     report_({&append, 1}, Verdict::kFull);
     return;
   }
-  const LaneId bulk_or_small = append.data.size() > kSmallRecordBytes ? kBulk : kSmall;
+  const LaneId bulk_or_small = is_small(append.listing.entry) ? kSmall : kBulk;
   Lane& lane = lanes_[append.claim == Claim::kCopy ? kCopies : bulk_or_small];
   queued_bytes_ += append.listing.stored_bytes();
   ++lane.submitted;
@@ -106,8 +106,8 @@ void Writer::take_from(LaneId lane, Batch& batch) {
   const uint64_t share = share_of(lane);
   for (uint64_t taken = 0; !queue.empty() && taken < share; queue.pop_front()) {
     Append& append = queue.front();
-    const bool fits =
-        room_after(batch.appends.size() + 1, batch.data_bytes + append.data.size()) >= 0;
+    const uint64_t data_bytes = append.listing.entry.data_bytes();
+    const bool fits = room_after(batch.appends.size() + 1, batch.data_bytes + data_bytes) >= 0;
     // The reserve for front records may be the head itself, which only closing can free.
     const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
                             in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0 &&
@@ -124,7 +124,7 @@ void Writer::take_from(LaneId lane, Batch& batch) {
     queued_bytes_ -= append.listing.stored_bytes();
     if (allowed) {
       taken += append.listing.stored_bytes();
-      batch.data_bytes += append.data.size();
+      batch.data_bytes += data_bytes;
     }
     (allowed ? batch.appends : batch.refused).push_back(std::move(append));
   }

@@ -20,6 +20,9 @@ namespace millpond::logstore {
 
 // Somebody is waiting for a record up to this size. Larger ones are bulk, which wants bandwidth.
 inline constexpr uint64_t kSmallRecordBytes = 32 * kKiB;
+inline bool is_small(const Entry& entry) {
+  return std::min(entry.data_bytes(), entry.guest_bytes()) <= kSmallRecordBytes;
+}
 
 struct Peer;
 

@@ -1,8 +1,10 @@
 #include "node/pool/borrower.h"
 
 #include <spdlog/spdlog.h>
-#include "protocol/pool/lost_sectors.h"
 
+#include <numeric>
+
+#include "protocol/pool/lost_sectors.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
@@ -11,12 +13,23 @@ namespace {
 
 using logstore::Lender;
 
+bool describes(const pool::LoggedRecord& record, const logstore::Entry& entry) {
+  const uint64_t offset = entry.offset_sectors * kSectorBytes;
+  if (record.sizes.empty()) {
+    return !entry.pieces &&
+           pool::join_parts(offset, entry.length, record.parts) == entry.data_checksum;
+  }
+  const uint64_t bytes = std::accumulate(record.sizes.begin(), record.sizes.end(), uint64_t{0});
+  return entry.pieces && record.sizes.size() == log::blocks_touched(offset, entry.length) &&
+         round_up(bytes, kSectorBytes) == entry.data_bytes() &&
+         pool::join_pieces(record.parts, record.sizes) == entry.data_checksum;
+}
+
 // Forgets the records that the log holds with other contents than the host has vouched for.
 void check_records(const pool::ByReference& message, Lender::Loan& loan) {
   for (size_t i = 0; i < loan.records.size(); ++i) {
     std::optional<logstore::Entry>& entry = loan.records[i];
-    if (entry && pool::join_parts(entry->offset_sectors * kSectorBytes, entry->length,
-                                  message.records[i].parts) != entry->data_checksum) {
+    if (entry && !describes(message.records[i], *entry)) {
       probe("poolstore.reference_mismatched");
       entry.reset();
     }
@@ -106,6 +119,61 @@ pb::PoolDone resolve(pool::ByReference message, const Lender::Loan& loan, NewSeg
   return answer;
 }
 
+// Seals a packed block that is named, and says where it is. Nothing if the log does not hold it.
+std::optional<Stretches> find_pieces(const pool::ByReference& message, const Lender::Loan& loan,
+                                     pool::Address address, pool::ByReference::Slot& slot) {
+  pool::Seal& seal = slot.block.seal;
+  uint32_t sum = 0;
+  uint64_t bytes = 0;
+  const auto find = [&](uint32_t number, Stretch& stretch) {
+    const std::optional<logstore::Entry>& entry = loan.records[number];
+    const pool::LoggedRecord& record = message.records[number];
+    if (!entry) return false;
+    const uint64_t piece =
+        pool::disk_block_of(seal.tag()) - entry->offset_sectors * kSectorBytes / kBlockBytes;
+    if (piece >= record.sizes.size()) return false;
+    stretch = {
+        std::accumulate(record.sizes.begin(), record.sizes.begin() + piece, entry->position()),
+        record.sizes[piece]};
+    sum =
+        bytes == 0 ? record.parts[piece] : join_checksums(sum, record.parts[piece], stretch.length);
+    bytes += stretch.length;
+    return pool::is_stored_size(bytes);
+  };
+  Stretches stretches;
+  if (!find(slot.source->record, stretches[0]) ||
+      (slot.source->second && !find(*slot.source->second, stretches[1]))) {
+    return std::nullopt;
+  }
+  seal = seal_of(address, seal.tag(), sum, bytes);
+  return stretches;
+}
+
+// As resolve, for records of pieces.
+pb::PoolDone resolve_pieces(pool::ByReference message, const Lender::Loan& loan,
+                            NewSegment& segment) {
+  // The table has no room for more. Without second pieces, there are no more records than slots.
+  const bool takes_seconds = loan.pins.size() <= message.slots.size();
+  pb::PoolDone answer;
+  for (uint32_t i = 0; i < message.slots.size(); ++i) {
+    pool::ByReference::Slot& slot = message.slots[i];
+    std::optional<Stretches> found;
+    if (slot.source && (takes_seconds || !slot.source->second)) {
+      found = find_pieces(message, loan, segment.name.address(i), slot);
+    }
+    if (slot.source && !found) answer.add_lacking(i);
+    segment.logged.push_back(found.value_or(Stretches{}));
+    segment.blocks.push_back(slot.block);
+  }
+  if (answer.lacking().empty() && checksum_of_seals(message) != message.seals_checksum) {
+    // Some block is not what the host takes it for.
+    for (uint32_t i = 0; i < message.slots.size(); ++i) {
+      if (message.slots[i].source) answer.add_lacking(i);
+    }
+  }
+  return answer;
+}
+
 // Throws kDamaged.
 void check_message(const Name& name, const pool::ByReference& message) {
   size_t references = 0;
@@ -163,7 +231,8 @@ Task<pb::PoolDone> Borrower::put(NewSegment segment, pool::ByReference message) 
   pb::PoolDone answer;
   if (loan && co_await attempt(open_log())) {
     check_records(message, *loan);
-    answer = resolve(std::move(message), *loan, segment);
+    const bool names_pieces = !message.records.front().sizes.empty();
+    answer = (names_pieces ? resolve_pieces : resolve)(std::move(message), *loan, segment);
   } else {
     answer.set_log_is_full(true);
   }

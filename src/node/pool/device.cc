@@ -51,11 +51,12 @@ Task<Semaphore::Permit> Device::take_turn(int64_t blocks, bool is_upkeep) {
 }
 
 Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep) {
-  Semaphore::Permit turn = co_await take_turn(std::ssize(image), is_upkeep);
+  Semaphore::Permit turn = co_await take_turn(static_cast<int64_t>(blocks_of(runs)), is_upkeep);
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
   Result<> outcome;
   TaskGroup pieces(env_);
   auto next = image.begin();
+  ByteSpan rest;
   for (const Run& run : runs) {
     const uint64_t step = ceil_div(run.count, ceil_div(run.count, kBlocksPerPiece));
     for (uint64_t first = run.first; first < run.end(); first += step) {
@@ -63,8 +64,10 @@ Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_
       co_await throttle_.pass(count * kBlockBytes);
       Semaphore::Permit room = co_await in_flight_.acquire(count);
       Bytes piece = file_.write_buffer(count * kBlockBytes);
-      for (size_t at = 0; at < piece.size(); at += kBlockBytes) {
-        std::copy_n((next++)->data(), kBlockBytes, piece.mutable_data() + at);
+      for (size_t at = 0, size = 0; at < piece.size(); at += size, rest = rest.subspan(size)) {
+        if (rest.empty()) rest = *next++;
+        size = std::min(rest.size(), piece.size() - at);
+        std::copy_n(rest.data(), size, piece.mutable_data() + at);
       }
       pieces.spawn(holding(std::move(room), write_blocks(first, std::move(piece)), outcome));
     }

@@ -28,7 +28,7 @@ class Device {
  public:
   Device(Env& env, drive::WatchedFile& file, Pace pace);
 
-  // A block in each piece. Durable at the next sync.
+  // The parts of `image`, end to end, fill the runs. Durable at the next sync.
   Task<> write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep);
 
   // For the index, past the queue of segments.

@@ -10,12 +10,14 @@
 
 namespace millpond::poolstore {
 
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
+// A pool has this one until its first packed segment, so that an upgrade can be taken back.
+inline constexpr uint32_t kPlainVersion = 3;
 inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
 
 struct Superblock {
   std::array<char, 16> magic{"millpond pool"};
-  uint32_t version = kFormatVersion;
+  uint32_t version = kPlainVersion;
   uint32_t checksum = 0;  // of the whole, with this field zero, but for a salt of zero
   NodeId node = 0;
   uint64_t cluster = 0;  // zero until the node first joins one
@@ -62,14 +64,21 @@ struct Name {
 
 // How a segment lies in its runs.
 enum class Form : uint8_t {
-  kInterleaved,  // each seal, then its block. Written by version 1
-  kAligned,      // the seals, padded to whole blocks, then the blocks
-  kScattered,    // a table, then those blocks that the log does not hold for it: see table.h
-  kPaired,       // scattered, with two places for each block
-  kMark,         // no segment, and no runs: the segment of this name has a bad block
+  kInterleaved,      // each seal, then its block. Written by version 1
+  kAligned,          // the seals, padded to whole blocks, then the blocks
+  kScattered,        // a table, then those blocks that the log does not hold for it: see table.h
+  kPaired,           // scattered, with two places for each block
+  kMark,             // no segment, and no runs: the segment of this name has a bad block
+  kPacked,           // a table, then blocks of any size, end to end
+  kPackedScattered,  // the same without the blocks whose pieces the log holds
 };
 
-constexpr bool is_scattered(Form form) { return form == Form::kScattered || form == Form::kPaired; }
+constexpr bool is_packed(Form form) {
+  return form == Form::kPacked || form == Form::kPackedScattered;
+}
+constexpr bool is_scattered(Form form) {
+  return form == Form::kScattered || form == Form::kPaired || form == Form::kPackedScattered;
+}
 
 inline constexpr size_t kRunsPerEntry = 4;
 
@@ -80,10 +89,13 @@ struct Entry {
   pool::SegmentId segment;
   uint64_t serial = 0;  // orders all changes to the index; the same in all parts of a segment
   uint32_t group_version = 0;
-  uint16_t blocks = 0;  // of the segment; zero in a free slot
-  uint16_t part : 12 = 0;
+  uint16_t blocks : 15 = 0;   // of the segment; zero in a free slot
+  uint16_t is_mixed : 1 = 0;  // its form is packed, and some of its blocks are plain
+  uint16_t part : 11 = 0;
+  uint16_t is_last : 1 = 0;  // only in a packed form, whose size does not follow from `blocks`
   uint16_t form : 4 = 0;
-  // The low 32 bits of each run's start. A segment of one block keeps its seal in the last three.
+  // The low 32 bits of each run's start. A segment of one plain block keeps its seal in the last
+  // three.
   std::array<uint32_t, kRunsPerEntry> starts{};
   // Each run's length in 11 bits, under five more bits of its start.
   std::array<uint16_t, kRunsPerEntry> lengths{};
@@ -110,7 +122,7 @@ inline constexpr uint64_t kMaxPoolBlocks = uint64_t{1} << 34;
 constexpr uint64_t seal_blocks(uint32_t blocks) {
   return blocks == 1 ? 0 : ceil_div(blocks * sizeof(pool::Seal), kBlockBytes);
 }
-// The size of a segment that is not scattered.
+// The size of a segment of plain blocks that is not scattered.
 constexpr uint64_t stored_blocks(uint32_t blocks) { return seal_blocks(blocks) + blocks; }
 static_assert(stored_blocks(pool::kMaxSegmentBlocks) < 2048);
 

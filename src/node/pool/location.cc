@@ -17,15 +17,6 @@ constexpr uint64_t kLongestGap = 32 * kKiB;
 constexpr uint64_t kLongestGather = 512 * kKiB;
 constexpr size_t kGathersAtOnce = 8;
 
-// The device's block for the segment's `index`th.
-std::optional<uint64_t> block_at(const Runs& runs, uint64_t index) {
-  for (const Run& run : runs) {
-    if (index < run.count) return run.first + index;
-    index -= run.count;
-  }
-  return std::nullopt;
-}
-
 // Blocks of a segment as it is stored, in one buffer.
 Task<Bytes> read_stored(File& file, const Runs& runs, uint64_t first, uint64_t count) {
   const Bytes buffer = Bytes::allocate_aligned(count * kBlockBytes);
@@ -78,61 +69,90 @@ Task<pool::SealedRun> read_aligned(Env& env, File& file, const Location& locatio
   co_return {seals_in(both[0], slot, count), std::move(both[1])};
 }
 
-// Where one piece of a scattered segment is, and the block that it goes into.
+// Where some bytes of a block are, and where they go.
 struct Spot {
-  Place place;
-  uint64_t position;
-  uint8_t* to;
+  bool is_own = false;  // the position is within the segment, and not the log
+  uint64_t position = 0;
+  uint64_t length = 0;
+  uint8_t* to = nullptr;
+  // Unless the first is zero, they lie this far into the data of a compressed record of that size.
+  uint64_t compressed_bytes = 0;
+  uint64_t skipped = 0;
 
-  uint64_t end() const {
-    return position +
-           (place.packed_sectors == 0 ? place.length() : place.packed_sectors * kSectorBytes);
-  }
-  // The last piece of a packed record comes first, so that the record is unpacked only once.
-  auto order() const { return std::tuple(place.is_own(), position, -place.sectors_into_data); }
+  uint64_t end() const { return position + (compressed_bytes == 0 ? length : compressed_bytes); }
+  // The last part of a compressed record comes first, so that the record is unpacked only once.
+  auto order() const { return std::tuple(is_own, position, ~skipped); }
 };
 
+// Zeros for what is not there. A table that is not this segment's may name any place.
+Task<Bytes> read_around(Files files, const Runs& runs, bool is_own, uint64_t start, uint64_t end) {
+  if (is_own && end <= blocks_of(runs) * kBlockBytes) {
+    co_return co_await read_stored(files.pool, runs, start / kBlockBytes,
+                                   (end - start) / kBlockBytes);
+  }
+  if (!is_own && files.log != nullptr && end <= files.log->size()) {
+    co_return co_await files.log->read(start, end - start);
+  }
+  co_return Bytes::zeros(end - start);
+}
+
 // One part of the log that cannot be read costs only its own blocks.
-Task<> read_spots(File* file, std::span<const Spot> spots, bool& failed) {
+Task<> read_spots(Files files, const Runs& runs, std::span<const Spot> spots, bool& failed) {
   const uint64_t start = round_down(spots.front().position, kBlockBytes);
   const uint64_t end = round_up(std::ranges::max(spots, {}, &Spot::end).end(), kBlockBytes);
-  Bytes bytes = Bytes::zeros(end - start);
-  if (file != nullptr && end <= file->size()) {
-    const Result<Bytes> read = co_await attempt(file->read(start, end - start));
-    failed |= !read;
-    bytes = read.value_or(bytes);
-  }
+  const Result<Bytes> read =
+      co_await attempt(read_around(files, runs, spots.front().is_own, start, end));
+  failed |= !read;
+  const Bytes bytes = read ? *read : Bytes::zeros(end - start);
   Bytes unpacked;
   uint64_t unpacked_from = 0;
   for (const Spot& spot : spots) {
     ByteSpan data = ByteSpan(bytes).subspan(spot.position - start, spot.end() - spot.position);
-    if (spot.place.packed_sectors != 0) {
-      const uint64_t offset = spot.place.sectors_into_data * kSectorBytes;
+    if (spot.compressed_bytes != 0) {
       if (std::exchange(unpacked_from, spot.position) != spot.position) {
         probe("poolstore.unpacked");
-        unpacked = Bytes::allocate(offset + spot.place.length());
+        unpacked = Bytes::allocate(spot.skipped + spot.length);
         if (!log::unpack(data, {unpacked.mutable_data(), unpacked.size()})) {
           unpacked = Bytes::zeros(unpacked.size());
         }
       }
-      if (offset + spot.place.length() > unpacked.size()) continue;
-      data = ByteSpan(unpacked).subspan(offset);
+      if (spot.skipped + spot.length > unpacked.size()) continue;
+      data = ByteSpan(unpacked).subspan(spot.skipped);
     }
-    std::copy_n(data.data(), spot.place.length(), spot.to + spot.place.start());
+    std::copy_n(data.data(), spot.length, spot.to);
   }
 }
 
-// Of the slots from `slot` that fill `data`, in the order of reading. It zeroes what they leave
-// out. A table that is not this segment's may name any place: the seals will tell.
+Task<> gather_spots(Env& env, Files files, const Runs& runs, std::vector<Spot> spots,
+                    bool& failed) {
+  std::ranges::sort(spots, {}, &Spot::order);
+  std::vector<Task<>> reads;
+  for (size_t first = 0, next = 1; first < spots.size(); ++next) {
+    if (next < spots.size() && spots[next].is_own == spots[first].is_own &&
+        spots[next].position <= spots[next - 1].end() + kLongestGap &&
+        spots[next].position < spots[first].position + kLongestGather) {
+      continue;
+    }
+    reads.push_back(read_spots(files, runs, std::span(spots).subspan(first, next - first), failed));
+    first = next;
+  }
+  co_await run_all(env, std::move(reads), kGathersAtOnce);
+}
+
+// Of the plain slots from `slot` that fill `data`. It zeroes what they leave out.
 std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t slot, Bytes& data) {
   const uint32_t count = data.size() / kBlockBytes;
   std::vector<Spot> spots;
   spots.reserve(count);
   const auto add_logged = [&](Place place, uint8_t* to) {
-    if (!place.is_own() && place.length() > 0 &&
-        place.packed_sectors * kSectorBytes < log::kMaxRecordBytes &&
-        place.sectors_into_data * kSectorBytes < log::kMaxRecordBytes) {
-      spots.push_back({place, place.sector * kSectorBytes, to});
+    const Spot spot{.position = place.sector * kSectorBytes,
+                    .length = place.length(),
+                    .to = to + place.start(),
+                    .compressed_bytes = place.packed_sectors * kSectorBytes,
+                    .skipped = place.sectors_into_data * kSectorBytes};
+    if (!place.is_own() && spot.length > 0 &&
+        std::max(spot.compressed_bytes, spot.skipped) < log::kMaxRecordBytes) {
+      spots.push_back(spot);
     }
   };
   uint64_t next_own = table_blocks(location.form, location.blocks);
@@ -142,7 +162,7 @@ std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t 
     if (i < slot) continue;
     uint8_t* to = data.mutable_data() + (i - slot) * kBlockBytes;
     if (place.is_own()) {
-      spots.push_back({{}, block_at(location.runs, next_own - 1).value_or(0) * kBlockBytes, to});
+      spots.push_back({true, (next_own - 1) * kBlockBytes, kBlockBytes, to});
       continue;
     }
     std::fill_n(to, kBlockBytes, 0);
@@ -151,7 +171,6 @@ std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t 
       add_logged(place_in(table, location.blocks, location.blocks + i), to);
     }
   }
-  std::ranges::sort(spots, {}, &Spot::order);
   return spots;
 }
 
@@ -160,25 +179,54 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
   if (location.table.empty()) location.table = co_await read_table(files.pool, location);
   const Bytes table = location.table;
   pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
-  const std::vector<Spot> spots = find_spots(location, table, slot, run.data);
-  std::vector<Task<>> reads;
-  for (size_t first = 0, next = 1; first < spots.size(); ++next) {
-    const bool own = spots[first].place.is_own();
-    if (next < spots.size() && spots[next].place.is_own() == own &&
-        spots[next].position <= spots[next - 1].end() + kLongestGap &&
-        spots[next].position < spots[first].position + kLongestGather) {
-      continue;
-    }
-    reads.push_back(read_spots(own ? &files.pool : files.log,
-                               std::span(spots).subspan(first, next - first), failed));
-    first = next;
+  co_await gather_spots(env, files, location.runs, find_spots(location, table, slot, run.data),
+                        failed);
+  co_return run;
+}
+
+// A slot for which the table is damaged comes out as a plain block of zeros.
+Task<pool::SealedRun> read_packed(Env& env, Files files, const Location& location, uint32_t slot,
+                                  uint32_t count, bool& failed) {
+  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
+  const Bytes table = location.table;
+  const auto find = [&](uint32_t i) {
+    return stretches_in(table, location.form, location.blocks, slot + i);
+  };
+  bool is_unbroken = location.form == Form::kPacked;
+  const auto size_of = [&](uint32_t i) -> uint64_t {
+    const auto [first, second] = find(i);
+    is_unbroken &= first.length > 0;
+    return first.length + second.length > 0 ? first.length + second.length : kBlockBytes;
+  };
+  pool::SealedRun run{seals_in(table, slot, count), {}, pool::bounds_of(count, size_of)};
+  const uint64_t data_at = table_bytes(location.form, location.blocks);
+  const uint64_t start = data_at + find(0)[0].position;
+  const uint64_t end = start + run.start(count);
+  if (is_unbroken && end <= blocks_of(location.runs) * kBlockBytes) {
+    const uint64_t first = start / kBlockBytes;
+    run.data =
+        (co_await read_stored(files.pool, location.runs, first, ceil_div(end, kBlockBytes) - first))
+            .slice(start % kBlockBytes, end - start);
+    co_return run;
   }
-  co_await run_all(env, std::move(reads), kGathersAtOnce);
+  run.data = Bytes::allocate(end - start);
+  std::vector<Spot> spots;
+  spots.reserve(count);
+  for (uint32_t i = 0; i < count; ++i) {
+    uint8_t* to = run.data.mutable_data() + run.start(i);
+    for (const auto [position, length, is_own] : find(i)) {
+      if (length > 0) spots.push_back({is_own != 0, position + is_own * data_at, length, to});
+      to += length;
+    }
+    std::fill(to, run.data.mutable_data() + run.start(i + 1), 0);
+  }
+  co_await gather_spots(env, files, location.runs, std::move(spots), failed);
   co_return run;
 }
 
 Task<pool::SealedRun> read_unchecked(Env& env, Files files, const Location& location, uint32_t slot,
                                      uint32_t count, bool& failed) {
+  if (is_packed(location.form)) return read_packed(env, files, location, slot, count, failed);
   if (is_scattered(location.form)) return read_scattered(env, files, location, slot, count, failed);
   if (location.form == Form::kInterleaved && location.blocks > 1) {
     return read_interleaved(files.pool, location, slot, count);
@@ -211,7 +259,7 @@ Task<BlocksRead> read_blocks(Env& env, Files files, const Location& location, po
     // The seals may be a part of the table, which other reads share.
     if (std::exchange(read.intact, false)) read.run.seals = Bytes::copy(read.run.seals);
     std::ranges::copy(bytes_of(bad), read.run.seals.mutable_data() + i * sizeof(pool::Seal));
-    std::fill_n(read.run.data.mutable_data() + i * kBlockBytes, kBlockBytes, 0);
+    std::fill_n(read.run.data.mutable_data() + read.run.start(i), read.run.size(i), 0);
     location.table = {};
   }
   co_return read;

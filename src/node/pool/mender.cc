@@ -79,10 +79,11 @@ Task<uint64_t> Mender::audit() {
 // Empty if the node has no copy.
 Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
   pool::SealedBlocks blocks;
+  const uint64_t bytes = store_.describe(name).bytes();
   while (blocks.size() < count) {
     const auto slot = static_cast<uint32_t>(blocks.size());
     const uint32_t size = std::min(kMendBlocks, count - slot);
-    co_await pace(size * kBlockBytes);
+    co_await pace(bytes * size / count);
     std::optional<pool::SealedBlocks> piece = co_await store_.read(name.address(slot), size);
     if (!piece) co_return pool::SealedBlocks();
     std::ranges::move(*piece, std::back_inserter(blocks));
@@ -96,7 +97,7 @@ Task<> Mender::fetch(const Order& order, Haul& haul) {
     const auto first = haul.blocks.begin() + slot;
     pool::SealedBlocks piece(first, first + std::min(kMendBlocks, order.blocks - slot));
     if (is_complete(piece)) continue;
-    co_await pace(piece.size() * kBlockBytes);
+    co_await pace(piece.size() * order.block_bytes);
     const pool::CopyReader::Answers answers = co_await copies_.ask(
         order.sources, order.name.address(slot), piece, pool::Purpose::kUpkeep);
     if (!is_complete(piece)) {
@@ -154,7 +155,7 @@ Task<Mender::Outcome> Mender::restore(Order order) {
                          .fill_limit = order.fill_limit,
                          .replace = haul.had_copy,
                          .is_upkeep = true});
-    repaired_bytes_ += order.blocks * kBlockBytes;
+    repaired_bytes_ += store_.describe(order.name).bytes();
   }
   if (complete) co_return is_partial ? Outcome::kPartial : Outcome::kRestored;
   co_return own_unreadable || haul.source_unreadable ? Outcome::kUnreadable : Outcome::kDamaged;
@@ -185,7 +186,7 @@ Task<std::vector<pool::StoredSegment>> Mender::list_all(const pb::CatchUpRequest
 
 Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment,
                            Slice& slice) {
-  const uint64_t bytes = segment.blocks * kBlockBytes;
+  const uint64_t bytes = segment.bytes();
   const Semaphore::Permit permit = co_await window_.acquire(bytes);
   if (peers_.env().now() > slice.deadline) co_return slice.stop_at(segment.id);
   const Name name{segment.group, segment.id};
@@ -196,6 +197,7 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
   const Result<Outcome> restored = co_await attempt(
       restore({.name = name,
                .blocks = segment.blocks,
+               .block_bytes = bytes / std::max<uint32_t>(segment.blocks, 1),
                .group_version = static_cast<uint32_t>(request.version()),
                .sources = pool::Nodes(request.sources().begin(), request.sources().end()),
                .fill_limit = had_copy ? UINT64_MAX : limit,
@@ -346,7 +348,7 @@ Task<> Mender::scrub(Duration period) {
         if (next.empty()) break;
         name.segment = next[0].id;
         const uint64_t rate = 2 * store_.used_bytes() / std::max<int64_t>(1, period / 1s);
-        co_await pacer.pass(std::max(next[0].blocks * kBlockBytes, kMinTransferBytes),
+        co_await pacer.pass(std::max(next[0].bytes(), kMinTransferBytes),
                             std::max(rate, kMinScrubBytesPerSecond));
         const pool::SealedBlocks blocks = co_await read_own(name, next[0].blocks);
         if (!is_complete(blocks) || has_lost_sectors(blocks)) {

@@ -38,6 +38,7 @@ class Mender {
   struct Order {
     Name name;
     uint32_t blocks = 0;
+    uint64_t block_bytes = kBlockBytes;  // on average
     uint32_t group_version = 0;
     pool::Nodes sources;
     uint64_t fill_limit = UINT64_MAX;

@@ -110,11 +110,7 @@ Task<pool::SealedRuns> Reads::scan(pool::Address address, uint32_t count) {
         co_await store_.read(address + done, std::min(kScannedAtOnce, count - done));
     if (!blocks) co_return {};
     if (!is_complete(*blocks)) mender_.suspect(name);
-    Rope pieces;
-    append_blocks(pieces, *blocks);
-    for (size_t i = 0; i < blocks->size(); ++i) {
-      runs.push_back({pieces[0].slice(i * sizeof(pool::Seal), sizeof(pool::Seal)), pieces[1 + i]});
-    }
+    runs.push_back(join_blocks(*blocks));
   }
   co_return runs;
 }

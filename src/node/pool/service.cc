@@ -226,13 +226,13 @@ pb::PoolReport Service::report() const {
   std::vector<pool::StoredSegment> hopeless;
   for (const auto& [name, flaw] : store.flaws()) {
     if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
-      (*report.mutable_flawed_bytes())[name.group] += store.blocks_in(name) * kBlockBytes;
+      (*report.mutable_flawed_bytes())[name.group] += store.describe(name).bytes();
     }
     if (flaw.is_hopeless && hopeless.size() < kMostHopelessReported) {
-      hopeless.push_back({name.segment, name.group, store.blocks_in(name)});
+      hopeless.push_back(store.describe(name));
     }
     if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
-      hollow.push_back({name.segment, name.group, store.blocks_in(name)});
+      hollow.push_back(store.describe(name));
     }
   }
   report.set_hopeless(pool::encode_segments(hopeless));

@@ -73,16 +73,33 @@ std::shared_ptr<const Location> Store::locate(const Name& name) const {
   return found == catalog_.end() ? nullptr : std::make_shared<Location>(location_of(found->second));
 }
 
-void Store::add_to_catalog(Slots slots, Pins pins) {
+uint64_t Store::counted_for(const Slots& slots) const {
+  const auto scattered = unsettled_.find(index_[slots.front()].name());
+  return blocks_of(location_of(slots).runs) +
+         (scattered == unsettled_.end() ? 0 : scattered->second.reserved_blocks);
+}
+
+pool::StoredSegment Store::describe(const Slots& slots) const {
+  const Entry& entry = index_[slots.front()];
+  const uint32_t size = is_packed(static_cast<Form>(entry.form)) ? counted_for(slots) : 0;
+  return {entry.segment, entry.group, entry.blocks, size, entry.is_mixed};
+}
+
+pool::StoredSegment Store::describe(const Name& name) const {
+  const auto found = catalog_.find(name);
+  return found == catalog_.end() ? pool::StoredSegment{name.segment, name.group}
+                                 : describe(found->second);
+}
+
+void Store::add_to_catalog(Slots slots, uint64_t reserved_blocks, Pins pins) {
   const Entry& entry = index_[slots.front()];
   note_version(entry.group, entry.group_version);
-  groups_[entry.group].bytes += stored_blocks(entry.blocks) * kBlockBytes;
   if (is_scattered(static_cast<Form>(entry.form))) {
-    const uint64_t reserved = stored_blocks(entry.blocks) - blocks_of(location_of(slots).runs);
-    unsettled_[entry.name()] = {std::move(pins), reserved, env_.now()};
-    reserved_blocks_ += reserved;
+    unsettled_[entry.name()] = {std::move(pins), reserved_blocks, env_.now()};
+    reserved_blocks_ += reserved_blocks;
   }
-  feed_.note_added({entry.segment, entry.group, entry.blocks});
+  groups_[entry.group].bytes += counted_for(slots) * kBlockBytes;
+  feed_.note_added(describe(slots));
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -90,7 +107,7 @@ void Store::add_to_catalog(Slots slots, Pins pins) {
 Store::Taken Store::take_from_catalog(const Name& name) {
   auto taken = catalog_.extract(name);
   if (!taken) return {};
-  groups_[name.group].bytes -= stored_blocks(index_[taken.mapped().front()].blocks) * kBlockBytes;
+  groups_[name.group].bytes -= counted_for(taken.mapped()) * kBlockBytes;
   auto scattered = unsettled_.extract(name);
   if (!scattered) return {std::move(taken.mapped())};
   reserved_blocks_ -= scattered.mapped().reserved_blocks;
@@ -122,7 +139,7 @@ std::vector<pool::StoredSegment> Store::list(const Name& from, size_t limit) con
   std::vector<pool::StoredSegment> segments;
   for (auto at = catalog_.lower_bound(from);
        at != catalog_.end() && at->first.group == from.group && segments.size() < limit; ++at) {
-    segments.push_back({at->first.segment, from.group, index_[at->second.front()].blocks});
+    segments.push_back(describe(at->second));
   }
   return segments;
 }
@@ -155,7 +172,7 @@ Task<std::optional<pool::SealedBlocks>> Store::read_once(pool::Address address, 
     pool::SealedBlocks blocks(count);
     for (uint32_t i = 0; i < count; ++i) {
       if (intact || is_intact(address + i, run.seal(i), run.block(i))) {
-        blocks[i] = {run.seal(i), run.data.slice(i * kBlockBytes, kBlockBytes)};
+        blocks[i] = {run.seal(i), run.slice(i)};
       } else {
         blocks[i].seal = is_hollow(name) ? pool::kUnreadableSeal : run.seal(i);
       }
@@ -178,9 +195,10 @@ Task<> Store::put(NewSegment segment) {
   }
   if (!segment.replace && catalog_.contains(name)) co_return;
   const uint64_t needed = segment.stored();
-  CHECK(needed <= stored_blocks(segment.count()));
+  const uint64_t counted = segment.counted();
+  CHECK(needed <= counted);
   // The room to settle a segment was set aside when it came.
-  const uint64_t growth = unsettled_.contains(name) ? 0 : stored_blocks(segment.count());
+  const uint64_t growth = unsettled_.contains(name) ? 0 : counted;
   if (needed > space_.free_blocks() ||
       (growth > 0 &&
        used_bytes() + growth * kBlockBytes > std::min(segment.fill_limit, capacity_bytes()))) {
@@ -190,10 +208,19 @@ Task<> Store::put(NewSegment segment) {
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
   if (!segment.is_upkeep) queued_bytes_ += needed * kBlockBytes;
   if (segment.is_awaited) ++awaited_;
-  reserved_blocks_ += stored_blocks(segment.count()) - needed;
+  reserved_blocks_ += counted - needed;
   const Promise<> done = writing_[name];
   tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
   co_await done.get();
+}
+
+// It keeps out a program that cannot read packed segments.
+Task<> Store::raise_format() {
+  const Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
+  Superblock raised = superblock_;
+  if (std::exchange(raised.version, kFormatVersion) == kFormatVersion) co_return;
+  co_await write_superblock(*file_, raised);
+  superblock_ = raised;
 }
 
 // Gives the slots for the segment's entries, once its data is durable.
@@ -201,6 +228,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
     if (segment.has_holes() || has_lost_sectors(segment.blocks)) co_await mark_flaw(segment.name);
+    if (superblock_.version < kFormatVersion && is_packed(segment.form())) co_await raise_format();
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
     co_await device_.write(runs, segment.image(), segment.is_upkeep);
   } catch (const Error& error) {
@@ -238,6 +266,8 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
   if (!segment.is_upkeep) timing.emplace(file_->segments());
   const auto count = static_cast<uint16_t>(segment.count());
   const bool has_holes = segment.has_holes();
+  const Form form = segment.form();
+  const uint64_t reserved = segment.counted() - blocks_of(runs);
   try {
     Slots slots = co_await write_data(segment, runs);
     const uint64_t serial = index_.next_serial();
@@ -247,15 +277,17 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
                   .serial = serial,
                   .group_version = segment.group_version,
                   .blocks = count,
+                  .is_mixed = is_packed(form) && segment.has_plain_blocks(),
                   .part = static_cast<uint16_t>(part),
-                  .form = static_cast<uint16_t>(segment.form())};
+                  .is_last = is_packed(form) && part + 1 == slots.size(),
+                  .form = static_cast<uint16_t>(form)};
       for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
         entry.set_run(i, runs[part * kRunsPerEntry + i]);
       }
-      if (count == 1) entry.set_only_seal(segment.blocks.front().seal);
+      if (count == 1 && !is_packed(form)) entry.set_only_seal(segment.blocks.front().seal);
       index_.set(slots[part], entry);
     }
-    if (taker_ && !has_holes && !is_scattered(segment.form()) && !device_.log_is_busy()) {
+    if (taker_ && !has_holes && !is_scattered(form) && !device_.log_is_busy()) {
       taker_(segment.name.address(), segment.blocks);
     }
     const bool is_flawed = has_holes || has_lost_sectors(segment.blocks);
@@ -267,7 +299,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       remove({Taken{std::move(slots)}});
     } else {
       if (!replaced.slots.empty()) remove({std::move(replaced)});
-      add_to_catalog(std::move(slots), std::exchange(segment.pins, {}));
+      add_to_catalog(std::move(slots), reserved, std::exchange(segment.pins, {}));
       if (!is_flawed) forget_flaw(segment.name);
     }
     done.set();
@@ -278,7 +310,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
   if (!catalog_.contains(segment.name)) forget_flaw(segment.name);
   if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
   if (segment.is_awaited) --awaited_;
-  reserved_blocks_ -= stored_blocks(count) - blocks_of(runs);
+  reserved_blocks_ -= reserved;
   writing_.erase(segment.name);
 }
 

@@ -55,7 +55,7 @@ class Store {
                                            Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
-  bool has_older_format() const { return superblock_.version < kFormatVersion; }
+  bool has_older_format() const { return superblock_.version < kPlainVersion; }
   // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
   // another cluster.
   Task<> join_cluster(uint64_t cluster);
@@ -77,6 +77,7 @@ class Store {
 
   // Zero if there is no such segment.
   uint32_t blocks_in(const Name& name) const;
+  pool::StoredSegment describe(const Name& name) const;
   std::vector<pool::StoredSegment> list(const Name& from, size_t limit) const;
   // Waits for the puts to `group` that have begun.
   Task<> finish_writes(GroupId group);
@@ -137,7 +138,10 @@ class Store {
   void fail(std::string_view why);
   Task<std::optional<pool::SealedBlocks>> read_once(pool::Address address, uint32_t count);
   Location location_of(const Slots& slots) const;
-  void add_to_catalog(Slots slots, Pins pins = {});
+  uint64_t counted_for(const Slots& slots) const;
+  pool::StoredSegment describe(const Slots& slots) const;
+  void add_to_catalog(Slots slots, uint64_t reserved_blocks = 0, Pins pins = {});
+  Task<> raise_format();
   void spare(Pins& pins);
   Taken take_from_catalog(const Name& name);
   Task<> erase_now(const std::vector<Name>& names);
@@ -184,6 +188,7 @@ class Store {
   uint64_t queued_bytes_ = 0;
   uint64_t awaited_ = 0;  // of the segments that are being written
 
+  Semaphore superblock_at_rest_;
   Semaphore index_at_rest_;  // held from a write of the index to its sync, and by an audit
   uint64_t syncs_wanted_ = 0;
   uint64_t syncs_begun_ = 0;

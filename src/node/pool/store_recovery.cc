@@ -44,7 +44,7 @@ Task<> Store::join_cluster(uint64_t cluster) {
   }
   superblock_.cluster = cluster;
   // Segments stay as they are. This only keeps out a program that cannot read the new ones.
-  superblock_.version = kFormatVersion;
+  superblock_.version = std::max(superblock_.version, kPlainVersion);
   co_await write_superblock(*file_, superblock_);
 }
 
@@ -111,7 +111,10 @@ Task<> Store::load_pins(Name name, Slots& abandoned) {
   }
   if (auto pins =
           table ? pins_in(*table, location->form, location->blocks, name.segment) : std::nullopt) {
-    unsettled_.at(name).pins = std::move(*pins);
+    const uint64_t stored = blocks_of(location->runs);
+    add_to_catalog(take_from_catalog(name).slots,
+                   counted_blocks(*table, location->form, location->blocks, stored) - stored,
+                   std::move(*pins));
     co_return;
   }
   probe("poolstore.table_damaged");
@@ -132,10 +135,13 @@ bool Store::adopt(const Slots& slots) {
   const Location location = location_of(slots);
   const uint64_t stored = blocks_of(location.runs);
   const uint64_t settled = stored_blocks(location.blocks);
-  const bool whole =
-      is_scattered(location.form)
-          ? stored >= table_blocks(location.form, location.blocks) && stored < settled
-          : location.form < Form::kScattered && stored == settled;
+  bool whole = stored >= table_blocks(location.form, location.blocks);
+  if (is_packed(location.form)) {
+    whole &= index_[slots.back()].is_last && index_[slots.back()].part == slots.size() - 1;
+  } else {
+    whole &= is_scattered(location.form) ? stored < settled
+                                         : location.form < Form::kScattered && stored == settled;
+  }
   if (location.blocks > pool::kMaxSegmentBlocks || !whole ||
       catalog_.contains(index_[slots.front()].name())) {
     return false;

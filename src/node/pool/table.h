@@ -3,6 +3,10 @@
 //   aligned:   | a Seal for each slot | zeros |
 //   scattered: | a Seal for each slot | a Place for each slot | count, checksum | pins | zeros |
 //   paired:    the same, with a second Place for each slot after the first ones
+//   packed:    | a Seal for each slot | for each, a uint32_t for where it ends after the table |
+//   packed and scattered: as paired, with a Stretch for each Place
+//
+// In the last two the blocks follow at once, and not from the next block of the device.
 #pragma once
 
 #include <algorithm>
@@ -34,15 +38,32 @@ struct Place {
 };
 static_assert(sizeof(Place) == 8);
 
+// Where a piece of a packed and scattered segment is in the log, or a whole block after its table.
+struct Stretch {
+  uint64_t position : 48 = 0;
+  uint64_t length : 15 = 0;
+  uint64_t is_own : 1 = 0;
+};
+static_assert(sizeof(Stretch) == sizeof(Place));
+using Stretches = std::array<Stretch, 2>;  // of one slot
+
 using logstore::Pins;
 
-constexpr uint32_t places_per_slot(Form form) { return form == Form::kPaired ? 2 : 1; }
+constexpr uint32_t places_per_slot(Form form) { return form == Form::kScattered ? 1 : 2; }
 
 // A scattered segment has at most a pin for each slot.
-constexpr uint64_t table_blocks(Form form, uint32_t blocks) {
+constexpr uint64_t table_bytes(Form form, uint32_t blocks) {
+  if (form == Form::kPacked) return blocks * (sizeof(pool::Seal) + sizeof(uint32_t));
   const uint64_t slot_bytes =
       sizeof(pool::Seal) + places_per_slot(form) * sizeof(Place) + sizeof(Pins::value_type);
-  return is_scattered(form) ? ceil_div(blocks * slot_bytes + 8, kBlockBytes) : seal_blocks(blocks);
+  return is_scattered(form) ? blocks * slot_bytes + 8 : seal_blocks(blocks) * kBlockBytes;
+}
+constexpr uint64_t table_blocks(Form form, uint32_t blocks) {
+  return ceil_div(table_bytes(form, blocks), kBlockBytes);
+}
+// The size of a segment in a packed form, with this much after its table.
+constexpr uint64_t packed_blocks(Form form, uint32_t blocks, uint64_t data_bytes) {
+  return ceil_div(table_bytes(form, blocks) + data_bytes, kBlockBytes);
 }
 
 struct NewSegment {
@@ -56,17 +77,19 @@ struct NewSegment {
   // Only if it is scattered.
   std::vector<Place> places = {};
   std::vector<Place> second_places = {};  // one for each slot, or none
+  std::vector<Stretches> logged =
+      {};  // in place of those, if it is packed; empty for its own blocks
   Pins pins = {};
 
   uint32_t count() const { return static_cast<uint32_t>(blocks.size()); }
-  Form form() const {
-    if (places.empty()) return Form::kAligned;
-    return second_places.empty() ? Form::kScattered : Form::kPaired;
-  }
-  bool has_holes() const { return places.empty() && !is_complete(blocks); }
-  // The size of its image.
+  Form form() const;
+  bool has_holes() const { return places.empty() && logged.empty() && !is_complete(blocks); }
+  bool has_plain_blocks() const;
+  // The size of its image, in blocks.
   uint64_t stored() const;
-  // What goes to the device, a block in each piece.
+  // The same, with room to settle it.
+  uint64_t counted() const;
+  // What goes to the device, end to end.
   std::vector<Bytes> image() const;
 };
 
@@ -79,6 +102,10 @@ inline void check_arrival(pool::Address address, const pool::SealedBlock& block)
 
 // From the table of a scattered segment of `blocks` blocks. Second places count on from the first.
 Place place_in(ByteSpan table, uint32_t blocks, uint32_t index);
+// From the table of a segment in either packed form. Both are empty if they cannot be a block's.
+Stretches stretches_in(ByteSpan table, Form form, uint32_t blocks, uint32_t slot);
+// NewSegment::counted, from the table of a scattered segment whose image has `stored` blocks.
+uint64_t counted_blocks(ByteSpan table, Form form, uint32_t blocks, uint64_t stored);
 // Nothing if the table is damaged.
 std::optional<Pins> pins_in(ByteSpan table, Form form, uint32_t blocks, pool::SegmentId id);
 

@@ -5,7 +5,8 @@
 namespace millpond::shard {
 namespace {
 
-// Seals are 0.3% of what they seal, so an eighth of the memory serves 40 times all of it.
+// Tables are 0.4% of the blocks that they list, so an eighth of the memory serves 30 times all of
+// it.
 constexpr uint64_t kShareForLocations = 8;
 constexpr Duration kReportInterval = 50ms;
 
@@ -26,7 +27,8 @@ Shard::Shard(Env& env, uint64_t cache_bytes, uint64_t reads_at_once, std::string
       reads_at_once_(reads_at_once),
       address_(std::move(address)),
       locations_(std::max(cache_bytes / kShareForLocations, 64 * kKiB)),
-      cached_(env, cache_bytes - cache_bytes / kShareForLocations),
+      cached_(env, cache_bytes - cache_bytes / kShareForLocations, {}, pool::Check::kNo,
+              pool::Keeps::kAny),
       tasks_(env) {
   tasks_.spawn(report_requests());
 }

@@ -50,9 +50,10 @@ struct RecordHeader {
   uint32_t data_checksum = 0;    // see data_checksum_of
   uint32_t header_checksum = 0;  // of the fields above
 
-  uint64_t data_bytes() const {
-    if (kind == Kind::kPieces) return packed_bytes;
-    return kind == Kind::kWrite ? length : kind == Kind::kPointer ? kPointerBytes : 0;
+  uint64_t data_bytes() const { return kind == Kind::kPieces ? packed_bytes : unpacked_bytes(); }
+  // What limits and credits count.
+  uint64_t unpacked_bytes() const {
+    return kind == Kind::kZero ? 0 : kind == Kind::kPointer ? kPointerBytes : length;
   }
 };
 static_assert(sizeof(RecordHeader) == 64);

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "runtime/base/bytes.h"
@@ -52,9 +53,19 @@ struct Address {
 struct StoredSegment {
   SegmentId id;
   GroupId group = 0;
-  uint32_t blocks = 0;
+  uint32_t blocks : 16 = 0;
+  // These two are zero unless it has a packed block. Copies with holes may differ in them, so they
+  // do not tell one segment from another.
+  uint32_t packed_size : 15 = 0;  // in blocks of a node's device
+  uint32_t is_mixed : 1 = 0;      // it has plain blocks too
 
-  auto operator<=>(const StoredSegment&) const = default;
+  // About what a copy takes.
+  uint64_t bytes() const { return (packed_size == 0 ? blocks : packed_size) * kBlockBytes; }
+  bool has_plain_blocks() const { return packed_size == 0 || is_mixed; }
+  std::strong_ordering operator<=>(const StoredSegment& other) const {
+    return std::tuple(id, group, +blocks) <=> std::tuple(other.id, other.group, +other.blocks);
+  }
+  bool operator==(const StoredSegment& other) const { return std::is_eq(*this <=> other); }
 };
 
 // A block's tag says what it is: for guest data, its block number on the disk; for a page of a map,
@@ -77,6 +88,12 @@ struct Block {
   std::optional<uint32_t> checksum = std::nullopt;
   std::optional<Source> source = std::nullopt;
 };
+
+inline uint64_t stored_bytes(const std::vector<Block>& blocks) {
+  uint64_t bytes = 0;
+  for (const Block& block : blocks) bytes += block.data.size();
+  return bytes;
+}
 
 // Who is waiting for a transfer.
 enum class Purpose : uint8_t {

@@ -24,6 +24,9 @@ static_assert(sizeof(Transfer) == 48);
 // A Transfer. The answer is the blocks, of which a bad one is all zeros. If the node does not have
 // the segment, the answer is its boot id instead.
 inline constexpr rpc::Method<rpc::Raw, rpc::Raw> kRead{0x0401};
+inline bool is_boot_id(ByteSpan answer) {
+  return answer.size() < kBlockBytes && answer.size() % 2 == 0;
+}
 
 // A Transfer, then the blocks of a whole segment. Answered once it is durable, and safe to repeat.
 // Throws kBusy while the node has too much queued, and kNoSpace at the limit for its purpose.

@@ -68,10 +68,18 @@ std::optional<uint32_t> join_pieces(const PartChecksums& parts, const PieceSizes
   return checksum_zeros(-bytes % kSectorBytes, whole);
 }
 
+uint32_t checksum_of_seals(const ByReference& segment) {
+  uint32_t sum = 0;
+  for (const ByReference::Slot& slot : segment.slots)
+    sum = checksum(bytes_of(slot.block.seal), sum);
+  return sum;
+}
+
 // | size of the References | References | the attached blocks |
 Rope encode_references(const ByReference& segment) {
   pb::References message;
   message.set_disk(segment.disk);
+  message.set_seals_checksum(checksum_of_seals(segment));
   for (const LoggedRecord& record : segment.records) {
     message.add_epochs(record.epoch);
     message.add_seqs(record.seq);
@@ -81,7 +89,7 @@ Rope encode_references(const ByReference& segment) {
   }
   SealedBlocks attached;
   for (const auto& [source, block] : segment.slots) {
-    if (source && source->is_pieced) {
+    if (source && (source->is_pieced || source->second)) {
       message.add_pieced(message.sources_size());
       message.add_seconds(source->second ? *source->second + 1 : 0);
       message.add_seals(block.seal.checksum);
@@ -105,7 +113,7 @@ ByReference decode_references(const Bytes& bytes, uint32_t count) {
   const auto message = rpc::decode<pb::References>(bytes.slice(sizeof size, size), Code::kDamaged);
   if (!adds_up(message, count)) throw Error(Code::kDamaged, "a list of references is malformed");
 
-  ByReference segment{.disk = message.disk()};
+  ByReference segment{.disk = message.disk(), .seals_checksum = message.seals_checksum()};
   segment.records.reserve(message.epochs_size());
   const uint32_t* checksums = message.checksums().data();
   for (int i = 0; i < message.epochs_size(); ++i) {

@@ -45,10 +45,15 @@ struct ByReference {
   DiskId disk = 0;
   std::vector<LoggedRecord> records;
   std::vector<Slot> slots;
+  uint32_t seals_checksum = 0;  // as it was when it was encoded
 };
 
 // Fewer are not worth a scattered segment's larger table, and a second write.
 inline constexpr size_t kLeastReferences = 8;
+inline constexpr uint64_t kLeastReferencedBytes = 2 * kBlockBytes;
+
+// Of the seals that the slots have now.
+uint32_t checksum_of_seals(const ByReference& segment);
 
 Rope encode_references(const ByReference& segment);
 // Throws kDamaged. It does not check the seals.

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "runtime/base/units.h"
+#include "protocol/pool/blocks.h"
 
 namespace millpond::admission {
 
@@ -21,14 +21,26 @@ constexpr uint64_t credits_for(uint64_t data_bytes) { return std::max(data_bytes
 // Besides its blocks, a destage writes the start of a segment and a page or two of a map.
 inline constexpr uint64_t kPoolBytesPerDestage = 4 * kBlockBytes;
 
+// For each block: its line in a segment's table, and its entry in a map.
+inline constexpr uint64_t kBookkeeping = 64;
+
 // The most that a record can take in the pool, for one copy: whole blocks, with their checksums
 // and their map entries. A zeroing stores only the blocks that it covers in part.
 constexpr uint64_t pool_bytes_for(uint64_t offset, uint64_t length, bool zero) {
-  constexpr uint64_t kBookkeeping = 64;
   const uint64_t head = offset % kBlockBytes;
   const uint64_t edges = uint64_t{head != 0} + uint64_t{(head + length) % kBlockBytes != 0};
   const uint64_t blocks = zero ? edges : ceil_div(head + length, kBlockBytes);
   return blocks * (kBlockBytes + kBookkeeping) + (zero ? kBookkeeping : 0);
+}
+
+// The same for a record of pieces. A block that it covers in part may have to be packed anew,
+// whole.
+constexpr uint64_t pool_bytes_for_pieces(uint64_t offset, uint64_t length, uint64_t packed_bytes) {
+  const uint64_t head = offset % kBlockBytes;
+  const uint64_t blocks = ceil_div(head + length, kBlockBytes);
+  const uint64_t edges = uint64_t{head != 0} + uint64_t{(head + length) % kBlockBytes != 0};
+  const uint64_t data = round_up(packed_bytes, kSectorBytes) + edges * pool::kMostStoredBytes;
+  return std::min(data, blocks * pool::kMostStoredBytes) + blocks * kBookkeeping;
 }
 
 }  // namespace millpond::admission

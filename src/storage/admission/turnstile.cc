@@ -8,6 +8,9 @@ namespace {
 constexpr uint64_t kPaidAtOnce = 4 * log::kMaxRecordBytes;
 
 uint64_t room_for(const log::RecordHeader& header) {
+  if (header.kind == log::Kind::kPieces) {
+    return pool_bytes_for_pieces(header.offset, header.length, header.packed_bytes);
+  }
   return pool_bytes_for(header.offset, header.length, header.kind == log::Kind::kZero);
 }
 
@@ -41,7 +44,7 @@ Task<> Turnstile::admit_write(log::RecordHeader header, Position position, Need 
 Task<> Turnstile::pass(log::RecordHeader header, Position position) {
   {
     const TimedWait wait = timed(Queue::kLimit);
-    co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.data_bytes());
+    co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.unpacked_bytes());
   }
   {
     const TimedWait wait = timed(Queue::kPace);
@@ -50,7 +53,7 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
   if (position.before % kPaidAtOnce == 0) {
     const TimedWait wait = timed(Queue::kCredits);
     co_await account_.spend(
-        credits_for(std::min(header.data_bytes() + position.after, kPaidAtOnce)));
+        credits_for(std::min(header.unpacked_bytes() + position.after, kPaidAtOnce)));
   }
 }
 

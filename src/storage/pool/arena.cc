@@ -14,41 +14,78 @@ constexpr uint64_t kSlabsOfASmallArena = 32;
 constexpr size_t kSlabsForEachJob = 4;
 constexpr size_t kMostSpares = 64;
 
-uint64_t blocks_within(uint64_t bytes) { return bytes / (kBlockBytes + kBookkeepingBytes); }
+constexpr uint64_t most_bytes(Keeps keeps) {
+  return keeps == Keeps::kAny ? kMostStoredBytes : kBlockBytes;
+}
+constexpr uint32_t slots_for(uint32_t blocks, Keeps keeps) {
+  return keeps == Keeps::kAny ? 2 * blocks : blocks;
+}
+
+uint64_t blocks_within(uint64_t bytes, Keeps keeps) {
+  return bytes / (most_bytes(keeps) + slots_for(1, keeps) * kBookkeepingBytes);
+}
+
+// Within a slab's memory.
+size_t seal_at(const Slab& slab, uint32_t at) {
+  return slab.capacity * most_bytes(slab.keeps) + at * sizeof(Seal);
+}
+size_t bound_at(const Slab& slab, uint32_t at) {
+  return seal_at(slab, slots_for(slab.capacity, slab.keeps)) +
+         (slab.keeps == Keeps::kAny ? at * sizeof(uint32_t) : 0);
+}
 
 }  // namespace
 
-Slab::Slab(uint32_t blocks)
-    : capacity(blocks),
-      memory(Bytes::allocate_aligned(blocks * (kBlockBytes + sizeof(Seal)))),
-      extents(blocks),
-      ghosts(blocks) {
+Slab::Slab(uint32_t blocks, Keeps kind)
+    : capacity(blocks), keeps(kind), extents(slots_for(blocks, kind)), ghosts(blocks) {
   extents.clear();
+  memory = Bytes::allocate_aligned(bound_at(*this, slots_for(blocks, kind) + 1));
   for (size_t at = 0; at < memory.size(); at += kBlockBytes) memory.mutable_data()[at] = 0;
+  std::fill(memory.mutable_data() + bound_at(*this, 0), memory.mutable_data() + memory.size(), 0);
+}
+
+uint32_t Slab::room_beside(uint32_t blocks, size_t bytes) const {
+  if (keeps == Keeps::kPlain) return capacity - blocks;
+  return std::min<uint32_t>(slots_for(capacity, keeps) - blocks,
+                            capacity - ceil_div(bytes, kMostStoredBytes));
+}
+
+size_t Slab::start(uint32_t at) const {
+  return keeps == Keeps::kPlain ? at * kBlockBytes : load<uint32_t>(memory, bound_at(*this, at));
 }
 
 SealedRun Slab::lend(uint32_t at, uint32_t count) const {
-  return {memory.slice(capacity * kBlockBytes + at * sizeof(Seal), count * sizeof(Seal)),
-          memory.slice(at * kBlockBytes, count * kBlockBytes)};
+  SealedRun run{memory.slice(seal_at(*this, at), count * sizeof(Seal)),
+                memory.slice(start(at), start(at + count) - start(at))};
+  if (keeps == Keeps::kPlain) return run;
+  run.bounds = memory.slice(bound_at(*this, at), (count + 1) * sizeof(uint32_t));
+  return part_of(run, 0, count);  // which has no bounds if they are all plain
 }
 
-void Slab::put(uint32_t at, ByteSpan seals, ByteSpan data) {
-  CHECK(at * kBlockBytes + data.size() <= capacity * kBlockBytes);
-  uint8_t* const start = memory.mutable_data();
-  std::memmove(start + at * kBlockBytes, data.data(), data.size());
-  std::memmove(start + capacity * kBlockBytes + at * sizeof(Seal), seals.data(), seals.size());
+void Slab::put(uint32_t at, const SealedRun& run) {
+  const size_t from = start(at);
+  CHECK(from + run.data.size() <= seal_at(*this, 0) &&
+        at + run.count() <= slots_for(capacity, keeps));
+  uint8_t* const base = memory.mutable_data();
+  std::memmove(base + from, run.data.data(), run.data.size());
+  std::memmove(base + seal_at(*this, at), run.seals.data(), run.seals.size());
+  if (keeps == Keeps::kPlain) return;
+  std::array<uint32_t, slots_for(kMostSlabBlocks, Keeps::kAny)> ends{};
+  for (uint32_t i = 0; i < run.count(); ++i) ends[i] = from + run.start(i + 1);
+  std::memcpy(base + bound_at(*this, at + 1), ends.data(), run.count() * sizeof(uint32_t));
 }
 
-Arena::Arena(Env& env, uint64_t capacity_bytes)
+Arena::Arena(Env& env, uint64_t capacity_bytes, Keeps keeps)
     : env_(env),
-      slab_blocks_(std::clamp(blocks_within(capacity_bytes) / kSlabsOfASmallArena,
+      keeps_(keeps),
+      slab_blocks_(std::clamp(blocks_within(capacity_bytes, keeps) / kSlabsOfASmallArena,
                               kFewestSlabBlocks, kMostSlabBlocks)),
-      most_slabs_(blocks_within(capacity_bytes) / slab_blocks_),
+      most_slabs_(blocks_within(capacity_bytes, keeps) / slab_blocks_),
       maker_(env) {}
 
 Slab& Arena::take() {
   CHECK(slabs_.size() < most_slabs_);
-  if (spares_.empty()) spares_.push_back(std::make_unique<Slab>(slab_blocks_));
+  if (spares_.empty()) spares_.push_back(std::make_unique<Slab>(slab_blocks_, keeps_));
   slabs_.push_back(std::move(spares_.back()));
   spares_.pop_back();
   if (maker_.empty() && wants_spares()) maker_.spawn(make_spares());
@@ -68,9 +105,9 @@ bool Arena::wants_spares() const {
 
 Task<> Arena::make_spares() {
   while (wants_spares()) {
-    auto made = co_await compute(env_, [blocks = slab_blocks_] {
+    auto made = co_await compute(env_, [blocks = slab_blocks_, keeps = keeps_] {
       std::array<std::unique_ptr<Slab>, kSlabsForEachJob> slabs;
-      for (auto& slab : slabs) slab = std::make_unique<Slab>(blocks);
+      for (auto& slab : slabs) slab = std::make_unique<Slab>(blocks, keeps);
       return slabs;
     });
     for (auto& slab : made) {

@@ -15,13 +15,16 @@
 
 namespace millpond::pool {
 
+// Which blocks a cache keeps. One for packed blocks too can hold twice as many, if they are small.
+enum class Keeps : bool { kPlain, kAny };
+
 struct Slab {
   // Consecutive slots of one segment, which lie together in the slab.
   struct Extent {
     SegmentId segment;
     uint64_t used_at = 0;
     uint16_t slot = 0;
-    uint8_t at = 0;  // where in the slab, in blocks
+    uint8_t at = 0;  // its first block's number in the slab
     uint8_t count = 0;
     bool proven = false;  // it has been read more than once
     bool favoured = false;
@@ -34,19 +37,26 @@ struct Slab {
     uint64_t used_at = 0;
   };
 
-  explicit Slab(uint32_t blocks);
+  Slab(uint32_t blocks, Keeps kind);
 
   uint32_t filled() const { return extents.empty() ? 0 : extents.back().at + extents.back().count; }
-  uint32_t room() const { return capacity - filled(); }
+  // How many more blocks it can take, whatever their sizes.
+  uint32_t room() const { return room_beside(filled(), start(filled())); }
+  uint32_t room_beside(uint32_t blocks, size_t bytes) const;
+  size_t bytes_in(const Extent& extent) const {
+    return start(extent.at + extent.count) - start(extent.at);
+  }
+  size_t start(uint32_t at) const;
   // While it is, what it holds must stay where it is.
   bool is_lent() const { return memory.is_shared(); }
 
   SealedRun lend(uint32_t at, uint32_t count) const;
   // They may come from further on in this slab.
-  void put(uint32_t at, ByteSpan seals, ByteSpan data);
+  void put(uint32_t at, const SealedRun& run);
 
-  uint32_t capacity;
-  Bytes memory;                 // the blocks, and then their seals
+  uint32_t capacity;  // in blocks of the largest size
+  Keeps keeps;
+  Bytes memory;  // the blocks, their seals and, if they may be packed, their SealedRun::bounds
   std::vector<Extent> extents;  // in the order in which they lie
   std::vector<Ghost> ghosts;    // its part of the cache's table
 };
@@ -54,7 +64,7 @@ struct Slab {
 class Arena {
  public:
   // `capacity_bytes` includes the cache's bookkeeping.
-  Arena(Env& env, uint64_t capacity_bytes);
+  Arena(Env& env, uint64_t capacity_bytes, Keeps keeps = Keeps::kPlain);
 
   uint32_t slab_blocks() const { return slab_blocks_; }
   size_t most_slabs() const { return most_slabs_; }
@@ -72,6 +82,7 @@ class Arena {
   Task<> make_spares();
 
   Env& env_;
+  Keeps keeps_;
   uint32_t slab_blocks_;
   size_t most_slabs_;
   bool committed_ = false;

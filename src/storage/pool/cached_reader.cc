@@ -43,8 +43,9 @@ class CachedReader::Load {
   std::optional<Promise<SealedRun>> promise_;
 };
 
-CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader, Check check)
-    : cache_(env, capacity_bytes, check),
+CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader, Check check,
+                           Keeps keeps)
+    : cache_(env, capacity_bytes, check, keeps),
       loader_(std::move(loader)),
       remembered_reads_(1 + capacity_bytes / (kScanBlocks * kBlockBytes)) {}
 

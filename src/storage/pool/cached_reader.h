@@ -20,7 +20,8 @@ class CachedReader {
   // passed on, and not cached.
   using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
 
-  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {}, Check check = Check::kNo);
+  CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {}, Check check = Check::kNo,
+               Keeps keeps = Keeps::kPlain);
 
   // Throws what the loader throws.
   Task<SealedRuns> read(Address address, uint32_t count, Favour favour = Favour::kNo) {

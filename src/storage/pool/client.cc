@@ -186,7 +186,7 @@ Task<std::vector<Block>> Client::read_blocks(Address address, uint32_t count) {
   std::vector<Block> blocks;
   blocks.reserve(count);
   for (uint32_t i = 0; i < count; ++i) {
-    blocks.push_back({run.seal(i).tag(), run.data.slice(i * kBlockBytes, kBlockBytes)});
+    blocks.push_back({run.seal(i).tag(), run.slice(i)});
   }
   co_return blocks;
 }

@@ -193,7 +193,7 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
 }
 
 void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
-  if (answer.size() < kBlockBytes) {
+  if (is_boot_id(answer)) {
     probe("pool.copy_missing");
     round.answers.missing.push_back(node);
     const pb::GroupView* view = groups_.find(round.address.group);

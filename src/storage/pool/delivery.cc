@@ -30,9 +30,9 @@ SealedBlocks seal(Address address, const std::vector<Block>& blocks) {
   SealedBlocks sealed;
   sealed.reserve(blocks.size());
   for (const Block& block : blocks) {
-    CHECK(block.data.size() == kBlockBytes);
+    CHECK(is_stored_size(block.data.size()));
     const Address place = address + sealed.size();
-    sealed.push_back({block.checksum ? seal_of(place, block.tag, *block.checksum)
+    sealed.push_back({block.checksum ? seal_of(place, block.tag, *block.checksum, block.data.size())
                                      : seal_of(place, block.tag, block.data),
                       block.data});
   }
@@ -115,20 +115,39 @@ Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
   return encode_references(message);
 }
 
+// Which blocks `log` holds. One message names records of pieces, or else only others.
+std::vector<bool> held_by(const Origin::Log& log, const Parcel& parcel) {
+  const auto is_of_pieces = [&](uint32_t record) {
+    return !parcel.origin->records[record].sizes.empty();
+  };
+  const bool names_pieces =
+      std::ranges::any_of(parcel.blocks, [](const Block& block) { return is_packed(block.data); });
+  const auto holds = [&](uint32_t record) {
+    return log.holds[record] && is_of_pieces(record) == names_pieces;
+  };
+  std::vector<bool> held;
+  held.reserve(parcel.blocks.size());
+  for (const Block& block : parcel.blocks) {
+    const std::optional<Source>& source = block.source;
+    held.push_back(source && holds(source->record) && (!source->second || holds(*source->second)));
+  }
+  return held;
+}
+
+bool is_worth_naming(const Parcel& parcel, const std::vector<bool>& named) {
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < named.size(); ++i) bytes += named[i] ? parcel.blocks[i].data.size() : 0;
+  return bytes >= kLeastReferencedBytes &&
+         std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences);
+}
+
 // False if the copy must be sent by value after all.
 Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parcel) {
   Health& health = peers.health(transfer.node);
   const Origin::Log* log = parcel.origin ? parcel.origin->log_of(transfer.node) : nullptr;
   if (log == nullptr) co_return false;
-  std::vector<bool> named;
-  named.reserve(parcel.blocks.size());
-  for (const Block& block : parcel.blocks) {
-    const std::optional<Source>& source = block.source;
-    named.push_back(source && log->holds[source->record] &&
-                    (!source->second || log->holds[*source->second]));
-  }
-  while (peers.env().now() >= health.by_value_until &&
-         std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences)) {
+  std::vector<bool> named = held_by(*log, parcel);
+  while (peers.env().now() >= health.by_value_until && is_worth_naming(parcel, named)) {
     const pb::PoolDone answer =
         co_await send(peers, kWriteByReference, transfer, name_blocks(parcel, named), parcel);
     if (answer.log_is_full()) {
@@ -182,8 +201,9 @@ bool has_changed(const Block& block) {
 Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBlocks blocks,
                           const Origin* origin, MayLeave may_leave) {
   std::vector<std::optional<WriteQueue::Entry>> entries(nodes.size());
+  const uint64_t size = ceil_div(stored_bytes(*blocks), kBlockBytes);
   for (size_t i = 0; i < nodes.size(); ++i) {
-    entries[i].emplace(peers.health(nodes[i]).writing, peers.env(), transfer.count);
+    entries[i].emplace(peers.health(nodes[i]).writing, peers.env(), size);
   }
   const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
   const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;

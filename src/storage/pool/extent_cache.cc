@@ -23,9 +23,10 @@ bool is_blank(const Seal& seal) {
 
 }  // namespace
 
-ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes, Check check)
-    : arena_(env, capacity_bytes),
+ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes, Check check, Keeps keeps)
+    : arena_(env, capacity_bytes, keeps),
       check_(check),
+      keeps_(keeps),
       ring_slabs_(ceil_div(arena_.most_slabs(), kRingShare)),
       main_slabs_(arena_.most_slabs() - ring_slabs_) {}
 
@@ -81,8 +82,11 @@ ExtentCache::Gap ExtentCache::gap(Address address, uint32_t count) const {
   return {first - address.slot, (held_to >= end ? held_from : end) - first};
 }
 
-void ExtentCache::insert(Address address, ByteSpan seals, ByteSpan data, Favour favour) {
-  const auto count = static_cast<uint32_t>(seals.size() / sizeof(Seal));
+void ExtentCache::insert(Address address, const SealedRun& run, Favour favour) {
+  const uint32_t count = run.count();
+  const auto is_kept = [&](uint32_t i) {
+    return !is_blank(run.seal(i)) && (keeps_ == Keeps::kAny || !is_packed(run.block(i)));
+  };
   for (uint32_t from = 0; from < count;) {
     const std::span<const Entry> next = entries_from(address + from);
     if (!next.empty() && next.front().slot <= address.slot + from) {
@@ -91,22 +95,20 @@ void ExtentCache::insert(Address address, ByteSpan seals, ByteSpan data, Favour 
     }
     const uint32_t limit = next.empty() ? count : std::min(count, next.front().slot - address.slot);
     uint32_t to = from;
-    while (to < limit && !is_blank(load<Seal>(seals, to * sizeof(Seal)))) ++to;
-    add(address + from, seals.subspan(from * sizeof(Seal), (to - from) * sizeof(Seal)),
-        data.subspan(from * kBlockBytes, (to - from) * kBlockBytes), favour);
+    while (to < limit && is_kept(to)) ++to;
+    add(address + from, part_of(run, from, to - from), favour);
     from = std::max(to, from + 1);
   }
 }
 
-void ExtentCache::add(Address address, ByteSpan seals, ByteSpan data, Favour favour) {
-  while (!data.empty()) {
+void ExtentCache::add(Address address, const SealedRun& run, Favour favour) {
+  for (uint32_t done = 0; done < run.count();) {
     const Claim claim{favour, time_away(address)};
     Slab* slab = place_for(claim);
     const bool favoured = slab != nullptr && favour == Favour::kYes;
     if (slab == nullptr) slab = place_in_ring();
     if (slab == nullptr) return;
-    const auto count =
-        static_cast<uint8_t>(std::min(data.size() / kBlockBytes, size_t{slab->room()}));
+    const auto count = static_cast<uint8_t>(std::min(run.count() - done, slab->room()));
     append(*slab,
            {.segment = address.segment,
             .used_at = clock_ += count,
@@ -115,17 +117,16 @@ void ExtentCache::add(Address address, ByteSpan seals, ByteSpan data, Favour fav
             .count = count,
             .proven = claim.away.has_value(),
             .favoured = favoured},
-           seals.first(count * sizeof(Seal)), data.first(count * kBlockBytes));
+           part_of(run, done, count));
     address.slot += count;
-    seals = seals.subspan(count * sizeof(Seal));
-    data = data.subspan(count * kBlockBytes);
+    done += count;
   }
 }
 
-void ExtentCache::append(Slab& slab, Slab::Extent extent, ByteSpan seals, ByteSpan data) {
-  slab.put(extent.at, seals, data);
+void ExtentCache::append(Slab& slab, Slab::Extent extent, const SealedRun& run) {
+  slab.put(extent.at, run);
   Entries& entries = segments_[extent.segment];
-  held_blocks_ += extent.count;
+  held_bytes_ += run.data.size();
   if (extent.favoured) favoured_blocks_ += extent.count;
   const auto next = entry_of(entries, extent);
   if (next != entries.begin() && next[-1].end() == extent.slot && next[-1].slab == &slab) {
@@ -151,8 +152,14 @@ Slab* ExtentCache::place_for(const Claim& claim) {
   for (size_t left = std::min(main_slabs_, deserving ? kSlabsTriedForFavoured : kSlabsTried);
        left > 0; --left) {
     Slab& slab = *arena_.slabs()[main_hand_++ % main_slabs_];
-    uint32_t gain = slab.room();
-    for (const Slab::Extent& extent : slab.extents) gain += leaves(extent) ? extent.count : 0;
+    uint32_t staying = 0;
+    size_t staying_bytes = 0;
+    for (const Slab::Extent& extent : slab.extents) {
+      if (leaves(extent)) continue;
+      staying += extent.count;
+      staying_bytes += slab.bytes_in(extent);
+    }
+    const uint32_t gain = slab.room_beside(staying, staying_bytes);
     // What stays is moved up, which is not worth doing for a few blocks.
     if (4 * gain < slab.capacity || slab.is_lent()) continue;
     thin(slab, leaves);
@@ -186,12 +193,11 @@ void ExtentCache::thin(Slab& slab, absl::FunctionRef<bool(const Slab::Extent&)> 
   uint8_t at = 0;
   for (Slab::Extent extent : slab.extents) {
     if (leaves(extent)) {
-      if (!extent.forgotten) drop(extent);
+      if (!extent.forgotten) drop(slab, extent);
       continue;
     }
     if (extent.at != at) {
-      const SealedRun run = slab.lend(std::exchange(extent.at, at), extent.count);
-      slab.put(at, run.seals, run.data);
+      slab.put(at, slab.lend(std::exchange(extent.at, at), extent.count));
       entry_of(segments_.at(extent.segment), extent)->index = kept;
     }
     slab.extents[kept++] = extent;
@@ -200,11 +206,11 @@ void ExtentCache::thin(Slab& slab, absl::FunctionRef<bool(const Slab::Extent&)> 
   slab.extents.resize(kept);
 }
 
-void ExtentCache::drop(Slab::Extent& extent) {
+void ExtentCache::drop(const Slab& slab, Slab::Extent& extent) {
   const auto segment = segments_.find(extent.segment);
   segment->second.erase(entry_of(segment->second, extent));
   if (segment->second.empty()) segments_.erase(segment);
-  count_out(extent);
+  count_out(slab, extent);
 
   const uint32_t end = extent.slot + extent.count;
   for (uint32_t slot = extent.slot; slot < end;) {
@@ -223,8 +229,8 @@ void ExtentCache::drop(Slab::Extent& extent) {
   }
 }
 
-void ExtentCache::count_out(Slab::Extent& extent) {
-  held_blocks_ -= extent.count;
+void ExtentCache::count_out(const Slab& slab, Slab::Extent& extent) {
+  held_bytes_ -= slab.bytes_in(extent);
   if (extent.favoured) favoured_blocks_ -= extent.count;
   extent.forgotten = true;
 }
@@ -266,7 +272,7 @@ void ExtentCache::favour_none() {
 void ExtentCache::forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted) {
   absl::erase_if(segments_, [&](const auto& segment) {
     if (!unwanted(segment.first)) return false;
-    for (const Entry& entry : segment.second) count_out(entry.extent());
+    for (const Entry& entry : segment.second) count_out(*entry.slab, entry.extent());
     return true;
   });
 }

@@ -22,7 +22,8 @@ enum class Check : bool { kNo, kYes };
 class ExtentCache {
  public:
   // `capacity_bytes` includes the cache's own bookkeeping.
-  ExtentCache(Env& env, uint64_t capacity_bytes, Check check = Check::kNo);
+  ExtentCache(Env& env, uint64_t capacity_bytes, Check check = Check::kNo,
+              Keeps keeps = Keeps::kPlain);
 
   // Takes all its memory now, in the background.
   void commit_memory() { arena_.commit(); }
@@ -39,10 +40,12 @@ class ExtentCache {
   };
   Gap gap(Address address, uint32_t count) const;
 
-  // Copies the blocks that it lacks, apart from those with a seal of zeros.
-  void insert(Address address, ByteSpan seals, ByteSpan data, Favour favour = Favour::kNo);
-  void insert(Address address, const SealedRun& run, Favour favour = Favour::kNo) {
-    insert(address, run.seals, run.data, favour);
+  // Copies the blocks that it lacks, apart from those with a seal of zeros and those of a kind that
+  // it does not keep.
+  void insert(Address address, const SealedRun& run, Favour favour = Favour::kNo);
+  // One block.
+  void insert(Address address, ByteSpan seal, const Bytes& data) {
+    insert(address, {Bytes::copy(seal), data, bounds_of(1, [&](uint32_t) { return data.size(); })});
   }
   // Favours those of these blocks that it holds.
   void favour(Address address, uint32_t count);
@@ -50,7 +53,7 @@ class ExtentCache {
   void favour_none();
   void forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted);
 
-  uint64_t held_bytes() const { return held_blocks_ * kBlockBytes; }
+  uint64_t held_bytes() const { return held_bytes_; }
   uint64_t capacity_bytes() const { return capacity_blocks() * kBlockBytes; }
   // What it can still take of favoured blocks without displacing any such.
   uint64_t bytes_to_favour() const;
@@ -78,19 +81,20 @@ class ExtentCache {
   uint64_t capacity_blocks() const { return arena_.most_slabs() * arena_.slab_blocks(); }
   std::span<const Entry> entries_from(Address address) const;
   static Entries::iterator entry_of(Entries& entries, const Slab::Extent& extent);
-  void add(Address address, ByteSpan seals, ByteSpan data, Favour favour);
-  void append(Slab& slab, Slab::Extent extent, ByteSpan seals, ByteSpan data);
+  void add(Address address, const SealedRun& run, Favour favour);
+  void append(Slab& slab, Slab::Extent extent, const SealedRun& run);
   Slab* place_for(const Claim& claim);
   Slab* place_in_ring();
   bool yields(const Slab::Extent& extent, const Claim& claim) const;
   void thin(Slab& slab, absl::FunctionRef<bool(const Slab::Extent&)> leaves);
-  void drop(Slab::Extent& extent);
-  void count_out(Slab::Extent& extent);
+  void drop(const Slab& slab, Slab::Extent& extent);
+  void count_out(const Slab& slab, Slab::Extent& extent);
   Slab::Ghost* ghost(Address address, uint32_t& fingerprint);
   std::optional<uint64_t> time_away(Address address);
 
   Arena arena_;
   Check check_;
+  Keeps keeps_;
   absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
   size_t ring_slabs_;  // the arena's last
   size_t main_slabs_;  // its first
@@ -99,7 +103,7 @@ class ExtentCache {
   Slab* main_open_ = nullptr;
   Slab* ring_open_ = nullptr;
   uint64_t clock_ = 0;  // counts the blocks that were found or inserted
-  uint64_t held_blocks_ = 0;
+  uint64_t held_bytes_ = 0;
   uint64_t favoured_blocks_ = 0;
 };
 

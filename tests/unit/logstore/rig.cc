@@ -31,6 +31,18 @@ log::Record make_record(Name name, uint64_t bytes, bool recovery) {
   return {header, data};
 }
 
+log::Record make_pieces(Name name, uint64_t length, uint32_t packed_bytes) {
+  auto [header, data] = make_record(name, round_up(packed_bytes, kSectorBytes));
+  data = data.slice(0, packed_bytes);
+  header.kind = log::Kind::kPieces;
+  header.offset += kSectorBytes;
+  header.length = length;
+  header.packed_bytes = packed_bytes;
+  header.data_checksum = log::data_checksum_of(data);
+  log::seal(header);
+  return {header, data};
+}
+
 Rig::Rig(uint64_t log_bytes, uint64_t seed)
     : world(seed), options{.path = "log", .size_if_new = log_bytes, .node = kNode} {
   router_.on(log::kAcks, [this](const auto& /*from*/, const Bytes& message) {
@@ -136,6 +148,16 @@ void Rig::state_marks(const std::vector<Name>& marks) {
     mark.set_acknowledged(name.seq);
   }
   world.run(host, connection_->call(log::kRenew, request, 1min));
+}
+
+log::Record Rig::fetch_one(Name name) {
+  pb::FetchRequest request;
+  request.set_disk(name.disk);
+  pb::RecordName& asked = *request.add_records();
+  asked.set_epoch(name.epoch);
+  asked.set_seq(name.seq);
+  Bytes reply = world.run(host, connection_->call(log::kFetch, request, 1min));
+  return log::take_record(reply);
 }
 
 std::set<Name> Rig::fetch(DiskId disk, const std::set<Name>& names) {

@@ -24,6 +24,8 @@ struct Name {
 
 // The contents follow from the name. No bytes makes it a zeroing.
 log::Record make_record(Name name, uint64_t bytes, bool recovery = false);
+// A record of pieces, for a write that starts a sector into a block.
+log::Record make_pieces(Name name, uint64_t length, uint32_t packed_bytes);
 
 class Rig {
  public:
@@ -53,6 +55,7 @@ class Rig {
   void state_marks(const std::vector<Name>& marks);
   // The records that come back, each checked against what make_record() gives.
   std::set<Name> fetch(DiskId disk, const std::set<Name>& names);
+  log::Record fetch_one(Name name);
   static std::set<Name> names_in(const pb::SurveyReply& reply);
 
   // Records a disk in the metadata, with an open epoch on the node's present boot.

@@ -4,6 +4,7 @@
 
 #include "sim/world/world.h"
 #include "storage/pool/cached_reader.h"
+#include "unit/pool/contents.h"
 
 namespace millpond::pool {
 namespace {
@@ -74,6 +75,45 @@ TEST_F(ExtentCacheTest, GivesTheRightBlocksAndKeepsToItsSizeWhileSomeAreLent) {
     found = cache.find(place_of(block), count, runs);
   }
   EXPECT_GT(cache.held_bytes(), 13 * kMiB);
+}
+
+SealedRun packed_run_at(Address address, uint32_t count) {
+  SealedBlocks blocks;
+  for (uint32_t i = 0; i < count; ++i) {
+    const Bytes data = packed_content_of(address.segment.counter, address.slot + i);
+    blocks.push_back({seal_of(address + i, i, data), data});
+  }
+  return join_blocks(blocks);
+}
+
+TEST_F(ExtentCacheTest, KeepsNoPackedBlockUnlessItIsMadeTo) {
+  cache.insert(place_of(0), packed_run_at(place_of(0), 20));
+  EXPECT_EQ(cache.held_bytes(), kBlockBytes);
+}
+
+TEST_F(ExtentCacheTest, HoldsMorePackedBlocksThanPlainOnesAndGivesThemAsTheyCame) {
+  ExtentCache packed(world.process("node").env(), 4 * kMiB, Check::kNo, Keeps::kAny);
+  std::mt19937 random(1);
+  for (int i = 0; i < 6000; ++i) {
+    const Address address = place_of(random() % (i % 2 == 0 ? 600 : 6000) + i / 2000 * 1000);
+    const uint32_t count = std::min<uint32_t>(1 + random() % 12, 1024 - address.slot);
+    SealedRuns runs;
+    const bool is_hit = packed.find(address, count, runs) == count;
+    Address at = address;
+    for (const SealedRun& run : runs)
+      ASSERT_TRUE(is_intact(std::exchange(at, at + run.count()), run));
+    runs.clear();
+    if (!is_hit) packed.insert(address, packed_run_at(address, count));
+  }
+  uint64_t blocks = 0;
+  uint64_t bytes = 0;
+  for (uint32_t block = 0; block < 9000; ++block) {
+    SealedRuns runs;
+    blocks += packed.find(place_of(block), 1, runs);
+    bytes += runs.empty() ? 0 : runs[0].data.size();
+  }
+  EXPECT_EQ(bytes, packed.held_bytes());
+  EXPECT_GT(blocks, 4 * kMiB / kBlockBytes);
 }
 
 TEST_F(ExtentCacheTest, NamesTheRangeThatItLacks) {

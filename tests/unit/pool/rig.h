@@ -88,7 +88,7 @@ class Rig {
   Task<std::optional<Written>> try_write(uint32_t count, Purpose purpose = Purpose::kDestage) {
     Writer writer(client, next_, purpose);
     const uint64_t seed = world.random()();
-    const Written written{co_await writer.write(blocks_of(seed, count)), count, seed};
+    const Written written{co_await writer.write(blocks_of(seed, count, contents)), count, seed};
     if (!co_await commit(writer)) co_return std::nullopt;
     committed.push_back(written);
     co_return written;
@@ -192,6 +192,7 @@ class Rig {
   Duration repair_delay = 10s;
   bool caches_writes = false;  // which would hide most damage from reads
   bool host_hears_news = true;
+  Contents contents = content_of;
 
   sim::Process& host = world.process("host");
   rpc::Network network{host.env(), handshake};

@@ -99,6 +99,89 @@ class BorrowerTest : public testing::Test {
   TaskGroup tasks{env};
 };
 
+// Its fourth record has a piece for each of the blocks from 5, and its fifth another for block 5.
+class PiecesBorrowerTest : public BorrowerTest {
+ protected:
+  PiecesBorrowerTest() {
+    Rope pieces;
+    for (uint32_t slot = 0; slot < kCount; ++slot)
+      pieces.push_back(pool::packed_content_of(2, slot));
+    add_pieces(pieces);
+    add_pieces({pool::packed_content_of(3, 0).slice(0, 60)});
+    pieces[0] = flatten({pieces[0], pool::packed_content_of(3, 0).slice(0, 60)});
+    named = {.disk = 7, .records = {logged[3], logged[4]}};
+    for (uint32_t slot = 0; slot < kCount; ++slot) {
+      named.slots.push_back(
+          {pool::Source{0}, {seal_of(kName.address(slot), 5 + slot, pieces[slot]), pieces[slot]}});
+    }
+    named.slots[0].source->second = 1;
+    named.slots[7].source = named.slots[9].source = std::nullopt;
+  }
+
+  void add_pieces(const Rope& pieces) {
+    const Bytes all = flatten(pieces);
+    add_record(5 * kBlockBytes, flatten({all, Bytes::zeros(-all.size() % kSectorBytes)}));
+    logged.back().parts.clear();
+    for (const Bytes& piece : pieces) {
+      logged.back().parts.push_back(checksum(piece));
+      logged.back().sizes.push_back(piece.size());
+    }
+    logstore::Entry entry = *index.find(7, 1, logged.size());
+    entry.pieces = 1;
+    entry.packed_sectors = std::exchange(entry.length, pieces.size() * kBlockBytes) / kSectorBytes;
+    index.add({.disk = 7, .epoch = 1, .entry = entry});
+  }
+  void expect_whole(Store& holder) {
+    const auto blocks = run(holder.read(kName.address(), kCount));
+    for (uint32_t slot = 0; slot < kCount; ++slot) {
+      EXPECT_EQ(blocks->at(slot).data, named.slots[slot].block.data) << slot;
+    }
+  }
+
+  pool::ByReference named;
+};
+
+TEST_F(PiecesBorrowerTest, CountsAsItsSettledSizeBeforeAndAfterAStartAndSettling) {
+  ASSERT_TRUE(put(named)->lacking().empty());
+  EXPECT_EQ(process.drive("log").counts().reads, 0);
+  expect_whole(*store);
+  const uint64_t used = store->used_bytes();
+  EXPECT_LT(used, kCount * kBlockBytes);
+  process.cut_power();
+  process.restore_power();
+  const auto again = run(Store::open(env, "pool", 16 * kMiB));
+  again->read_log_through(run(env.open("log", 17 * kMiB)));
+  EXPECT_EQ(again->pins(), store->pins());
+  EXPECT_EQ(again->used_bytes(), used);
+  EXPECT_EQ(again->describe(kName).bytes(), used);
+  run(again->put(
+      {.name = kName, .blocks = *run(again->read(kName.address(), kCount)), .replace = true}));
+  world.run_for(100ms);
+  expect_whole(*again);
+  EXPECT_EQ(again->unsettled_bytes(), 0);
+  EXPECT_EQ(again->used_bytes(), used);
+  EXPECT_EQ(again->groups().at(1).bytes, used);
+}
+
+TEST_F(PiecesBorrowerTest, TakesNoPiecesButThoseThatWereLogged) {
+  pool::ByReference swapped = named;
+  std::swap(swapped.records[0].parts[3], swapped.records[0].parts[4]);
+  std::swap(swapped.records[0].sizes[3], swapped.records[0].sizes[4]);
+  for (const uint32_t slot : {3, 4}) {
+    swapped.slots[slot].block.seal =
+        seal_of(kName.address(slot), 5 + slot, named.slots[7 - slot].block.data);
+  }
+  EXPECT_EQ(put(swapped)->lacking_size(), kCount - 2);
+  EXPECT_EQ(space.pinned_bytes(), 0);
+}
+
+TEST_F(PiecesBorrowerTest, LacksBlocksThatAreNotTheHosts) {
+  named.slots[0].source->second.reset();
+  EXPECT_EQ(put(named)->lacking_size(), kCount - 2);
+  named.slots[2].source->second = 1;
+  EXPECT_THAT(put(named)->lacking(), testing::ElementsAre(2));
+}
+
 TEST_F(BorrowerTest, SealsBlocksThatItNeverRead) {
   ASSERT_TRUE(put(message())->lacking().empty());
   EXPECT_EQ(process.drive("log").counts().reads, 0);

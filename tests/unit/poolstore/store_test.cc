@@ -10,9 +10,9 @@ namespace {
 
 Name name_of(uint32_t number, GroupId group = 1) { return {group, {1, 1, number}}; }
 
-NewSegment segment(Name name, uint32_t count) {
+NewSegment segment(Name name, uint32_t count, pool::Contents contents = pool::content_of) {
   NewSegment made{.name = name, .group_version = 1};
-  for (pool::Block& block : pool::blocks_of(name.segment.counter, count)) {
+  for (pool::Block& block : pool::blocks_of(name.segment.counter, count, contents)) {
     const pool::Address address = name.address(static_cast<uint32_t>(block.tag));
     made.blocks.push_back({seal_of(address, block.tag, block.data), block.data});
   }
@@ -37,12 +37,12 @@ struct Machine {
     store.reset();
   }
   Result<> put(uint32_t number, uint32_t count) {
-    return run(attempt(store->put(segment(name_of(number), count))));
+    return run(attempt(store->put(segment(name_of(number), count, contents))));
   }
   bool holds(uint32_t number, uint32_t count) {
     const auto blocks = run(store->read(name_of(number).address(), count));
     for (uint32_t slot = 0; blocks && slot < count; ++slot) {
-      if ((*blocks)[slot].data != pool::content_of(number, slot)) return false;
+      if ((*blocks)[slot].data != contents(number, slot)) return false;
     }
     return blocks.has_value();
   }
@@ -55,6 +55,7 @@ struct Machine {
   sim::Process& process = world.process("node");
   sim::Drive& drive = process.drive("pool");
   std::unique_ptr<Store> store;
+  pool::Contents contents = pool::content_of;
 };
 
 class StoreTest : public testing::Test, protected Machine {
@@ -73,6 +74,80 @@ TEST_F(StoreTest, KeepsItsIdAndSegmentsAcrossARestart) {
   EXPECT_TRUE(holds(1, 1) && holds(2, 1024));
   EXPECT_FALSE(holds(3, 5));
   EXPECT_EQ(store->used_bytes(), used);
+}
+
+class PackedStoreTest : public StoreTest {
+ protected:
+  PackedStoreTest() { contents = pool::packed_content_of; }
+
+  uint32_t version() { return load<Superblock>(drive.peek(0, kBlockBytes)).version; }
+};
+
+TEST_F(PackedStoreTest, ASegmentTakesOnlyItsStoredBytes) {
+  uint64_t blocks = 0;
+  for (const uint32_t count : {1, 2, 1024}) {
+    ASSERT_TRUE(put(count, count));
+    blocks +=
+        ceil_div(16 * count + stored_bytes(pool::blocks_of(count, count, contents)), kBlockBytes);
+  }
+  EXPECT_EQ(store->used_bytes(), blocks * kBlockBytes);
+  open();
+  EXPECT_TRUE(holds(1, 1) && holds(2, 2) && holds(1024, 1024));
+  EXPECT_EQ(store->groups().at(1).bytes, blocks * kBlockBytes);
+  EXPECT_FALSE(store->describe(name_of(2)).has_plain_blocks());
+  EXPECT_TRUE(store->describe(name_of(1024)).has_plain_blocks());
+  run(store->erase({name_of(1), name_of(2), name_of(1024)}));
+  EXPECT_EQ(store->used_bytes() + store->groups().at(1).bytes, 0);
+}
+
+TEST_F(PackedStoreTest, KeepsOutOlderProgramsFromItsFirstPackedSegment) {
+  run(store->put(segment(name_of(1), 5)));
+  EXPECT_EQ(version(), 3);
+  ASSERT_TRUE(put(2, 5));
+  open();
+  run(store->join_cluster(5));
+  EXPECT_EQ(version(), 4);
+}
+
+TEST_F(PackedStoreTest, AFlippedBitInItsTableCostsTwoBlocksAtMost) {
+  constexpr uint32_t kCount = 20;
+  ASSERT_TRUE(put(1, kCount));
+  const uint64_t table = store->locate(name_of(1))->runs[0].first * kBlockBytes;
+  for (uint64_t at = table; at < table + table_bytes(Form::kPacked, kCount); ++at) {
+    drive.flip_bit(at);
+    const pool::SealedBlocks blocks = *run(store->read(name_of(1).address(), kCount));
+    int bad = 0;
+    for (uint32_t slot = 0; slot < kCount; ++slot) {
+      bad += blocks[slot].data.empty() ? 1 : 0;
+      EXPECT_TRUE(blocks[slot].data.empty() || blocks[slot].data == contents(1, slot));
+    }
+    EXPECT_THAT(bad, testing::AnyOf(1, 2));
+    drive.flip_bit(at);
+  }
+}
+
+TEST_F(PackedStoreTest, ASegmentThatLacksAnEntryIsDropped) {
+  std::vector<Name> odd;
+  for (uint32_t number = 1; run(attempt(store->put(segment(name_of(number), 15)))); ++number) {
+    if (number % 2 == 1) odd.push_back(name_of(number));
+  }
+  run(store->erase(odd));
+  ASSERT_TRUE(put(0, 300));
+  open();
+  ASSERT_TRUE(holds(0, 300));
+  const size_t parts = ceil_div(store->locate(name_of(0))->runs.size(), kRunsPerEntry);
+  ASSERT_GE(parts, 3);
+  const sim::Drive::Image whole = drive.save();
+  for (size_t part = 0; part < parts; ++part) {
+    close();
+    drive.restore(whole);
+    for (uint64_t at = 0; at < index_block(8, 0) * kBlockBytes; at += sizeof(Entry)) {
+      const auto entry = load<Entry>(drive.peek(at, sizeof(Entry)));
+      if (entry.blocks == 300 && entry.part == part) drive.flip_bit(at);
+    }
+    open();
+    EXPECT_EQ(store->blocks_in(name_of(0)), 0) << part;
+  }
 }
 
 TEST(Store, FormatsAndOpensTerabytesWithLittleIo) {

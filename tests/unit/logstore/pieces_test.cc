@@ -1,0 +1,51 @@
+// Records of pieces in a node's log.
+#include "rig.h"
+
+namespace millpond::logstore {
+namespace {
+
+TEST(Pieces, ComeBackPaddedAfterARestartAtEverySize) {
+  Rig rig;
+  rig.start();
+  const std::vector<log::Record> records{
+      make_pieces({.seq = 1}, kSectorBytes, 44), make_pieces({.seq = 2}, kBlockBytes, 1024),
+      make_pieces({.seq = 3}, log::kMaxRecordBytes, 65 * log::kMostPieceBytes),
+      make_pieces({.seq = 4}, kBlockBytes, 4184)};
+  for (const log::Record& record : records) {
+    ASSERT_EQ(rig.append_record(record), log::Verdict::kDurable);
+  }
+  rig.restart();
+  const auto surveyed = load_all<log::RecordHeader>(bytes_in(rig.survey(1).headers()));
+  ASSERT_EQ(surveyed.size(), records.size());
+  for (const auto& [sent, data] : records) {
+    const log::Record back = rig.fetch_one({.seq = sent.seq});
+    EXPECT_EQ(back.header.kind, log::Kind::kPieces);
+    EXPECT_EQ(back.header.length, sent.length);
+    EXPECT_EQ(back.header.data_checksum, sent.data_checksum);
+    EXPECT_EQ(back.header.header_checksum, surveyed[sent.seq - 1].header_checksum);
+    EXPECT_EQ(back.data, flatten({data, Bytes::zeros(-data.size() % kSectorBytes)}));
+  }
+}
+
+TEST(Pieces, OlderProgramsAreKeptOutFromTheFirst) {
+  Rig rig;
+  const auto version = [&] { return load<uint32_t>(rig.drive().peek(16, 4)); };
+  rig.start();
+  rig.append({.seq = 1});
+  EXPECT_EQ(version(), 3);
+  rig.append_record(make_pieces({.seq = 2}, kBlockBytes, 100));
+  rig.restart();
+  EXPECT_EQ(version(), 4);
+}
+
+TEST(Pieces, OweThePoolTheirOwnSizeAndAWholeBlockForEachPartOfOne) {
+  Rig rig;
+  rig.start();
+  rig.append_record(make_pieces({}, 64 * kKiB, 8 * kKiB));
+  const uint64_t debt = rig.report().debt_bytes() - admission::kPoolBytesPerDestage;
+  EXPECT_GE(debt, 8 * kKiB + 2 * pool::kMostStoredBytes);
+  EXPECT_LE(debt, 20 * kKiB);
+}
+
+}  // namespace
+}  // namespace millpond::logstore
