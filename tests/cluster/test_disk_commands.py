@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shlex
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -110,6 +111,28 @@ def test_qemu_takes_the_printed_arguments(shared_cluster: Cluster) -> None:
 
     disk = ElementTree.fromstring(cluster.cli("disk", "attach", "vm-1", "--libvirt").stdout)
     assert disk.findall("source[@name='vm-1']/host")[0].get("socket") == cluster.socket("host0")
+
+
+def test_a_new_device_has_no_write_cache_and_sends_one_request_for_a_write(
+    shared_cluster: Cluster,
+) -> None:
+    cluster = shared_cluster
+    cluster.create("uncached")
+    arguments = cluster.cli("disk", "attach", "uncached", "--host", "host0", "--qemu").stdout
+    write = 'qemu-io -d millpond0-device/virtio-backend "{}"\n'.format
+    qemu = run(
+        *["qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio"],
+        *["-trace", "nbd_send_request", *shlex.split(arguments)],
+        input=write("write 0 4k") + write("write -z 4k 4k") + write("read 0 4k") + "info block\nq\n",
+    )
+    assert "writethrough" in qemu.stdout
+    sent = re.findall(r"type = \d+ \((.*)\)", qemu.stderr)
+    assert sent[sent.index("write") :][:3] == ["write", "write zeroes", "read"]
+
+    disk = ElementTree.fromstring(cluster.cli("disk", "attach", "uncached", "--libvirt").stdout)
+    assert disk.findall("driver")[0].get("cache") == "directsync"
+    incoming = cluster.cli("disk", "migrate", "uncached", "--to", "host1", "--qemu").stdout
+    assert "virtio-blk" in incoming and "write-cache" not in incoming
 
 
 @pytest.mark.parametrize("version,reconnects", [

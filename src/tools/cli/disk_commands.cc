@@ -108,8 +108,8 @@ struct AttachArguments {
 };
 
 // How to reach each disk.
-void print_directions(const Context& context, const pb::Outcomes& outcomes, bool qemu,
-                      bool libvirt) {
+void print_directions(const Context& context, const pb::Outcomes& outcomes, bool qemu, bool libvirt,
+                      Start start) {
   Json json = Json::array();
   size_t index = 0;
   // QEMU would start with the others, since `$(...)` loses the status.
@@ -125,7 +125,7 @@ void print_directions(const Context& context, const pb::Outcomes& outcomes, bool
                                          {"socket", disk.socket},
                                          {"uri", outcome.uri()}});
     std::string text = outcome.uri();
-    if (qemu) entry["qemu"] = text = qemu_arguments(disk, index++);
+    if (qemu) entry["qemu"] = text = qemu_arguments(disk, index++, start);
     if (libvirt) entry["libvirt"] = text = libvirt_xml(disk, index++);
     if (!context.json) fmt::print("{}\n", text);
   }
@@ -150,7 +150,7 @@ void attach(Context& context, AttachArguments& arguments) {
     libvirt::attach_to_running(config, arguments.vm,
                                {.name = outcome.name(), .socket = outcome.socket()});
   }
-  print_directions(context, outcomes, arguments.qemu, arguments.libvirt);
+  print_directions(context, outcomes, arguments.qemu, arguments.libvirt, Start::kNew);
 }
 
 void add_attach(CLI::App& family, Context& context) {
@@ -222,7 +222,8 @@ void add_migrate(CLI::App& family, Context& context) {
     const pb::Outcomes outcomes =
         call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
     if (cancel) return print_outcomes(outcomes, context.json);
-    print_directions(context, with_directions(context, request, outcomes), qemu, false);
+    print_directions(context, with_directions(context, request, outcomes), qemu, false,
+                     Start::kIncoming);
   });
 }
 

@@ -39,20 +39,20 @@ bool libvirt_can_wait() {
 
 }  // namespace
 
-std::string qemu_arguments(const Attachment& disk, size_t index) {
+std::string qemu_arguments(const Attachment& disk, size_t index, Start start) {
   const std::string node = fmt::format("millpond{}", index);
   const std::string blockdev = fmt::format(
       "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},{}",
       node, absl::StrReplaceAll(disk.socket, {{",", ",,"}}), disk.name, kReconnectSeconds,
       disk.name.contains('@') ? "read-only=on" : "discard=unmap");
-  return fmt::format("-blockdev {0} -device virtio-blk-pci,drive={1},id={1}-device",
-                     shell_word(blockdev), node);
+  return fmt::format("-blockdev {0} -device virtio-blk-pci,drive={1},id={1}-device{2}",
+                     shell_word(blockdev), node, start == Start::kNew ? ",write-cache=off" : "");
 }
 
 std::string libvirt_xml(const Attachment& disk, size_t index) {
   static const bool waits = libvirt_can_wait();
   return fmt::format(R"(<disk type='network' device='disk'>
-  <driver name='qemu' type='raw' cache='none' discard='unmap'{}/>
+  <driver name='qemu' type='raw' cache='directsync' discard='unmap'{}/>
   <source protocol='nbd' name='{}'>
     <host transport='unix' socket='{}'/>{}
   </source>

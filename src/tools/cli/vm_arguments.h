@@ -2,6 +2,7 @@
 // restarts, where by default they would fail the guest's requests at once.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 namespace millpond::cli {
@@ -11,8 +12,13 @@ struct Attachment {
   std::string socket;
 };
 
+// Every write is durable already, so a new device has no write cache, and its guest sends no
+// flushes. A migration's source may have been started with one, and its destination must offer all
+// that the guest has accepted.
+enum class Start : uint8_t { kNew, kIncoming };
+
 // `index` tells a VM's disks apart, from zero.
-std::string qemu_arguments(const Attachment& disk, size_t index);
+std::string qemu_arguments(const Attachment& disk, size_t index, Start start);
 // Unless this machine's libvirt can have QEMU wait, the VM pauses, for `libvirt resume` to find.
 std::string libvirt_xml(const Attachment& disk, size_t index);
 
