@@ -7,8 +7,12 @@ constexpr Duration kAppendTimeout = 3s;
 
 }  // namespace
 
-Line::Line(rpc::Network& network, SessionId session, Events events)
-    : network_(network), session_(session), events_(std::move(events)), tasks_(env()) {
+Line::Line(rpc::Network& network, SessionId session, Ticks ticks, Events events)
+    : network_(network),
+      session_(session),
+      ticks_(ticks),
+      events_(std::move(events)),
+      tasks_(env()) {
   router_.on(log::kAcks, [this](const auto& /*from*/, const Bytes& acks) { on_acks(acks); });
   router_.on(log::kDestageWanted, [this](const auto& /*from*/, const pb::DestageWanted& wanted) {
     for (const DiskId disk : wanted.disks()) events_.destage_wanted(disk);
@@ -47,7 +51,7 @@ Task<> Line::watch_connection() {
       here.set_session(session_);
       connection_->notify(log::kStillHere, here);
     }
-    co_await env().sleep_until(next_renewal(env().now()));
+    co_await env().sleep_until(ticks_.next(env().now(), kRenewEvery));
   }
 }
 

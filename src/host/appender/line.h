@@ -8,6 +8,7 @@
 #include <string>
 
 #include "protocol/log/protocol.h"
+#include "runtime/base/timing.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
@@ -15,11 +16,6 @@ namespace millpond::appender {
 
 inline constexpr Duration kRenewEvery = 200ms;
 inline constexpr Duration kReconnectPause = 100ms;
-
-// All of a host's periodic work falls on the same instants, and so shares its wake-ups.
-inline Time next_renewal(Time now) {
-  return now - now.time_since_epoch() % kRenewEvery + kRenewEvery;
-}
 
 class Line {
  public:
@@ -31,7 +27,7 @@ class Line {
     std::function<void()> reconnected;
   };
 
-  Line(rpc::Network& network, SessionId session, Events events);
+  Line(rpc::Network& network, SessionId session, Ticks ticks, Events events);
   ~Line();
 
   bool connected() const { return connection_ && connection_->is_open(); }
@@ -55,6 +51,7 @@ class Line {
 
   rpc::Network& network_;
   const SessionId session_;
+  const Ticks ticks_;
   const Events events_;
   rpc::Router router_;
   std::shared_ptr<rpc::Connection> connection_;

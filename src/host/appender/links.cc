@@ -49,7 +49,10 @@ bool same_members(const LogSet& a, const LogSet& b) {
 
 Links::Links(rpc::Network& network, cluster::Directory& directory, const std::string& host,
              SessionId session)
-    : shared_{.network = network, .directory = directory, .session = session},
+    : shared_{.network = network,
+              .directory = directory,
+              .session = session,
+              .ticks = Ticks(checksum(bytes_in(host)))},
       rank_seed_(checksum(bytes_in(host))),
       tasks_(network.env()) {
   tasks_.spawn(keep_choosing());
@@ -124,7 +127,7 @@ Task<> Links::keep_choosing() {
     shared_.window.note_time(env().now(), appending_.queued());
     choose();
     std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
-    co_await shared_.news.wait_until(next_renewal(env().now()));
+    co_await shared_.news.wait_until(shared_.ticks.next(env().now(), kRenewEvery));
   }
 }
 

@@ -30,7 +30,7 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
     : shared_(shared),
       node_(node),
       created_(env().now()),
-      line_(shared.network, shared.session, events([this] { on_reconnect(); })),
+      line_(shared.network, shared.session, shared.ticks, events([this] { on_reconnect(); })),
       tasks_(env()) {
   tasks_.spawn(keep_renewing());
 }
@@ -91,7 +91,7 @@ void NodeLink::note_copy(Time now, Duration took, Duration rival) {
 bool NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed, bool is_light) {
   if (is_light && !express_) {
     // Its first connection has lost nothing, and must not make every disk send its records again.
-    express_.emplace(shared_.network, shared_.session, events([this] {
+    express_.emplace(shared_.network, shared_.session, shared_.ticks, events([this] {
                        if (!express_->connected()) on_reconnect();
                      }));
   }
@@ -118,7 +118,7 @@ Task<> NodeLink::keep_renewing() {
       if (!alive()) shared_.credits.set_grant(node_, {});
       co_await env().sleep(kReconnectPause);
     } else if (!renewal_wanted_) {
-      co_await renewal_due_.wait_until(next_renewal(env().now()));
+      co_await renewal_due_.wait_until(shared_.ticks.next(env().now(), kRenewEvery));
     }
   }
 }

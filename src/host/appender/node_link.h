@@ -29,6 +29,7 @@ class NodeLink {
     rpc::Network& network;
     cluster::Directory& directory;
     SessionId session;
+    Ticks ticks;
     admission::Credits credits{network.env()};
     Tenants tenants;
     Window window;

@@ -94,7 +94,7 @@ Lookout::Lookout(rpc::Network& network, Directory& directory, const std::string&
 }
 
 Task<> Lookout::run() {
-  for (;; co_await env_.sleep_until(next_multiple(env_.now(), kLookInterval))) {
+  for (;; co_await env_.sleep_until(Ticks(rank_seed_).next(env_.now(), kLookInterval))) {
     if (std::exchange(edition_, directory_.edition()) != directory_.edition()) choose();
     note_suspects();
     judge();
@@ -197,7 +197,7 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
     if (answered) watch.answers.push_back({now, now - asked});
     if (watch.hurried) probe("cluster.probe_hurried");
     const Duration hurried = std::min(hurried_ * kHurriedInterval, kLookInterval);
-    co_await env_.sleep_until(next_multiple(now, watch.hurried ? hurried : kLookInterval));
+    co_await env_.sleep_until(Ticks(rank_seed_).next(now, watch.hurried ? hurried : kLookInterval));
   }
   // The node may come back to the directory before this watch is dropped.
   watch.boot.clear();

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "runtime/base/timing.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "sim/world/world.h"
@@ -201,6 +202,19 @@ TEST_F(IoTest, ComputeGivesAResultOrAnError) {
   EXPECT_EQ(run(compute(env, [] { return 7; })).value(), 7);
   EXPECT_EQ(run(compute(env, []() -> int { throw Error(Code::kIo, "broken"); })).error().code(),
             Code::kIo);
+}
+
+TEST(Ticks, HostsWithOneClockDoNotWakeTogether) {
+  const Time now = Time() + 5h;
+  std::map<int64_t, int> in_millisecond;
+  for (uint64_t host = 0; host < 40; ++host) {
+    const Ticks ticks(host);
+    const Time tick = ticks.next(now, 200ms);
+    EXPECT_TRUE(tick > now && tick <= now + 200ms);
+    EXPECT_EQ(ticks.next(tick, 200ms), tick + 200ms);
+    EXPECT_EQ((ticks.next(now, 400ms) - tick) % 200ms, 0ms);
+    EXPECT_LE(++in_millisecond[(tick - now) / 1ms], 3);
+  }
 }
 
 }  // namespace
