@@ -1,4 +1,4 @@
-// Thousands of light desktops for bench/whole_site/run, which check every byte that they read.
+// Thousands of light desktops for bench/whole-site, which check every byte that they read.
 // Takes the cluster's configuration file, and answers each line of JSON with another.
 #include <poll.h>
 #include <unistd.h>

@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any, Iterable
 
 from scratch_cluster import wait_until
-from servers import RACKS, Server, Site, tied
+
+from .servers import RACKS, Server, Site, tied
 
 TAKEN_OVER = re.compile(r"(?:taking|took) over disk (desk[^\s:]+)")
 

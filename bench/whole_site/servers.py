@@ -18,9 +18,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable
 
-from machines import Machine, Network
 from procfs import task
 from scratch_cluster import wait_until
+
+from .machines import Machine, Network
 
 RACKS = 4
 REPAIR_DELAY = 12

@@ -10,15 +10,15 @@ import time
 from collections import Counter
 from typing import Callable, Iterator
 
-from desktops import Desktops
-from servers import Server, Site, kill, send
+from .desktops import Desktops
+from .servers import Server, Site, kill, send
 
 Rows = Iterator[tuple[str, str]]
 
 RATE = 0.15  # requests a second, of each desktop
 # Hosts make their idle connections one by one.
 SECONDS_TO_CONNECT_TO_A_NODE = 0.45
-PATIENCE = 90
+PATIENCE = 45
 
 
 def now() -> float:

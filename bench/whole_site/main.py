@@ -1,7 +1,6 @@
-#!/usr/bin/python3
 """A whole site's processes on this machine, under failures, with clients that check every byte.
 
-    sudo bench/whole_site/run --size 0.2 status join rack-killed
+    sudo bench/whole-site --size 0.2 status join rack-killed
 
 At size 1 it has 40 nodes, 400 hosts and 12,000 disks, and wants 32 cores and 40 GiB of memory.
 Its files are under $TMPDIR. The trials run in the order given, on a new site after each lost rack.
@@ -12,16 +11,15 @@ import os
 import resource
 import shutil
 import signal
-import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).parents[1]))
-from desktops import Desktops  # noqa: E402
-from scratch_cluster import BUILD  # noqa: E402
-from servers import RACKS, Site, kill  # noqa: E402
-from trials import TRIALS, Rows, opening  # noqa: E402
+from scratch_cluster import BUILD
+
+from .desktops import Desktops
+from .servers import RACKS, Site, kill
+from .trials import TRIALS, Rows, opening
 
 
 def run_site(options: argparse.Namespace, trials: list[str]) -> Rows:

@@ -1,0 +1,1 @@
+"""A whole site on one machine. bench/whole-site runs it."""
