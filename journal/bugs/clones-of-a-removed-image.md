@@ -9,18 +9,25 @@ image was made again under the name, old and new clones showed one parent.
 name until another snapshot takes it, and is then null. Making it null at once would hide those clones from a program that looks
 for them in order to give them a new image.
 
-**The reset is still refused.** The first plan was to reset onto the clone's `origin_layer`, on the guess that a clone keeps its
-image's layers. It does not. Within seconds the cleaner turns into zeros every block that all clones have overwritten, and merges
-the layer into a last child. `test_a_deleted_image_shrinks_under_its_clones_and_goes_with_the_last` sees 16 MiB become 4. Such a
-reset would give zeros in place of the image, with exit 0.
+**Two promises conflict.** `docs/cleaning.md` says that what all clones of a removed image have overwritten is freed within seconds, and a reset needs
+just those blocks. `test_a_deleted_image_shrinks_under_its_clones_and_goes_with_the_last` sees 16 MiB become 4. The first plan, to reset onto the
+clone's `origin_layer` whatever had become of it, would have given zeros with exit 0. So at first `snapshot rm` only warned.
 
-| Way | Why not |
+| Way | Verdict |
 |---|---|
-| Keep an image whole while any clone names it | Removing it would free nothing, against the promise in `docs/cleaning.md`. Keeping the snapshot does just that already |
-| Reset while the cleaner has not touched the layer | Desktops overwrite the same blocks, so it would work in a test and fail on a site |
-| Refuse `snapshot rm` without `--force` | It breaks every program that removes an image under its clones, which the manual promises |
+| Keep the image as a snapshot of no disk while any clone names it, with a flag to free it | Drafted, not run. A removal would free nothing, which weakens that promise. Keeping the snapshot does the same already |
+| Refuse `snapshot rm` without `--force` | It breaks every program that removes an image under its clones |
+| **Reset for as long as the image is whole** | Built. It is all that can be had with both promises |
 
-So `snapshot rm` warns, with the number of clones, and the manual says to keep an image while desktops are reset to it. The count is
-the one that managers keep for images, which reads only the disks that have changed.
+**Fix, of the reset.** The removal of a snapshot with clones marks its layer with `whole_size`, and a reset commits only if that mark still stands. Such a layer is not
+merged into a last child, and the cleaner clears the mark when it first finds something to free, there or in a nameless ancestor.
 
-**Test.** `test_a_removed_image_is_told_from_the_next_of_its_name`, `Images.ARemovedSnapshotIsAnImageUntilOneCloneIsLeft`.
+It clears the mark *instead of* freeing. The cleaner's orders rest on "what is unread stays so", which a reset makes false. An order that
+cleared the mark in its own commit would still turn into zeros what a reset had begun to read since the census. So the freeing waits for a census that shows no mark.
+Older cleaners know nothing of this, so no mark is set below `kRacksLevel`.
+
+**What is left.** Once every clone has overwritten some one block, the reset is refused, with the cause and the way out. One unused or freshly reset clone keeps the image whole.
+The same refusal meets an image that was removed by an earlier release, or while its last writes were in the log.
+
+**Tests.** `RemovedImages.*`, `test_a_clone_is_reset_to_a_removed_image_until_some_of_that_is_freed`, `test_a_removed_image_is_told_from_the_next_of_its_name`,
+`Images.ARemovedSnapshotIsAnImageUntilOneCloneIsLeft`.

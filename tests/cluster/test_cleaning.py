@@ -130,6 +130,27 @@ def test_a_deleted_image_shrinks_under_its_clones_and_goes_with_the_last(cluster
     wait_until(lambda: used(cluster) == 0, "an empty pool")
 
 
+def test_a_clone_is_reset_to_a_removed_image_until_some_of_that_is_freed(cluster: Cluster) -> None:
+    image = Disk.filled(cluster, "image", 16 * MIB)
+    golden = image.snapshot("v1")
+    clones = [golden.clone(name) for name in ("a", "b")]
+    golden.remove()
+    image.remove()
+    hidden = image.some_blocks(0.75)
+    for clone in clones * 2:
+        Disk(cluster, clone.name, image.contents).scatter(hidden, trim=True)
+        clone.destage()
+        cluster.cli("disk", "reset", clone.name)
+        clone.verify()
+
+    for clone in clones:
+        clone.scatter(hidden, trim=True)
+        clone.destage()
+    wait_for_space(cluster, 4 * MIB)
+    assert "may have been freed: name a snapshot" in cluster.refused("disk", "reset", "a")
+    clones[0].verify()
+
+
 def test_a_hundred_clones_outlive_their_image(cluster: Cluster) -> None:
     image = Disk.filled(cluster, "image", MIB)
     golden = image.snapshot("v1")

@@ -252,7 +252,8 @@ def test_a_removed_image_is_told_from_the_next_of_its_name(shared_cluster: Clust
     cluster.cli("clone", "remade@v2", "fresh")
     assert (parents("stale"), parents("fresh")) == ((None, "remade@v2"), ("remade@v2", None))
     assert "remade@v2 (removed)" in cluster.cli("disk", "ls", "stale").stdout
-    assert "--to" in cluster.refused("disk", "reset", "stale")
+    cluster.cli("disk", "reset", "stale")
+    assert parents("stale") == (None, "remade@v2")
     cluster.cli("disk", "reset", "stale", "--to", "remade@v2")
     assert parents("stale") == ("remade@v2", None)
 

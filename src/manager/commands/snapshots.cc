@@ -2,6 +2,7 @@
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/orders.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/wording.h"
 
@@ -67,7 +68,8 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
 }
 
 // The mark of a temporary that another command removes is left to the reaper.
-Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by) {
+Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by,
+                      bool has_clones) {
   meta::Reader reader(context.meta);
   const std::optional<Revision> revision = co_await revision_of(reader, snapshot);
   if (!revision) co_return true;
@@ -75,17 +77,16 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t m
   transaction.expect(key_of(snapshot), *revision);
   transaction.erase(key_of(snapshot));
   if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
+  // An earlier release's cleaner would free its blocks and leave the mark.
+  if (has_clones && context.overview.directory().view().level() >= cluster::kRacksLevel) {
+    auto [layer, layer_revision] = co_await read_layer(reader, snapshot.layer());
+    layer.set_whole_size(snapshot.size());
+    if (layer.disk() == 0) {
+      transaction.expect(meta::layers() / layer.id(), layer_revision);
+      transaction.put(meta::layers() / layer.id(), layer);
+    }
+  }
   co_return (co_await transaction.commit()).has_value();
-}
-
-// The cleaner is about to free what none of its clones reads, so none can go back to it.
-Task<> warn_of_clones(Context& context, const Target& target, Time since, pb::Outcome& outcome) {
-  const Result<int> clones = co_await attempt(with_timeout(
-      context.env(), kOperatorPatience, context.count_clones(target.snapshot.layer(), since)));
-  if (clones.value_or(0) == 0) co_return;
-  outcome.set_warning(fmt::format(
-      "{} had {}. No data is lost, but `disk reset` now needs another snapshot, with --to",
-      target.path, count_text(*clones, "clone")));
 }
 
 Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks,
@@ -94,9 +95,37 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
     throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
                 target.path);
   }
-  co_await converge(context, [&] { return try_remove(context, target.snapshot, made_by); });
+  int clones = 0;
+  if (made_by == 0) clones = co_await context.count_clones(target.snapshot.layer(), began);
+  co_await converge(context,
+                    [&] { return try_remove(context, target.snapshot, made_by, clones > 0); });
   disks.insert(target.snapshot.disk());
-  if (made_by == 0) co_await warn_of_clones(context, target, began, outcome);
+  if (clones == 0) co_return;
+  outcome.set_warning(fmt::format(
+      "{} had {}. No data is lost. `disk reset` works until all have overwritten the same block, "
+      "and then needs another snapshot, with --to",
+      target.path, count_text(clones, "clone")));
+}
+
+Error origin_is_gone(const pb::Disk& disk) {
+  return {
+      Code::kNotFound,
+      "disk {} was cloned from a snapshot {} that has been removed, and what no clone read of it "
+      "may have been freed: name a snapshot for it with --to",
+      disk.name(), disk.origin()};
+}
+
+// A disk's origin after its removal, as a snapshot of no disk. Throws unless it is whole, and makes
+// the transaction depend on that.
+Task<Target> expect_whole_origin(meta::Reader& reader, meta::Transaction& transaction,
+                                 pb::Disk disk) {
+  const auto layer = co_await reader.get(meta::layers() / disk.origin_layer());
+  if (!layer || layer->record.whole_size() == 0) throw origin_is_gone(disk);
+  transaction.expect(meta::layers() / disk.origin_layer(), layer->revision);
+  Target target{disk.origin(), {}};
+  target.snapshot.set_layer(disk.origin_layer());
+  target.snapshot.set_size(layer->record.whole_size());
+  co_return target;
 }
 
 // What a rollback may do unasked, since the snapshot is the disk's own past, and a reset may not.
@@ -132,6 +161,7 @@ Task<bool> lies_on_origin(meta::Reader& reader, const pb::Disk& disk, LayerId la
 // A disk becomes a clone of another's snapshot, and at one of its own is again what it was then.
 Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
   const pb::Snapshot& snapshot = target.snapshot;
+  if (snapshot.disk() == 0) co_return;
   pb::Origin origin = snapshot.origin();
   if (snapshot.disk() != disk.id()) {
     origin.set_path(target.path);
@@ -148,8 +178,9 @@ Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
 
 enum class Repointing : uint8_t { kRollback, kReset, kForcedReset };
 
-// Puts a new, empty layer on the snapshot. The old one is left to the cleaner.
-Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& target,
+// Puts a new, empty layer on the snapshot, or else on the disk's removed origin. The old one is
+// left to the cleaner.
+Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Target> to,
                        uint64_t intent, Repointing how, Discarding& discarding, bool& begun) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
@@ -158,7 +189,12 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
     throw Error(Code::kBusy, "another command rolled disk {} back meanwhile", disk.name());
   }
   meta::Transaction transaction(context.meta);
-  co_await expect_snapshot(reader, transaction, target);
+  if (to) {
+    co_await expect_snapshot(reader, transaction, *to);
+  } else {
+    to = co_await expect_whole_origin(reader, transaction, disk);
+  }
+  const Target& target = *to;
   if (how == Repointing::kReset) check_harmless(disk, target);
   const bool force = how == Repointing::kForcedReset;
   const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kEnd;
@@ -189,34 +225,34 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, const Target& tar
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<> repoint(Context& context, pb::Disk seen, Target target, uint64_t intent, Repointing how) {
+Task<> repoint(Context& context, pb::Disk seen, std::optional<Target> target, uint64_t intent,
+               Repointing how) {
   Discarding discarding;
   co_await converge(context, [&](bool& begun) {
     return try_repoint(context, seen, target, intent, how, discarding, begun);
   });
 }
 
-Task<> reset_one(Context& context, const pb::ResetRequest& request, pb::Disk seen,
-                 const Targets& targets) {
-  const bool to_origin = request.snapshot().empty();
-  if (to_origin && seen.origin().empty()) {
+// `named` is the snapshot that had the origin's name as the command began. It may go at any moment.
+Task<> reset_to_origin(Context& context, pb::Disk seen, Result<Target> named, uint64_t intent,
+                       Repointing how) {
+  if (seen.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone: name a snapshot for it", seen.name());
   }
-  const Result<Target>& found = targets.at(to_origin ? seen.origin() : request.snapshot());
-  if (to_origin && !found && found.error().code() == Code::kNotFound) {
-    throw Error(Code::kNotFound,
-                "disk {} was cloned from {}, which is gone: name a snapshot for it with --to",
-                seen.name(), seen.origin());
+  if (named && named->snapshot.layer() == seen.origin_layer()) {
+    Result<> done = co_await attempt(repoint(context, seen, *named, intent, how));
+    if (done || done.error().code() != Code::kNotFound) co_return unwrap(std::move(done));
   }
-  const Target target = unwrap(found);
-  if (to_origin && target.snapshot.layer() != seen.origin_layer()) {
-    throw Error(
-        Code::kNotFound,
-        "disk {} was cloned from an earlier snapshot named {}: name a snapshot for it with --to",
-        seen.name(), seen.origin());
-  }
+  co_await repoint(context, seen, std::nullopt, intent, how);
+}
+
+Task<> reset_one(Context& context, const pb::ResetRequest& request, const pb::Disk& seen,
+                 const Targets& targets) {
   const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
-  co_await repoint(context, seen, target, request.intent().id(), how);
+  const uint64_t intent = request.intent().id();
+  return request.snapshot().empty()
+             ? reset_to_origin(context, seen, targets.at(seen.origin()), intent, how)
+             : repoint(context, seen, unwrap(targets.at(request.snapshot())), intent, how);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace millpond::cleaner {
 
 // A layer gains a child or a reader only through a reader that it has already. So a frozen layer
 // that has no reader here never will, and one that is not in use here never will be.
+// For the one exception, a removed image that is still whole, see reshaper.h.
 struct Census {
   struct Layer {
     pb::Layer record;

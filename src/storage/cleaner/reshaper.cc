@@ -17,7 +17,20 @@ constexpr int kRestFactor = 10;
 constexpr Duration kLeastRest = 3s;
 
 bool is_mergeable(const Census::Layer* layer) {
-  return layer != nullptr && layer->is_unnamed() && layer->children.size() == 1;
+  return layer != nullptr && layer->is_unnamed() && layer->children.size() == 1 &&
+         layer->record.whole_size() == 0;
+}
+
+// Those that may read what no reader does of `layer`.
+std::vector<const Census::Layer*> whole_images_from(const Census& census, LayerId layer) {
+  std::vector<const Census::Layer*> images;
+  for (std::vector stack{layer}; !stack.empty();) {
+    const Census::Layer& at = *census.find(stack.back());
+    stack.pop_back();
+    if (at.record.whole_size() != 0) images.push_back(&at);
+    if (at.readers == 0) stack.insert(stack.end(), at.children.begin(), at.children.end());
+  }
+  return images;
 }
 
 // Changes whenever something that might hide more of `layer` does.
@@ -97,6 +110,17 @@ Task<> Reshaper::merge_line(Pass& pass, LayerId oldest) {
   }
 }
 
+Task<> Reshaper::clear_marks(std::vector<const Census::Layer*> images) const {
+  for (const Census::Layer* image : images) {
+    pb::Layer record = image->record;
+    record.clear_whole_size();
+    meta::Transaction transaction(tools_.meta);
+    transaction.expect(meta::layers() / record.id(), image->revision);
+    transaction.put(meta::layers() / record.id(), record);
+    co_await transaction.commit();
+  }
+}
+
 Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
   Env& env = tools_.meta.env;
   const LayerId id = layer.record.id();
@@ -123,6 +147,10 @@ Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
            env.now() <= pass.deadline);
 
   if (!order.unread().empty()) {
+    if (auto images = whole_images_from(pass.census, id); !images.empty()) {
+      pass.changed = true;
+      co_return co_await clear_marks(std::move(images));
+    }
     co_await executor_.carry_out(layer, std::move(order));
     pass.changed = true;
     probe("cleaner.dropped_unread");

@@ -1,5 +1,9 @@
 // The cleaning that follows from the shape of the tree of layers: it moves no data, and turns what
 // nobody can read any more into garbage for the rest of the cleaner to find.
+//
+// A removed image has no reader, but a reset can give it a child while its record has `whole_size`.
+// So nothing that it reads is freed or merged away on the word of a census that shows that mark.
+// The mark is cleared once there is something to free, and a later census decides afresh.
 #pragma once
 
 #include "storage/cleaner/executor.h"
@@ -33,6 +37,7 @@ class Reshaper {
   };
 
   Task<> merge_line(Pass& pass, LayerId oldest);
+  Task<> clear_marks(std::vector<const Census::Layer*> images) const;
   Task<> search(Pass& pass, const Census::Layer& layer);
 
   Tools tools_;

@@ -181,7 +181,10 @@ TEST_F(Commands, ResetGoesToTheOriginOrToANewImageButNeverToANamesake) {
   ask(admin::kRemoveSnapshots, about<pb::RemoveRequest>("golden@v1"));
   snapshot("golden@v1");
   auto reset = about<pb::ResetRequest>("desk-0001");
-  EXPECT_EQ(code_of(ask(admin::kReset, reset)), Code::kNotFound);
+  const LayerId origin = disk("desk-0001").origin_layer();
+  admin::require_success(ask(admin::kReset, reset));
+  EXPECT_EQ(layer(disk("desk-0001").layer()).parent(), origin);
+  EXPECT_NE(origin, records(meta::all_snapshots())[0].layer());
   reset.set_snapshot("golden@v1");
   admin::require_success(ask(admin::kReset, reset));
 
