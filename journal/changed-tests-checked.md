@@ -165,3 +165,4 @@ A model that wrote none of these changes read them. The simulator's checker and 
 | `test_damage_that_most_members_share...` | Four cases for two. It needs the alarm, a refused backup and a restore |
 | `test_a_folder_that_lacks_only_the_last_moment...[3]` | It needs exit 3, so no success is claimed. It no longer puts the folder back |
 | `test_a_log_that_was_put_back_does_not_vouch...` | Both cases are plain, and the host is frozen for the backup |
+| `tests/promises/guest.py`, in df8dd4d | Read by a model that did not write it. A relayed guest that is stopped after the faults now reconnects to say goodbye, if its last connection ended without one. Promise 3c keeps its disk until then, so the plain `disk detach` that follows was rightly refused. The limit is the same 20 s, and no judge changed. A guest whose goodbye was heard does not return, so a host that keeps such a disk still fails that detach. The new connection sends no write, and is recorded and judged as any other |
