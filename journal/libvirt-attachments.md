@@ -81,8 +81,24 @@ The guest writes on a tick of 55 ms, so the first row shows only that the confir
 
 A host that ran as `nobody` read the pid file, which libvirt makes with mode 644 in directories of 755, through a boot and a restore.
 
-## Open
+## Memory images
 
-A memory image from `virsh snapshot-create --memspec` has the stamp of a VM that ran on. It is refused while that VM runs, and passes once it has stopped. Its XML is that of a
-later save, and the hook is not told the file. To tell them apart the service would have to change the stamp after each image, and the disk would have to list the last stamp
-and not the process. That was not built. `test_a_memory_image_of_a_vm_that_ran_on_is_not_restored` is expected to fail.
+A memory image from `virsh snapshot-create --memspec` has the stamp of a VM that ran on. It was refused while that VM ran, and passed once it had stopped. Its XML is that of a
+later save, libvirt calls no hook when it is taken, and the hook `restore` is not told the file.
+
+A stamp now has a *serial*, and each disk keeps the first serial that fits, in the VM's attachment and then in its list of stopped VMs. Three things raise that.
+
+| Who | When | Voids | Covers |
+|---|---|---|---|
+| Service | The status file shows the job `snapshot` | The present stamp, at once. It also asks for the next, which libvirt sets as the job ends | An image and then a save, or a loss of power |
+| Service | It starts, or has missed three changes of the file in a row | The present stamp, once the next is in place | An image while it was down or stalled |
+| Hook `stopped` | The last job was no save or migration, or was a save with no service running | All | An image and a stop, both while the service was away |
+
+The order in the second row matters. A save looks like a gap too, and voiding first would refuse it. A stamp that has been replaced is known not to be a save's.
+inotify merges equal events that follow each other, so the service also watches `IN_MOVED_FROM`, which keeps them apart.
+
+Rejected on paper: listing a VM only when a hook vouches for its save, since a save while etcd is away would then be refused. And sparing an image that was taken with `--halt`, which is a true
+save: it would need a serial that can fall. It takes `allow-resume`.
+
+The cost is one more run of the hook, and one commit for each disk, when a VM stops. What is left is a service that hangs, or reaches no host, from the image until the VM is saved or its machine dies.
+The six cases of `test_a_memory_image_...` run under libvirt 9.0. They were not run under 11.3.

@@ -428,9 +428,20 @@ def copy_memory(machine: Machine, image: Path) -> None:
     machine.virsh("snapshot-create-as", "vm", "--no-metadata", f"--memspec={image}", *unsaved)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it has the stamp that a later save would"
-)
+def expect_image_refused(machine: Machine, image: Path) -> None:
+    assert "it is a memory image" in machine.virsh("restore", image, "--paused", status=1)
+
+
+@contextlib.contextmanager
+def voiding_of_stamps(machine: Machine) -> Iterator[None]:
+    def count() -> int:
+        return (machine.root / "service.log").read_text().count("stamps of the VM vm: done")
+
+    before = count()
+    yield
+    wait_until(lambda: count() > before, "the service's word to the host")
+
+
 def test_a_memory_image_of_a_vm_that_ran_on_is_not_restored(
     machines: Machines, vm: str, tmp_path: Path
 ) -> None:
@@ -438,9 +449,60 @@ def test_a_memory_image_of_a_vm_that_ran_on_is_not_restored(
     copy_memory(a, tmp_path / "memory")
     a.wait_for_work()
     a.virsh("destroy", "vm")
-    a.virsh("restore", tmp_path / "memory", "--paused", status=None)
-    if a.virsh("domstate", "vm") == "paused":
-        pytest.fail("it was restored")
+    expect_image_refused(a, tmp_path / "memory")
+
+
+def test_a_memory_image_is_told_from_a_later_save_of_its_vm(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    copy_memory(a, tmp_path / "memory")
+    a.wait_for_work()
+    a.virsh("save", "vm", tmp_path / "save")
+    for machine in machines:
+        expect_image_refused(machine, tmp_path / "memory")
+    for disk in (vm, f"{vm}-idle"):
+        shared_cluster.cli("snapshot", "create", f"{disk}@saved")
+        shared_cluster.cli("disk", "rollback", f"{disk}@saved")
+    expect_image_refused(b, tmp_path / "memory")
+    b.virsh("restore", tmp_path / "save")
+    b.wait_for_work()
+
+
+def test_a_memory_image_is_not_restored_after_a_stop_that_no_hook_saw(
+    machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    """As when the machine loses its power."""
+    a, b = machines
+    with voiding_of_stamps(a):
+        copy_memory(a, tmp_path / "memory")
+    a.wait_for_work()
+    a.hook.chmod(0o644)
+    try:
+        a.kill_qemu()
+    finally:
+        a.hook.chmod(0o755)
+    expect_image_refused(b, tmp_path / "memory")
+
+
+@pytest.mark.parametrize("end", ["destroyed", "saved with no service", "saved after its return"])
+def test_a_memory_image_that_the_service_missed_is_not_restored(
+    machines: Machines, vm: str, tmp_path: Path, end: str
+) -> None:
+    a = machines[0]
+    with a.frozen_service():
+        copy_memory(a, tmp_path / "memory")
+        a.wait_for_work()
+        if end == "saved after its return":
+            with voiding_of_stamps(a):
+                a.service.send_signal(signal.SIGCONT)
+        elif end == "saved with no service":
+            a.stop_service()
+        a.virsh(*(["destroy", "vm"] if end == "destroyed" else ["save", "vm", tmp_path / "save"]))
+    expect_image_refused(a, tmp_path / "memory")
+    if end == "saved after its return":
+        a.virsh("restore", tmp_path / "save")
+        a.wait_for_work()
 
 
 def test_an_offline_migration_during_a_restore_lets_no_save_in(

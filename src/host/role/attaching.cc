@@ -50,8 +50,14 @@ void check_fits(const pb::Disk& disk, const pb::VmOrder& order, const meta::Proc
     return order.migrating() && meta::is_active(disk, attachment) &&
            is_it(attachment.client().process());
   };
-  if (std::ranges::any_of(stopped, is_it)) return;
   if (std::ranges::any_of(disk.attachments(), is_source)) return;
+  if (const auto listed = std::ranges::find_if(stopped, is_it); listed != stopped.end()) {
+    if (order.resumes().serial() >= listed->serial()) return;
+    throw Error(Code::kExists,
+                "this VM may have written disk {} after this memory was taken: it is a memory "
+                "image and no save, or millpond-libvirt was not running",
+                disk.name());
+  }
   probe("host.unfit_memory_refused");
   throw Error(Code::kExists,
               "disk {} has been written, reset, rolled back or replaced since this VM last used it",
@@ -229,6 +235,18 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   }
   if (own->unconfirmed()) co_await disks_.take_by_migration(disk.id(), own->migration());
   clients_.note_confirmed(disk.id(), own->client());
+}
+
+// The VM may have stopped by now, and a snapshot may have copied the list.
+Task<> Attaching::void_stamps(pb::VmOrder order) {
+  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
+  if (order.name().contains('@')) co_return;
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  const DiskId id = unwrap(disk).id();
+  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
+  co_await disks_.edit(id, raise);
+  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {

@@ -16,6 +16,7 @@ class Attaching {
   Task<pb::Attached> attach(pb::AttachOrder order);
   Task<pb::VmAttached> attach_vm(pb::VmOrder order);
   Task<> confirm_vm(pb::VmOrder order);
+  Task<> void_stamps(pb::VmOrder order);
   Task<> release_vm(pb::VmOrder order);
 
  private:

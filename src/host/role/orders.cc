@@ -46,6 +46,7 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kRequireUnused, &Orders::require_unused);
   handle(control::kDisconnect, &Orders::disconnect);
   handle(control::kConfirmVm, &Orders::confirm_vm);
+  handle(control::kVoidStamps, &Orders::void_stamps);
   handle(control::kReleaseVm, &Orders::release_vm);
   router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.attach_vm(order); });
@@ -111,6 +112,11 @@ Task<pb::Done> Orders::confirm_vm(pb::VmOrder order) {
   // Its writes may then wait for the move as long as that takes.
   if (order.has_arrived()) clients_.note_arrived(order.arrived());
   co_await despite_lost_races([&] { return attaching_.confirm_vm(order); });
+  co_return {};
+}
+
+Task<pb::Done> Orders::void_stamps(pb::VmOrder order) {
+  co_await despite_lost_races([&] { return attaching_.void_stamps(order); });
   co_return {};
 }
 

@@ -35,6 +35,8 @@ inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523};
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524};
 // The VM has exited, or never started. Ends only an attachment that has its pid file.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
+// No memory of the process `resumes` fits the disk if its stamp has a lower serial.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};

@@ -17,6 +17,25 @@ bool remove_from(Processes& list, const std::optional<pb::Process>& vm) {
   return list.size() != before;
 }
 
+// Likewise.
+bool raise_serial(Processes& list, const pb::Process& vm) {
+  const auto found = std::ranges::find_if(list, std::bind_front(is_same_process, std::cref(vm)));
+  if (found == list.end() || found->serial() >= vm.serial()) return false;
+  found->set_serial(vm.serial());
+  return true;
+}
+
+Task<> change_in_snapshots(Client meta, DiskId disk, std::function<bool(Processes&)> change) {
+  Reader reader(meta, Urgency::kUrgent);
+  for (auto& [snapshot, revision] : co_await reader.list(snapshots(disk))) {
+    if (!change(*snapshot.mutable_stopped_vms())) continue;
+    Transaction transaction(meta, Urgency::kUrgent);
+    transaction.expect(snapshots(disk) / snapshot.name(), revision);
+    transaction.put(snapshots(disk) / snapshot.name(), snapshot);
+    if (!co_await transaction.commit()) throw Error(Code::kStale, "a snapshot has changed");
+  }
+}
+
 }  // namespace
 
 Processes stopped_vms(const pb::Disk& disk, LastRecord last) {
@@ -45,7 +64,7 @@ void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last
   const pb::Client& client = attachment.client();
   if (may_be_vm && client.has_process() && !attachment.went_back() &&
       !is_among(client, processes)) {
-    *processes.Add() = client.process();
+    (*processes.Add() = client.process()).set_serial(attachment.first_serial());
   }
   set_stopped_vms(disk, std::move(processes));
 }
@@ -62,14 +81,21 @@ void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm) {
 }
 
 Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm) {
-  Reader reader(meta, Urgency::kUrgent);
-  for (auto& [snapshot, revision] : co_await reader.list(snapshots(disk))) {
-    if (!remove_from(*snapshot.mutable_stopped_vms(), vm)) continue;
-    Transaction transaction(meta, Urgency::kUrgent);
-    transaction.expect(snapshots(disk) / snapshot.name(), revision);
-    transaction.put(snapshots(disk) / snapshot.name(), snapshot);
-    if (!co_await transaction.commit()) throw Error(Code::kStale, "a snapshot has changed");
+  return change_in_snapshots(
+      meta, disk, [vm = std::move(vm)](Processes& list) { return remove_from(list, vm); });
+}
+
+void void_stamps(pb::Disk& disk, const pb::Process& vm) {
+  if (disk.has_stopped_vms()) raise_serial(*disk.mutable_stopped_vms()->mutable_processes(), vm);
+  for (pb::Attachment& attachment : *disk.mutable_attachments()) {
+    if (!is_same_process(attachment.client().process(), vm)) continue;
+    attachment.set_first_serial(std::max(attachment.first_serial(), vm.serial()));
   }
+}
+
+Task<> void_stamps_in_snapshots(Client meta, DiskId disk, pb::Process vm) {
+  return change_in_snapshots(
+      meta, disk, [vm = std::move(vm)](Processes& list) { return raise_serial(list, vm); });
 }
 
 }  // namespace millpond::meta

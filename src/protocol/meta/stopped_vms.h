@@ -21,4 +21,9 @@ void note_went_back(pb::Disk& disk);
 void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm = {});
 Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm = {});
 
+// The VM has run on from any memory that carries a stamp before that of `vm`. The second throws as
+// above.
+void void_stamps(pb::Disk& disk, const pb::Process& vm);
+Task<> void_stamps_in_snapshots(Client meta, DiskId disk, pb::Process vm);
+
 }  // namespace millpond::meta

@@ -44,7 +44,7 @@ void add_libvirt_commands(CLI::App& app, Context& context) {
       {"libvirt hook start < vm.xml"});
   add_operand(hook, "OPERATION", operation, "libvirt's name for the event");
   hook.get_option("OPERATION")
-      ->check(CLI::IsMember({"migrate", "restore", "start", "started", "release"}));
+      ->check(CLI::IsMember({"migrate", "restore", "start", "started", "stopped", "release"}));
   hook.callback([&] {
     const libvirt::Domain domain = libvirt::parse_domain(os::read_standard_input());
     if (may_have_our_disks(context, domain)) libvirt::run_hook(context.config(), operation, domain);

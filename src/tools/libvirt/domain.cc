@@ -7,6 +7,7 @@
 #include <fstream>
 #include <pugixml.hpp>
 
+#include "protocol/meta/attachments.h"
 #include "runtime/base/error.h"
 #include "runtime/os/processes.h"
 
@@ -38,6 +39,7 @@ std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
     stamp.process.set_boot(element.attribute("boot").value());
     stamp.process.set_pid(element.attribute("pid").as_uint());
     stamp.process.set_started(element.attribute("started").as_ullong());
+    stamp.process.set_serial(element.attribute("serial").as_uint());
     for (const pugi::xml_node snapshot : element.children()) {
       stamp.snapshots[snapshot.attribute("name").value()] = snapshot.attribute("layer").as_ullong();
     }
@@ -76,6 +78,16 @@ bool shows_a_run(std::string_view state, std::string_view reason) {
          (state == "paused" && std::ranges::count(kPauses, reason) != 0);
 }
 
+Job read_job(pugi::xml_node status) {
+  const std::string_view job = status.child("job").attribute("async").value();
+  if (job.empty() || job == "none") return Job::kNone;
+  if (job == "start") return Job::kStart;
+  if (job == "migration in") return Job::kMigrationIn;
+  if (job == "migration out") return Job::kMigrationOut;
+  if (job == "save") return Job::kSave;
+  return job == "snapshot" ? Job::kSnapshot : Job::kOther;
+}
+
 std::filesystem::path run_file(const std::string& name, const char* extension) {
   return std::filesystem::weakly_canonical(kRunDirectory) / (name + extension);
 }
@@ -100,8 +112,9 @@ Domain parse_domain(const std::string& xml) {
 }
 
 std::string Stamp::xml() const {
-  std::string text = fmt::format("<process boot='{}' pid='{}' started='{}'>", process.boot(),
-                                 process.pid(), process.started());
+  std::string text =
+      fmt::format("<process boot='{}' pid='{}' started='{}' serial='{}'>", process.boot(),
+                  process.pid(), process.started(), process.serial());
   for (const auto& [name, layer] : snapshots) {
     text += fmt::format("<snapshot name='{}' layer='{}'/>", name, layer);
   }
@@ -115,18 +128,31 @@ std::optional<RunningVm> find_running(const std::string& name) {
   const pid_t pid = status.attribute("pid").as_int();
   const std::optional<os::ProcessStat> stat = os::stat_of(pid);
   if (!stat) return std::nullopt;
-  const std::string_view job = status.child("job").attribute("async").value();
   RunningVm vm{.domain = read_domain(status.child("domain")),
                .process = {},
                .has_loaded_memory = was_started_with_incoming(pid),
-               .is_starting = job == "start",
-               .is_migrating_in = job == "migration in",
+               .job = read_job(status),
                .has_run = shows_a_run(status.attribute("state").value(),
                                       status.attribute("reason").value())};
   vm.process.set_boot(os::this_boot());
   vm.process.set_pid(pid);
   vm.process.set_started(stat->started);
   return vm;
+}
+
+std::optional<uint32_t> RunningVm::serial() const {
+  if (!domain.stamp || !meta::is_same_process(domain.stamp->process, process)) return std::nullopt;
+  return domain.stamp->process.serial();
+}
+
+std::optional<Job> find_last_job(const Domain& domain) {
+  pugi::xml_document document;
+  document.load_file(run_file(domain.name, ".xml").c_str());
+  const pugi::xml_node status = document.child("domstatus");
+  if (!domain.stamp || domain.stamp->process.pid() != status.attribute("pid").as_uint()) {
+    return std::nullopt;
+  }
+  return read_job(status);
 }
 
 // libvirt escapes this file's name as it would XML, though not its neighbours'.

@@ -119,9 +119,16 @@ void check_started(const Domain& domain) {
                 vm ? "note" : fmt::format("process in {}", kRunDirectory));
   }
   const char* way = kBoot;
-  if (vm->has_loaded_memory) way = vm->is_migrating_in ? kMigrate : kRestore;
+  if (vm->has_loaded_memory) way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
   const size_t end = verdict->find('\n');
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
+}
+
+// The service voids the stamp of each memory image that it sees. This is for those that it missed.
+void note_stopped(const VmDisks& disks, const Domain& domain) {
+  const std::optional<Job> job = find_last_job(domain);
+  const bool lives_on = job == Job::kMigrationOut || (job == Job::kSave && is_service_running());
+  if (domain.stamp && job && !lives_on) disks.void_all_stamps(domain.stamp->process);
 }
 
 }  // namespace
@@ -134,6 +141,8 @@ void run_hook(const config::Config& config, const std::string& operation, const 
     start(disks, domain);
   } else if (operation == "started") {
     check_started(domain);
+  } else if (operation == "stopped") {
+    note_stopped(disks, domain);
   } else if (operation == "release") {
     way_note(domain.name).take();
     verdict_note(domain.name).take();

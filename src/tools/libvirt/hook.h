@@ -13,7 +13,8 @@
 
 namespace millpond::libvirt {
 
-// `operation` is libvirt's: migrate, restore, start, started or release. Throws to refuse it.
+// `operation` is libvirt's: migrate, restore, start, started, stopped or release. Throws to
+// refuse it.
 void run_hook(const config::Config& config, const std::string& operation, const Domain& domain);
 
 // The next start of `vm` on this machine, within ten minutes, takes its memory to fit its disks.

@@ -66,6 +66,12 @@ Task<> without_reply(Task<T> call) {
   co_await call;
 }
 
+Task<> void_on_one(rpc::Network& network, const host::Options& host, pb::VmOrder order) {
+  if (!co_await send_patiently(network, host, control::kVoidStamps, std::move(order))) {
+    throw Error(Code::kInvalid, "the host {} still runs an earlier release: restart it", host.name);
+  }
+}
+
 Task<> with_network(Env& env, const rpc::Handshake& handshake,
                     const std::function<std::vector<Task<Result<>>>(rpc::Network&)>& make) {
   rpc::Network network(env, handshake);
@@ -127,10 +133,26 @@ void VmDisks::confirm(const pb::Process& process) const {
   });
 }
 
-void VmDisks::release() const {
-  for_each([](rpc::Network& network, const Disk& disk) {
-    return without_reply(attempt(
-        network.peer(disk.host->address).call(control::kReleaseVm, disk.order, kReleaseTimeout)));
+void VmDisks::void_stamps(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_resumes() = process;
+    return void_on_one(network, *disk.host, disk.order);
+  });
+}
+
+void VmDisks::void_all_stamps(pb::Process process) const {
+  process.set_serial(UINT32_MAX);
+  send_once(control::kVoidStamps, process);
+}
+
+void VmDisks::release() const { send_once(control::kReleaseVm); }
+
+void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method,
+                        const pb::Process& resumes) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_resumes() = resumes;
+    return without_reply(
+        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
   });
 }
 

@@ -33,11 +33,15 @@ class VmDisks {
   // Whether any is a disk, and no snapshot, that it may write.
   bool has_writable() const;
 
-  // These three wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These four wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced.
   Attached attach(const Memory& memory) const;
   void attach_to_running(const pb::Process& process) const;
   void confirm(const pb::Process& process) const;
+  // Those before the serial of `process`.
+  void void_stamps(const pb::Process& process) const;
+  // For a VM that has stopped with no save. A host that is away is not waited for.
+  void void_all_stamps(pb::Process process) const;
   // A host that misses this sees the process exit.
   void release() const;
 
@@ -47,6 +51,7 @@ class VmDisks {
     pb::VmOrder order;
   };
 
+  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {}) const;
   // For all the disks at once. Each is tried, and then the first failure is thrown.
   void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
 

@@ -264,6 +264,27 @@ TEST_P(VmOrders, ASaveFitsTheSnapshotThatWasTakenOfItAndNoOther) {
   EXPECT_TRUE(resume(1, stamp).disk) << refusal;
 }
 
+TEST_P(VmOrders, AStampIsVoidedWhileItsVmRunsOrAfterASnapshotHasListedIt) {
+  for (const bool late : {false, true}) {
+    Vm running = boot(0);
+    pb::VmOrder order = order_for(0);
+    (*order.mutable_resumes() = meta::to_record(running.process->name())).set_serial(1);
+    ASSERT_TRUE(late || tell(0, control::kVoidStamps, order)) << refusal;
+    running.disk->write(0, 3);
+    const pb::Process image = save(0, std::move(running));
+    const std::string name = late ? "d@late" : "d@early";
+    snapshot(name);
+    ASSERT_TRUE(!late || tell(0, control::kVoidStamps, order)) << refusal;
+    EXPECT_FALSE(resume(1, image).disk);
+    roll_back(name);
+    EXPECT_FALSE(resume(1, image).disk);
+    EXPECT_THAT(refusal, HasSubstr("it is a memory image"));
+    Vm resumed = resume(0, order.resumes());
+    ASSERT_TRUE(resumed.disk) << refusal;
+    save(0, std::move(resumed));
+  }
+}
+
 TEST_P(VmOrders, ASnapshotTakenAfterALaterWriteDoesNotFitASave) {
   const pb::Process stamp = write_and_save();
   Vm running = resume(0, stamp);
