@@ -13,7 +13,10 @@ the old. Their senders repeat them, as after a timeout. It costs at most five pi
 The ping is a gRPC method that does not exist, which a member refuses without its drive or a leader. It was `Maintenance/Status` at first, on the wrong guess that this needs no sync. An independent
 test, by a model, saw a live member left 14 times in 45 s while syncs took 300 ms. With one member at 500 ms, 3 or 4 of 6 commits were given up, and with the new ping none, in three runs each.
 
-**Still open: the second.** An election timeout of 500 ms cured it, and was undone before any release had it. The leader of three real members was killed, and 1.5 s later a commit was sent through a
+**Fix, of the second.** A manager gives up the commits that it has in flight 100 ms after a read has shown it a new term. Their senders repeat them, as after a timeout. With 12,000 disks,
+the lost commit had been the one that deals hosts their new logs: it ended 3.7 s after the death, and by then 228 hosts had chosen for themselves. The election still takes its 1 to 2 s.
+
+**Taken out.** An election timeout of 500 ms cured it, and was undone before any release had it. The leader of three real members was killed, and 1.5 s later a commit was sent through a
 follower until it was answered. The same independent test then made two members take 750 ms for each sync, and ran commands for 60 s.
 
 | Election timeout | Answered within 1.6 s of the kill | At 3.6 s | Elections with slow syncs | Commands that failed |
@@ -25,7 +28,5 @@ A voter syncs its vote before it answers, and by then the candidate had moved on
 
 **Tried.** On paper: sending a slow read to a second member as well. That doubles the reads of an overloaded etcd, and does nothing for commits.
 
-**Not tried.** Giving up a commit as soon as its member names a new leader.
-
 **Test.** `Store.LeavesAFrozenMemberBeforeItsCallsTimeOut`, `Store.StaysWithAMemberWhoseDriveIsSlow` and `Members.ElectALeaderWhileSyncsTakeMostOfASecond`.
-`Members.ElectALeaderBeforeAFailoverBegins` is expected to fail. The last two check only the timeout with which a member starts.
+The last checks only the timeout with which a member starts. `Store.DoesNotWaitOutACommitThatWentToADeadLeader` freezes a real leader, and replaces a test of that timeout which was expected to fail.

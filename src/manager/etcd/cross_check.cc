@@ -15,7 +15,6 @@ constexpr Duration kComparisonInterval = 10min;
 constexpr Duration kComparisonPause = 1s;
 constexpr Duration kLongestComparisonPause = 1min;
 constexpr int kRestPerPage = 3;
-constexpr size_t kChecksAtOnce = 4;
 
 }  // namespace
 
@@ -114,7 +113,10 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
   seconds.spawn(try_to_confirm(hearing, order.front()));
   hearing.first = co_await ask(hearing, gateway_);
   hearing.news.notify_all();
-  if (std::exchange(term_, std::max(term_, hearing.first->term)) < hearing.first->term) suspect();
+  if (std::exchange(term_, std::max(term_, hearing.first->term)) < hearing.first->term) {
+    suspect();
+    elected_.notify_all();
+  }
   if (hearing.first->place == order.back()) order.pop_back();
 
   size_t asked = 1;
@@ -136,33 +138,44 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
   co_return std::move(*hearing.confirmed);
 }
 
-Task<> CrossCheck::confirm_failure(const CommitBatch& batch, size_t commit, Revision before,
-                                   Duration timeout) {
-  const Result<Read> seen =
-      co_await attempt(read(std::make_shared<ReadBatch>(batch.compared(commit, before)), timeout));
+// Takes from the front of `commits` as many as one read can check.
+Task<> CrossCheck::confirm_some_failures(std::span<const pb::CommitRequest*>& commits,
+                                         Revision before, Duration timeout) {
+  const auto reads = std::make_shared<ReadBatch>();
+  for (const pb::CommitRequest* commit : commits) {
+    pb::ReadRequest read = compared_by(*commit, before);
+    if (!reads->try_add(read)) break;
+  }
+  const Result<Read> seen = co_await attempt(read(reads, timeout));
   const auto holds = [](const pb::Compare& compare, const pb::RangeResult& found) {
     return compare.revision() == (found.entries().empty() ? 0 : found.entries(0).revision());
   };
-  if (seen && !std::ranges::equal(batch.requests()[commit].compares(),
-                                  seen->replies.front().results(), holds)) {
-    co_return;
+  bool confirmed = seen.has_value();
+  for (size_t i = 0; confirmed && i < seen->replies.size(); ++i) {
+    confirmed = !std::ranges::equal(commits[i]->compares(), seen->replies[i].results(), holds);
   }
+  commits = commits.subspan(reads->requests().size());
+  if (confirmed) co_return;
   if (seen) suspect();
   probe("etcd.failure_unconfirmed");
   throw Error(Code::kUnavailable, "no second member of etcd confirms that a commit failed{}{}",
               seen ? "" : ": ", seen ? "" : seen.error().what());
 }
 
-// A member with a damaged revision fails a comparison that holds for the others.
+// A member with a damaged revision fails a comparison that holds for the others. After a timeout a
+// whole batch is sent again and fails, so a read for each commit would cause the next timeout.
 Task<> CrossCheck::confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
                                     Duration timeout) {
   const bool made_revision = std::ranges::any_of(answer.replies, &pb::CommitReply::makers);
   const Revision before = answer.revision - (made_revision ? 1 : 0);
-  std::vector<Task<>> checks;
+  std::vector<const pb::CommitRequest*> failed;
   for (size_t i = 0; i < answer.replies.size(); ++i) {
-    if (!answer.replies[i].applied()) checks.push_back(confirm_failure(batch, i, before, timeout));
+    if (!answer.replies[i].applied()) failed.push_back(&batch.requests()[i]);
   }
-  if (!checks.empty()) co_await run_all(env_, std::move(checks), kChecksAtOnce);
+  for (std::span rest(failed); !rest.empty();) {
+    probe("etcd.failures_checked");
+    co_await confirm_some_failures(rest, before, timeout);
+  }
 }
 
 Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
@@ -178,6 +191,11 @@ Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
   if (seen && seen->place == answer.place && fell == (seen->revision < floor)) co_return;
   throw Error(Code::kUnavailable, "no second member of etcd confirms a commit{}{}",
               seen ? "" : ": ", seen ? "" : seen.error().what());
+}
+
+Task<> CrossCheck::next_election() {
+  while (term_ == 0) co_await elected_.wait();
+  co_await elected_.wait();
 }
 
 void CrossCheck::suspect() {

@@ -26,6 +26,8 @@ class CrossCheck {
   // `floor`.
   Task<> confirm_commit(std::shared_ptr<const CommitBatch> batch, Answer<pb::CommitReply> answer,
                         Revision floor, Duration timeout);
+  // Returns once a read has shown that there is a new leader.
+  Task<> next_election();
 
  private:
   // One read, of the member that the gateway chooses and of others.
@@ -43,8 +45,8 @@ class CrossCheck {
   Task<Read> confirm(Hearing& hearing, size_t place);
   Task<> try_to_confirm(Hearing& hearing, size_t place);
   Task<Read> ask_lone_member(Hearing& hearing);
-  Task<> confirm_failure(const CommitBatch& batch, size_t commit, Revision before,
-                         Duration timeout);
+  Task<> confirm_some_failures(std::span<const pb::CommitRequest*>& commits, Revision before,
+                               Duration timeout);
   Task<> confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
                           Duration timeout);
   void suspect();
@@ -57,6 +59,7 @@ class CrossCheck {
   std::deque<Gateway> members_;
   size_t second_ = 0;  // the member that confirmed a read last
   uint64_t term_ = 0;
+  Condition elected_;
   std::vector<uint64_t> compared_in_;  // the term in which each member last agreed with the others
   std::pair<uint64_t, uint64_t> checked_in_;  // a lone member's cluster and term, likewise
   Semaphore checking_{1};

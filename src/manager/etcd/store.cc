@@ -12,6 +12,7 @@
 #include "manager/etcd/kv.pb.h"
 #include "manager/etcd/succession.h"
 #include "manager/etcd/transactions.h"
+#include "protocol/meta/client.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::etcd {
@@ -29,9 +30,14 @@ constexpr Duration kCommitSpacing = 20ms;
 constexpr Duration kLeisurelySpacing = 40ms;
 constexpr size_t kEnoughCompany = 16;
 constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
+// While urgent requests fill batches, as when a rack's disks are taken over, the others leave most
+// of etcd's time to them.
+constexpr Duration kRushLasts = 150ms;
+constexpr Duration kSpacingInARush = 250ms;
 
 constexpr Duration kUrgentTimeout = 2s;
 constexpr Duration kTimeout = 5s;
+constexpr Duration kPatienceAfterElection = 100ms;
 
 constexpr Duration kCompactionInterval = 1min;
 constexpr size_t kIntervalsKept = 5;
@@ -72,7 +78,16 @@ struct Shared {
   Succession succession;
   CrossCheck cross_check;
   Witness witness;
+  int rushing = 0;  // full urgent batches in flight
+  Time rush_until = Time::min();
 };
+
+// A follower passes a commit to the leader that it knows of, and says nothing if that one is dead.
+Task<> give_up_after_election(Shared& shared, Promise<Answer<pb::CommitReply>> answer) {
+  co_await shared.cross_check.next_election();
+  co_await shared.env.sleep(kPatienceAfterElection);
+  answer.fail(Error(Code::kUnavailable, "etcd has a new leader, and may have dropped a commit"));
+}
 
 // A queue of requests of one kind and urgency. An idle lane sends a request at once; batches form
 // only from what arrives while its senders are busy, or within `spacing` of the last batch.
@@ -82,8 +97,12 @@ class Lane {
   using Request = Batch::Request;
   using Reply = Batch::Reply;
 
-  Lane(Shared& shared, Duration timeout, Duration spacing = {})
-      : shared_(shared), timeout_(timeout), spacing_(spacing), senders_(shared.env) {
+  Lane(Shared& shared, meta::Urgency urgency, Duration spacing = {})
+      : shared_(shared),
+        urgent_(urgency == meta::Urgency::kUrgent),
+        timeout_(urgent_ ? kUrgentTimeout : kTimeout),
+        spacing_(spacing),
+        senders_(shared.env) {
     for (int i = 0; i < kBatchesInFlight; ++i) senders_.spawn(keep_sending());
   }
 
@@ -117,12 +136,17 @@ class Lane {
     while (true) {
       const auto batch = std::make_shared<Batch>();
       Calls calls;
-      while (!is_due() || (calls = fill(*batch)).empty()) {
-        co_await arrived_.wait_until(queue_.empty() ? kNever : next_batch_);
+      while (shared_.env.now() < due() || (calls = fill(*batch)).empty()) {
+        co_await arrived_.wait_until(queue_.empty() ? kNever : due());
       }
+      last_batch_ = shared_.env.now();
+      const int rushes = urgent_ && calls.size() >= kEnoughCompany ? 1 : 0;
+      shared_.rushing += rushes;
       next_batch_ =
           std::max(next_batch_, shared_.env.now() - kUnspacedBatches * spacing_) + spacing_;
       Result<std::vector<Reply>> replies = co_await attempt(exchange(batch));
+      shared_.rushing -= rushes;
+      if (rushes != 0) shared_.rush_until = shared_.env.now() + kRushLasts;
       if (replies) {
         for (size_t i = 0; i < calls.size(); ++i) calls[i]->settle(std::move((*replies)[i]));
       } else if (replies.error().code() != Code::kUnavailable && calls.size() > 1) {
@@ -135,8 +159,11 @@ class Lane {
     }
   }
 
-  bool is_due() const {
-    return queue_.size() >= kEnoughCompany || shared_.env.now() >= next_batch_;
+  Time due() const {
+    const Time spaced = queue_.size() >= kEnoughCompany ? Time::min() : next_batch_;
+    if (urgent_) return spaced;
+    const Time calm = shared_.rushing > 0 ? kNever : shared_.rush_until;
+    return std::max(spaced, std::min(calm, last_batch_ + kSpacingInARush));
   }
 
   Calls fill(Batch& batch) {
@@ -195,16 +222,23 @@ class Lane {
 
   Task<Answer<pb::CommitReply>> ask(std::shared_ptr<const CommitBatch> batch, Revision floor) {
     const Time sent = shared_.env.now();
-    Result<Answer<pb::CommitReply>> answer =
-        co_await attempt(send(shared_.env, shared_.gateway, shared_.prefix, batch, timeout_));
+    const Promise<Answer<pb::CommitReply>> outcome;
+    TaskGroup rivals(shared_.env);
+    rivals.spawn(
+        relay(send(shared_.env, shared_.gateway, shared_.prefix, batch, timeout_), outcome));
+    rivals.spawn(give_up_after_election(shared_, outcome));
+    Result<Answer<pb::CommitReply>> answer = co_await attempt(outcome.get());
+    rivals.cancel();
     shared_.succession.note_commit(shared_.env.now() - sent);
     if (answer) co_await shared_.cross_check.confirm_commit(batch, *answer, floor, timeout_);
     co_return unwrap(std::move(answer));
   }
 
   Shared& shared_;
+  bool urgent_;
   Duration timeout_;
   Duration spacing_;
+  Time last_batch_;
   Time next_batch_;
   std::list<std::shared_ptr<Call>> queue_;
   Condition arrived_;
@@ -257,11 +291,11 @@ class EtcdStore final : public meta::Store {
   }
 
   Shared shared_;
-  Lane<ReadBatch> leisurely_reads_{shared_, kTimeout, kLeisurelySpacing};
-  Lane<ReadBatch> reads_{shared_, kTimeout};
-  Lane<ReadBatch> urgent_reads_{shared_, kUrgentTimeout};
-  Lane<CommitBatch> commits_{shared_, kTimeout, kCommitSpacing};
-  Lane<CommitBatch> urgent_commits_{shared_, kUrgentTimeout};
+  Lane<ReadBatch> leisurely_reads_{shared_, meta::Urgency::kAtLeisure, kLeisurelySpacing};
+  Lane<ReadBatch> reads_{shared_, meta::Urgency::kNormal};
+  Lane<ReadBatch> urgent_reads_{shared_, meta::Urgency::kUrgent};
+  Lane<CommitBatch> commits_{shared_, meta::Urgency::kNormal, kCommitSpacing};
+  Lane<CommitBatch> urgent_commits_{shared_, meta::Urgency::kUrgent};
   Attendance attendance_;
   TaskGroup compactor_;
 };

@@ -199,15 +199,11 @@ ReadBatch CommitBatch::effects() const {
   return reads;
 }
 
-ReadBatch CommitBatch::compared(size_t commit, Revision revision) const {
+pb::ReadRequest compared_by(const pb::CommitRequest& commit, Revision revision) {
   pb::ReadRequest read;
   read.set_revision(revision);
-  for (const pb::Compare& compare : requests_[commit].compares()) {
-    read.add_ranges()->set_begin(compare.key());
-  }
-  ReadBatch reads;
-  reads.try_add(read);
-  return reads;
+  for (const pb::Compare& compare : commit.compares()) read.add_ranges()->set_begin(compare.key());
+  return read;
 }
 
 std::string CommitBatch::encode(const std::string& prefix) const {

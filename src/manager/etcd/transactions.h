@@ -73,8 +73,6 @@ class CommitBatch {
 
   // For each commit, a read of a key that differs between members if only one applied it.
   ReadBatch effects() const;
-  // A read of the keys that one of the commits compares, in their order.
-  ReadBatch compared(size_t commit, Revision revision) const;
 
   std::string encode(const std::string& prefix) const;
   Answer<Reply> decode(const std::string& prefix, const std::string& bytes) const;
@@ -86,6 +84,9 @@ class CommitBatch {
   int widest_ = 0;
   size_t bytes_ = 0;
 };
+
+// A read of the keys that a commit compares, in their order.
+pb::ReadRequest compared_by(const pb::CommitRequest& commit, Revision revision);
 
 // Through a Gateway that speaks gRPC. Throws as that does.
 template <class Batch>

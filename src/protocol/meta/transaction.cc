@@ -109,6 +109,15 @@ Task<std::optional<Revision>> Transaction::commit() {
   const Answer answer = co_await send(client_, urgency_, request_);
   if (answer.reply.applied()) co_return answer.reply.revision();
   const bool in_doubt = changes && answer.repeated;
+  // Mostly it was applied. Under an overload thousands ask at once, so that must be cheap to find.
+  if (in_doubt && !request_.puts().empty()) {
+    Reader reader(client_, urgency_);
+    const std::optional<pb::Entry> entry = co_await read_key(reader, request_.puts(0).key());
+    if (entry && commit_of(*entry) == id_) {
+      probe("meta.lost_reply_was_applied");
+      co_return entry->revision();
+    }
+  }
   if (in_doubt || ticketed) co_await spoil(*witness);
   co_return in_doubt ? co_await find_in_history(*witness) : std::nullopt;
 }

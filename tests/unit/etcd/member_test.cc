@@ -83,14 +83,6 @@ Task<> wait_for_slow_votes(Env& env) {
 }
 TEST(Members, ElectALeaderWhileSyncsTakeMostOfASecond) { os::run(wait_for_slow_votes); }
 
-// An election takes up to two timeouts. A commit that a failover sends sooner, 1.5 s after the
-// leader's death, is passed on to that leader and lost.
-Task<> race_a_failover(Env& env) {
-  const Duration timeout = co_await election_timeout(env);
-  expect_to_fail("a leader is elected before a failover begins", 2 * timeout < 1500ms);
-}
-TEST(Members, ElectALeaderBeforeAFailoverBegins) { os::run(race_a_failover); }
-
 // A member that rejoins as a learner gets a new one.
 Task<std::string> id_of(Env& env, const TestCluster& cluster, size_t member) {
   const MemberOptions options = cluster.member(member);

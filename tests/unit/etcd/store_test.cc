@@ -6,6 +6,7 @@
 #include "manager/etcd/version.h"
 #include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
+#include "unit/probe_count.h"
 
 namespace millpond::etcd {
 namespace {
@@ -264,6 +265,72 @@ Task<> freeze_the_member_in_use(Env& env) {
   EXPECT_EQ(value_in(co_await read_patiently(env, *store, "a")), "kept");
 }
 TEST(Store, LeavesAFrozenMemberBeforeItsCallsTimeOut) { os::run(freeze_the_member_in_use); }
+
+Task<size_t> find_leader(Env& env, Options options) {
+  Http http(env, options.credentials, {});
+  for (size_t i = 0;; i = (i + 1) % options.endpoints.size()) {
+    const std::string url = fmt::format("https://{}/metrics", options.endpoints[i]);
+    if ((co_await http.get(url, 5s)).body.contains("etcd_server_is_leader 1")) co_return i;
+  }
+}
+
+Task<> keep_reading(Env& env, meta::Store& store) {
+  for (;; co_await env.sleep(100ms)) co_await read_patiently(env, store, "a");
+}
+
+Task<> freeze_the_leader(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  Options options = cluster.options();
+  const size_t leader = co_await find_leader(env, options);
+  std::swap(options.endpoints[leader], options.endpoints.back());
+  const auto store = open_store(env, options);
+  co_await read_patiently(env, *store, "a");
+
+  cluster.signal(leader, SIGSTOP);
+  co_await env.sleep(100ms);
+  TaskGroup reader(env);
+  reader.spawn(keep_reading(env, *store));
+  const auto done = co_await attempt(store->commit(change("a", 0, "")));
+  EXPECT_TRUE(!done && !std::string(done.error().what()).contains("timed out"));
+}
+TEST(Store, DoesNotWaitOutACommitThatWentToADeadLeader) { os::run(freeze_the_leader); }
+
+Task<> commit_many(Env& env, meta::Store& store, int count, Revision expected, bool urgent,
+                   int& answered) {
+  const auto one = [&](int number) -> Task<> {
+    pb::CommitRequest request = change(fmt::format("{}/{}", urgent, number), expected, "");
+    request.set_urgent(urgent);
+    if (co_await attempt(store.commit(request))) ++answered;
+  };
+  std::vector<Task<>> commits;
+  commits.reserve(count);
+  for (int i = 0; i < count; ++i) commits.push_back(one(i));
+  co_await run_all(env, std::move(commits));
+}
+
+Task<> commit_in_bursts(Env& env) {
+  constexpr int kBatch = 128;
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+
+  const ProbeCount checks("etcd.failures_checked");
+  int refused = 0;
+  co_await commit_many(env, *store, 100, /*expected=*/1, /*urgent=*/false, refused);
+  EXPECT_EQ(refused, 100);
+  EXPECT_LE(checks(), 5);
+
+  int ordinary = 0;
+  int urgent = 0;
+  const Time began = env.now();
+  TaskGroup others(env);
+  others.spawn(commit_many(env, *store, 24 * kBatch, 0, /*urgent=*/false, ordinary));
+  co_await commit_many(env, *store, 24 * kBatch, 0, /*urgent=*/true, urgent);
+  EXPECT_LE(ordinary, (5 + (env.now() - began) / 250ms) * kBatch);
+}
+TEST(Store, ChecksFailuresTogetherAndLetsUrgentBurstsPass) { os::run(commit_in_bursts); }
 
 // Returns a tracer, which ends with the process.
 pid_t delay_syncs(pid_t process) {

@@ -21,6 +21,7 @@ class ScriptedStore : public Store {
     co_return reply;
   }
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    ++commits;
     if (!instead_of_answering || request.compares().empty()) {
       co_return co_await store_.commit(request);
     }
@@ -34,6 +35,7 @@ class ScriptedStore : public Store {
 
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
   int entries_read = 0;
+  int commits = 0;
 
  private:
   sim::MemoryStore& store_;
@@ -82,6 +84,15 @@ class MetaTest : public testing::Test {
   const Key<pb::Disk> a = disks() / 1;
   const Key<pb::Disk> b = disks() / 2;
 };
+
+TEST_F(MetaTest, ACommitWhoseAnswerWasLostIsFoundByOneRead) {
+  Transaction transaction = change(disks() / 1, rival_puts(disks() / 1));
+  store.instead_of_answering = [&](const pb::CommitRequest& sent) { memory.commit_now(sent); };
+  const std::optional<Revision> revision = commit(transaction);
+  EXPECT_EQ(revision, memory.revision());
+  EXPECT_EQ(store.commits, 2);
+  EXPECT_EQ(store.entries_read, 1);
+}
 
 TEST_F(MetaTest, ListingsAndBatchesOfAnySizeAreAtOneRevision) {
   std::vector<Key<pb::Disk>> keys;
