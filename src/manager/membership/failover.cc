@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "manager/membership/takeover_reads.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -19,7 +20,9 @@ constexpr Duration kStartGrace = 30s;
 constexpr Duration kStandInDelay = 5s;
 // A host that was frozen reads its orders later. If the owner is still silent, they are given anew.
 constexpr Duration kOrderLife = 3s;
-constexpr uint64_t kConcurrentMoves = 512;
+// About half a second of etcd's work. One that lasts longer is stuck at a log, and does not count.
+constexpr uint64_t kConcurrentMoves = 2048;
+constexpr Duration kMoveCountsFor = 2s;
 
 constexpr Duration kProbation = 10s;
 constexpr uint32_t kFreeStrikes = 1;
@@ -111,69 +114,110 @@ void Failover::review_hosts() {
   std::erase_if(losses_, [&](const auto& each) {
     return !each.second.looking && !lost.contains(each.first);
   });
+  std::vector<std::string> due;
   for (const std::string_view name : lost) {
     Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now})
                      .first->second;
-    if (now >= loss.next_look && !std::exchange(loss.looking, true)) {
-      tasks_.spawn(look_at(std::string(name)));
-    }
+    if (now >= loss.next_look && !std::exchange(loss.looking, true)) due.emplace_back(name);
+  }
+  if (!due.empty()) tasks_.spawn(look_at(std::move(due)));
+}
+
+Task<> Failover::look_at(std::vector<std::string> hosts) {
+  const Result<std::set<std::string>> empty = co_await attempt(evacuate(hosts));
+  for (const std::string& host : hosts) {
+    Loss& loss = losses_.at(host);
+    loss.looking = false;
+    // Disks that will not move are looked at ever less often.
+    loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
+    const bool is_empty = empty && empty->contains(host);
+    loss.next_look = meta_.env.now() + (is_empty ? kRecheckInterval : loss.pause);
   }
 }
 
-Task<> Failover::look_at(std::string host) {
-  const Result<bool> empty = co_await attempt(evacuate(host));
-  Loss& loss = losses_.at(host);
-  loss.looking = false;
-  // Disks that will not move are looked at ever less often.
-  loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
-  loss.next_look = meta_.env.now() + (empty && *empty ? kRecheckInterval : loss.pause);
-}
-
-// Returns whether the host owns nothing any more.
-Task<bool> Failover::evacuate(std::string host) {
-  meta::Reader reader(meta_, meta::Urgency::kUrgent);
-  const auto owned = co_await reader.list(meta::owned_by(host));
-  if (owned.empty()) co_return true;
+Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::string host) {
+  Holdings holdings{.owned = co_await reader.list(meta::owned_by(host))};
   const bool standing_in =
       meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
-  for (const auto& entry : owned) {
+  for (const auto& entry : holdings.owned) {
     recall_hold(entry);
     const pb::DiskRef& ref = entry.record;
+    if (moves_.contains(ref.disk()) && moves_.at(ref.disk()).running) continue;
     if (peers_.is_mine(ref.disk()) || (standing_in && !is_held_elsewhere(ref))) {
       keys.push_back(meta::disks() / ref.disk());
     }
   }
-  auto records = co_await reader.get_all(std::move(keys));
-  if (records.empty()) co_return false;
-  const pb::Host* record = roster_.host(host);
-  if (record != nullptr && liveness_.is_restarting(*record)) co_return false;
+  for (auto& disk : co_await reader.get_all(std::move(keys))) {
+    if (disk && disk->record.owner() == host) holdings.share.push_back(std::move(*disk));
+  }
+  co_return holdings;
+}
+
+// Returns those that own nothing any more.
+Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
+  meta::Reader reader(meta_, meta::Urgency::kUrgent);
+  co_await reader.read({});
+  std::vector<Task<Result<Holdings>>> reads;
+  reads.reserve(hosts.size());
+  for (const std::string& host : hosts) reads.push_back(attempt(read_holdings(reader, host)));
+  const std::vector<Result<Holdings>> all = co_await gather(meta_.env, std::move(reads));
+  std::vector<meta::Versioned<pb::Disk>> seen;
+  for (const Result<Holdings>& holdings : all) {
+    if (holdings) seen.insert(seen.end(), holdings->share.begin(), holdings->share.end());
+  }
+  // One disk's damaged record must not keep the others from moving.
+  std::vector<pb::Excerpt> excerpts = (co_await attempt(read_for_takeovers(reader, seen)))
+                                          .value_or(std::vector<pb::Excerpt>(seen.size()));
+  std::set<std::string> restarting;
+  for (const std::string& host : hosts) {
+    const pb::Host* record = roster_.host(host);
+    if (record != nullptr && liveness_.is_restarting(*record)) restarting.insert(host);
+  }
   std::vector<pb::Disk> disks;
-  // The reads may have been slow, so silence is judged afresh.
-  for (auto& disk : records) {
-    if (disk && disk->record.owner() == host && hosts_.is_silent(disk->record.owner_session()) &&
-        admit(disk->record.id(), disk->record.owner_session())) {
-      disks.push_back(std::move(disk->record));
+  std::vector<pb::Excerpt> records;
+  for (size_t i = 0; i < seen.size(); ++i) {
+    if (restarting.contains(seen[i].record.owner()) || !may_move(seen[i].record)) continue;
+    disks.push_back(std::move(seen[i].record));
+    records.push_back(std::move(excerpts[i]));
+  }
+  start_moves(std::move(disks), std::move(records));
+
+  std::set<std::string> empty;
+  std::vector<Task<>> notes;
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!all[i]) continue;
+    if (all[i]->owned.empty()) empty.insert(hosts[i]);
+    for (const auto& entry : all[i]->owned) {
+      const auto found = moves_.find(entry.record.disk());
+      if (found == moves_.end() || !found->second.is_news) continue;
+      notes.push_back(note_hold(hosts[i], entry, found->second));
     }
   }
+  co_await run_all(meta_.env, std::move(notes));
+  co_return empty;
+}
+
+// The reads may have been slow, so silence is judged afresh.
+bool Failover::may_move(const pb::Disk& disk) {
+  return hosts_.is_silent(disk.owner_session()) && admit(disk.id(), disk.owner_session());
+}
+
+void Failover::start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records) {
   const std::vector<std::string> targets = hosts_.place(disks);
-  if (!disks.empty()) spdlog::warn("host {} is silent: moving {} of its disks", host, disks.size());
+  std::map<std::string, size_t> counts;
   for (size_t i = 0; i < disks.size(); ++i) {
+    ++counts[disks[i].owner()];
     Move& last = moves_[disks[i].id()];
     last.to = roster_.host(targets[i])->session();
     last.ordered = meta_.env.now();
     last.running = true;
     last.is_news = false;
-    tasks_.spawn(move(std::move(disks[i]), targets[i]));
+    tasks_.spawn(move(std::move(disks[i]), std::move(records[i]), targets[i]));
   }
-  std::vector<Task<>> notes;
-  for (const auto& entry : owned) {
-    const auto found = moves_.find(entry.record.disk());
-    if (found == moves_.end() || !found->second.is_news) continue;
-    notes.push_back(note_hold(host, entry, found->second));
+  for (const auto& [host, count] : counts) {
+    spdlog::warn("host {} is silent: moving {} of its disks", host, count);
   }
-  co_await run_all(meta_.env, std::move(notes));
-  co_return false;
 }
 
 // The manager that counts a disk's strikes must be the first to move it again, or else it would
@@ -239,16 +283,21 @@ bool Failover::admit(DiskId disk, SessionId owner) {
   return now >= last.not_before;
 }
 
-Task<> Failover::move(pb::Disk disk, std::string to) {
-  const Semaphore::Permit slot = co_await slots_.acquire();
+Task<> Failover::move(pb::Disk disk, pb::Excerpt records, std::string to) {
+  Semaphore::Permit slot = co_await slots_.acquire();
   probe("manager.failover");
   pb::AttachOrder order = takeover_of(disk);
+  *order.mutable_records() = std::move(records);
   const pb::Host* taker = roster_.host(to);
   if (const auto* heard = taker == nullptr ? nullptr : liveness_.host(taker->session())) {
     const Duration since_report = meta_.env.now() + kOrderLife - heard->last;
     order.set_read_by_ns(heard->report.clock_ns() + since_report.count());
   }
-  const Result<> result = co_await attempt(hosts_.order(to, control::kAttach, order));
+  const Promise<> done;
+  tasks_.spawn(relay(hosts_.order(to, control::kAttach, std::move(order)), done));
+  co_await attempt(done.get(meta_.env.now() + kMoveCountsFor));
+  slot = {};
+  const auto result = co_await attempt(done.get());
   moves_.at(disk.id()).running = false;
   if (!result && result.error().code() != Code::kStale) {
     spdlog::warn("disk {} did not move to {}: {}", disk.name(), to, result.error().what());

@@ -14,7 +14,8 @@ namespace millpond::manager {
 // The manager only picks a new host and gives the order; that host does the takeover, which is
 // safe against any verdict here. Disks are split among managers by id, so one manager sees all the
 // moves of a disk, and can hold back one whose hosts keep dying of it. It notes that in the
-// dead owner's list, for whichever manager comes after it.
+// dead owner's list, for whichever manager comes after it. The hosts that are lost together are
+// read together, so that a rack costs few requests to etcd.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
@@ -39,18 +40,25 @@ class Failover {
     bool is_news = false;  // its hold is not in the metadata yet
     Revision noted = 0;    // of the last note of a hold that was written or read
   };
+  struct Holdings {
+    std::vector<meta::Versioned<pb::DiskRef>> owned;
+    std::vector<meta::Versioned<pb::Disk>> share;  // those that are this manager's to move
+  };
 
   Task<> watch();
   void sift_hosts();
   bool is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const;
   void review_hosts();
-  Task<> look_at(std::string host);
-  Task<bool> evacuate(std::string host);
+  Task<> look_at(std::vector<std::string> hosts);
+  Task<Holdings> read_holdings(meta::Reader reader, std::string host);
+  Task<std::set<std::string>> evacuate(std::vector<std::string> hosts);
+  bool may_move(const pb::Disk& disk);
+  void start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records);
   bool is_held_elsewhere(const pb::DiskRef& ref) const;
   void recall_hold(const meta::Versioned<pb::DiskRef>& owned);
   Task<> note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
   bool admit(DiskId disk, SessionId owner);
-  Task<> move(pb::Disk disk, std::string to);
+  Task<> move(pb::Disk disk, pb::Excerpt records, std::string to);
 
   meta::Client meta_;
   const Roster& roster_;

@@ -15,6 +15,8 @@ constexpr Duration kNudgeTimeout = 1s;
 // By when a disk that was placed shows in its host's heartbeats.
 constexpr Duration kLoadLag = 2s;
 constexpr Duration kFailureCounts = 1min;
+// Hosts that die together do not all count as silent at the same moment.
+constexpr Duration kAlmostSilent = kSilence / 2;
 constexpr size_t kRememberedImages = 64;
 
 // Candidates by their load when last looked at. That may have risen since, but not fallen.
@@ -119,6 +121,12 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
   std::vector<Load*> loads;
   uint64_t total = disks.size();
   for (const pb::Host* host : hosts) total += loads.emplace_back(&load_of(*host))->expected;
+  std::vector<bool> is_fading;
+  is_fading.reserve(hosts.size());
+  for (const pb::Host* host : hosts) {
+    is_fading.push_back(
+        !liveness_.host_seen_since(host->session(), network_.env().now() - kAlmostSilent));
+  }
   // Rounded up, it would leave the same host short in the share of every manager.
   const uint64_t level = total / hosts.size();
   const auto load = [&](size_t candidate) { return loads[candidate]->expected; };
@@ -141,7 +149,8 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
     };
     const auto objection = [&](size_t candidate) {
       const pb::Host& host = *hosts[candidate];
-      return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0);
+      return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0) +
+             (is_fading[candidate] ? 1 : 0);
     };
     if (!sharers.contains(image)) sharers[image] = rank(shares);
     const std::optional<size_t> sharer = least_loaded(sharers[image], load, shares, objection);

@@ -63,6 +63,13 @@ class Reader {
     return reader;
   }
 
+  // One that reads at the revision of `excerpt`, and asks the store only for keys that it lacks.
+  static Reader knowing(Client client, Urgency urgency, pb::Excerpt excerpt) {
+    Reader reader(client, urgency, excerpt.revision());
+    reader.known_ = std::make_shared<const pb::Excerpt>(std::move(excerpt));
+    return reader;
+  }
+
   Revision revision() const { return revision_; }
 
   template <class Record>
@@ -126,9 +133,13 @@ class Reader {
     return versioned;
   }
 
+  std::optional<std::vector<std::optional<pb::Entry>>> recall(
+      const std::vector<std::string>& keys) const;
+
   Client client_;
   Urgency urgency_;
   Revision revision_;
+  std::shared_ptr<const pb::Excerpt> known_;
   bool certain_ = false;
   std::optional<uint64_t> history_;
 };

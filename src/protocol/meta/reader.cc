@@ -112,7 +112,20 @@ Task<pb::ReadReply> Reader::read(pb::ReadRequest request) {
   }
 }
 
+std::optional<std::vector<std::optional<pb::Entry>>> Reader::recall(
+    const std::vector<std::string>& keys) const {
+  if (!known_) return std::nullopt;
+  std::vector<std::optional<pb::Entry>> entries;
+  for (const std::string& key : keys) {
+    const auto found = std::ranges::find(known_->entries(), key, &pb::Entry::key);
+    if (found == known_->entries().end()) return std::nullopt;
+    entries.push_back(found->revision() == 0 ? std::nullopt : std::optional(*found));
+  }
+  return entries;
+}
+
 Task<std::vector<std::optional<pb::Entry>>> Reader::get_entries(std::vector<std::string> keys) {
+  if (auto known = recall(keys)) co_return std::move(*known);
   std::vector<pb::ReadRequest> requests(ceil_div(keys.size(), kMaxOperations));
   for (size_t i = 0; i < keys.size(); ++i) {
     requests[i / kMaxOperations].add_ranges()->set_begin(std::move(keys[i]));

@@ -234,6 +234,14 @@ TEST_F(Failover, SpreadsADeadHostsDisksOnceItHasBeenSilentLongEnough) {
   for (const char* host : {"h1", "h2", "h3"}) EXPECT_NEAR(owned(host), 10, 2) << host;
 }
 
+TEST_F(Failover, GivesNoDiskToAHostThatDiedAMomentLater) {
+  process("h0").cut_power();
+  world.run_for(400ms);
+  process("h1").cut_power();
+  EXPECT_TRUE(moves_within(1500ms));
+  EXPECT_EQ(orders(), 30U);
+}
+
 TEST_F(Failover, IsNotHeldUpByANodeAndAManagerThatFreezeAtTheSameMoment) {
   for (const char* name : {"h0", "n1", "m0"}) process(name).pause();
   EXPECT_TRUE(moves_within(2s));
