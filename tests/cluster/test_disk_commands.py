@@ -119,11 +119,11 @@ def test_a_new_device_has_no_write_cache_and_sends_one_request_for_a_write(
     cluster = shared_cluster
     cluster.create("uncached")
     arguments = cluster.cli("disk", "attach", "uncached", "--host", "host0", "--qemu").stdout
-    write = 'qemu-io -d millpond0-device/virtio-backend "{}"\n'.format
+    ask = 'qemu-io -d millpond0-device/virtio-backend "{}"\n'.format
     qemu = run(
         *["qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-monitor", "stdio"],
         *["-trace", "nbd_send_request", *shlex.split(arguments)],
-        input=write("write 0 4k") + write("write -z 4k 4k") + write("read 0 4k") + "info block\nq\n",
+        input=ask("write 0 4k") + ask("write -z 4k 4k") + ask("read 0 4k") + "info block\nq\n",
     )
     assert "writethrough" in qemu.stdout
     sent = re.findall(r"type = \d+ \((.*)\)", qemu.stderr)
