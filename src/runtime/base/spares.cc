@@ -19,6 +19,8 @@ static_assert(kFinest % kCoarseStep == 192);
 // None under AddressSanitizer, which must see everything die.
 constexpr size_t kGrades = __has_feature(address_sanitizer) ? 0 : kFineGrades + 124;
 constexpr size_t kKeptBytes = 2 * kMiB;
+// For each buffer that finds no room. A destage frees thousands at once, all of one grade.
+constexpr size_t kGradesThinned = 8;
 
 constexpr size_t grade_of(size_t size) {
   if (size <= kFinest) return (size + kFineStep - 1) / kFineStep;
@@ -62,18 +64,22 @@ struct Closer {
   }
 };
 
-// Thins all grades in turn, so that sizes which are no longer asked for make way.
+// Empties the other grades in turn, so that sizes which are no longer asked for make way.
 [[gnu::noinline]] bool make_room(size_t size) {
   if (shelves.state == Shelves::State::kClosed) return false;
   if (std::exchange(shelves.state, Shelves::State::kOpen) == Shelves::State::kUnused) {
     thread_local const Closer closer;
     shelves.room = kKeptBytes;
   }
-  for (size_t& grade = shelves.next_to_thin; shelves.room < size;) {
-    if (++grade == kGrades) grade = 0;
-    if (shelves.spares[grade] != nullptr) ::operator delete(shelves.pop(grade));
+  size_t& grade = shelves.next_to_thin;
+  for (size_t left = kGradesThinned; left > 0 && shelves.room < size; --left) {
+    if (shelves.spares[grade] != nullptr && size_of(grade) != size) {
+      ::operator delete(shelves.pop(grade));
+    } else if (++grade == kGrades) {
+      grade = 0;
+    }
   }
-  return true;
+  return shelves.room >= size;
 }
 
 }  // namespace

@@ -13,31 +13,42 @@ namespace {
 constexpr size_t kMaxSendBytes = kMiB;
 // An idle stream keeps room for this many pieces, and gives back what a burst added.
 constexpr size_t kIdlePieces = 128;
-constexpr size_t kGatheredBytes = 160;
+// The buffer for small pieces grows with the number of pieces that wait, between these sizes.
+constexpr size_t kLeastGatheredBytes = 160;
+constexpr size_t kMostGatheredBytes = 2 * kKiB;
+// Copying this much costs less than giving the kernel another piece.
+constexpr size_t kMostCopiedBytes = 64;
 
 }  // namespace
 
 void Outbox::push(Bytes bytes) {
-  if (bytes.empty()) return;
+  if (bytes.size() <= kMostCopiedBytes && (size_ > 0 || bytes.empty())) return push_copy(bytes);
   size_ += bytes.size();
   pieces_.push_back(std::move(bytes));
-  open_ = {};
+  last_may_grow_ = false;
 }
 
 void Outbox::push_copy(ByteSpan bytes) {
   if (bytes.empty()) return;
-  if (open_.empty() || open_.size() - pieces_.back().size() < bytes.size()) {
-    open_ = Bytes::allocate(std::max(bytes.size(), kGatheredBytes));
-    pieces_.emplace_back();
+  if (gathering_.size() - gathered_ < bytes.size()) {
+    const size_t room = std::min((pieces_.size() + 1) * kLeastGatheredBytes, kMostGatheredBytes);
+    gathering_ = Bytes::allocate(std::max(bytes.size(), room));
+    gathered_ = 0;
+    last_may_grow_ = false;
   }
-  Bytes& last = pieces_.back();
-  std::ranges::copy(bytes, open_.mutable_data() + last.size());
-  last = open_.slice(0, last.size() + bytes.size());
+  std::ranges::copy(bytes, gathering_.mutable_data() + gathered_);
+  if (std::exchange(last_may_grow_, true)) {
+    const size_t before = pieces_.back().size();
+    pieces_.back() = gathering_.slice(gathered_ - before, before + bytes.size());
+  } else {
+    pieces_.push_back(gathering_.slice(gathered_, bytes.size()));
+  }
+  gathered_ += bytes.size();
   size_ += bytes.size();
 }
 
 const msghdr& Outbox::offer() {
-  open_ = {};
+  last_may_grow_ = false;
   vectors_.clear();
   offered_ = 0;
   const size_t last = std::min<size_t>(pieces_.size(), first_ + IOV_MAX);
@@ -52,7 +63,8 @@ const msghdr& Outbox::offer() {
 }
 
 void Outbox::pop(size_t count) {
-  open_ = {};
+  gathering_ = {};
+  gathered_ = 0;
   size_ -= count;
   while (count > 0 && count >= pieces_[first_].size()) {
     count -= std::exchange(pieces_[first_++], {}).size();

@@ -28,7 +28,9 @@ class Outbox {
   std::vector<iovec> vectors_;
   msghdr message_{};
   size_t offered_ = 0;
-  Bytes open_;  // the buffer of the last piece, if more may be copied in after that
+  Bytes gathering_;  // the buffer that small pieces are copied into
+  size_t gathered_ = 0;
+  bool last_may_grow_ = false;  // the last piece ends at `gathered_`, and has not been offered
 };
 
 }  // namespace millpond::os
