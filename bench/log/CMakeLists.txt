@@ -1,0 +1,5 @@
+find_package(GTest REQUIRED)
+add_executable(log_bench main.cc)
+set_target_properties(log_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_include_directories(log_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(log_bench PRIVATE node_log runtime_os GTest::gtest)
