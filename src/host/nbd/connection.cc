@@ -197,12 +197,15 @@ Task<> Connection::refuse(Request request, Bytes reply) {
 
 Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*charge*/) {
   std::optional<Error> failure;
+  ++unanswered_mutations_;
   try {
     co_await (request.command == kCmdWrite ? export_->write(request.offset, std::move(payload))
                                            : export_->zero(request.offset, request.length));
   } catch (const Error& error) {
     failure.emplace(error);
   }
+  commons_.serial_writer.note_answer(commons_.scheduler, reinterpret_cast<uintptr_t>(this),
+                                     --unanswered_mutations_ == 0);
   while (reply_open_) co_await reply_closed_.wait();
   if (failure) co_return fail(request, *failure);
   stream_->write(success_reply(request));

@@ -8,6 +8,7 @@
 #include "host/nbd/allowance.h"
 #include "host/nbd/handshake.h"
 #include "host/nbd/protocol.h"
+#include "runtime/io/serial_writer.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::nbd {
@@ -18,6 +19,7 @@ struct Commons {
   Exports& exports;
   const Limits limits;
   const std::shared_ptr<RequestMemory> memory;
+  SerialWriter serial_writer{};
 };
 
 class Connection {
@@ -85,6 +87,7 @@ class Connection {
   // A read's reply is leaving in pieces. No other read is in flight then, and writes' replies wait.
   bool reply_open_ = false;
   Condition reply_closed_;
+  size_t unanswered_mutations_ = 0;
   Allowance read_allowance_;
   Allowance write_allowance_;
 

@@ -8,7 +8,7 @@ constexpr size_t kMaxBacklogBytes = 256 * kMiB;
 
 }  // namespace
 
-Peers::Peers(Env& env) : tasks_(env) { tasks_.spawn(send_acks()); }
+Peers::Peers(Env& env) : tasks_(env) { tasks_.spawn(send_acks(env)); }
 
 const std::shared_ptr<Peer>& Peers::of(const std::shared_ptr<rpc::Connection>& connection) {
   std::shared_ptr<Peer>& peer = peers_[connection.get()];
@@ -25,10 +25,11 @@ void Peers::acknowledge(const std::shared_ptr<Peer>& peer, const log::Ack& ack) 
   owing_.notify_all();
 }
 
-Task<> Peers::send_acks() {
+Task<> Peers::send_acks(Env& env) {
   while (true) {
     for (const std::shared_ptr<Peer>& peer : owed_) {
       peer->connection->notify(log::kAcks, {log::encode_acks(peer->unsent)});
+      serial_writer_.note_answer(env, peer->unsent.front().disk, peer->unsent.size() == 1);
       peer->unsent.clear();
       if (peer->connection->backlog() > kMaxBacklogBytes) peer->connection->close();
     }

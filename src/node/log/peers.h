@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/log/protocol.h"
+#include "runtime/io/serial_writer.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/connection.h"
 
@@ -27,12 +28,13 @@ class Peers {
   void acknowledge(const std::shared_ptr<Peer>& peer, const log::Ack& ack);
 
  private:
-  Task<> send_acks();
+  Task<> send_acks(Env& env);
   Task<> forget_when_closed(std::shared_ptr<rpc::Connection> connection);
 
   absl::flat_hash_map<const rpc::Connection*, std::shared_ptr<Peer>> peers_;
   std::vector<std::shared_ptr<Peer>> owed_;
   Condition owing_;
+  SerialWriter serial_writer_;
   TaskGroup tasks_;
 };
 

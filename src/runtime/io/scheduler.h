@@ -88,6 +88,10 @@ class Scheduler {
   // Lets the coroutines that are ready run first. It does not poll for I/O: sleep(0ns) does.
   Waiter yield() { return {&ready_, kNever}; }
 
+  // A hint that I/O will come before `time`, and that it is worth a core not to sleep meanwhile.
+  void poll_until(Time time) { polls_until_ = time; }
+  Time polls_until() const { return polls_until_; }
+
   // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
   void run();
   bool has_ready() const { return !ready_.alone(); }
@@ -109,6 +113,7 @@ class Scheduler {
   // A heap whose entries know their places, since nearly all are withdrawn before they fire.
   std::vector<Timer> timers_;
   uint64_t timers_set_ = 0;
+  Time polls_until_;
   WaitLog waits_;
 };
 

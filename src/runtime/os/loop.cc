@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 #include <unistd.h>
@@ -20,6 +21,9 @@ namespace millpond::os {
 namespace {
 
 constexpr size_t kMaxBlockingThreads = 64;
+// A thread that takes the core for this long shows that the machine has none to spare for polling.
+constexpr Duration kContested = 500us;
+constexpr Duration kRestFromPolling = 50ms;
 
 size_t background_threads() { return std::clamp(std::thread::hardware_concurrency(), 2U, 8U); }
 
@@ -81,12 +85,29 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
       if (outcome.ended) break;
       const Time done = now();
       waits().note({.queue = Queue::kThread, .began = woken, .ended = done});
-      strain_.watch(done);
+      strain_.watch(done, polled_);
       due = std::max(next_deadline(), done);
-      driver_->turn(next_deadline());
+      if (!poll(done)) driver_->turn(next_deadline());
     }
   }
   if (outcome.exception) std::rethrow_exception(outcome.exception);
+}
+
+// Gives true if something is ready, and false if it is time to sleep.
+bool Loop::poll(Time time) {
+  const Time until = std::min(polls_until(), next_deadline());
+  for (bool has_sent = false; time < until && time >= no_polling_until_; has_sent = true) {
+    driver_->turn(time);
+    if (has_ready()) return true;
+    sched_yield();
+    const Time before = std::exchange(time, now());
+    if (time - before >= kContested) {
+      no_polling_until_ = time + kRestFromPolling;
+    } else if (has_sent) {
+      polled_ += time - before;
+    }
+  }
+  return false;
 }
 
 Task<> Loop::collect_from(Workers& workers) {

@@ -33,7 +33,7 @@ class Loop final : public Env {
   Time now() const override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
-  Duration cpu_time() const override { return thread_cpu_time(); }
+  Duration cpu_time() const override { return thread_cpu_time() - polled_; }
   std::optional<Duration> age_of(const ProcessName& process) const override {
     return os::age_of(process, now());
   }
@@ -51,6 +51,7 @@ class Loop final : public Env {
  private:
   Task<> collect_from(Workers& workers);
   Task<> open_mail();
+  bool poll(Time time);
 
   Backend backend_;
   std::array<uint64_t, 128> entropy_{};
@@ -61,6 +62,8 @@ class Loop final : public Env {
   Workers blocking_;
   Workers helpers_;
   Strain strain_;
+  Duration polled_{};
+  Time no_polling_until_;
   std::unique_ptr<Driver> driver_;
 };
 

@@ -20,9 +20,9 @@ Duration thread_cpu_time() {
 }
 
 // It goes by the thread's own time on a core, so a machine that has no core to spare gives no help.
-void Strain::watch(Time now) {
+void Strain::watch(Time now, Duration polled) {
   if (now < since_ + kSpan) return;
-  const Duration worked = thread_cpu_time();
+  const Duration worked = thread_cpu_time() - polled;
   const double share = 1.0 * (worked - worked_before_) / (now - since_);
   if (share > kStrained) least_helped_ = kLeastHelpedBytes;
   if (share < kRelaxed) least_helped_ = SIZE_MAX;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "runtime/base/timing.h"
+#include "runtime/io/serial_writer.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "sim/world/world.h"
@@ -202,6 +203,26 @@ TEST_F(IoTest, ComputeGivesAResultOrAnError) {
   EXPECT_EQ(run(compute(env, [] { return 7; })).value(), 7);
   EXPECT_EQ(run(compute(env, []() -> int { throw Error(Code::kIo, "broken"); })).error().code(),
             Code::kIo);
+}
+
+TEST(SerialWriter, OnlyOneClientThatNeverPausesMakesALoopPoll) {
+  struct Loop final : Scheduler {
+    Time now() const override { return time; }
+    Time time = Time() + 1h;
+  };
+  const auto polls = [](int writes, Duration gap, int clients, bool alone) {
+    Loop loop;
+    SerialWriter writer;
+    for (int i = 0; i < writes; ++i, loop.time += gap) {
+      writer.note_answer(loop, i / 16 % clients, alone);
+    }
+    return loop.polls_until() != Time();
+  };
+  EXPECT_TRUE(polls(100, 200us, 1, true));
+  EXPECT_FALSE(polls(30, 200us, 1, true)) << "a desktop's burst";
+  EXPECT_FALSE(polls(1000, 2ms, 1, true));
+  EXPECT_FALSE(polls(1000, 200us, 2, true)) << "two desktops' bursts";
+  EXPECT_FALSE(polls(1000, 200us, 1, false));
 }
 
 TEST(Ticks, HostsWithOneClockDoNotWakeTogether) {

@@ -46,6 +46,23 @@ LOOP_TEST(Loops, SleepUntilTheDeadlineWithoutPolling) {
   EXPECT_LT(std::clock() - cpu, CLOCKS_PER_SEC / 10);
 }
 
+// It may stop polling at any time, if the machine is busy.
+LOOP_TEST(Loops, ThatPollServeSocketsAndTimersAndThenSleepAgain) {
+  const auto pair = co_await connect_pair(env);
+  env.poll_until(env.now() + 1h);
+  for (int i = 0; i < 10; ++i) {
+    pair.client->write(Bytes::copy("ping"));
+    EXPECT_EQ((co_await pair.server->read_some(4, 4)).text(), "ping");
+    co_await env.sleep(1ms);
+  }
+  env.poll_until(env.now() + 20ms);
+  const Duration worked = env.cpu_time();
+  const Duration ran = thread_cpu_time();
+  co_await env.sleep(200ms);
+  EXPECT_LT(thread_cpu_time() - ran, 100ms);
+  EXPECT_LT(env.cpu_time() - worked, 10ms) << "polling is no work";
+}
+
 // AddressSanitizer has an allocator of its own, which never moves the program break.
 #if !__has_feature(address_sanitizer)
 LOOP_TEST(Loops, TouchAGrowingHeapAheadOfItsUse) {
