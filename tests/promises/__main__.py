@@ -33,6 +33,8 @@ def main() -> int:
                         help="remove everything at the end, and wait for the space")
     parser.add_argument("--timed", action="store_true",
                         help="judge the promises about time instead, on an idle machine")
+    parser.add_argument("--racks", action="store_true",
+                        help="put two nodes in each failure domain; time the loss of whole domains")
     parser.add_argument("--upgrade-from", type=_resolved, metavar="PROGRAM",
                         help="begin with that release, and upgrade a few processes at a time")
     parser.add_argument("--rounds", nargs="+", choices=ROUNDS, default=list(ROUNDS),

@@ -5,6 +5,7 @@ import os
 import secrets
 import shutil
 import signal
+import string
 import subprocess
 import time
 from pathlib import Path
@@ -35,6 +36,7 @@ class DevPond(Pond):
         self.outdated: set[str] = set()  # The processes that still run that one.
         self.ports: dict[str, list[int]] = {}
         self.retired: str | None = None  # A node that is not part of the cluster now.
+        self.racks = 0  # Over which each role is spread. With none, each node is a failure domain.
         self._options: list[str] = []
         self._pids: dict[str, int] = {}
         self._left: dict[str, float] = {}  # When each that is away was last surely there.
@@ -48,6 +50,7 @@ class DevPond(Pond):
         self._note_ports()
         self.outdated = set(self.names() if self.release else [])
         self.down()
+        self._label_racks()
         hosts = self.names("host")[:GUESTS_HOSTS]
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in hosts}
         if self.is_redesigned():  # Or else it gives no tokens.
@@ -70,6 +73,7 @@ class DevPond(Pond):
         self._note_ports()
         self._note_pids([name])
         self.kill([name])
+        self._label_racks()
         return name
 
     def down(self) -> None:
@@ -85,6 +89,14 @@ class DevPond(Pond):
 
     def names(self, role: str = "") -> list[str]:
         return [name for name in self.ports if name.startswith(role) and name != self.retired]
+
+    def rack_of(self, name: str) -> int:
+        number = int(name.lstrip(string.ascii_lowercase))
+        return number % self.racks if self.racks else number
+
+    def rack_mates(self, name: str) -> list[str]:
+        """Every process in its failure domain, itself too."""
+        return [other for other in self.names() if self.rack_of(other) == self.rack_of(name)]
 
     def drives(self, node: str) -> dict[str, str]:
         """The name of each, and its folder within the node's."""
@@ -180,6 +192,11 @@ class DevPond(Pond):
                     self.ports[name] = sorted({*self.ports[name], *range(first, first + RUN)})
                     if "address" not in table:
                         self._set(role, name, f'address = "127.0.0.1:{first}"')
+
+    def _label_racks(self) -> None:
+        for node in self.names("node") if self.racks else []:
+            self.config.write_text(self.config.read_text().replace(
+                f'domain = "{node}"', f'domain = "rack{self.rack_of(node)}"'))
 
     def _set(self, role: str, name: str, lines: str) -> None:
         head = f"[{role}.{name}]\n"

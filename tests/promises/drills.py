@@ -48,7 +48,8 @@ def play_drills(site: Site, pond: DevPond, faults: Faults, rng: random.Random,
                 storms: list[Storms]) -> None:
     """In turn: a node fails, a host does, a node's drives slow down, and a host fails meanwhile.
 
-    With storms, each drill lies within a boot.
+    With racks, all of a host's failure domain fails each time. With storms, each drill lies within
+    a boot.
     """
     for number in itertools.count():
         demand_health(pond)
@@ -60,16 +61,15 @@ def play_drills(site: Site, pond: DevPond, faults: Faults, rng: random.Random,
             if time.monotonic() > site.end:
                 return
             node, host = rng.choice(pond.names("node")), rng.choice(list(pond.hosts))
-            slowed = pond.volatile and number % 4 >= 2
+            slowed = pond.volatile and number % 4 >= 2 and not pond.racks
+            targets = pond.rack_mates(host) if pond.racks else [host if number % 2 else node]
             start = time.monotonic()
             with contextlib.ExitStack() as harms:
                 if slowed:
                     harms.enter_context(faults.slowed([node]))
-                if number % 2:
-                    harms.enter_context(faults.silence(host))
+                if host in targets or not slowed:
+                    harms.enter_context(faults.silence(targets))
+                if host in targets:
                     move(host)
-                elif not slowed:
-                    harms.enter_context(faults.silence(node))
                 time.sleep(LASTING)
-                pond.recorder.add(Fault(DRILL, [host if number % 2 else node], start,
-                                        time.monotonic()))
+                pond.recorder.add(Fault(DRILL, targets, start, time.monotonic()))

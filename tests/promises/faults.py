@@ -1,7 +1,8 @@
 """Rounds of overlapping faults, kept within what docs/guarantees.md says is survived.
 
 Any processes may be killed, frozen or cut off together. Stored data is damaged on `copies - 1`
-nodes or one member of etcd at a time, and only in a cluster that has called itself healthy.
+nodes, one member of etcd or one failure domain at a time, and only in a cluster that has called
+itself healthy.
 """
 
 import contextlib
@@ -30,7 +31,8 @@ Harm = contextlib.AbstractContextManager[None]
 ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late_orders": 2,
           "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
           "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3,
-          "slow_drives": 4, "unreadable": 2, "late_mount": 2, "restore": 2, "manager_apart": 2}
+          "slow_drives": 4, "unreadable": 2, "late_mount": 2, "restore": 2, "manager_apart": 2,
+          "rack_outage": 3, "rack_lost": 2}
 # Releases have known bugs under these, so an upgrade meets them only once it is complete.
 AFTER_UPGRADES = ("unreadable", "late_mount", "restore", "manager_apart")
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
@@ -71,11 +73,11 @@ class Faults:
         finally:
             self._note_absence()
 
-    def silence(self, name: str) -> Harm:
-        """Kills or freezes one process, or cuts it off from all others."""
-        harms = [self._down("kill", [name]), self._frozen([name])]
+    def silence(self, names: list[str]) -> Harm:
+        """Kills or freezes the processes, or cuts them off from all others."""
+        harms = [self._down("kill", names), self._frozen(names)]
         if self._network:
-            harms.append(self._cut("cut", [name], sorted(set(self._pond.names()) - {name})))
+            harms.append(self._cut("cut", names, sorted(set(self._pond.names()) - set(names))))
         return self._rng.choice(harms)
 
     @contextlib.contextmanager
@@ -120,6 +122,46 @@ class Faults:
                 time.sleep(self._rng.uniform(0, 1))
             time.sleep(self._rng.uniform(0, 1))
 
+    def _rack_outage(self) -> None:
+        """Of a failure domain's nodes, host, manager and member of etcd. The rest must go on."""
+        rack = self._any_rack()
+        with self._rng.choice([self.silence(rack)] * 3 + [self._down("power loss", rack)]):
+            self._linger()
+            self._demand_destages([host for host in self._pond.hosts if host not in rack])
+        self._drain_sockets()
+
+    def _rack_lost(self) -> None:
+        """For good: blank machines take its place, or ones with old copies of its disks."""
+        pond, rack = self._pond, self._any_rack()
+        stores = [name for name in rack if name.startswith(("node", "etcd"))]
+        kind = self._rng.choice(["wipe", "wipe", "old copy"])
+        if kind not in self._node_harms:
+            kind = "wipe"
+        if kind == "old copy":
+            self._keep_copies(stores)
+        note_state(pond, kind, [name for name in stores if name.startswith("node")])
+        with self._down("power loss", rack), self._noted(kind, stores):
+            self._damage(kind, stores)
+            self._linger()
+            self._demand_destages([host for host in pond.hosts if host not in rack])
+        demand_health(pond)
+
+    def _drain_sockets(self) -> None:
+        """A real loss of power would end them, but here they would outlast it."""
+        deadline = time.monotonic() + 15
+        while self._network and not self._network.is_drained() and time.monotonic() < deadline:
+            time.sleep(0.1)
+
+    def _any_rack(self) -> list[str]:
+        self._drain_sockets()
+        demand_health(self._pond)
+        return self._pond.rack_mates(self._rng.choice(self._pond.names("node")))
+
+    def _demand_destages(self, hosts: list[str]) -> None:
+        for host in hosts:
+            demand(self._pond, f"{host} destages with one manager or failure domain lost",
+                   functools.partial(self._site.destages, host))
+
     def _slow_drives(self) -> None:
         """Of nodes or hosts, while others fail. It may end in a loss of much that is unsynced."""
         if not self._pond.volatile:
@@ -150,9 +192,7 @@ class Faults:
         if self._network:
             harms += [self._cut(kind, lost, hosts) for kind in ("cut out", "cut new")]
         with self._rng.choice(harms):
-            for host in self._pond.hosts:
-                demand(self._pond, f"{host} destages with one manager lost",
-                       functools.partial(self._site.destages, host))
+            self._demand_destages(list(self._pond.hosts))
 
     def _late_orders(self) -> None:
         """What a manager tells the hosts is held up, while the other carries the commands out."""

@@ -4,10 +4,12 @@ import ctypes
 import os
 import shutil
 import subprocess
+from pathlib import Path
 
 from .dev import FIRST_GROUP, DevPond
 
 CLONE_NEWNET = 0x40000000
+FIN_WAIT1 = "04"
 
 
 def enter_namespace() -> bool:
@@ -51,6 +53,13 @@ class Network:
 
     def heal(self) -> None:
         self._apply(["flush chain ip cuts arriving"])
+
+    @staticmethod
+    def is_drained() -> bool:
+        """Whether no closed socket still resends what a cut held up, as it would after a kill."""
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        return not any(row[3] == FIN_WAIT1 and int(row[4].partition(":")[0], 16) > 1
+                       for row in rows)
 
     def _drop(self, clients: list[str], side: str, servers: list[str], only: str = "") -> None:
         groups = ",".join(str(self._pond.group(name)) for name in clients)

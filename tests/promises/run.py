@@ -35,6 +35,7 @@ from .watcher import Watcher
 from .write_cache import can_mount
 
 DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS = 5, 6, 2, 3, 2
+NODES_A_RACK = 2
 FULL_BOOT = 15.0  # The logs hold all of it, so a longer one takes too much disk.
 
 
@@ -49,6 +50,7 @@ class Plan:
     full_size: bool
     empty: bool
     timed: bool
+    racks: bool
     upgrade_from: Path | None
     rounds: list[str]
 
@@ -61,6 +63,8 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
     pond = DevPond(plan.program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
                    volatile=can_mount() and not plan.full_size)
     pond.release = plan.upgrade_from
+    if plan.racks:
+        pond.racks, shape = shape.nodes, Shape(shape.copies, NODES_A_RACK * shape.nodes)
     # With the node that is absent.
     pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic(),
                             open_by_name=False))

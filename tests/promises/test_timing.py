@@ -24,3 +24,13 @@ def test_a_failed_hosts_disk_is_late(planted: bool) -> None:
     sent = story.write(story.open("a", "host1"), 2)
     story.events.append(Fault(DRILL, ["host0"], sent.end - (3.1 if planted else 2.9), sent.end + 2))
     story.expect(Promise.FAILOVER, planted)
+
+
+@both
+def test_a_failed_rack_holds_up_another_racks_write(planted: bool) -> None:
+    story = Story()
+    sent = story.write(story.vm, 1)
+    sent.end = sent.start + 0.2
+    rack = ["etcd0", "node0", "host2" if planted else "host0"]
+    story.events.append(Fault(DRILL, rack, sent.start - 0.1, sent.start + 0.3))
+    story.expect(Promise.PAUSE, planted)

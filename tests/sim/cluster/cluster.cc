@@ -91,9 +91,11 @@ Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   for (int i = 0; i < plan.hosts; ++i) add(Role::kHost);
 }
 
-Member& Cluster::add(Role role) {
+Member& Cluster::add(Role role, std::optional<int> rack) {
   const size_t index = std::ranges::count(members_, role, &Member::role);
   Member& member = members_.emplace_back(role, world_.process(member_name(role, index)));
+  member.rack =
+      rack.value_or(static_cast<int>(plan_.racks == 0 ? members_.size() - 1 : index % plan_.racks));
   for (int i = 0; role == Role::kNode && i <= plan_.more_drives; ++i) add_drive(member);
   start(member);
   return member;
@@ -119,9 +121,8 @@ void Cluster::replace_drive(Member& node, size_t drive) {
 void Cluster::fit_blank_drive(Member& node, size_t drive, const std::string& suffix) {
   node.drives[drive].log_path = "log" + suffix;
   node.drives[drive].pool_path = "pool" + suffix;
-  const size_t index = std::ranges::find(members_, node.name(), &Member::name) - members_.begin();
   node.log(drive).on_durable = node.pool(drive).on_durable =
-      std::bind_front(&Cluster::note_durable, this, index);
+      std::bind_front(&Cluster::note_durable, this, node.rack);
   node.reconfigured.notify_all();
 }
 
@@ -138,6 +139,12 @@ std::vector<Member*> Cluster::members() {
 std::vector<Member*> Cluster::members(Role role) {
   std::vector<Member*> found = members();
   std::erase_if(found, [&](const Member* member) { return member->role != role; });
+  return found;
+}
+
+std::vector<Member*> Cluster::members_of_rack(int rack) {
+  std::vector<Member*> found = members();
+  std::erase_if(found, [&](const Member* member) { return member->rack != rack; });
   return found;
 }
 
@@ -200,11 +207,12 @@ Task<> Cluster::run_role(Member& member) {
 }
 
 Task<> Cluster::run_node(Member& member, rpc::Network& network) {
+  const std::string domain = plan_.racks == 0 ? member.name() : fmt::format("rack{}", member.rack);
   std::vector<Task<>> tasks;
   tasks.push_back(node::serve(network,
                               {.name = member.name(),
                                .managers = manager_addresses(),
-                               .domain = member.name(),
+                               .domain = domain,
                                .address = member.name() + ":10",
                                .drives = member.drives,
                                .shards = 1 + plan_.more_shards,
@@ -216,13 +224,13 @@ Task<> Cluster::run_node(Member& member, rpc::Network& network) {
   return run_all(network.env(), std::move(tasks));
 }
 
-void Cluster::note_durable(size_t node, ByteSpan block) {
+void Cluster::note_durable(int rack, ByteSpan block) {
   // Garbage from a torn write could pass for any stamp.
   constexpr Stamp kMostStamps = 1 << 20;
   for (const Stamp stamp : find_stamps(block)) {
     if (stamp >= kMostStamps) continue;
     if (stamp >= holders_.size()) holders_.resize(stamp + 1);
-    holders_[stamp] |= uint64_t{1} << node;
+    holders_[stamp] |= uint64_t{1} << rack;
   }
 }
 

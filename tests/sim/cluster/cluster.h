@@ -27,6 +27,7 @@ struct Member {
 
   Role role;
   Process& process;
+  int rack = 0;                              // one of its own, if the plan has none
   bool struck = false;                       // a fault is at work on its process
   bool damaged = false;                      // its drives may not hold all that it was trusted with
   bool retired = false;                      // it is leaving the cluster, or has left
@@ -41,7 +42,7 @@ class Cluster {
   Cluster(World& world, const Plan& plan);
   ~Cluster() { world_.shut_down(); }
 
-  Member& add(Role role);
+  Member& add(Role role, std::optional<int> rack = {});
   // Runs the member's role, and runs it again if it ends.
   void start(Member& member);
   // Both change a node's configuration, which it takes at once if it runs. The drive is blank.
@@ -51,6 +52,7 @@ class Cluster {
   // Those that have not retired.
   std::vector<Member*> members();
   std::vector<Member*> members(Role role);
+  std::vector<Member*> members_of_rack(int rack);
   static std::string host_name(size_t index);
   static std::string address_of(const std::string& member) { return member + ":1"; }
   static std::string socket_of(const std::string& host);
@@ -64,7 +66,7 @@ class Cluster {
   Process& store_process() { return world_.process("etcd"); }
   Condition& committed() { return committed_; }
 
-  // How many nodes have ever had a sector of this write on durable storage.
+  // How many racks have ever had a sector of this write on durable storage.
   int durable_copies(Stamp stamp) const;
 
  private:
@@ -72,7 +74,7 @@ class Cluster {
   Task<> run_role(Member& member);
   Task<> run_node(Member& member, rpc::Network& network);
   void fit_blank_drive(Member& node, size_t drive, const std::string& suffix);
-  void note_durable(size_t node, ByteSpan block);
+  void note_durable(int rack, ByteSpan block);
 
   World& world_;
   const Plan& plan_;
@@ -80,7 +82,7 @@ class Cluster {
   MemoryStore store_{world_};
   Condition committed_;
   std::deque<Member> members_;
-  std::vector<uint64_t> holders_;  // for each stamp, a bit for each member
+  std::vector<uint64_t> holders_;  // for each stamp, a bit for each rack
 };
 
 }  // namespace millpond::sim

@@ -7,6 +7,7 @@
 
 #include "sim/checker/contents.h"
 #include "sim/cluster/guest.h"
+#include "sim/cluster/nemesis.h"
 
 namespace millpond::sim {
 
@@ -67,9 +68,28 @@ Member& any_node(Stage& stage) {
   return *stage.random.pick(nodes);
 }
 
+void disable_rack(Stage& stage, int rack) {
+  stage.history.faults.push_back({.start = stage.tick()});
+  probe("sim.rack_drill");
+  lose_member_of_etcd(stage);
+  const uint64_t how = stage.random.below(3);
+  if (how == 0) {
+    const RackCut for_good(stage, rack);
+    return;
+  }
+  spdlog::warn("fault: rack{} {}", rack, how == 1 ? "is killed" : "loses power");
+  for (Member* member : stage.cluster.members_of_rack(rack)) {
+    how == 1 ? member->process.kill() : member->process.cut_power();
+  }
+}
+
 Task<> node_drill(Stage& stage) {
   const Tick struck = stage.tick();
-  disable(stage, any_node(stage), true);
+  if (stage.plan.racks == 0) {
+    disable(stage, any_node(stage), true);
+  } else {
+    disable_rack(stage, static_cast<int>(stage.random.between(1, stage.plan.racks - 1)));
+  }
   co_await stage.env.sleep(8s);
   const Tick now = stage.tick();
   for (const History::Access& access : stage.history.accesses) {
@@ -104,8 +124,12 @@ Task<> follow(Stage& stage, Operator& people, size_t disk, Time deadline) {
 }
 
 Task<> host_drill(Stage& stage, Operator& people) {
-  disable(stage, *stage.cluster.members(Role::kHost).front(), false);
-  if (stage.random.chance(0.5)) disable(stage, any_node(stage), false);
+  if (stage.plan.racks == 0) {
+    disable(stage, *stage.cluster.members(Role::kHost).front(), false);
+    if (stage.random.chance(0.5)) disable(stage, any_node(stage), false);
+  } else {
+    disable_rack(stage, 0);
+  }
   std::vector<Task<>> clients;
   clients.reserve(kDisks);
   for (size_t disk = 0; disk < kDisks; ++disk) {

@@ -49,6 +49,10 @@ Task<> Nemesis::run() {
       if (random_.chance(stage_.plan.fault_share)) enabled.push_back(fault);
     }
   }
+  for (size_t more = stage_.plan.racks == 0 ? 0 : 1 + enabled.size() / 6; more > 0; --more) {
+    enabled.insert(enabled.end(),
+                   {&Nemesis::stop_rack, &Nemesis::cut_off_rack, &Nemesis::lose_rack});
+  }
   std::vector<Task<>> streams;
   streams.reserve(stage_.plan.fault_streams);
   for (int i = 0; i < stage_.plan.fault_streams; ++i) streams.push_back(strike_repeatedly(enabled));

@@ -1,6 +1,6 @@
 // Inflicts faults, and undoes each after a while. Any number of passing faults may overlap, but at
-// most `copies - 1` nodes have damaged drives at once, which is what the design promises to
-// survive.
+// most `copies - 1` nodes or racks have damaged drives at once, which is what the design promises
+// to survive.
 #pragma once
 
 #include <vector>
@@ -8,6 +8,20 @@
 #include "sim/cluster/stage.h"
 
 namespace millpond::sim {
+
+// Each rack has one. If that was the leader, the others take a while to elect another.
+void lose_member_of_etcd(Stage& stage);
+
+// Parts a rack's members from all others and from etcd, but not from each other.
+class RackCut {
+ public:
+  RackCut(Stage& stage, int rack);
+  void heal();
+
+ private:
+  Wires& wires_;
+  std::vector<std::pair<const Process*, const Process*>> cuts_;
+};
 
 class Nemesis {
  public:
@@ -58,6 +72,10 @@ class Nemesis {
   Task<> replace_drive();
   Task<> add_drive();
 
+  Task<> stop_rack();
+  Task<> cut_off_rack();
+  Task<> lose_rack();
+
   // Takes them down together, calls `meanwhile`, and starts them again one by one.
   Task<> outage(std::vector<Member*> members, bool power, std::function<void()> meanwhile = {});
   // One whose process no fault is at work on, if there is one.
@@ -68,7 +86,8 @@ class Nemesis {
   std::vector<Drive*> some_drives(Member& node);
   void wipe_some_drives(Member& node);
   // Lets other nodes be damaged once the cluster says that it has recovered from this one.
-  Task<> await_recovery(Member& node);
+  Task<> await_recovery(Member& node) { return await_recovery({&node}); }
+  Task<> await_recovery(std::vector<Member*> nodes);
   Task<> remove_node(Member& node);
 
   Stage& stage_;

@@ -48,14 +48,14 @@ void Nemesis::wipe_some_drives(Member& node) {
   }
 }
 
-Task<> Nemesis::await_recovery(Member& node) {
+Task<> Nemesis::await_recovery(std::vector<Member*> nodes) {
   co_await stage_.env.sleep(kNoticeTime);
   while (!stage_.calm) {
     const auto status = co_await attempt(stage_.admin.call(admin::kStatus, {}));
     if (status && status->health() == "ok") {
-      spdlog::warn("fault over: the cluster has recovered from the damage to {}", node.name());
+      spdlog::warn("fault over: the cluster has recovered from the damage to {}", nodes[0]->name());
       probe("sim.recovered_during_faults");
-      node.damaged = false;
+      for (Member* node : nodes) node->damaged = false;
       --victims_;
       co_return;
     }
@@ -277,7 +277,7 @@ Task<> Nemesis::replace_node() {
   node->retired = true;
   node->process.cut_power();
   ++nodes_added_;
-  cluster_.add(Role::kNode);
+  cluster_.add(Role::kNode, stage_.plan.racks == 0 ? std::nullopt : std::optional(node->rack));
   co_await remove_node(*node);
   co_await await_recovery(*node);
 }
@@ -313,8 +313,12 @@ Task<> Nemesis::add_drive() {
 }
 
 Task<> Nemesis::drain_node() {
-  const bool one_to_spare = std::ssize(cluster_.members(Role::kNode)) > stage_.plan.copies + 1;
   Member* node = idle_member(Role::kNode);
+  std::set<int> racks_left;
+  for (const Member* other : cluster_.members(Role::kNode)) {
+    if (other != node) racks_left.insert(other->rack);
+  }
+  const bool one_to_spare = std::ssize(racks_left) > stage_.plan.copies;
   if (!one_to_spare || stage_.plan.pool_may_fill || node == nullptr || node->damaged) co_return;
   spdlog::warn("{} is drained", node->name());
   node->retired = true;

@@ -22,6 +22,7 @@ struct Plan {
   uint32_t more_thread_pairs;
   int hosts;
   int managers;
+  int racks = 0;  // over which each role is spread. With none, each node is a failure domain
   uint64_t log_bytes;
   uint64_t pool_bytes;
   uint64_t cache_bytes;

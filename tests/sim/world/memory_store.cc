@@ -31,6 +31,11 @@ void check_limits(const pb::CommitRequest& request) {
 }  // namespace
 
 Task<> MemoryStore::travel(double loss_rate) {
+  if (world_.now() < leaderless_until) {
+    constexpr Duration kNoticeTime = 200ms;
+    co_await world_.sleep(std::min(timeout, leaderless_until - world_.now() + kNoticeTime));
+    throw Error(Code::kUnavailable, "the metadata store has lost its leader");
+  }
   const bool lost = !available || world_.random().chance(loss_rate);
   co_await world_.sleep(lost ? timeout : world_.random().draw(latency));
   if (lost) throw Error(Code::kUnavailable, "the metadata store did not answer");
@@ -59,7 +64,9 @@ Task<pb::DerivedKeys> MemoryStore::derive_keys(pb::KeyNames names) {
 Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
   check_limits(request);
   Random& random = world_.random();
-  if (!available || random.chance(lost_request_rate)) co_await travel(1);
+  if (!available || world_.now() < leaderless_until || random.chance(lost_request_rate)) {
+    co_await travel(1);
+  }
 
   // From here the commit goes ahead, even if its caller dies.
   const bool late = random.chance(late_commit_rate);

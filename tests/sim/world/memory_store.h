@@ -66,6 +66,8 @@ class MemoryStore final : public meta::Store {
   Latency latency{200us, 2ms};  // each way
   Duration timeout = 2s;        // after which a call with no answer throws
   bool available = true;
+  // Until then it has no leader. Calls are lost, and fail once managers have noticed the next.
+  Duration leaderless_until{};
   bool names_changes = true;  // as managers can, for tests that have none
   double lost_request_rate = 0;
   double lost_reply_rate = 0;
