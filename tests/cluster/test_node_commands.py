@@ -32,7 +32,7 @@ def test_a_machine_is_not_taken_for_a_drive_of_another(
     add_machine(cluster, "node0.b", domain)
     assert "nobody" in cluster.cli("node", "away", "nobody", "node0", status=3).stderr
     assert away(cluster) == ["node0"]
-    cluster.cli("node", "away", "node0.b")
+    cluster.cli("node", "away", "node0.b", "--force")
     assert away(cluster) == ["node0", "node0.b.1"]
 
 

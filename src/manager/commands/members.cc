@@ -45,12 +45,24 @@ Task<bool> try_change_node(Context& context, const pb::Node& seen,
   co_return (co_await transaction.commit()).has_value();
 }
 
+// The first call may only find out that its connection was to an earlier boot.
+Task<Result<pb::Figures>> ask_figures(rpc::Network& network, std::string address) {
+  const auto ask = [&] {
+    return attempt(network.peer(address).call(cluster::kFigures, {}, kProofTimeout));
+  };
+  const Time deadline = network.env().now() + kProofTimeout;
+  Result<pb::Figures> figures = co_await ask();
+  while (!figures && network.env().now() < deadline) {
+    co_await network.env().sleep(50ms);
+    figures = co_await ask();
+  }
+  co_return figures;
+}
+
 Task<> call_witness(rpc::Network& network, pb::Node node, Witnesses& witnesses) {
-  const auto log =
-      co_await attempt(network.peer(node.log_address()).call(cluster::kFigures, {}, kProofTimeout));
+  const auto log = co_await ask_figures(network, node.log_address());
   if (!log || log->log().boot() != node.boot() || !log->log().failure().empty()) co_return;
-  const auto pool = co_await attempt(
-      network.peer(node.pool_address()).call(cluster::kFigures, {}, kProofTimeout));
+  const auto pool = co_await ask_figures(network, node.pool_address());
   if (!pool || pool->pool().boot() != node.boot() || !pool->pool().failure().empty()) co_return;
   witnesses.emplace(node.id(), node.boot());
 }
@@ -132,6 +144,44 @@ Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.erase(key);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+// It changes the cluster's record too, so that of two commands for partners one sees the other.
+Task<bool> try_take_out(Context& context, const pb::Node& seen, const pb::MemberRequest& request,
+                        int64_t until) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader = meta::Reader::certain(context.meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  auto node = co_await reader.get(key);
+  if (!cluster || !node || node->record.id() != seen.id()) {
+    throw no_such_member("node", seen.name());
+  }
+  if (node->record.boot() != seen.boot() || node->record.away_until() == until) co_return true;
+  if (!request.force()) {
+    co_await context.roster.refresh(kOperatorPatience);
+    pb::ClusterView view = context.overview.plain_view();
+    // Once for each command, since every node of a rack has a call of its own.
+    if (request.along_with().empty() || request.along_with(0) == seen.name()) {
+      co_await call_witnesses(context.network, view);
+    }
+    std::set<std::string> names(request.along_with().begin(), request.along_with().end());
+    names.insert(seen.name());
+    const std::string obstacle =
+        repair::obstacle_to_stopping(names, view, context.env().unix_seconds());
+    if (!obstacle.empty()) {
+      throw Error(Code::kBusy,
+                  "{}; take out one failure domain at a time, end another's time with `millpond "
+                  "node away --cancel`, or add --force",
+                  obstacle);
+    }
+  }
+  node->record.set_away_until(until);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(key, node->revision);
+  transaction.put(key, node->record);
+  transaction.expect(meta::cluster_key(), cluster->revision);
+  transaction.put(meta::cluster_key(), cluster->record);
   co_return (co_await transaction.commit()).has_value();
 }
 
@@ -220,11 +270,14 @@ Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
 // A node registers with a new record when it starts, which ends the excuse.
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
   pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
-  const int64_t until = request.cancel() ? 0 : context.env().unix_seconds() + request.seconds();
-  const auto change = [&](pb::Node& node) {
-    if (node.boot() == seen.boot()) node.set_away_until(until);
-  };
-  co_await converge(context, [&] { return try_change_node(context, seen, change); });
+  if (request.cancel()) {
+    co_await converge(context,
+                      [&] { return try_change_node(context, seen, &pb::Node::clear_away_until); });
+    co_return {};
+  }
+  co_await until_settled(context);
+  const int64_t until = context.env().unix_seconds() + request.seconds();
+  co_await converge(context, [&] { return try_take_out(context, seen, request, until); });
   co_return {};
 }
 

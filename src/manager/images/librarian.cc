@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/admin/parent.h"
 #include "protocol/meta/catalog.h"
@@ -165,6 +166,7 @@ Task<> Librarian::look_after_all() {
   meta::Reader reader(meta_);
   const std::vector<meta::Versioned<pb::Image>> all = co_await reader.list(images::records());
   images_.clear();
+  has_listed_ = true;
   for (const auto& [image, revision] : all) images_[image.layer()] = image;
   if (all.empty()) co_return;
 
@@ -254,7 +256,14 @@ Task<> Librarian::look_after(meta::Reader& reader, meta::Versioned<pb::Image> im
   }
 }
 
-void Librarian::describe(pb::ClusterStatus& status) const {
+std::optional<std::set<LayerId>> Librarian::layers() const {
+  if (!has_listed_) return std::nullopt;
+  const auto layers = std::views::keys(images_);
+  return std::set(layers.begin(), layers.end());
+}
+
+void Librarian::describe(pb::ClusterStatus& status,
+                         const std::function<void(LayerId, pb::ImageStatus&)>& add_more) const {
   for (const auto& [layer, image] : images_) {
     pb::ImageStatus& entry = *status.add_images();
     // The metrics and the page need no login, and the layer's id opens the snapshot.
@@ -268,6 +277,7 @@ void Librarian::describe(pb::ClusterStatus& status) const {
       }
     }
     entry.set_warm_hosts(entry.warm_on_size());
+    add_more(layer, entry);
   }
   std::ranges::sort(*status.mutable_images(), {}, &pb::ImageStatus::name);
 }

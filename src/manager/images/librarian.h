@@ -25,8 +25,12 @@ class Librarian {
   // Of the snapshot that has or had `layer`, as of `since` or later.
   Task<int> count_clones(LayerId layer, Time since);
 
-  // Adds the images, and the hosts on which each is warm.
-  void describe(pb::ClusterStatus& status) const;
+  // Of all images. Nothing until it has read them.
+  std::optional<std::set<LayerId>> layers() const;
+
+  // Adds the images, the hosts on which each is warm, and whatever `add_more` does.
+  void describe(pb::ClusterStatus& status,
+                const std::function<void(LayerId, pb::ImageStatus&)>& add_more) const;
 
  private:
   Task<pb::ImagesDone> find(pb::FindImagesRequest request);
@@ -40,6 +44,7 @@ class Librarian {
   meta::Client meta_;
   std::function<bool(LayerId)> is_mine_;
   std::map<LayerId, pb::Image> images_;  // as last seen
+  bool has_listed_ = false;
   Semaphore counting_;
   CloneCount clones_;
   // The lineages of the images whose records were up to date then.

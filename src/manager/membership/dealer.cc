@@ -28,7 +28,7 @@ constexpr Duration kRosterPatience = 1s;
 std::set<std::set<NodeId>> groups_in(const Roster::Records& records) {
   std::set<std::set<NodeId>> groups;
   for (const auto& [group, revision] : records.groups) {
-    groups.emplace(group.nodes().begin(), group.nodes().end());
+    if (!group.for_images()) groups.emplace(group.nodes().begin(), group.nodes().end());
   }
   return groups;
 }

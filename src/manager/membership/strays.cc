@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/pool/blank_member.h"
+#include "protocol/pool/image_groups.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -61,7 +62,8 @@ Task<> compare(meta::Client meta, pb::PoolReport report, uint32_t leap) {
 // added stay, since the copies were last put there.
 std::optional<pb::Group> trimmed(const pb::Group& group, const Roster::Records& records,
                                  const Liveness& liveness) {
-  const auto copies = static_cast<int>(records.cluster.copies());
+  const int copies =
+      group.for_images() ? pool::kImageCopies : static_cast<int>(records.cluster.copies());
   if (group.nodes_size() <= copies || !group.joining().empty()) return std::nullopt;
   pb::Group next = group;
   next.clear_nodes();

@@ -7,6 +7,7 @@
 
 #include "manager/repair/plan.h"
 #include "manager/repair/shortfalls.h"
+#include "manager/repair/third_copies.h"
 #include "runtime/base/units.h"
 #include "runtime/base/wording.h"
 
@@ -58,8 +59,22 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
       fmt::format("on {} {}", node.name, cramped ? "are missing, with no room there" : absence);
   if (!picture.has_source(group)) return lost + ", and wait for a partner to return";
   if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
+  if (picture.is_extra(group, id)) return {};
+  if (node.down_with_others && picture.find_successor(group, id) == nullptr &&
+      picture.find_home(partners, 0) != nullptr) {
+    return fmt::format(
+        "in {} are out of reach, and are not rebuilt, since that would leave guests under a fifth "
+        "of the pool: bring its machines back, add nodes, or `millpond node remove` those that are "
+        "gone for good",
+        node.domain);
+  }
   if (!moves_in_parts && picture.find_home(partners, group.bytes) == nullptr) {
     return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
+  }
+  if (node.presence == Presence::kAway && node.is_excused) {
+    return fmt::format(
+        "in {} are out of reach for maintenance: they are rebuilt once its time is up",
+        node.domain);
   }
   return lost + (node.presence == Presence::kAway
                      ? ": bring it back, or they are rebuilt after the repair delay"
@@ -120,7 +135,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
                     view.copies()));
   }
   assessment.whole = assessment.problems.empty();
-  if (assessment.whole) assessment.shortfalls = shortfalls_in(picture);
+  if (assessment.whole) assessment.shortfalls = shortfalls_in(without_third_copies(picture));
   assessment.splitting = !assessment.shortfalls.empty() && !surplus_in(picture).bytes.empty();
   return assessment;
 }
@@ -144,11 +159,54 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
     const std::vector<NodeId> partners = without(group.final_nodes(), node);
     if (!picture.has_source(group)) {
       holdings.obstacle = "some of its groups have no whole copy on a node that is up";
-    } else if (picture.find_home(partners, group.bytes) == nullptr) {
+    } else if (!picture.is_extra(group, node) &&
+               picture.find_home(partners, group.bytes) == nullptr) {
       holdings.obstacle = picture.why_homeless(partners);
     }
   }
   return holdings;
+}
+
+std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view,
+                                 int64_t now) {
+  const Picture picture(view, {});
+  std::set<NodeId> stopping;
+  std::set<NodeId> staying;
+  std::set<std::string_view> domains;
+  for (const pb::NodeView& each : view.nodes()) {
+    const pb::Node& node = each.node();
+    if (!picture.node(node.id()).readable) continue;
+    if (nodes.contains(node.name())) {
+      stopping.insert(node.id());
+    } else if (now >= node.away_until()) {
+      staying.insert(node.id());
+      domains.insert(node.domain());
+    }
+  }
+  std::set<std::string> partners;
+  bool strands_data = false;
+  for (const GroupState& group : picture.groups) {
+    const auto& members = group.record.nodes();
+    const auto stops = [&](NodeId id) { return stopping.contains(id); };
+    const auto is_copy = [&](NodeId id) {
+      return staying.contains(id) && picture.is_verified(group, id);
+    };
+    if (std::ranges::none_of(members, stops) || std::ranges::any_of(members, is_copy)) continue;
+    strands_data = true;
+    for (const NodeId id : members) {
+      if (!stops(id) && picture.nodes.contains(id)) partners.insert(picture.node(id).name);
+    }
+  }
+  if (!partners.empty()) {
+    return fmt::format(
+        "some data would have no copy within reach: the others are on {}, down, away or not yet "
+        "compared",
+        *partners.begin() +
+            (partners.size() > 1 ? fmt::format(" and {} more", partners.size() - 1) : ""));
+  }
+  if (strands_data) return "some data would have no copy within reach, since it has no other yet";
+  if (stopping.empty() || domains.size() >= view.copies()) return {};
+  return fmt::format("all writes would wait, since each needs {} failure domains", view.copies());
 }
 
 }  // namespace millpond::repair

@@ -53,10 +53,14 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
 // Returns whether it could.
 Task<bool> try_check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group,
                           bool audit, Findings& findings) {
-  const Result<> checked = peers.is_up(node.id())
-                               ? co_await attempt(check_copy(peers, node, group, audit, findings))
-                               : std::unexpected(Error(Code::kUnavailable, "it is down"));
-  if (checked) co_return true;
+  Result<> checked = std::unexpected(Error(Code::kUnavailable, "it is down"));
+  // The first try may only find out that its connection was to a boot that has lost power.
+  for (int tries = 0; tries < 2 && peers.is_up(node.id()); ++tries) {
+    if (tries > 0) co_await peers.env().sleep(250ms);
+    checked = co_await attempt(check_copy(peers, node, group, audit, findings));
+    if (checked) co_return true;
+    if (checked.error().code() != Code::kUnavailable) break;
+  }
   findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
                                        checked.error().what()));
   co_return false;

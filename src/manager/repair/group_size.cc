@@ -43,6 +43,8 @@ std::map<std::vector<NodeId>, Siblings> siblings_in(const Picture& picture) {
   std::map<std::vector<NodeId>, Siblings> all;
   for (const GroupState& group : picture.groups) {
     std::vector<NodeId> members = group.final_nodes();
+    // Without its third member, a group for images is nobody's sibling.
+    if (group.record.for_images() != (members.size() > picture.copies)) continue;
     if (!std::ranges::all_of(members, [&](NodeId id) { return picture.node(id).takes_groups(); })) {
       continue;
     }
@@ -93,7 +95,7 @@ std::vector<std::vector<NodeId>> wanted_siblings(const Picture& picture) {
 GroupState* find_spare_group(Picture& picture) {
   const GroupState* best = nullptr;
   for (const auto& [members, siblings] : siblings_in(picture)) {
-    if (siblings.count_below(siblings.limit / 2) < 2 ||
+    if (members.size() > picture.copies || siblings.count_below(siblings.limit / 2) < 2 ||
         std::ranges::any_of(siblings.groups, &GroupState::is_moving)) {
       continue;
     }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "manager/repair/group_size.h"
+#include "manager/repair/third_copies.h"
 
 namespace millpond::repair {
 
@@ -33,7 +34,7 @@ std::vector<NodeId> partners_for(const Picture& picture, NodeId id) {
   std::map<NodeId, double> shared;
   for (const GroupState& group : picture.groups) {
     const std::vector<NodeId> members = group.final_nodes();
-    if (std::ranges::count(members, id) == 0) continue;
+    if (group.record.for_images() || std::ranges::count(members, id) == 0) continue;
     for (const NodeId member : members) ++shared[member];
   }
   return complete(picture, {id}, [&](const NodeState& node) {
@@ -85,7 +86,7 @@ std::vector<NodeId> roomier_group(const Picture& picture) {
   if (members.empty()) return {};
   const uint64_t room = *room_of(picture, members);
   for (const GroupState& group : picture.groups) {
-    if (room_of(picture, group.final_nodes()) >= room / 2) return {};
+    if (!group.record.for_images() && room_of(picture, group.final_nodes()) >= room / 2) return {};
   }
   return members;
 }
@@ -113,6 +114,11 @@ std::vector<pb::Group> plan_new_groups(Picture picture) {
     if (const std::vector<NodeId> members = roomier_group(picture); !members.empty()) {
       picture.add_group(members);
     }
+  }
+  while (picture.groups.size() < existing + kMaxAtOnce) {
+    const std::vector<NodeId> members = wanted_image_group(picture);
+    if (members.empty()) break;
+    picture.add_group(members);
   }
   std::vector<pb::Group> records;
   for (size_t i = existing; i < picture.groups.size(); ++i) {

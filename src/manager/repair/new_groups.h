@@ -6,8 +6,8 @@
 namespace millpond::repair {
 
 // Gives each node enough groups, with varied partners, that all nodes share the repair of any one;
-// makes sure that the nodes with the most room have a group together; and adds the siblings that
-// are wanted. The groups have no ids.
+// makes sure that the nodes with the most room have a group together; and adds the siblings, and
+// the groups for images, that are wanted. The groups have no ids.
 std::vector<pb::Group> plan_new_groups(Picture picture);
 
 // How many there may be. Nodes that are full have half as many at their limit.

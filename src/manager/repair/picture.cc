@@ -28,6 +28,7 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
           .presence = failed ? Presence::kLost : (up ? Presence::kServing : while_down),
           .readable = up,
           .draining = record.draining(),
+          .is_excused = record.away_until() != 0,
           .name = record.name(),
           .domain = record.domain(),
           .machine = std::string(admission::process_of(record)),
@@ -44,11 +45,31 @@ std::optional<uint64_t> reported_bytes(const Reports& reports, NodeId node, Grou
   return bytes == report->second.group_bytes().end() ? 0 : bytes->second;
 }
 
+uint64_t room_for_guests(const NodeState& node) {
+  return node.room - std::min(node.room, admission::withheld_from_guests(node.capacity));
+}
+
+// Less than the sum of the nodes' own, if some are short.
+uint64_t ample_room_in(const std::map<NodeId, NodeState>& nodes) {
+  uint64_t room = 0;
+  uint64_t capacity = 0;
+  for (const auto& [id, node] : nodes) {
+    if (!node.takes_groups()) continue;
+    room += room_for_guests(node);
+    capacity += node.capacity;
+  }
+  return pool::ample_part(room, capacity);
+}
+
 }  // namespace
 
 std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
   std::erase(nodes, node);
   return nodes;
+}
+
+uint64_t NodeState::ample_room() const {
+  return pool::ample_part(room_for_guests(*this), capacity);
 }
 
 std::vector<NodeId> GroupState::final_nodes() const {
@@ -61,7 +82,7 @@ std::vector<NodeId> GroupState::final_nodes() const {
 uint64_t GroupState::copied_for(NodeId member) const {
   const auto place =
       static_cast<size_t>(std::ranges::find(record.leaving(), member) - record.leaving().begin());
-  return place < copied.size() ? copied[place] : 0;
+  return place < copied.size() && !is_growing() ? copied[place] : 0;
 }
 
 Picture::Picture(const pb::ClusterView& view, const Reports& reports,
@@ -69,6 +90,11 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
     : copies(view.copies()) {
   for (const pb::NodeView& node : view.nodes()) {
     nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
+  }
+  for (const NodeId id : admission::down_together(view)) nodes.at(id).down_with_others = true;
+  if (const std::optional<admission::Room> room = admission::Room::of(view)) {
+    guest_room = std::max<int64_t>(room->slack(), 0);
+    guest_capacity = room->capacity;
   }
   for (const pb::GroupView& listed : view.groups()) {
     GroupState& group = groups.emplace_back(listed.group(), listed.revision());
@@ -92,7 +118,7 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
       const auto found = nodes.find(id);
       if (found == nodes.end()) continue;
       found->second.load += group.bytes;
-      ++found->second.groups;
+      if (!group.record.for_images()) ++found->second.groups;
     }
     for (const NodeId id : group.record.joining()) {
       expect_copy(group, id, reported_bytes(reports, id, group.record.id()).value_or(0));
@@ -146,6 +172,16 @@ bool Picture::is_whole(const GroupState& group) const {
   });
 }
 
+bool Picture::is_missing(const GroupState& group, NodeId member) const {
+  return node(member).presence >= Presence::kLost || std::ranges::count(group.cramped, member) > 0;
+}
+
+bool Picture::is_extra(const GroupState& group, NodeId member) const {
+  const auto is_other_copy = [&](NodeId id) { return id != member && !is_missing(group, id); };
+  return group.record.for_images() &&
+         std::ranges::count_if(group.final_nodes(), is_other_copy) >= copies;
+}
+
 std::vector<NodeId> Picture::returned(const GroupState& group) const {
   std::vector<NodeId> ids(group.record.unheard().begin(), group.record.unheard().end());
   std::erase_if(ids, [this](NodeId id) { return node(id).presence != Presence::kServing; });
@@ -174,16 +210,25 @@ std::vector<size_t> Picture::largest_first() const {
   return order;
 }
 
-const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_t bytes) const {
+const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_t bytes,
+                                    Claim claim) const {
   const auto rank = [&](const NodeState& node) {
     return std::tuple(failed_to_reach(node.id, partners), node.fill(), node.groups);
   };
+  if (claim == Claim::kAmple && ample_room_in(nodes) < bytes) return nullptr;
   const NodeState* best = nullptr;
   for (const auto& [id, node] : nodes) {
-    if (!node.takes_groups() || node.room < bytes) continue;
+    const uint64_t room = claim == Claim::kAll ? node.room : node.ample_room();
+    if (!node.takes_groups() || room < bytes) continue;
     if ((best == nullptr || rank(node) < rank(*best)) && !shares_domain(id, partners)) best = &node;
   }
   return best;
+}
+
+const NodeState* Picture::find_successor(const GroupState& group, NodeId member) const {
+  const bool can_wait = node(member).down_with_others || is_extra(group, member);
+  return find_home(without(group.final_nodes(), member), group.bytes,
+                   can_wait ? Claim::kAmple : Claim::kAll);
 }
 
 std::string Picture::why_homeless(const std::vector<NodeId>& partners) const {
@@ -194,24 +239,29 @@ std::string Picture::why_homeless(const std::vector<NodeId>& partners) const {
 
 void Picture::add_group(const std::vector<NodeId>& members) {
   pb::Group& record = groups.emplace_back().record;
+  record.set_for_images(members.size() > copies);
   for (const NodeId id : members) {
     record.add_nodes(id);
     record.add_boots(node(id).boot);
-    ++nodes.at(id).groups;
+    if (!record.for_images()) ++nodes.at(id).groups;
   }
 }
 
 void Picture::add_move(GroupState& group, NodeId from, NodeId to) {
-  group.record.set_closed(true);
   group.record.add_leaving(from);
-  group.record.add_joining(to);
   if (const auto old = nodes.find(from); old != nodes.end()) {
     old->second.load -= group.bytes;
-    --old->second.groups;
+    if (!group.record.for_images()) --old->second.groups;
   }
+  add_member(group, to);
+}
+
+void Picture::add_member(GroupState& group, NodeId to) {
+  group.record.set_closed(true);
+  group.record.add_joining(to);
   NodeState& home = nodes.at(to);
   home.load += group.bytes;
-  ++home.groups;
+  if (!group.record.for_images()) ++home.groups;
   expect_copy(group, to, 0);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manager/repair/assessment.h"
+#include "protocol/pool/image_groups.h"
 #include "runtime/io/scheduler.h"
 
 namespace millpond::repair {
@@ -22,7 +23,9 @@ struct NodeState {
   Presence presence = Presence::kGone;
   bool readable = false;  // true of a failed pool that is still up
   bool draining = false;
-  bool ails = false;  // or has lately, so it is given nothing merely to even out the pools
+  bool ails = false;        // or has lately, so it is given nothing merely to even out the pools
+  bool is_excused = false;  // an operator has taken it out for maintenance
+  bool down_with_others = false;  // see admission::down_together
   std::string name;
   std::string domain;
   std::string machine;  // the same for drives that stop together
@@ -31,10 +34,11 @@ struct NodeState {
   uint64_t destage_room = 0;
   uint64_t room = 0;    // for repair, once the moves under way have finished
   uint64_t load = 0;    // the bytes of its groups, likewise
-  uint32_t groups = 0;  // likewise
+  uint32_t groups = 0;  // likewise, without those for images
   uint32_t incoming = 0;
 
   bool takes_groups() const { return presence == Presence::kServing && !draining; }
+  uint64_t ample_room() const;
   double fill() const { return static_cast<double>(load) / static_cast<double>(capacity); }
 };
 
@@ -47,6 +51,7 @@ struct GroupState {
   std::vector<NodeId> cramped;   // members that are yet to catch up, and have no room to
 
   bool is_moving() const { return !record.joining().empty(); }
+  bool is_growing() const { return is_moving() && record.leaving().empty(); }
   // The members once the move under way, if any, has finished.
   std::vector<NodeId> final_nodes() const;
   // How much the node that replaces `member` has already.
@@ -58,6 +63,9 @@ using FailedLinks = std::map<std::pair<NodeId, NodeId>, Time>;
 
 // Sets of `copies` nodes.
 using Pairs = std::set<std::set<NodeId>>;
+
+// How much of a node's room a copy may take.
+enum class Claim : uint8_t { kAll, kAmple };
 
 class Picture {
  public:
@@ -77,6 +85,10 @@ class Picture {
   bool has_source(const GroupState& group) const;
   // Whether every member serves, and is verified.
   bool is_whole(const GroupState& group) const;
+  // Whether the member has lost its copy, and is not going to get it back.
+  bool is_missing(const GroupState& group, NodeId member) const;
+  // Whether it is a third member, and no other is missing.
+  bool is_extra(const GroupState& group, NodeId member) const;
   // The unheard nodes that serve again, with which the members are yet to be compared.
   std::vector<NodeId> returned(const GroupState& group) const;
 
@@ -84,7 +96,10 @@ class Picture {
   std::vector<size_t> largest_first() const;
   // The emptiest node that could join `partners` with `bytes`, in a failure domain of its own.
   // Those that have failed to reach one of them come last, the longest ago first.
-  const NodeState* find_home(const std::vector<NodeId>& partners, uint64_t bytes) const;
+  const NodeState* find_home(const std::vector<NodeId>& partners, uint64_t bytes,
+                             Claim claim = Claim::kAll) const;
+  // Likewise, for a node to take the place of `member`.
+  const NodeState* find_successor(const GroupState& group, NodeId member) const;
   // Why find_home gives nothing, for an operator.
   std::string why_homeless(const std::vector<NodeId>& partners) const;
   bool shares_domain(NodeId id, const std::vector<NodeId>& partners) const;
@@ -92,10 +107,16 @@ class Picture {
   Time failed_to_reach(NodeId id, const std::vector<NodeId>& partners) const;
 
   // These keep the picture in step with what is being planned.
+  // A group with a member more than `copies` is for images.
   void add_group(const std::vector<NodeId>& members);
+  void add_member(GroupState& group, NodeId to);
   void add_move(GroupState& group, NodeId from, NodeId to);
 
   uint32_t copies = 0;
+  // Of one copy: what guests may still write once the rebuilds have finished, and could at most.
+  uint64_t guest_room = 0;
+  uint64_t guest_capacity = 0;
+  bool wants_third_copies = false;
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;
   FailedLinks failed_links;

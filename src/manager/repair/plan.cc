@@ -6,6 +6,7 @@
 
 #include "manager/repair/group_size.h"
 #include "manager/repair/new_groups.h"
+#include "manager/repair/third_copies.h"
 #include "protocol/pool/space.h"
 
 namespace millpond::repair {
@@ -30,7 +31,7 @@ void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate 
   for (const NodeId id : group.final_nodes()) {
     const std::vector<NodeId> partners = without(group.final_nodes(), id);
     if (!must_leave(picture.node(id), partners)) continue;
-    const NodeState* home = picture.find_home(partners, group.bytes);
+    const NodeState* home = picture.find_successor(group, id);
     // A move that is likely to fail again must not keep others waiting.
     const auto most = [&] {
       return picture.failed_to_reach(home->id, partners) == Time::min() ? most_incoming : 1;
@@ -46,19 +47,13 @@ void replace_members(Picture& picture, GroupState& group, Plan& plan, Predicate 
   if (group.is_moving()) plan.changes.push_back({group.record, group.revision, reason});
 }
 
-bool is_lost(const NodeState& node, const std::vector<NodeId>& /*partners*/) {
-  return node.presence >= Presence::kLost;
-}
-
-bool is_missing(const GroupState& group, const NodeState& member) {
-  return is_lost(member, {}) || std::ranges::count(group.cramped, member.id) > 0;
-}
+bool is_lost(const NodeState& node) { return node.presence >= Presence::kLost; }
 
 void replace_lost(Picture& picture, Plan& plan, uint32_t most_incoming) {
   for (const size_t index : picture.largest_first()) {
     GroupState& group = picture.groups[index];
     const auto lacks_copy = [&](const NodeState& node, const std::vector<NodeId>& /*partners*/) {
-      return is_missing(group, node);
+      return picture.is_missing(group, node.id) && !picture.is_extra(group, node.id);
     };
     replace_members(picture, group, plan, lacks_copy, most_incoming);
   }
@@ -77,7 +72,8 @@ void replace_unwanted(Picture& picture, Plan& plan, uint32_t most_incoming) {
 bool is_homeless(const Picture& picture, const GroupState& group) {
   if (group.is_moving() || group.bytes == 0 || !picture.has_source(group)) return false;
   return std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
-    if (!is_missing(group, picture.node(id)) && !picture.node(id).draining) return false;
+    if (!picture.is_missing(group, id) && !picture.node(id).draining) return false;
+    if (picture.is_extra(group, id) || picture.node(id).down_with_others) return false;
     const std::vector<NodeId> partners = without(group.final_nodes(), id);
     return picture.find_home(partners, group.bytes) == nullptr &&
            picture.find_home(partners, 0) != nullptr;
@@ -91,6 +87,7 @@ void reuse_spare_group(Picture& picture, Plan& plan) {
   GroupState* spare = nullptr;
   for (const std::vector<NodeId>& members : wanted_siblings(picture)) {
     if (plan.changes.size() >= kMostAtOnce) return;
+    if (members.size() > picture.copies) continue;
     if (spare == nullptr || spare->is_moving()) spare = find_spare_group(picture);
     if (spare == nullptr) return;
     std::vector<NodeId> leaving = spare->final_nodes();
@@ -200,6 +197,7 @@ Plan make_plan(Picture picture, bool rebalance) {
   // Missing copies first, since the moves into a node are limited.
   replace_lost(picture, plan, kMaxIncoming);
   replace_unwanted(picture, plan, kMaxIncoming);
+  plan_third_copies(picture, plan);
   reuse_spare_group(picture, plan);
   plan.new_groups = plan_new_groups(picture);
   plan_rebalancing(picture, plan, rebalance);
@@ -211,19 +209,23 @@ Promised room_to_rebuild(Picture picture) {
   Promised promised;
   for (const size_t index : picture.largest_first()) {
     GroupState& group = picture.groups[index];
-    replace_members(picture, group, unused, is_lost, UINT32_MAX);
-    for (int i = 0; i < group.record.joining_size(); ++i) {
-      if (!is_lost(picture.node(group.record.leaving(i)), {})) continue;
+    const auto is_needed = [&](const NodeState& node, const std::vector<NodeId>& /*partners*/) {
+      return is_lost(node) && !picture.is_extra(group, node.id);
+    };
+    replace_members(picture, group, unused, is_needed, UINT32_MAX);
+    for (int i = 0; i < group.record.leaving_size(); ++i) {
+      if (!is_lost(picture.node(group.record.leaving(i)))) continue;
       promised[group.record.joining(i)] += group.bytes - group.copied[i];
     }
   }
   for (const auto& [id, node] : picture.nodes) {
-    if (is_lost(node, {}) && !node.readable) promised[id] = std::max<uint64_t>(node.capacity, 1);
+    if (is_lost(node) && !node.readable) promised[id] = std::max<uint64_t>(node.capacity, 1);
   }
   return promised;
 }
 
 cleaner::Surplus surplus_in(Picture picture) {
+  const cleaner::RoomForImages for_images = room_for_images(picture);
   Plan unused;
   replace_lost(picture, unused, UINT32_MAX);
   replace_unwanted(picture, unused, UINT32_MAX);
@@ -231,7 +233,8 @@ cleaner::Surplus surplus_in(Picture picture) {
   for (const auto& [id, node] : picture.nodes) {
     if (node.takes_groups()) rooms[node.domain] += node.room;
   }
-  cleaner::Surplus surplus{.room = pool::placeable(rooms, picture.copies).value_or(0)};
+  cleaner::Surplus surplus{.room = pool::placeable(rooms, picture.copies).value_or(0),
+                           .for_images = for_images};
   uint64_t homeless = 0;
   bool whole = true;
   for (const GroupState& group : picture.groups) {
@@ -241,7 +244,7 @@ cleaner::Surplus surplus_in(Picture picture) {
     // The copies that it has now are freed as it goes.
     for (const NodeId id : group.record.nodes()) {
       const NodeState& node = picture.node(id);
-      if (node.takes_groups() && !is_missing(group, node)) rooms[node.domain] += group.bytes;
+      if (node.takes_groups() && !picture.is_missing(group, id)) rooms[node.domain] += group.bytes;
     }
   }
   surplus.is_urgent = homeless > 0 && pool::placeable(rooms, picture.copies) >= homeless &&

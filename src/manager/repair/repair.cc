@@ -6,6 +6,7 @@
 #include "manager/repair/plan.h"
 #include "manager/repair/settle.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
@@ -54,6 +55,8 @@ class Maintainer {
     while (true) {
       const std::set<NodeId> overdue = track_absences();
       Picture picture(view(), options_.reports(), overdue);
+      picture.wants_third_copies = view().copies() + 1 == pool::kImageCopies &&
+                                   view().level() >= cluster::kRacksLevel && options_.has_images();
       options_.promise(room_to_rebuild(picture));
       options_.pass_over(groups_to_pass_over(picture));
       options_.split(surplus_in(picture));
@@ -76,14 +79,21 @@ class Maintainer {
 
   std::set<NodeId> track_absences() {
     std::map<NodeId, Time> down_since;
+    std::set<NodeId> excused;
     std::set<NodeId> overdue;
     for (const pb::NodeView& node : view().nodes()) {
       if (cluster::is_readable(node) && node.pool_capacity_bytes() > 0) continue;
       const NodeId id = node.node().id();
+      // A node that starts has ended its time away a moment before it is seen to be up.
+      if (node.node().away_until() == 0 && excused_.contains(id)) down_since_.erase(id);
       down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
-      const bool excused = env_.unix_seconds() < node.node().away_until();
-      if (!excused && env_.now() >= down_since[id] + options_.delay) overdue.insert(id);
+      if (env_.unix_seconds() < node.node().away_until()) {
+        excused.insert(id);
+      } else if (env_.now() >= down_since[id] + options_.delay) {
+        overdue.insert(id);
+      }
     }
+    excused_ = std::move(excused);
     down_since_ = std::move(down_since);
     return overdue;
   }
@@ -144,7 +154,7 @@ class Maintainer {
     if (co_await change_group(meta_, change.record, change.revision)) {
       probe(change.record.closed() ? "repair.move_started" : "repair.move_given_up");
       spdlog::info("group {} {}: {}", change.record.id(),
-                   change.record.closed() ? "closes" : "reopens", change.reason);
+                   change.record.closed() ? "closes" : "is open", change.reason);
     }
   }
 
@@ -194,6 +204,7 @@ class Maintainer {
   meta::Client meta_;
   Options options_;
   std::map<NodeId, Time> down_since_;
+  std::set<NodeId> excused_;  // of those
   Time last_even_ = env_.now();
   std::map<NodeId, Time> ailing_until_;
   FailedLinks failed_links_;

@@ -19,6 +19,7 @@ struct Options {
   std::function<bool()> leads;       // a hint: whether this manager should do the work now
   // The sets of logs that hosts write to first. Each is to have a group.
   std::function<Pairs()> pairs_in_use = [] { return Pairs(); };
+  std::function<bool()> has_images = [] { return false; };
   // Told how much of each pool a rebuild is going to take, which writers should count as used.
   std::function<void(Promised)> promise = [](const Promised&) {};
   // Told what views should have in `passed_over`.

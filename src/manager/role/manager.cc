@@ -128,6 +128,7 @@ class Manager {
     router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_),
                                        std::ref(askers_), std::ref(notaries_), command));
   }
+  uint64_t logged_bytes() const;
   void add_routes();
 
   Task<pb::CommitReply> commit(pb::CommitRequest request);
@@ -190,7 +191,10 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       dealer_(meta_, roster_, liveness_, overview_,
               [this] { return leads(kRepairWork) && !store_.went_back_unasked(); }),
       cleaner_(network, overview_.directory(), meta_,
-               {.is_mine = [this](LayerId layer) { return leads(layer); }}),
+               {.is_mine = [this](LayerId layer) { return leads(layer); },
+                .images = {.list = [this] { return librarian_.layers(); },
+                           .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
+                           .quiet_time = options.repair_delay}}),
       context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
                roster_,   liveness_,
                overview_, hosts_,
@@ -238,6 +242,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        // Pools would keep its groups' versions, which the newest store does not reach.
        .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
        .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
+       .has_images = [this] { return !librarian_.layers().value_or(std::set<LayerId>()).empty(); },
        .promise = std::bind_front(&Overview::promise, &overview_),
        .pass_over = std::bind_front(&Overview::pass_over, &overview_),
        .split = std::bind_front(&cleaner::Cleaner::set_surplus, &cleaner_),
@@ -246,6 +251,14 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
 
 Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_members) {
   for (;; co_await env_.sleep(1s)) peers_.self().full_etcd_members = full_members();
+}
+
+uint64_t Manager::logged_bytes() const {
+  uint64_t bytes = 0;
+  for (const pb::Node& node : roster_.records().nodes) {
+    if (const auto* log = liveness_.log(node.boot())) bytes += log->report.device_written_bytes();
+  }
+  return bytes;
 }
 
 void Manager::add_routes() {
@@ -293,7 +306,12 @@ void Manager::add_routes() {
 
 Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
   pb::ClusterStatus status = co_await status_.answer(request);
-  librarian_.describe(status);
+  librarian_.describe(status, [this](LayerId layer, pb::ImageStatus& image) {
+    if (const std::optional<cleaner::ImageCopies> copies = cleaner_.copies_of_image(layer)) {
+      image.set_copies(copies->fewest);
+      image.set_bytes_without_third_copy(copies->bytes_under_three);
+    }
+  });
   std::set<std::string> too_old = old_programs_.refused();
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.is_too_old) too_old.insert("the manager at " + peer.address);

@@ -7,6 +7,7 @@
 
 #include "protocol/cluster/ailment.h"
 #include "protocol/log/record.h"
+#include "protocol/pool/image_groups.h"
 #include "storage/admission/cost.h"
 
 namespace millpond::admission {
@@ -30,10 +31,22 @@ uint64_t debt_in(const pb::ClusterView& view) {
   return std::max(largest, (total + (all_up ? 0 : largest)) / view.copies());
 }
 
+// Less than a segment is of no use, and a view is not sent for a change below 1/256 of a pool.
+uint64_t margin_of(uint64_t capacity) {
+  constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
+  return std::min(kSegmentBytes * 3 / 2, capacity / 10) + capacity / 128;
+}
+
+// Half of it is more than the garbage that a thorough cleaner leaves.
+uint64_t reserve_of(uint64_t capacity) { return std::min(2 * kMiB, capacity / 32) + capacity / 64; }
+
 }  // namespace
 
+uint64_t withheld_from_guests(uint64_t capacity) {
+  return margin_of(capacity) + reserve_of(capacity);
+}
+
 std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& takers) {
-  constexpr uint64_t kSegmentBytes = pool::kMaxSegmentBlocks * kBlockBytes;
   const std::optional<uint64_t> free = pool::destage_room(takers, view.copies());
   if (!free) return std::nullopt;
   // Of a node that is larger than its partners together, only as much counts as can be used.
@@ -41,19 +54,13 @@ std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& ta
     const auto part = [&](const pb::NodeView& node) { return part_of(node.pool_capacity_bytes()); };
     return pool::placeable(takers, view.copies(), part).value_or(0);
   };
-  // Less than a segment is of no use, and a view is not sent for a change below 1/256 of a pool.
-  const uint64_t margin =
-      in_all([](uint64_t own) { return std::min(kSegmentBytes * 3 / 2, own / 10) + own / 128; });
-  // Half of it is more than the garbage that a thorough cleaner leaves.
-  const uint64_t reserve =
-      in_all([](uint64_t own) { return std::min(2 * kMiB, own / 32) + own / 64; });
   // Each host may exceed its allowance by a record.
   const uint64_t overshoot = view.hosts() * pool_bytes_for(0, log::kMaxRecordBytes, false);
   return Room{.free = *free,
               .capacity = in_all(std::identity()),
               .debt = debt_in(view),
-              .margin = margin + overshoot,
-              .reserve = reserve};
+              .margin = in_all(margin_of) + overshoot,
+              .reserve = in_all(reserve_of)};
 }
 
 int64_t Room::slack(Need need) const {
@@ -83,7 +90,8 @@ bool is_awaited(const pb::NodeView& node) {
 
 bool is_full(const pb::ClusterView& view, Need need) {
   const std::optional<Room> room = Room::of(view);
-  return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited);
+  return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited) &&
+         std::ranges::none_of(view.groups(), pool::has_third_copy, &pb::GroupView::group);
 }
 
 bool is_full_but_for_margins(const pb::ClusterView& view) {
@@ -94,6 +102,25 @@ bool is_full_but_for_margins(const pb::ClusterView& view) {
 
 std::string_view process_of(const pb::Node& node) {
   return node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
+}
+
+std::set<NodeId> down_together(const pb::ClusterView& view) {
+  std::map<std::string_view, std::set<std::string_view>> down;  // machines, by domain
+  for (const pb::NodeView& node : view.nodes()) {
+    if (!cluster::is_readable(node)) down[node.node().domain()].insert(process_of(node.node()));
+  }
+  if (down.empty()) return {};
+  for (const pb::NodeView& node : view.nodes()) {
+    if (cluster::is_readable(node)) down[node.node().domain()].erase(process_of(node.node()));
+  }
+  std::set<NodeId> nodes;
+  for (const pb::NodeView& node : view.nodes()) {
+    const std::set<std::string_view>& machines = down[node.node().domain()];
+    if (machines.size() > 1 && machines.contains(process_of(node.node()))) {
+      nodes.insert(node.node().id());
+    }
+  }
+  return nodes;
 }
 
 std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/pool/space.h"
@@ -49,17 +50,22 @@ struct Room {
   uint64_t reserve = 0;  // for zeroings
 };
 
+// One pool's part of the margin and the reserve.
+uint64_t withheld_from_guests(uint64_t capacity);
 std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need = Need::kData);
 // Whether it is absent, and its return may bring room. How much cannot be told from its last
 // report: that has missed the deletions since, and the garbage in its groups waits for it too.
 bool is_awaited(const pb::NodeView& node);
-// Whether the room is spent, and no node is awaited.
+// Whether the room is spent, no node is awaited, and no third copy is left to give up.
 bool is_full(const pb::ClusterView& view, Need need = Need::kData);
 // Whether a node is absent, and the slack is no more than its margins, which have gone with it.
 bool is_full_but_for_margins(const pb::ClusterView& view);
 
 // The drives of one process stop together, and have the same shards.
 std::string_view process_of(const pb::Node& node);
+// The nodes of the machines that are down together with another of their failure domain. Operators
+// keep room to rebuild one machine, so these get none that guests may need.
+std::set<NodeId> down_together(const pb::ClusterView& view);
 // The least slack that the stop of one node would leave, whatever the logs owe at the moment.
 // Nothing if any such stop leaves too few nodes.
 std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view);

@@ -43,15 +43,19 @@ struct Cleaner::State {
         tools{pool, pages, meta},
         stock(network, cluster, tools),
         taker(meta),
-        executor(tools, network),
+        images(env, cluster, options.images),
+        executor(tools, network, std::bind_front(&ImageLayout::is_of_image, &images)),
         reshaper(tools, executor, options.is_mine),
-        collector(tools, executor, cluster, options.is_mine) {}
+        collector(tools, executor, cluster, options.is_mine, images) {}
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
-    if (reader.revision() != revision || collector.has_surplus()) last_change = env.now();
+    if (reader.revision() != revision || collector.has_surplus() ||
+        collector.has_images_to_move()) {
+      last_change = env.now();
+    }
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
@@ -104,6 +108,7 @@ struct Cleaner::State {
   Tools tools;
   Stock stock;
   CensusTaker taker;
+  ImageLayout images;
   Executor executor;
   Reshaper reshaper;
   Collector collector;
@@ -132,6 +137,10 @@ Task<> Cleaner::run() {
 void Cleaner::set_surplus(Surplus surplus) { state_->collector.set_surplus(std::move(surplus)); }
 
 uint64_t Cleaner::cleaned_bytes() const { return state_->executor.cleaned_bytes(); }
+
+std::optional<ImageCopies> Cleaner::copies_of_image(LayerId layer) const {
+  return state_->images.copies_of(layer);
+}
 
 const std::string& Cleaner::broken_link() const { return state_->broken_link; }
 

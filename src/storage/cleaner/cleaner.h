@@ -14,6 +14,7 @@
 #include "protocol/meta/client.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/rpc/network.h"
+#include "storage/cleaner/image_layout.h"
 #include "storage/cleaner/surplus.h"
 
 namespace millpond::cleaner {
@@ -22,6 +23,7 @@ struct Options {
   // A hint: whether this manager should look after that layer now.
   std::function<bool(LayerId)> is_mine;
   uint64_t page_cache_bytes = 256 * kMiB;
+  ImageOptions images = {};
 };
 
 // What a fault means to a disk or a snapshot.
@@ -65,6 +67,9 @@ class Cleaner {
 
   // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
   uint64_t cleaned_bytes() const;
+
+  // As of the last round, of the image with that top layer.
+  std::optional<ImageCopies> copies_of_image(LayerId layer) const;
 
   // As in the last Census. Nothing is cleaned unless it is empty.
   const std::string& broken_link() const;

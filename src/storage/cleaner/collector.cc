@@ -43,6 +43,7 @@ constexpr size_t kSmallOrdersPerLarge = 16;
 // In one round. While guests write, groups are split an order at a time, unless a rebuild waits.
 constexpr uint64_t kMostSurplusBytes = 4 * kGiB;
 constexpr uint64_t kMostSurplusBytesWhenBusy = kMaxOrderBlocks * kBlockBytes;
+constexpr uint64_t kMostMisplacedBytes = 256 * kMiB;
 
 using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
 
@@ -137,6 +138,7 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
 Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
   const Census& census = round.census;
   notice_new_split(census);
+  note(images_.follow(census));
   LayerSet due = touched_;
   for (const LayerId id : std::exchange(touched_, {})) {
     if (const Census::Layer* heir = census.heir_of(id)) {
@@ -189,6 +191,7 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
   }
   if (!in_use) {
     set_share(id, {});
+    images_.forget(id);
     return 0;
   }
 
@@ -199,6 +202,7 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
     stored += shelf->footprint;
     editions = mix(editions, shelf->edition);
   }
+  images_.count(layer->record, shelves, mine);
   uint64_t fresh = 0;
   uint64_t live = layer->record.data_blocks();
   if (mine) {
@@ -312,6 +316,7 @@ Task<> Collector::clean_layers(Round& round) {
   std::vector<Holding> work = co_await choose_work(
       round.census, goal, Gaps(directory_.view(), leeway_.of_each_node(), share));
   co_await add_surplus(round.census, goal, work);
+  add_misplaced(round.census, work);
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
@@ -394,6 +399,32 @@ Task<> Collector::add_surplus(const Census& census, Goal goal, std::vector<Holdi
   }
 }
 
+// Likewise. It takes no more than one round can move.
+void Collector::add_misplaced(const Census& census, std::vector<Holding>& work) {
+  const std::vector<LayerId> due = images_.due(surplus_.for_images);
+  uint64_t left = std::min({images_.allowance(!due.empty()), surplus_.room, kMostMisplacedBytes});
+  uint64_t left_for_images = surplus_.for_images.at_once;
+  for (const LayerId id : due) {
+    const Census::Layer& layer = *census.find(id);
+    if (left == 0 || is_behind()) break;
+    if (std::ranges::count(work, id, &Holding::layer) > 0 || !may_order(layer)) continue;
+    Holding victims{.layer = id};
+    const Holding all = accounts_.at(id).holding(layer, tools_.meta.env.now());
+    for (const Candidate& each : all.segments) {
+      const uint64_t bytes = each.live * kBlockBytes;
+      const uint64_t growth = images_.is_of_image(id) ? bytes : 0;
+      if (!images_.is_misplaced(id, each.segment.group)) continue;
+      if (bytes > left || growth > left_for_images) break;
+      left -= bytes;
+      left_for_images -= growth;
+      victims.segments.push_back(each);
+    }
+    if (victims.segments.empty()) continue;
+    probe(images_.is_of_image(id) ? "cleaner.image_moved_in" : "cleaner.former_image_moved_out");
+    work.push_back(std::move(victims));
+  }
+}
+
 Task<> Collector::clean(Round& round, Holding victims) {
   Env& env = tools_.meta.env;
   const Census::Layer& layer = *round.census.find(victims.layer);
@@ -418,7 +449,10 @@ Task<> Collector::clean(Round& round, Holding victims) {
     leeway_.note(*cleaned);
     accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
-    for (const pb::Segment& segment : cleaned->survivors()) own_page_blocks_ -= segment.blocks();
+    for (const pb::Segment& segment : cleaned->survivors()) {
+      own_page_blocks_ -= segment.blocks();
+      if (images_.is_misplaced(victims.layer, segment.group())) images_.put_off();
+    }
     if (std::cmp_less(cleaned->emptied_size() + cleaned->out_of_reach_size(), taken.size())) {
       spdlog::warn("layer {:016x} has a block with no good copy: run `millpond check`",
                    victims.layer);

@@ -4,6 +4,7 @@
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/executor.h"
 #include "storage/cleaner/gaps.h"
+#include "storage/cleaner/image_layout.h"
 #include "storage/cleaner/leeway.h"
 #include "storage/cleaner/stock.h"
 #include "storage/cleaner/surplus.h"
@@ -16,14 +17,19 @@ std::optional<uint64_t> guest_room(const pb::ClusterView& view);
 class Collector {
  public:
   Collector(Tools tools, Executor& executor, const cluster::Directory& directory,
-            std::function<bool(LayerId)> is_mine)
-      : tools_(tools), executor_(executor), directory_(directory), is_mine_(std::move(is_mine)) {}
+            std::function<bool(LayerId)> is_mine, ImageLayout& images)
+      : tools_(tools),
+        executor_(executor),
+        directory_(directory),
+        is_mine_(std::move(is_mine)),
+        images_(images) {}
 
   // To be told of every change to the census and the stock. Only those layers are looked at again,
   // unless room is short: then all segments are ranked.
   void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
   void set_surplus(Surplus surplus) { surplus_ = std::move(surplus); }
   bool has_surplus() const { return !surplus_.bytes.empty(); }
+  bool has_images_to_move() const { return !images_.due(surplus_.for_images).empty(); }
   // One round. The stock must be older than the census: only then is a layer that the census
   // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
   // Returns whether more work may be waiting.
@@ -53,6 +59,7 @@ class Collector {
   Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
   bool may_order(const Census::Layer& layer) const;
   Task<> add_surplus(const Census& census, Goal goal, std::vector<Holding>& work);
+  void add_misplaced(const Census& census, std::vector<Holding>& work);
   Task<> clean(Round& round, Holding victims);
   void rest(LayerId layer, const Error& error, Time began);
 
@@ -60,6 +67,7 @@ class Collector {
   Executor& executor_;
   const cluster::Directory& directory_;
   std::function<bool(LayerId)> is_mine_;
+  ImageLayout& images_;
   Leeway leeway_{tools_.meta.env, directory_};
 
   std::map<LayerId, Account> accounts_;         // of this manager's layers that are in use

@@ -104,6 +104,7 @@ Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order, Revision& committ
   const auto [record, revision] = co_await take_term(order.layer());
   pool::SegmentId next{record.id(), record.term(), record.floor()};
   pool::Writer writer(tools_.pool, next, pool::Purpose::kUpkeep);
+  if (is_of_image_(record.id())) writer.prefer_image_groups();
   meta::Transaction transaction(tools_.meta);
   auto [layer, cleaned] = co_await rewrite(tools_, record, std::move(order), writer, transaction);
   writer.prepare_commit(transaction, layer);

@@ -11,8 +11,14 @@ inline constexpr Duration kWorkTimeout = 60s;
 
 class Executor {
  public:
-  Executor(Tools tools, rpc::Network& network)
-      : tools_(tools), network_(network), herald_(network), orders_(network.env()) {}
+  Executor(
+      Tools tools, rpc::Network& network,
+      std::function<bool(LayerId)> is_of_image = [](LayerId) { return false; })
+      : tools_(tools),
+        network_(network),
+        is_of_image_(std::move(is_of_image)),
+        herald_(network),
+        orders_(network.env()) {}
 
   Herald& herald() { return herald_; }
 
@@ -47,6 +53,7 @@ class Executor {
 
   Tools tools_;
   rpc::Network& network_;
+  std::function<bool(LayerId)> is_of_image_;
   Herald herald_;
   uint64_t cleaned_bytes_ = 0;
   Duration usual_{};  // about the longest that owners have taken of late

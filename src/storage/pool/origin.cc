@@ -56,8 +56,8 @@ GroupId group_at(Peers& peers, const Origin& origin) {
   for (const pb::GroupView& listed : view.groups()) {
     const pb::Group& group = listed.group();
     const uint64_t held = blocks_held(peers, origin, group);
-    if (held < most_held || group.closed() || is_passed_over(view, group.id()) ||
-        !std::ranges::all_of(group.nodes(), welcomes)) {
+    if (held < most_held || group.closed() || group.for_images() ||
+        is_passed_over(view, group.id()) || !std::ranges::all_of(group.nodes(), welcomes)) {
       continue;
     }
     if (std::exchange(most_held, held) < held) found.clear();

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/image_groups.h"
 #include "protocol/pool/passed_over.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
@@ -39,11 +40,13 @@ enum class Fitness : uint8_t {
   kGood
 };
 
-Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose) {
+Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose purpose,
+                   bool for_image = false) {
   if (group.closed()) return Fitness::kOutOfReach;
   const Time now = peers.env().now();
-  Fitness worst =
-      is_passed_over(peers.directory().view(), group.id()) ? Fitness::kPassedOver : Fitness::kGood;
+  const bool is_meant =
+      group.for_images() == for_image && !is_passed_over(peers.directory().view(), group.id());
+  Fitness worst = is_meant ? Fitness::kGood : Fitness::kPassedOver;
   for (const NodeId id : group.nodes()) {
     const pb::NodeView* node = peers.directory().node(id);
     if (node == nullptr || !node->up() || node->pool_capacity_bytes() == 0) {
@@ -163,6 +166,27 @@ std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, 
   if (best <= Fitness::kInReserve) probe("pool.reserve_borrowed");
   return placement_in(
       draw(peers, candidates, best <= Fitness::kInReserve ? Purpose::kUpkeep : purpose), best);
+}
+
+std::optional<Placement> choose_image_group(Peers& peers, const GroupRecords& groups,
+                                            GroupId preferred, uint64_t bytes) {
+  const auto has_ample_room = [&](NodeId id) {
+    const pb::NodeView& node = *peers.directory().node(id);
+    return ample_part(room_on(node, Purpose::kDestage), node.pool_capacity_bytes()) >= bytes;
+  };
+  std::vector<const pb::GroupView*> candidates;
+  for (const pb::GroupView& listed : peers.directory().view().groups()) {
+    if (!listed.group().for_images()) continue;
+    const pb::GroupView* view = groups.find(listed.group().id());
+    if (has_third_copy(view->group()) &&
+        fitness_of(peers, view->group(), bytes, Purpose::kUpkeep, true) >= Fitness::kSlow &&
+        std::ranges::all_of(view->group().nodes(), has_ample_room)) {
+      if (view->group().id() == preferred) return placement_in(*view, Fitness::kGood);
+      candidates.push_back(view);
+    }
+  }
+  if (candidates.empty()) return std::nullopt;
+  return placement_in(draw(peers, candidates, Purpose::kUpkeep), Fitness::kGood);
 }
 
 bool has_quick_group_without(Peers& peers, const GroupRecords& groups, NodeId node, uint64_t bytes,

@@ -22,6 +22,10 @@ struct Placement {
 std::optional<Placement> choose_group(Peers& peers, const GroupRecords& groups, GroupId preferred,
                                       uint64_t bytes, Purpose purpose);
 
+// Likewise, of the groups for images that are healthy and have a third member and ample room.
+std::optional<Placement> choose_image_group(Peers& peers, const GroupRecords& groups,
+                                            GroupId preferred, uint64_t bytes);
+
 // Whether some group that `node` is not in is open and healthy, has room, and has been quick.
 bool has_quick_group_without(Peers& peers, const GroupRecords& groups, NodeId node, uint64_t bytes,
                              Purpose purpose);

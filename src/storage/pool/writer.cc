@@ -42,6 +42,14 @@ void Writer::discard() {
 Task<Placement> Writer::place(uint32_t blocks, const Origin* origin) {
   Client::State& state = *client_.state_;
   Env& env = state.peers.env();
+  if (for_image_) {
+    std::optional<Placement> placement =
+        choose_image_group(state.peers, state.groups, groups_.size() < kMaxRotations ? 0 : current_,
+                           blocks * kBlockBytes);
+    current_ = placement ? placement->group : 0;
+    if (placement) co_return std::move(*placement);
+    for_image_ = false;
+  }
   while (true) {
     if (blocks_in_current_ >= kBlocksPerGroup && rotations_ < kMaxRotations) {
       ++rotations_;

@@ -23,6 +23,9 @@ class Writer : public SegmentSink {
   // While `is_urgent` holds, a small segment that one node is slow to store goes to another group.
   void hurry_while(std::function<bool()> is_urgent) { is_urgent_ = std::move(is_urgent); }
 
+  // Segments go to groups for images, while any can give them a third copy.
+  void prefer_image_groups() { for_image_ = true; }
+
   Task<Address> write(std::vector<Block> blocks) override {
     return write(std::move(blocks), nullptr);
   }
@@ -50,6 +53,7 @@ class Writer : public SegmentSink {
   uint32_t rotations_ = 0;
   std::map<GroupId, Revision> groups_;
   std::vector<StoredSegment> sent_;
+  bool for_image_ = false;
   bool ran_out_ = false;
   mutable bool prepared_ = false;
 };

@@ -93,20 +93,46 @@ void drain_drives(Context& context, pb::MemberRequest request) {
   }
 }
 
+std::vector<std::string> nodes_of_domain(const pb::ClusterStatus& status, const std::string& name) {
+  std::vector<std::string> nodes;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.domain() == name) nodes.push_back(node.name());
+  }
+  if (nodes.empty()) {
+    throw Error(Code::kNotFound, "no node is in a failure domain named {}; see `millpond node ls`",
+                name);
+  }
+  return nodes;
+}
+
+// Each call names them all, so it is the first that is refused.
+void take_out(Context& context, pb::MemberRequest request, const std::vector<std::string>& nodes) {
+  request.mutable_along_with()->Assign(nodes.begin(), nodes.end());
+  for (const std::string& node : nodes) {
+    request.set_name(node);
+    context.call(admin::kExcuseNode, request);
+    context.note_effect();
+  }
+}
+
 void add_away_command(CLI::App& family, Context& context) {
   struct Arguments {
     std::vector<std::string> names;
     std::optional<Duration> time;
     bool cancel = false;
+    bool domains = false;
+    bool force = false;
   };
   auto& arguments = context.make<Arguments>();
-  CLI::App& away =
-      add_command(family, "away", "Before a planned stop: rebuild nothing until the node is back",
-                  {"node away node3", "node away node3 --for 4h", "node away node3 --cancel"});
+  CLI::App& away = add_command(
+      family, "away", "Before a planned stop: rebuild nothing until the node is back",
+      {"node away node3", "node away --domain rack2 --for 4h", "node away node3 --cancel"});
   add_operands(away, "NAME", arguments.names, "Nodes, or machines for all their drives");
   CLI::Option* time = add_duration(away, "--for", arguments.time,
                                    "Rebuild after this long anyway; an hour by default");
   away.add_flag("--cancel", arguments.cancel, "Rebuild after the usual delay")->excludes(time);
+  away.add_flag("--domain", arguments.domains, "The names are those of failure domains");
+  away.add_flag("--force", arguments.force, "Even if guests would have to wait for the nodes");
   add_json(away, context);
   away.callback([&] {
     constexpr Duration kLongest = 7 * 24h;
@@ -116,19 +142,20 @@ void add_away_command(CLI::App& family, Context& context) {
     const pb::ClusterStatus status = context.call(admin::kStatus, {});
     pb::MemberRequest request;
     request.set_cancel(arguments.cancel);
+    request.set_force(arguments.force);
     request.set_seconds(arguments.time.value_or(1h) / 1s);
     pb::Outcomes outcomes;
     for (const std::string& name : arguments.names) {
       pb::Outcome& outcome = *outcomes.add_outcomes();
       outcome.set_name(name);
       try {
-        for (const std::string& drive : drive_names(status, name)) {
-          request.set_name(drive);
-          context.call(admin::kExcuseNode, request);
-          context.note_effect();
-        }
+        take_out(context, request,
+                 arguments.domains ? nodes_of_domain(status, name) : drive_names(status, name));
       } catch (const Error& error) {
-        if (error.code() != Code::kNotFound && error.code() != Code::kInvalid) throw;
+        if (error.code() != Code::kNotFound && error.code() != Code::kInvalid &&
+            error.code() != Code::kBusy) {
+          throw;
+        }
         context.report_failure(name, error.what());
         outcome.set_code(static_cast<uint32_t>(error.code()));
         outcome.set_error(error.what());

@@ -134,9 +134,10 @@ void warm(Context& context, const WarmArguments& arguments) {
 void list_images(Context& context) {
   const pb::ClusterStatus status = context.call(admin::kStatus, pb::StatusRequest());
   if (context.json) return print_json(monitor::images_json(status));
-  Table table({"NAME", ">BOOTS", ">HOSTS", "WARM ON"});
+  Table table({"NAME", ">COPIES", ">BOOTS", ">HOSTS", "WARM ON"});
   for (const pb::ImageStatus& image : status.images()) {
-    table.add({image.name(), std::to_string(image.boots()),
+    table.add({image.name(), or_dash(image.has_copies() ? std::to_string(image.copies()) : ""),
+               std::to_string(image.boots()),
                fmt::format("{} of {}", image.warm_hosts(), status.hosts_size()),
                or_dash(absl::StrJoin(image.warm_on(), " "))});
   }

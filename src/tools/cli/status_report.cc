@@ -92,6 +92,31 @@ Json cache_json(const pb::CacheReport& cache) {
           {"file_capacity_bytes", cache.file_capacity_bytes()}};
 }
 
+// A row for each failure domain that has nodes out.
+void add_maintenance(Table& table, const pb::ClusterStatus& status) {
+  std::map<std::string, std::vector<const pb::NodeStatus*>> by_domain;
+  for (const pb::NodeStatus& node : status.nodes()) {
+    if (node.away_until() != 0) by_domain[node.domain()].push_back(&node);
+  }
+  for (const auto& [domain, nodes] : by_domain) {
+    const int64_t until = std::ranges::min(nodes, {}, &pb::NodeStatus::away_until)->away_until();
+    table.add(
+        {"Away",
+         fmt::format("{} of {} in {}, for maintenance; no rebuild for {} min more", nodes.size(),
+                     count_text(std::ranges::count(status.nodes(), domain, &pb::NodeStatus::domain),
+                                "node"),
+                     domain, (until - std::time(nullptr) + 59) / 60)});
+  }
+}
+
+void add_images(Table& table, const pb::ClusterStatus& status) {
+  if (status.images().empty()) return;
+  const auto has_third = [](const pb::ImageStatus& image) { return image.copies() >= 3; };
+  table.add({"Images",
+             fmt::format("{} of {} with a third copy",
+                         std::ranges::count_if(status.images(), has_third), status.images_size())});
+}
+
 void add_summary(Table& table, const pb::ClusterStatus& status) {
   uint64_t attached = 0;
   for (const pb::HostStatus& host : status.hosts()) attached += host.disks();
@@ -100,6 +125,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
           ? ""
           : fmt::format("; {} short of a copy", human_size(status.degraded_bytes()));
   table.add({"Nodes", up_text(status.nodes())});
+  add_maintenance(table, status);
   table.add({"Hosts", fmt::format("{}, with {} attached", up_text(status.hosts()),
                                   count_text(attached, "disk"))});
   table.add({"Managers", up_text(status.managers())});
@@ -110,6 +136,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Log", space_text(status.log()) + unsettled});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
+  add_images(table, status);
   table.add({"Caches", caches_text(status)});
   table.add({"Totals",
              fmt::format("{} written, {} destaged, {} cleaned", human_size(status.written_bytes()),

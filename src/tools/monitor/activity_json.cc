@@ -39,6 +39,8 @@ Json json_of(const pb::ImageStatus& image) {
           {"id", image.id()},
           {"boots", image.boots()},
           {"memory_only", image.memory_only()},
+          {"copies", image.has_copies() ? Json(image.copies()) : Json()},
+          {"bytes_without_third_copy", image.bytes_without_third_copy()},
           {"warm_on", std::vector(image.warm_on().begin(), image.warm_on().end())}};
 }
 
