@@ -129,6 +129,7 @@ Task<> NodeLink::renew() {
   request.set_weight(shared_.credits.weight());
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
+  request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());
   for (const auto& [disk, tenant] : shared_.tenants) {

@@ -21,6 +21,7 @@ constexpr int64_t kUnqueuedRisesSlowerBy = 10'000;
 Duration Window::longest_wait() const { return unqueued_ + kTolerableQueue; }
 
 void Window::note_time(Time now, Duration queued) {
+  queued_ = queued;
   if (queued > kCrowdedFrom) crowded_until_ = now + kCongestionRemembered;
   crowded_since_ = now < crowded_until_ ? std::min(crowded_since_, now) : kNever;
   is_congested_ = is_crowded() && now < congested_until_;

@@ -26,6 +26,7 @@ class Window {
   bool is_congested() const { return is_congested_; }
   // Call it a few times a second, with what a first copy usually waits.
   void note_time(Time now, Duration queued);
+  Duration queued() const { return queued_; }
 
   // The last copy that a record needed, from a disk that had `pending_bytes` unacknowledged.
   void note_answer(Time now, Duration took, uint64_t pending_bytes);
@@ -36,6 +37,7 @@ class Window {
  private:
   uint64_t bytes_ = kMostBytes;
   Duration unqueued_ = 1h;  // what an answer takes with no queue
+  Duration queued_{};
   bool is_congested_ = false;
   Time congested_until_ = Time::min();
   Time crowded_since_ = kNever;

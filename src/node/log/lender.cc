@@ -62,6 +62,15 @@ std::optional<Lender::Loan> Lender::lend(DiskId disk, std::span<const Wanted> wa
   return loan;
 }
 
+Lender::Demand Lender::demand() const {
+  return {.stored_bytes = space_.added_bytes(),
+          .filled_bytes = space_.filled_bytes(),
+          .headroom_bytes = space_.headroom_bytes(),
+          .needs_room = space_.needs_room(),
+          .is_overlent = space_.is_overlent(),
+          .waits = bottleneck_.reading()};
+}
+
 void Lender::give_back(const Pins& pins) {
   for (const uint64_t pin : pins) {
     const auto found = held_.find(pin);

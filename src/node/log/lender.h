@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "node/log/bottleneck.h"
 #include "node/log/index.h"
 
 namespace millpond::logstore {
@@ -26,6 +27,17 @@ class Lender {
     Pins pins;
   };
 
+  // What the pool goes by, to decide when to settle.
+  struct Demand {
+    uint64_t stored_bytes = 0;  // how much the log has ever taken
+    // For these see Space.
+    uint64_t filled_bytes = 0;
+    uint64_t headroom_bytes = 0;
+    bool needs_room = false;
+    bool is_overlent = false;
+    Bottleneck::Reading waits;
+  };
+
   // `held` are the pins of the pool's segments, of which recovery has yet to find any.
   Lender(const Layout& layout, Space& space, const Index& index, const Pins& held);
 
@@ -40,11 +52,9 @@ class Lender {
   void stop_lending() { lends_ = false; }
   bool is_floor_stored() const { return space_.is_floor_stored(); }
 
-  // How much the log has ever taken.
-  uint64_t stored_bytes() const { return space_.added_bytes(); }
-  // When a host last had a disk that was waiting for credits.
-  Time waited_at() const { return waited_at_; }
-  void note_waiting(Time now) { waited_at_ = now; }
+  Demand demand() const;
+  void note_settling(bool keeps_up) { space_.note_settling(keeps_up); }
+  Bottleneck& bottleneck() { return bottleneck_; }
 
  private:
   struct Held {
@@ -56,7 +66,7 @@ class Lender {
 
   Layout layout_;
   Space& space_;
-  Time waited_at_ = Time::min();
+  Bottleneck bottleneck_;
   bool lends_ = true;
   const Index& index_;
   absl::flat_hash_map<uint64_t, Held> held_;

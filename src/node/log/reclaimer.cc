@@ -48,13 +48,13 @@ Reclaimer::Watch& Reclaimer::watch(DiskId id, const Index::Disk& disk, Time now)
 
 double Reclaimer::age(const Index::Disk& disk) const {
   return (static_cast<double>(writer_.distance()) - static_cast<double>(disk.since)) /
-         static_cast<double>(space_.ordinary_bytes());
+         static_cast<double>(space_.room_for_records());
 }
 
 std::vector<std::pair<uint64_t, DiskId>> Reclaimer::choose_overdue(Time now) {
   const bool all = !writer_.failure().empty() || space_.fill() >= 1;
   auto excess = static_cast<int64_t>(space_.live_bytes()) -
-                static_cast<int64_t>(kKeptPart * static_cast<double>(space_.ordinary_bytes()));
+                static_cast<int64_t>(kKeptPart * static_cast<double>(space_.room_for_records()));
   std::vector<std::pair<uint64_t, DiskId>> chosen;
   const auto choose = [&](DiskId id, const Index::Disk& disk) {
     chosen.emplace_back(disk.since, id);

@@ -59,6 +59,7 @@ class Service::State {
   const std::string& failure() const;
   pb::Vitals vitals() const;
   admission::Grant grant(Time now);
+  Task<> time_drive();
   Task<pb::RenewReply> renew(pb::RenewRequest request);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
   Task<pb::Leap> fence_when_asked(meta::Client meta, pb::Leap leap);
@@ -200,7 +201,7 @@ admission::Grant Service::State::grant(Time now) {
     // Credits are guests' bytes, and the log may hold them compressed.
     const double credits_per_byte = static_cast<double>(space.live_credits() + kMiB) /
                                     static_cast<double>(space.live_bytes() + kMiB);
-    const double room = static_cast<double>(space.ordinary_bytes()) * credits_per_byte;
+    const double room = static_cast<double>(space.room_for_records()) * credits_per_byte;
     governor_.update(now, {.fill = space.fill(),
                            .room_bytes = static_cast<uint64_t>(room),
                            .live_credits = space.live_credits(),
@@ -209,13 +210,28 @@ admission::Grant Service::State::grant(Time now) {
   return governor_.grant();
 }
 
+Task<> Service::State::time_drive() {
+  Bottleneck& bottleneck = storage_->lender.bottleneck();
+  for (uint64_t seen = 0;;) {
+    const uint64_t stored = storage_->space.added_bytes();
+    const bool is_idle = std::exchange(seen, stored) == stored;
+    co_await env_.sleep((is_idle ? 20 : 1) * Bottleneck::kSampleEvery);
+    bottleneck.begin_drive_wait(env_.now());
+    co_await writer_.settle();
+    bottleneck.end_drive_wait(env_.now());
+  }
+}
+
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
   sessions_.note_renewal(request, now);
   const bool yields = sessions_.must_yield(request, now);
   if (request.waiting() && !yields) {
     governor_.note_waiting(now, request.lowest());
-    storage_->lender.note_waiting(now);
+    storage_->lender.bottleneck().note_credit_wait(now);
+  }
+  if (!request.marks().empty()) {
+    storage_->lender.bottleneck().note_host_queue(now, 1us * request.queued_us());
   }
   pb::RenewReply reply;
   reply.set_node(options_.node);
@@ -305,6 +321,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(reclaimer_.audit_marks(meta));
   upkeep.spawn(compactor_.run());
+  upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));
   const rpc::Server server(network_, std::move(listener), router_);

@@ -37,7 +37,22 @@ Generation Space::live_floor() const {
   return 0;
 }
 
-bool Space::can_lend() const { return 3 * in_use_.size() <= 2 * size_t{ordinary_chunks()}; }
+bool Space::can_lend() const {
+  return settling_keeps_up_ ? headroom_bytes() > 0 : used_bytes() <= lendable_bytes();
+}
+
+bool Space::needs_room() const { return used_bytes() >= whole_bytes() / 8 * 5; }
+
+uint64_t Space::headroom_bytes() const {
+  const uint64_t most = whole_bytes() / 8 * 7;
+  return most - std::min(most, used_bytes());
+}
+
+bool Space::is_overlent() const { return pinned_bytes() > lendable_bytes(); }
+
+uint64_t Space::room_for_records() const {
+  return settling_keeps_up_ && can_lend() ? whole_bytes() : ordinary_bytes();
+}
 
 void Space::pin(ChunkId id) {
   CHECK(chunks_[id].held || chunks_[id].live_bytes > 0);
@@ -75,6 +90,7 @@ std::optional<ChunkId> Space::first_free() const {
 void Space::open(ChunkId id, Generation generation) {
   CHECK(free_.erase(id) == 1 && in_use_.emplace(generation, id).second);
   chunks_[id] = {.generation = generation, .held = true};
+  filled_bytes_ += layout_.chunk_bytes;
   changed_.notify_all();
 }
 

@@ -43,7 +43,8 @@ class Space {
   uint64_t live_bytes() const { return live_bytes_; }
   uint64_t live_credits() const { return live_credits_; }
   uint64_t live_pool_bytes() const { return live_pool_bytes_; }
-  uint64_t added_bytes() const { return added_bytes_; }  // ever
+  uint64_t added_bytes() const { return added_bytes_; }    // ever
+  uint64_t filled_bytes() const { return filled_bytes_; }  // likewise, in chunks opened
   uint64_t pinned_bytes() const { return uint64_t{layout_.chunk_bytes} * pinned_; }
   uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
   // What ordinary appends can fill, not counting the head.
@@ -80,6 +81,16 @@ class Space {
 
   // Whether enough of the log would be left if every chunk in use were pinned.
   bool can_lend() const;
+  // Whether the pool gives pins back as fast as it takes them. If so, less need be left.
+  void note_settling(bool keeps_up) { settling_keeps_up_ = keeps_up; }
+  // Lending will soon stop, unless settling keeps up.
+  bool needs_room() const;
+  // What the log can take before lending stops even so.
+  uint64_t headroom_bytes() const;
+  // More is pinned than it would lend without settling.
+  bool is_overlent() const;
+  // As ordinary_bytes(), but with the pinned chunks if they will soon be free.
+  uint64_t room_for_records() const;
   void pin(ChunkId id);
   void unpin(ChunkId id);
 
@@ -95,6 +106,9 @@ class Space {
  private:
   uint32_t reserve(Claim claim) const;
   uint32_t ordinary_chunks() const;
+  uint64_t whole_bytes() const { return uint64_t{layout_.chunk_bytes} * ordinary_chunks(); }
+  uint64_t lendable_bytes() const { return whole_bytes() * 2 / 3; }
+  uint64_t used_bytes() const { return uint64_t{layout_.chunk_bytes} * in_use_.size(); }
   uint32_t free_chunks() const { return obtainable_ - static_cast<uint32_t>(in_use_.size()); }
   void free_if_unused(ChunkId id);
 
@@ -105,8 +119,10 @@ class Space {
   uint32_t prepared_ = 0;
   uint32_t obtainable_;
   uint32_t pinned_ = 0;
+  bool settling_keeps_up_ = false;
   Generation stored_floor_ = 0;
   uint64_t added_bytes_ = 0;
+  uint64_t filled_bytes_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t live_credits_ = 0;
   uint64_t live_pool_bytes_ = 0;

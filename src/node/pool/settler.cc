@@ -36,7 +36,7 @@ Task<> await_release(Env& env, Remote<logstore::Lender> lender) {
 Task<bool> Settler::log_is_quiet() {
   if (finishing_) co_return true;
   const auto look = [](logstore::Lender& log) {
-    return std::pair(log.stored_bytes(), log.waited_at());
+    return std::pair(log.demand().stored_bytes, log.demand().waits.credits_short_at);
   };
   const auto seen = co_await attempt(lender_.call(env_, look));
   if (!seen) co_return false;

@@ -411,6 +411,55 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies) {
                 in_ms(trial.reads("light", kFrom, kTo).percentile(0.99)), 500);
 }
 
+// What each node has, as multiples of the bytes that guests ask its log to take.
+struct Means {
+  double link;
+  double drive;
+  uint64_t request_bytes = 4 * kKiB;  // a request takes the drive as long as this many more bytes
+};
+
+struct Wrapped {
+  double served;  // of the writes asked
+  double sent;    // by hosts, for each byte written
+  double write_ms;
+};
+
+// The logs wrap about four times, and each shares a drive with its pool.
+Wrapped wrap_logs(Score& score, const Means& means) {
+  constexpr int kNodes = 3;
+  constexpr size_t kDisks = 48;
+  constexpr double kIntake = 8 * kMiB;
+  constexpr double kAsked = kIntake * kNodes / 2 / kBlockBytes;
+  constexpr Duration kTo = 40s;
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes / 2), {{"desktop", kDisks, kAsked / kDisks}});
+  for (size_t i = 0; i < kNodes; ++i) {
+    Member& node = trial.node(i);
+    const double speed = means.drive * kIntake;
+    node.process.downlink.speed = static_cast<uint64_t>(means.link * kIntake);
+    node.log().write_speed = node.pool().write_speed = 0;
+    node.log().medium = node.pool().medium =
+        std::make_shared<Medium>(static_cast<uint64_t>(speed),
+                                 from_seconds(static_cast<double>(means.request_bytes) / speed));
+  }
+  const auto intake = [&] {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < kNodes; ++i) bytes += trial.node(i).process.downlink.carried();
+    return static_cast<double>(bytes);
+  };
+  const double before = intake();
+  trial.run_until(kTo);
+  const double speed = trial.speed("desktop", 0s, kTo);
+  return {speed / kAsked, (intake() - before) / in_seconds(kTo) / speed / kBlockBytes,
+          in_ms(trial.writes("desktop", kTo / 2, kTo).percentile(0.99))};
+}
+
+void drill_wrapping(Score& score, const Means& means, double most_sent, double most_ms) {
+  const Wrapped got = wrap_logs(score, means);
+  score.at_least("writes, as a part of what is asked", got.served, 0.98);
+  score.at_most("bytes sent for each byte written", got.sent, most_sent);
+  score.at_most("p99 of writes in the second half, in ms", got.write_ms, most_ms);
+}
+
 // As a guest that was restarted on whichever host the disk has moved to.
 Task<> serve_again(Stage& stage, std::string name) {
   std::string owner = Cluster::host_name(0);
@@ -463,6 +512,11 @@ Drills all_drills() {
       {"narrow-nodes-3", [](Score& score) { drill_narrow_nodes(score, 3, false); }},
       {"narrow-nodes-killed", [](Score& score) { drill_narrow_nodes(score, 0.8, true); }},
       {"shallow-links", drill_shallow_links},
+      {"wrap", [](Score& score) { drill_wrapping(score, {100, 100}, 2.3, 1.5); }},
+      {"wrap-narrow-links", [](Score& score) { drill_wrapping(score, {1.4, 100}, 2.3, 500); }},
+      {"wrap-slow-drives",
+       [](Score& score) { drill_wrapping(score, {100, 16, 32 * kKiB}, 4.2, 20); }},
+      {"wrap-both", [](Score& score) { drill_wrapping(score, {1.4, 5}, 2.6, 5000); }},
       {"takeover", drill_takeover},
       {"killed", stopped(kill_node)},
       {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},

@@ -35,7 +35,7 @@ class Drive::Handle final : public File {
     check(offset, size);
     ++drive_.counts_.reads;
     drive_.counts_.bytes_read += size;
-    co_await world_.sleep(world_.random().draw(drive_.read_latency));
+    co_await world_.sleep(drive_.time_on_medium(size) + world_.random().draw(drive_.read_latency));
     if (world_.random().chance(drive_.read_error_rate)) throw Error(Code::kIo, "a read failed");
     if (drive_.bad_byte >= offset && drive_.bad_byte < offset + size) {
       throw Error(Code::kIo, "a sector is bad");
@@ -138,10 +138,17 @@ Task<std::unique_ptr<File>> Drive::open_to_read() {
   co_return std::make_unique<Handle>(*this);
 }
 
+Duration Drive::time_on_medium(uint64_t bytes) {
+  if (!medium) return 0ns;
+  medium->busy_until = std::max(medium->busy_until, world_.now()) + medium->per_request +
+                       Duration(bytes * (1s / 1ns) / medium->speed);
+  return medium->busy_until - world_.now();
+}
+
 Duration Drive::time_to_write(uint64_t bytes) {
   busy_until_ = std::max(busy_until_, world_.now());
   if (write_speed != 0) busy_until_ += Duration(bytes * (1s / 1ns) / write_speed);
-  return busy_until_ - world_.now() + world_.random().draw(write_latency);
+  return busy_until_ - world_.now() + time_on_medium(bytes) + world_.random().draw(write_latency);
 }
 
 void Drive::close() {

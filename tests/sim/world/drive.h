@@ -17,6 +17,13 @@ namespace millpond::sim {
 
 class World;
 
+// One device under several files. Its reads and writes take their turns in one queue.
+struct Medium {
+  uint64_t speed = 0;  // bytes a second
+  Duration per_request{};
+  Duration busy_until{};
+};
+
 class Drive {
  public:
   // The durable contents. A block that is absent takes no space; an empty one holds zeros.
@@ -67,6 +74,7 @@ class Drive {
   Latency write_latency{100us, 600us};
   // In bytes a second, or zero for any. Writes queue for it, and reads do not.
   uint64_t write_speed = 0;
+  std::shared_ptr<Medium> medium;  // a further limit, if there is one
   double read_error_rate = 0;
   uint64_t bad_byte = UINT64_MAX;      // every read that covers it fails
   uint64_t misread_byte = UINT64_MAX;  // the next read that covers it gives it wrong
@@ -100,6 +108,7 @@ class Drive {
     return durable_.blocks.contains(index) || durable_.unwritten.contains(index);
   }
   Bytes block(uint64_t index) const;
+  Duration time_on_medium(uint64_t bytes);
   Duration time_to_write(uint64_t bytes);
   // Returns the number by which make_durable() knows this write.
   uint64_t apply(const Write& write);
