@@ -42,6 +42,7 @@ Task<> MemoryStore::travel(double loss_rate) {
 }
 
 Task<pb::ReadReply> MemoryStore::read(pb::ReadRequest request) {
+  ++reads;
   co_await travel(lost_request_rate);
   if (stale_at && request.revision() == 0) request.set_revision(*stale_at);
   pb::ReadReply reply = read_now(request);

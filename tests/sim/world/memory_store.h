@@ -76,6 +76,7 @@ class MemoryStore final : public meta::Store {
   Duration lateness = 5s;
   // While set, reads of the latest revision are answered from this one, as by a paused member.
   std::optional<Revision> stale_at;
+  uint64_t reads = 0;
   int key_calls = 0;
   // Called after each commit that changed something.
   std::function<void(const pb::CommitRequest&)> on_commit;
