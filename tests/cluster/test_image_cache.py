@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,18 @@ def booting(cluster: Cluster, disk: str, host: str) -> Iterator[None]:
         boots.result()
 
 
+def blocks_in(file: Path) -> set[int]:
+    """Those of an image that the headers of a cache file's first zone list."""
+    with file.open("rb") as opened:
+        headers = opened.read(MIB)
+    blocks: set[int] = set()
+    for at in range(4 * KIB, MIB, 4 * KIB):
+        (runs,) = struct.unpack_from("<I", headers, at + 32)
+        for tag, count in struct.iter_unpack("<16xQ2xH", headers[at + 40 : at + 40 + 28 * runs]):
+            blocks.update(range(tag, tag + count))
+    return blocks
+
+
 def cache_of(cluster: Cluster, host: str) -> Any:
     return next(h.get("cache") for h in cluster.status()["hosts"] if h["name"] == host)
 
@@ -99,12 +112,13 @@ def test_a_warmed_host_boots_without_the_nodes_after_a_restart(learnt: Cluster) 
     assert "no host nobody" in learnt.refused("image", "warm", "golden@v1", "--host", "nobody")
 
     file = learnt.dir / "host0" / "cache"
-    assert IMAGE[:READ] in file.read_bytes()
+    assert 0 in blocks_in(file) and IMAGE[:64] not in file.read_bytes()
+    stored = file.read_bytes()[MIB : MIB + READ]
     learnt.cli("disk", "rm", "desk-0001", "desk-0002", "desk-0003")
     learnt.cli("snapshot", "rm", "golden@v1")
     learnt.cli("disk", "rm", "golden")
     wait_until(lambda: file.stat().st_blocks * 512 < MIB, "the image leaving the file")
-    assert IMAGE[:READ] not in file.read_bytes()
+    assert stored not in file.read_bytes()
 
 
 def test_blocks_that_a_newer_image_shares_outlast_the_older(learnt: Cluster) -> None:
@@ -113,15 +127,15 @@ def test_blocks_that_a_newer_image_shares_outlast_the_older(learnt: Cluster) -> 
     learnt.cli("snapshot", "create", "patched@v2")
     learnt.cli("image", "warm", "patched@v2", "--host", "host1")
     file = learnt.dir / "host1" / "cache"
-    shared = IMAGE[8 * READ : 8 * READ + 4 * KIB]
-    assert shared in file.read_bytes()
+    shared = 8 * READ // (4 * KIB)
+    assert shared in blocks_in(file)
 
     learnt.cli("disk", "reset", "desk-0001", "desk-0002", "desk-0003", "--to", "patched@v2")
     headers = file.read_bytes()[:MIB]
     of_v1 = headers[4 * KIB + 24 : 4 * KIB + 32]  # the id of the image that the first chunk is of
     learnt.cli("snapshot", "rm", "golden@v1")
     wait_until(lambda: of_v1 not in file.read_bytes()[:MIB], "the old image going")
-    wait_until(lambda: shared in file.read_bytes(), "the shared blocks")
+    wait_until(lambda: shared in blocks_in(file), "the shared blocks")
 
 
 def test_a_short_blank_file_regains_its_size(learnt: Cluster) -> None:

@@ -1,5 +1,6 @@
 // The parsers that take plain bytes, each given arbitrary ones or a valid encoding with a few
 // changes. A parser may throw an Error, and must do nothing worse.
+#include "host/cache/chunk.h"
 #include "input.h"
 #include "protocol/log/packing.h"
 #include "protocol/log/protocol.h"
@@ -99,14 +100,26 @@ void page(Input& input) {
   }
 }
 
+void chunk(Input& input) {
+  pool::SealedBlocks blocks(1 + input.up_to(4));
+  for (pool::SealedBlock& block : blocks) block.data = Bytes::zeros(1 + input.up_to(kBlockBytes));
+  Bytes block = cache::Chunk::of({{{}, join_blocks(blocks)}}, {}, true).header.encode();
+  const Bytes start = near(input, Bytes::copy(block.slice(0, 256)));
+  std::copy_n(start.data(), std::min(start.size(), block.size()), block.mutable_data());
+  // Whatever it accepts must lie within a chunk.
+  if (const auto header = cache::ChunkHeader::decode(block)) {
+    header->extract(0, header->blocks(), 0, Bytes::zeros(cache::kChunkBytes));
+  }
+}
+
 }  // namespace
 }  // namespace millpond::fuzz
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) try {
   using namespace millpond::fuzz;
   Input input(data, size);
-  input.PickValueInArray(
-      {frame, record, packed, references, acks, transfer, blocks, inventory, value, page})(input);
+  input.PickValueInArray({frame, record, packed, references, acks, transfer, blocks, inventory,
+                          value, page, chunk})(input);
   return 0;
 } catch (const millpond::Error&) {
   return 0;

@@ -9,7 +9,7 @@ namespace {
 
 // A zone is a chunk's worth of headers, of which the first is the label's place, and their chunks.
 // So where a chunk lies does not depend on the size of the file.
-constexpr uint32_t kZoneChunks = kChunkBlocks - 1;
+constexpr uint32_t kZoneChunks = kChunkBytes / kBlockBytes - 1;
 constexpr uint64_t kZoneBytes = (kZoneChunks + 1) * kChunkBytes;
 // A sound drive answers in a fraction of this, and so does a node.
 constexpr Duration kGuestPatience = 10ms;
@@ -90,7 +90,7 @@ Task<> CacheFile::condemn_beyond_size() {
     const uint32_t count = std::min(kZoneChunks - first % kZoneChunks, all - first);
     const Bytes headers = co_await file_->read(header_offset(first), count * kBlockBytes);
     for (uint32_t i = 0; i < count; ++i) {
-      if (ChunkHeader::decode(headers.slice(i * kBlockBytes, kBlockBytes))) {
+      if (is_chunk_header(headers.slice(i * kBlockBytes, kBlockBytes))) {
         condemned_.insert(last_found = first + i);
       }
     }
@@ -99,6 +99,7 @@ Task<> CacheFile::condemn_beyond_size() {
 }
 
 void CacheFile::add(uint32_t chunk, ChunkHeader header) {
+  held_bytes_ += header.bounds.back();
   ++chunks_by_image_[header.provenance.image];
   const ChunkHeader& kept = (chunks_[chunk] = {std::move(header), ++serials_}).header;
   Place place{.chunk = chunk, .at = 0, .run = 0};
@@ -107,7 +108,6 @@ void CacheFile::add(uint32_t chunk, ChunkHeader header) {
     const Stretch present = stretch({.segment = run.segment, .slot = run.slot}, run.count);
     if (!present.held && present.count == run.count) {
       index_.emplace(Key{run.segment, run.slot + run.count}, place);
-      held_blocks_ += run.count;
     }
     place.at += run.count;
     ++place.run;
@@ -119,19 +119,19 @@ void CacheFile::condemn(uint32_t chunk) {
   for (const ChunkHeader::Run& run : header.runs) {
     const auto entry = index_.find({run.segment, run.slot + run.count});
     if (entry == index_.end() || entry->second.chunk != chunk) continue;
-    held_blocks_ -= run_of(entry->second).count;
     index_.erase(entry);
   }
+  held_bytes_ -= header.bounds.back();
   const uint64_t image = header.provenance.image;
   if (--chunks_by_image_[image] == 0) chunks_by_image_.erase(image);
   chunks_.erase(chunk);
   condemned_.insert(chunk);
 }
 
-void CacheFile::keep_only(absl::FunctionRef<bool(const Provenance&)> holds) {
+void CacheFile::keep_only(absl::FunctionRef<bool(const ChunkHeader&)> holds) {
   std::vector<uint32_t> unwanted;
   for (const auto& [chunk, stored] : chunks_) {
-    if (!holds(stored.header.provenance)) unwanted.push_back(chunk);
+    if (!holds(stored.header)) unwanted.push_back(chunk);
   }
   for (const uint32_t chunk : unwanted) condemn(chunk);
   losses_ += unwanted.size();  // Other images may share their blocks.
@@ -197,25 +197,25 @@ Task<pool::SealedRun> CacheFile::read_patiently(pool::Address address, uint32_t 
   const uint32_t skip = address.slot - run_of(place).slot;
   const uint64_t serial = chunks_.at(place.chunk).serial;
 
-  Bytes seals = Bytes::allocate(present.count * sizeof(pool::Seal));
-  const auto checksums = chunks_.at(place.chunk).header.checksums.begin() + place.at + skip;
   const uint64_t tag = run_of(place).tag + skip;
-  for (uint32_t i = 0; i < present.count; ++i) {
-    const pool::Seal seal{std::bit_cast<std::array<uint32_t, 2>>(tag + i), checksums[i]};
-    std::memcpy(seals.mutable_data() + i * sizeof seal, &seal, sizeof seal);
-  }
-  Result<Bytes> data = co_await attempt(file_->read(
-      data_offset(place.chunk) + (place.at + skip) * kBlockBytes, present.count * kBlockBytes));
+  const uint32_t first = place.at + skip;
+  const std::vector<uint32_t>& bounds = chunks_.at(place.chunk).header.bounds;
+  const uint64_t begin = data_offset(place.chunk) + bounds[first];
+  const uint64_t end = data_offset(place.chunk) + bounds[first + present.count];
+  const uint64_t aligned = round_down(begin, kBlockBytes);
+  const Result<Bytes> data =
+      co_await attempt(file_->read(aligned, round_up(end, kBlockBytes) - aligned));
+
+  const auto stored = chunks_.find(place.chunk);
+  if (stored == chunks_.end() || stored->second.serial != serial) co_return {};
   if (data) {
-    pool::SealedRun run{std::move(seals), std::move(*data)};
+    pool::SealedRun run =
+        stored->second.header.extract(first, present.count, tag, data->slice(begin - aligned));
     if (is_intact(address, run)) co_return run;
   }
-  const auto stored = chunks_.find(place.chunk);
-  if (stored != chunks_.end() && stored->second.serial == serial) {
-    probe("cache.chunk_damaged");
-    ++losses_;
-    condemn(place.chunk);
-  }
+  probe("cache.chunk_damaged");
+  ++losses_;
+  condemn(place.chunk);
   co_return {};
 }
 

@@ -23,7 +23,7 @@ class CacheFile : public pool::LocalCopies {
   static Task<std::unique_ptr<CacheFile>> open(Env& env, std::string path, uint64_t size);
 
   // Condemns the chunks that fail `holds`, which are not read again. Call it before any read.
-  void keep_only(absl::FunctionRef<bool(const Provenance&)> holds);
+  void keep_only(absl::FunctionRef<bool(const ChunkHeader&)> holds);
   bool has_condemned() const { return !condemned_.empty(); }
   // Takes one such chunk's bytes off the device.
   Task<> erase_condemned();
@@ -55,7 +55,7 @@ class CacheFile : public pool::LocalCopies {
   void favour_none_of(uint64_t image);
 
   bool has_any_of(uint64_t image) const { return chunks_by_image_.contains(image); }
-  uint64_t held_bytes() const { return held_blocks_ * kBlockBytes; }
+  uint64_t held_bytes() const { return held_bytes_; }
   uint64_t capacity_bytes() const { return chunk_count_ * kChunkBytes; }
   // It rises whenever a chunk is damaged, cannot be read, or goes with its image.
   uint64_t losses() const { return losses_; }
@@ -94,7 +94,7 @@ class CacheFile : public pool::LocalCopies {
   bool unsynced_ = false;
   uint32_t hand_ = 0;
   uint64_t serials_ = 0;
-  uint64_t held_blocks_ = 0;
+  uint64_t held_bytes_ = 0;
   uint64_t losses_ = 0;
   Penalty slowness_{20ms, 10s};
 };

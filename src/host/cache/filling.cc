@@ -1,5 +1,6 @@
 #include "host/cache/filling.h"
 
+#include "host/cache/stored_blocks.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::cache {
@@ -7,6 +8,8 @@ namespace {
 
 constexpr size_t kMostRangesInAStep = 256;
 constexpr uint32_t kLongestStep = 32;
+// A chunk that is sure of room for fewer blocks than this is full.
+constexpr uint32_t kShortestRound = 16;
 constexpr size_t kFileReadsAtOnce = 4;
 constexpr Duration kSafeFor = 24h;
 
@@ -31,8 +34,11 @@ class Visits {
     pass_.visit(image_.wanted(), ranges_.emplace_back(pass_.next(image_.wanted())));
     return image_.wanted().ranges()[ranges_.back()];
   }
-  void succeed(bool last_in_full = true) {
-    ranges_.erase(ranges_.begin(), ranges_.end() - (last_in_full ? 0 : 1));
+  size_t count() const { return ranges_.size(); }
+  // The first `done`. The pass goes on with the others.
+  void succeed(size_t done) {
+    ranges_.erase(ranges_.begin(), ranges_.begin() + static_cast<ptrdiff_t>(done));
+    if (is_current() && !ranges_.empty()) pass_.jump_to(ranges_.front());
   }
 
  private:
@@ -66,8 +72,7 @@ void split(const CacheFile* file, pool::Step step, absl::FunctionRef<void(pool::
   }
 }
 
-Task<std::vector<Fetched>> fetch(Library& library, const Image& image, const Steps& wanted,
-                                 Haul& haul) {
+Task<std::vector<Fetched>> fetch(Library& library, Image& image, const Steps& wanted, Haul& haul) {
   Steps steps;
   for (const auto& [address, count, unused] : wanted) {
     for (uint32_t done = 0; done < count; done += kLongestStep) {
@@ -99,75 +104,99 @@ Task<std::vector<Fetched>> fetch(Library& library, const Image& image, const Ste
 
 Task<> load_from_file(Library& library, pool::Step step, Steps& lost) {
   const pool::SealedRun run = co_await library.file->read_patiently(step.address, step.count);
-  library.pool.cache().insert(step.address, run, pool::Favour::kYes);
+  co_await remember(library, {step.address, run}, pool::Favour::kYes);
   if (run.count() < step.count) lost.push_back(step);
 }
 
-// What one chunk is to hold, and the file lacks.
+// What one chunk may hold, and the file lacks. How much it does hold shows only as the blocks come.
 class Order {
  public:
-  Order(Library& library, const Image& image) : library_(library), image_(image) {}
+  Order(Library& library, Image& image) : library_(library), image_(image) {}
 
-  // False if not all of it fits.
-  bool add(pool::Step step, bool favour) {
+  // False if not all of it fits. `range` counts the ranges that steps are of.
+  bool add(pool::Step step, size_t range, bool favour) {
     bool fits = true;
     split(library_.file.get(), step, [&](pool::Step part, bool held) {
       if (held && favour) library_.file->favour(part.address);
       if (held) return;
-      const uint32_t room = steps_.size() < kMostChunkRuns ? kChunkBlocks - blocks_ : 0;
+      const uint32_t most = ChunkHeader::most_blocks(items_.size() + 1);
+      const uint32_t room = most - std::min(most, blocks_);
       fits = fits && part.count <= room;
       part.count = std::min(part.count, room);
       if (part.count == 0) return;
-      blocks_ += steps_.emplace_back(part).count;
+      blocks_ += items_.emplace_back(part, range).step.count;
     });
+    if (!fits) first_cut_ = std::min(first_cut_, range);
     return fits;
   }
   bool overlaps(pool::Step step) const {
-    return std::ranges::any_of(steps_, [&](const pool::Step& other) {
-      return other.address < step.address + step.count &&
-             step.address < other.address + other.count;
+    return std::ranges::any_of(items_, [&](const Item& other) {
+      return other.step.address < step.address + step.count &&
+             step.address < other.step.address + other.step.count;
     });
   }
-  bool empty() const { return steps_.empty(); }
+  bool empty() const { return items_.empty(); }
+  // After carry_out: how many of these ranges, from the first, need nothing more.
+  size_t done_of(size_t ranges) const {
+    return std::min({ranges, first_cut_, empty() ? ranges : items_.front().range});
+  }
 
-  // Memory is checked too: it may have changed, and what this host destaged is there unsealed.
-  Task<Haul> carry_out(Provenance provenance, bool favoured, bool may_fetch) const {
+  Task<Haul> carry_out(Provenance provenance, bool favoured, bool may_fetch) {
     std::vector<Fetched> pieces;
-    Steps missing;
-    for (const pool::Step& step : steps_) {
-      if (!take_from_memory(step, pieces) && may_fetch) missing.push_back(step);
-    }
     Haul haul;
-    for (Fetched& piece : co_await fetch(library_, image_, missing, haul)) {
-      pieces.push_back(std::move(piece));
+    constexpr uint64_t kLargestBlock = kChecksumBytes + pool::kMostStoredBytes;
+    for (uint64_t room = kChunkBytes; !empty() && room >= kShortestRound * kLargestBlock;) {
+      for (Fetched& piece : co_await gather(take(room / kLargestBlock), may_fetch, haul)) {
+        room -= pieces.emplace_back(std::move(piece)).bytes_in_chunk();
+      }
     }
     if (pieces.empty()) co_return haul;
-    Chunk chunk = Chunk::pack(std::move(pieces), provenance, favoured);
-    haul.stored = chunk.header.checksums.size();
+    Chunk chunk = Chunk::of(std::move(pieces), provenance, favoured);
+    haul.stored = chunk.header.blocks();
     co_await library_.file->store(std::move(chunk));
     co_return haul;
   }
 
  private:
-  bool take_from_memory(pool::Step step, std::vector<Fetched>& pieces) const {
-    pool::SealedRuns runs;
-    if (library_.pool.cache().find(step.address, step.count, runs) < step.count) return false;
-    const size_t before = pieces.size();
-    for (pool::SealedRun& run : runs) {
-      if (!is_intact(step.address, run)) {
-        pieces.resize(before);
-        return false;
-      }
-      pieces.push_back({step.address, std::move(run)});
-      step.address.slot += pieces.back().blocks.count();
+  struct Item {
+    pool::Step step;
+    size_t range;
+  };
+
+  Steps take(uint32_t most) {
+    Steps steps;
+    while (most > 0 && !empty()) {
+      pool::Step& next = items_.front().step;
+      const uint32_t count = std::min(most, next.count);
+      steps.push_back({next.address, count});
+      most -= count;
+      next = {next.address + count, next.count - count};
+      if (next.count == 0) items_.pop_front();
     }
-    return true;
+    return steps;
+  }
+
+  Task<std::vector<Fetched>> gather(Steps steps, bool may_fetch, Haul& haul) {
+    std::vector<Fetched> pieces;
+    Steps missing;
+    for (const pool::Step& step : steps) {
+      if (std::optional<pool::SealedRun> run = find_nearby(library_, step)) {
+        pieces.push_back({step.address, std::move(*run)});
+      } else if (may_fetch) {
+        missing.push_back(step);
+      }
+    }
+    for (Fetched& piece : co_await fetch(library_, image_, missing, haul)) {
+      pieces.push_back(std::move(piece));
+    }
+    co_return co_await pack_plain(library_, image_, std::move(pieces));
   }
 
   Library& library_;
-  const Image& image_;
-  Steps steps_;
+  Image& image_;
+  std::deque<Item> items_;
   uint32_t blocks_ = 0;
+  size_t first_cut_ = SIZE_MAX;
 };
 
 // One boot set gives way to another only if it is not in use. Sets that are too many for the file
@@ -222,10 +251,10 @@ Task<Haul> load_some(Library& library, Image& image, uint64_t most, uint64_t mos
     if (remote.size() > before) image.allowance.expect(range);
   }
   co_await run_all(library.env, std::move(local), kFileReadsAtOnce);
-  for (const auto& [address, blocks] : co_await fetch(library, image, remote, haul)) {
-    memory.insert(address, blocks, pool::Favour::kYes);
+  for (Fetched& piece : co_await fetch(library, image, remote, haul)) {
+    co_await remember(library, std::move(piece), pool::Favour::kYes);
   }
-  visits.succeed();
+  visits.succeed(visits.count());
   co_return haul;
 }
 
@@ -237,7 +266,7 @@ Task<Haul> store_some(Library& library, Image& image) {
   bool fits = true;
   while (fits && visits.has_next()) {
     for (const pool::Step& step : co_await locate(chain, visits.next())) {
-      fits = order.add(step, !image.whole) && fits;
+      fits = order.add(step, visits.count() - 1, !image.whole) && fits;
     }
   }
   Haul haul;
@@ -248,7 +277,7 @@ Task<Haul> store_some(Library& library, Image& image) {
     }
     haul = co_await order.carry_out(provenance, !image.whole, true);
   }
-  visits.succeed(fits);
+  visits.succeed(order.done_of(visits.count()));
   co_return haul;
 }
 
@@ -260,16 +289,18 @@ Task<Haul> store_strays(Library& library, Image& image) {
   const Provenance provenance = library.provenance_of(image);
   const map::Chain chain = co_await library.chain_of(image);
   Order order(library, image);
-  for (size_t ranges = 0; ranges < kMostRangesInAStep && !image.strays.empty(); ++ranges) {
-    bool fits = true;
-    for (const pool::Step& step : co_await locate(chain, image.strays.front())) {
+  size_t ranges = 0;
+  for (bool fits = true; fits && ranges < std::min(kMostRangesInAStep, image.strays.size());
+       ++ranges) {
+    for (const pool::Step& step : co_await locate(chain, image.strays[ranges])) {
       if (library.pool.cache().gap(step.address, step.count).count > 0) continue;
-      fits = (order.overlaps(step) || order.add(step, false)) && fits;
+      fits = (order.overlaps(step) || order.add(step, ranges, false)) && fits;
     }
-    if (!fits && ranges > 0) break;
-    image.strays.pop_front();
   }
-  co_return co_await order.carry_out(provenance, false, false);
+  Result<Haul> haul = co_await attempt(order.carry_out(provenance, false, false));
+  const size_t done = haul ? std::max<size_t>(order.done_of(ranges), 1) : ranges;
+  for (size_t i = 0; i < done && !image.strays.empty(); ++i) image.strays.pop_front();
+  co_return unwrap(std::move(haul));
 }
 
 }  // namespace millpond::cache

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/cluster/level.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -49,6 +50,8 @@ void Library::adopt(std::unique_ptr<CacheFile> opened) {
   unchecked_ = std::move(opened);
   look_soon();
 }
+
+bool Library::encrypts() const { return directory.view().level() >= cluster::kRacksLevel; }
 
 bool Library::is_at_home(const Image& image) const {
   return image.clones > 0 || (image.used_at && env.now() - *image.used_at < kAtHomeFor) ||
@@ -108,7 +111,8 @@ Task<> Library::look() {
     probe("cache.metadata_went_back");
     spdlog::warn("the metadata has been replaced or restored: emptying the cache");
     pool.cache().forget_if([](const pool::SegmentId& /*segment*/) { return true; });
-    if (file) file->keep_only([](const Provenance& /*provenance*/) { return false; });
+    shares.clear();
+    if (file) file->keep_only([](const ChunkHeader& /*chunk*/) { return false; });
     for (auto& [layer, image] : images) take_record(*image, {});
   }
   store_ = store;
@@ -145,7 +149,9 @@ void Library::check_file() {
   if (!file) return;
   std::set<uint64_t> ids;
   for (const auto& [layer, image] : images) ids.insert(image->record.id());
-  file->keep_only([&](const Provenance& provenance) {
+  file->keep_only([&](const ChunkHeader& chunk) {
+    if (chunk.has_plain_blocks && encrypts()) return false;
+    const Provenance& provenance = chunk.provenance;
     return provenance.store == store_ && provenance.revision <= revision_ &&
            ids.contains(provenance.image);
   });
@@ -216,7 +222,9 @@ Task<> Library::count_parts(meta::Reader& reader, std::span<const DuePart> due) 
 
 // As much as the larger of the two caches could hold.
 Task<> Library::want_whole(Image& image) {
-  const uint64_t room = std::max(pool.cache().capacity_bytes(), file ? file->capacity_bytes() : 0);
+  const uint64_t chunks = file ? file->capacity_bytes() / kChunkBytes : 0;
+  const uint64_t room =
+      std::max(pool.cache().capacity_bytes(), chunks * kMostChunkBlocks * kBlockBytes);
   const map::Chain chain = co_await chain_of(image);
   const uint64_t end = ceil_div(image.record.size(), kBlockBytes);
   for (uint64_t block = 0; block < end && image.wanted().blocks() * kBlockBytes <= room;) {

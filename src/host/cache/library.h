@@ -9,6 +9,7 @@
 #include "host/cache/bustle.h"
 #include "host/cache/cache_file.h"
 #include "host/cache/image.h"
+#include "host/cache/recent_shares.h"
 #include "protocol/admin/client.h"
 #include "protocol/images/catalogue.h"
 
@@ -24,6 +25,7 @@ struct Library {
         pool(its_pool),
         chains(its_chains),
         started(env.now()),
+        shares(std::min(32 * kMiB, pool.cache().capacity_bytes() / 16)),
         tasks(env) {}
 
   // Both run until they are cancelled.
@@ -45,6 +47,8 @@ struct Library {
   Provenance provenance_of(const Image& image) const {
     return {store_, revision_, image.record.id()};
   }
+  // From then on no plain block is kept in the file, or given to another host.
+  bool encrypts() const;
   // Loads it if need be.
   Task<map::Chain> chain_of(Image& image);
   // In bulk, with no guest waiting.
@@ -64,7 +68,8 @@ struct Library {
   bool favours_outdated = false;  // memory may favour blocks that are in no boot set
   Bustle bustle{env};
   int recorders = 0;
-  Semaphore sharing;          // held while a share is fetched for a squad
+  Semaphore sharing;  // held while a share is fetched for a squad
+  RecentShares shares;
   uint64_t taken_blocks = 0;  // from other hosts
   uint64_t given_blocks = 0;
   Time looked_from = Time::min();  // when the last look that succeeded began

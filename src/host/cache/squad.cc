@@ -1,6 +1,6 @@
 #include "host/cache/squad.h"
 
-#include "host/cache/library.h"
+#include "host/cache/stored_blocks.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/cached_reader.h"
@@ -15,61 +15,56 @@ constexpr Duration kPatienceForNews = 2s;
 constexpr Duration kShareTimeout = 5s;
 constexpr Duration kLongestTurn = 30s;
 
-// The indexes of the steps that memory lacks.
-std::vector<size_t> find_in_memory(Library& library, std::span<const pool::Step> steps,
-                                   std::vector<pool::SealedRuns>& found) {
+// Gives the indexes of those that are still lacking.
+std::vector<size_t> take_nearby(Library& library, std::span<const pool::Step> steps,
+                                std::vector<Fetched>& found) {
   std::vector<size_t> lacking;
   for (size_t i = 0; i < steps.size(); ++i) {
-    found[i].clear();
-    if (library.pool.cache().find(steps[i].address, steps[i].count, found[i]) < steps[i].count) {
-      lacking.push_back(i);
-    }
+    if (found[i].blocks.count() > 0) continue;
+    found[i] = {steps[i].address, find_nearby(library, steps[i]).value_or(pool::SealedRun())};
+    if (found[i].blocks.count() == 0) lacking.push_back(i);
   }
   return lacking;
 }
 
 // Members want the same blocks at about the same time. They take turns, so the first has them
 // fetched and the rest find them in memory.
-Task<Rope> gather_share(Library& library, std::vector<pool::Step> steps, pool::Favour favour) {
-  std::vector<pool::SealedRuns> found(steps.size());
-  if (!find_in_memory(library, steps, found).empty()) {
+Task<Rope> gather_share(Library& library, Image& image, std::vector<pool::Step> steps) {
+  std::vector<Fetched> found(steps.size());
+  for (size_t i = 0; i < steps.size(); ++i) {
+    const auto [address, count, unused] = steps[i];
+    if (!library.file || !library.file->holds(address) || library.shares.find(steps[i])) continue;
+    pool::SealedRun run = co_await library.file->read(address, count);
+    if (run.count() == count) found[i] = {address, std::move(run)};
+  }
+  if (!take_nearby(library, steps, found).empty()) {
     const Semaphore::Permit turn = co_await library.sharing.acquire();
-    const auto keep = [&](size_t index, pool::SealedRun run) {
-      library.pool.cache().insert(steps[index].address, run, favour);
-      found[index] = {std::move(run)};
-    };
-    std::vector<size_t> places;
+    const std::vector<size_t> places = take_nearby(library, steps, found);
     std::vector<pool::Step> remote;
-    for (const size_t index : find_in_memory(library, steps, found)) {
-      const pool::Step step = steps[index];
-      if (library.file && library.file->holds(step.address)) {
-        pool::SealedRun run = co_await library.file->read(step.address, step.count);
-        if (run.count() == step.count) {
-          keep(index, std::move(run));
-          continue;
-        }
-      }
-      places.push_back(index);
-      remote.push_back(step);
-    }
+    remote.reserve(places.size());
+    for (const size_t place : places) remote.push_back(steps[place]);
     // The turn is the whole host's, and these blocks may be on nodes that are away.
     std::vector<pool::SealedRun> runs = co_await with_timeout(
         library.env, kLongestTurn, library.fetch_from_nodes(std::move(remote)));
-    for (size_t i = 0; i < places.size(); ++i) keep(places[i], std::move(runs[i]));
+    for (size_t i = 0; i < places.size(); ++i) {
+      found[places[i]].blocks = std::move(runs[i]);
+      if (!found[places[i]].has_plain_blocks()) library.shares.add(found[places[i]]);
+      co_await remember(library, found[places[i]],
+                        image.whole ? pool::Favour::kNo : pool::Favour::kYes);
+    }
   }
   pool::SealedRuns all;
-  for (pool::SealedRuns& runs : found) std::ranges::move(runs, std::back_inserter(all));
+  for (Fetched& piece : co_await pack_plain(library, image, std::move(found))) {
+    library.shares.add(piece);
+    all.push_back(std::move(piece.blocks));
+  }
   Rope answer;
   pool::append_runs(answer, all);
   co_return answer;
 }
 
-pool::Favour favour_for(const Image& image) {
-  return image.whole ? pool::Favour::kNo : pool::Favour::kYes;
-}
-
-Task<Bytes> take_own_share(Library& library, const Image& image, std::vector<pool::Step> steps) {
-  co_return flatten(co_await gather_share(library, std::move(steps), favour_for(image)));
+Task<Bytes> take_own_share(Library& library, Image& image, std::vector<pool::Step> steps) {
+  co_return flatten(co_await gather_share(library, image, std::move(steps)));
 }
 
 }  // namespace
@@ -83,7 +78,7 @@ bool Squad::is_of(const pb::WarmOrder& order) const {
          std::ranges::equal(members_, order.squad(), {}, &Member::address);
 }
 
-Task<std::vector<pool::SealedRun>> Squad::fetch(Library& library, const Image& image,
+Task<std::vector<pool::SealedRun>> Squad::fetch(Library& library, Image& image,
                                                 std::span<const pool::Step> steps) {
   std::vector<pool::SealedRun> runs(steps.size());
   std::vector<std::vector<Errand>> errands(members_.size());
@@ -103,8 +98,7 @@ Task<std::vector<pool::SealedRun>> Squad::fetch(Library& library, const Image& i
   co_return runs;
 }
 
-Task<> Squad::ask(Library& library, const Image& image, size_t member,
-                  std::span<const Errand> errands) {
+Task<> Squad::ask(Library& library, Image& image, size_t member, std::span<const Errand> errands) {
   std::vector<pool::Step> steps;
   steps.reserve(errands.size());
   uint32_t total = 0;
@@ -143,8 +137,8 @@ Task<Rope> give_share(Library& library, pb::ShareRequest request) {
     if (library.env.now() >= give_up) throw Error(Code::kNotFound, "the host has no such image");
     co_await library.changed.wait_until(give_up);
   }
-  Rope answer = co_await gather_share(library, std::move(steps), favour_for(*image));
-  library.given_blocks += total_size(answer) / (kBlockBytes + sizeof(pool::Seal));
+  Rope answer = co_await gather_share(library, *image, steps);
+  for (const pool::Step& step : steps) library.given_blocks += step.count;
   co_return answer;
 }
 

@@ -24,7 +24,7 @@ class Squad {
   bool is_of(const pb::WarmOrder& order) const;
 
   // A run for each step. Those that no member gave are empty. Throws nothing.
-  Task<std::vector<pool::SealedRun>> fetch(Library& library, const Image& image,
+  Task<std::vector<pool::SealedRun>> fetch(Library& library, Image& image,
                                            std::span<const pool::Step> steps);
 
  private:
@@ -37,7 +37,7 @@ class Squad {
     pool::SealedRun* blocks;
   };
 
-  Task<> ask(Library& library, const Image& image, size_t member, std::span<const Errand> errands);
+  Task<> ask(Library& library, Image& image, size_t member, std::span<const Errand> errands);
 
   std::vector<Member> members_;
   size_t own_place_;

@@ -18,6 +18,7 @@ constexpr Duration kStepTimeout = 20s;
 // How often it works out afresh which blocks memory should favour.
 constexpr Duration kLeastFavourInterval = 10s;
 constexpr Duration kMostFavourInterval = 1h;
+constexpr uint64_t kUsualStep = 256;  // blocks
 // A shorter one would save no messages.
 constexpr int64_t kShortestStep = 32;
 // No more than 250 MiB a second is fetched.
@@ -118,14 +119,16 @@ bool Warmer::should(const Image& image, Work work) const {
 // Images that are in use come first, and among those the one that is least far ahead of its clones.
 std::optional<Warmer::Job> Warmer::choose() const {
   std::optional<Job> best;
-  std::tuple<bool, Work, bool, int64_t> best_rank;
+  std::tuple<bool, bool, Work, bool, int64_t> best_rank;
   for (const auto& [layer, image] : library_.images) {
     if (!library_.is_wanted(*image) || image->failures.is_avoided(env_.now())) continue;
     for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreStrays}) {
       if (!should(*image, work)) continue;
       const bool in_use = image->clones > 0 || env_.now() < image->urged_until;
-      const std::tuple rank(!in_use || work == Work::kStoreStrays, work, !image->overtaken,
-                            -image->allowance.left());
+      // Blocks that go into memory first must be packed again for the file.
+      const bool can_wait = work == Work::kLoad && image->clones == 0 && !busy_;
+      const std::tuple rank(!in_use || work == Work::kStoreStrays, can_wait, work,
+                            !image->overtaken, -image->allowance.left());
       if (!best || rank < best_rank) {
         best = {image, work};
         best_rank = rank;
@@ -138,7 +141,7 @@ std::optional<Warmer::Job> Warmer::choose() const {
 Task<> Warmer::do_job(Job job) {
   Image& image = *job.image;
   // Smaller steps hold the thread for less long.
-  const uint64_t most = library_.network.extras().ahead(busy_ ? kChunkBlocks / 2 : kChunkBlocks);
+  const uint64_t most = library_.network.extras().ahead(busy_ ? kUsualStep / 2 : kUsualStep);
   const bool rationed = busy_ && env_.now() >= image.urged_until;
   const uint64_t fetched = rationed ? std::max(image.allowance.left(), kShortestStep) : most;
   if (most == 0) {

@@ -18,12 +18,17 @@ const packing::Key* Ring::find(packing::KeyName name) const {
   return found == keys_.end() ? nullptr : &found->second;
 }
 
+bool Ring::want(packing::KeyName name) {
+  if (find(name) != nullptr) return true;
+  if (wanted_.empty()) fetching_.spawn(fetch_wanted());
+  wanted_.try_emplace(name);
+  return false;
+}
+
 Task<packing::Keys> Ring::get(std::vector<packing::KeyName> names) {
   std::vector<Promise<>> awaited;
   for (const packing::KeyName name : names) {
-    if (find(name) != nullptr) continue;
-    if (wanted_.empty()) fetching_.spawn(fetch_wanted());
-    awaited.push_back(wanted_[name]);
+    if (!want(name)) awaited.push_back(wanted_.at(name));
   }
   for (const Promise<>& arrival : awaited) co_await arrival.get();
   packing::Keys keys;

@@ -20,6 +20,8 @@ class Ring {
 
   // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
   const packing::Key* find(packing::KeyName name) const;
+  // Whether it has the key. If not, it begins to fetch it.
+  bool want(packing::KeyName name);
 
   // Fetches those that it lacks, in one call with all that others are waiting for. A name may be
   // repeated. Throws kUnavailable if no manager can answer for some seconds, and kNoKey if one of

@@ -1,1 +1,1 @@
-millpond_library(storage_map protocol_pool)
+millpond_library(storage_map protocol_keys protocol_pool)

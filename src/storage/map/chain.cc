@@ -20,6 +20,10 @@ Task<> Chain::prepare_to_replace(Chain other) const {
 
 bool Chain::has_patches() const { return top_ && top_->has_patches(); }
 
+std::vector<packing::KeyName> Chain::keys() const {
+  return top_ ? top_->keys() : std::vector<packing::KeyName>();
+}
+
 Chain Chain::from(LayerId layer) const {
   Chain part = *this;
   while (part.top_ && part.top_->id() != layer) part.top_ = part.top_->shared_parent();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "protocol/meta/client.h"
+#include "protocol/packing/key.h"
 #include "storage/map/layer_map.h"
 
 namespace millpond::map {
@@ -22,6 +23,8 @@ class Chain {
 
   // False if none of its layers has an entry for any patch.
   bool has_patches() const;
+  // All that its blocks may be encrypted with.
+  std::vector<packing::KeyName> keys() const;
   // The part from `layer` down. Empty if that is not one of its layers.
   Chain from(LayerId layer) const;
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "protocol/keys/names.h"
 #include "runtime/io/task_group.h"
 #include "storage/map/view.h"
 
@@ -27,7 +28,13 @@ Chain::Link::Link(std::shared_ptr<Chains::Registry> registry, std::shared_ptr<co
   Chains::Registry::Path& path = registry_->paths[path_key()];
   if (path.links++ == 0) path.view_id = registry_->pages.new_view_id();
   view_id_ = path.view_id;
-  if (parent_) ++parent_->children_;
+  if (parent_) {
+    ++parent_->children_;
+    keys_ = parent_->keys_;
+  }
+  for (const pb::KeyName& key : layer.record.keys()) {
+    if (std::ranges::count(keys_, keys::name_of(key)) == 0) keys_.push_back(keys::name_of(key));
+  }
 }
 
 Chain::Link::~Link() {

@@ -36,7 +36,8 @@ class Chain::Link {
   Revision revision() const { return revision_; }
   const Link* parent() const { return parent_.get(); }
   std::shared_ptr<const Link> shared_parent() const { return parent_; }
-  bool has_patches() const { return has_patches_; }  // with its ancestors
+  bool has_patches() const { return has_patches_; }                    // with its ancestors
+  const std::vector<packing::KeyName>& keys() const { return keys_; }  // likewise
   // The first blocks of the last few windows in which a lookup has had to wait.
   std::vector<uint64_t> viewed() const { return viewed_; }
 
@@ -68,6 +69,7 @@ class Chain::Link {
   uint32_t depth_;
   LayerMap map_;
   bool has_patches_;
+  std::vector<packing::KeyName> keys_;
   uint64_t view_id_ = 0;
   mutable size_t children_ = 0;
   mutable bool registered_ = true;

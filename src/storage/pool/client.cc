@@ -6,6 +6,7 @@
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
+#include "storage/pool/unpacking.h"
 
 namespace millpond::pool {
 
@@ -88,14 +89,22 @@ Client::State::State(rpc::Network& network, cluster::Directory& directory, meta:
       cached(network.env(), cache_bytes, std::bind_front(&State::load, this), Check::kYes),
       tidying(network.env()) {}
 
+// A local copy may be under another key than the nodes', and no read waits for a manager.
+Task<SealedRun> Client::State::load_local(Address address, uint32_t count) {
+  SealedRun run = co_await local->read(address, count);
+  for (const packing::KeyName name : keys_for(run)) {
+    if (!keys.want(name)) co_return {};
+  }
+  co_return (co_await attempt(unpack(address, std::move(run)))).value_or(SealedRun());
+}
+
 Task<SealedRun> Client::State::load(Address address, uint32_t count) {
   SealedRun run;
-  if (local != nullptr && local->holds(address)) run = co_await local->read(address, count);
+  if (local != nullptr && local->holds(address)) run = co_await load_local(address, count);
   counts.from_local_copies += run.count();
-  if (run.count() == 0) {
-    run = co_await copies.read(address, count, Purpose::kGuest);
-    counts.from_nodes += count;
-  }
+  if (run.count() > 0) co_return run;
+  run = co_await copies.read(address, count, Purpose::kGuest);
+  counts.from_nodes += count;
   co_return co_await unpack(address, std::move(run));
 }
 

@@ -16,6 +16,7 @@ struct Client::State {
         uint64_t cache_bytes);
 
   Task<SealedRun> load(Address address, uint32_t count);
+  Task<SealedRun> load_local(Address address, uint32_t count);
   Task<SealedRun> load_ahead(Address address, uint32_t count);
   Task<SealedRun> unpack(Address address, SealedRun run);
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "host/cache/library.h"
+#include "protocol/cluster/level.h"
 #include "runtime/base/mix.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
@@ -11,10 +12,14 @@ namespace {
 
 pool::Address place(uint32_t segment, uint32_t slot = 0) { return {{1, 1, segment}, 1, slot}; }
 
+// From this one on, blocks have any size but that of a plain one, and half of it on average.
+constexpr uint32_t kPacked = 100;
+
 Fetched piece(uint32_t segment, uint32_t slot, uint32_t count) {
   pool::SealedBlocks blocks;
   for (uint32_t i = slot; i < slot + count; ++i) {
-    const Bytes data = pool::content_of(segment, i);
+    const size_t size = segment < kPacked ? kBlockBytes : 1 + mix(segment, i) % (kBlockBytes - 1);
+    const Bytes data = pool::content_of(segment, i).slice(0, size);
     blocks.push_back({seal_of(place(segment, i), i, data), data});
   }
   Rope message;
@@ -31,7 +36,7 @@ class CacheFileTest : public testing::Test {
     file = world.run(host, CacheFile::open(host.env(), "cache", 8 * kMiB));
   }
   void store(uint32_t segment, Provenance provenance = {}) {
-    world.run(host, file->store(Chunk::pack(
+    world.run(host, file->store(Chunk::of(
                         {piece(segment, 40, 8), piece(segment, 0, 16), piece(segment, 16, 16)},
                         provenance, true)));
   }
@@ -60,12 +65,24 @@ TEST_F(CacheFileTest, GivesWhatWasStoredAfterARestartWithOneDeviceRead) {
 }
 
 TEST_F(CacheFileTest, AChunkLeavesOutWhatItsHeaderCannotList) {
+  constexpr uint32_t kMostChunkRuns = 135;
   std::vector<Fetched> pieces;
   for (uint32_t run = 0; run <= kMostChunkRuns; ++run) pieces.push_back(piece(1, 2 * run, 1));
-  world.run(host, file->store(Chunk::pack(pieces, {}, true)));
+  world.run(host, file->store(Chunk::of(pieces, {}, true)));
   reopen();
   EXPECT_EQ(read(1, 2 * (kMostChunkRuns - 1), 1), 1);
   EXPECT_EQ(read(1, 2 * kMostChunkRuns, 1), 0);
+}
+
+TEST_F(CacheFileTest, AChunkHoldsPackedBlocksUntilItsBytesRunOut) {
+  world.run(host, file->store(Chunk::of({piece(kPacked, 0, 1024)}, {}, true)));
+  reopen();
+  const uint32_t held = read(kPacked, 0, 1024);
+  EXPECT_GT(held, 480);
+  EXPECT_LT(held, 560);
+  for (uint32_t slot = 0; slot < held; ++slot) {
+    ASSERT_EQ(read(kPacked, slot, 3), std::min(3U, held - slot));
+  }
 }
 
 TEST_F(CacheFileTest, NeverGivesADamagedBlock) {
@@ -166,6 +183,20 @@ TEST_F(LibraryTest, UsesNothingFromAnotherStoreALaterRevisionOrAnUnknownImage) {
   start();
   EXPECT_TRUE(library.file->holds(place(0)));
   for (const uint32_t segment : {1, 2, 3}) EXPECT_FALSE(library.file->holds(place(segment)));
+}
+
+TEST_F(LibraryTest, PlainBlocksLeaveTheFileOnceTheClusterEncrypts) {
+  store(0, present());
+  store(kPacked, present());
+  start();
+  ASSERT_TRUE(library.file->holds(place(0)));
+  pb::ClusterView view;
+  view.set_level(cluster::kRacksLevel);
+  directory.update(view);
+  world.run_for(15s);
+  while (library.file->has_condemned()) world.run(host, library.file->erase_condemned());
+  EXPECT_TRUE(drive.peek(kChunkBytes, kChunkBytes) == Bytes::zeros(kChunkBytes));
+  EXPECT_TRUE(library.file->holds(place(kPacked)));
 }
 
 TEST_F(LibraryTest, EmptiesMemoryAndTheFileWhenTheStoreIsReplaced) {

@@ -3,11 +3,16 @@
 
 #include <gtest/gtest.h>
 
+#include "host/cache/chunk.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/methods.h"
 #include "protocol/images/orders.h"
+#include "protocol/keys/names.h"
 #include "protocol/pool/protocol.h"
+#include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/nbd_client.h"
+#include "storage/pool/unpacking.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -17,6 +22,7 @@ namespace {
 constexpr uint64_t kImageBlocks = 8192;
 constexpr uint32_t kReadBlocks = 8;
 constexpr uint64_t kSetBytes = 8 * kMiB;
+constexpr uint64_t kCompressible = 5;  // an owner
 
 class Images : public testing::Test {
  protected:
@@ -64,11 +70,13 @@ class Images : public testing::Test {
     return reply.data;
   }
 
-  // Every word of a block says whose it is, and where.
+  // The first words of a block say whose it is, and where. The rest does not compress.
   static Bytes contents(uint64_t owner, uint64_t block, uint32_t blocks) {
     Bytes data = Bytes::allocate(blocks * kBlockBytes);
     for (size_t at = 0; at < data.size(); at += 8) {
-      const uint64_t word = owner << 56 | (block + at / kBlockBytes);
+      uint64_t word = owner << 56 | (block + at / kBlockBytes);
+      if (at % kBlockBytes >= (owner == kCompressible ? 2400 : 16))
+        word = mix(word, at % kBlockBytes);
       std::memcpy(data.mutable_data() + at, &word, 8);
     }
     return data;
@@ -175,12 +183,34 @@ class Images : public testing::Test {
     const pb::CacheReport cache = report(index);
     return cache.node_read_bytes() + cache.fetched_ahead_bytes();
   }
-  // Blocks of that owner, wherever they lie in the host's file.
+  pool::SealedRun unpack(pool::Address address, const pool::SealedRun& run) {
+    for (const packing::KeyName name : keys_for(run)) {
+      if (known_keys.find(name) != nullptr) continue;
+      pb::KeyNames names;
+      *names.add_names() = keys::stored(name);
+      rpc::Caller& manager = stage.network.peer("manager0:1");
+      const auto given = world.run(stage.process, manager.call(cluster::kDeriveKeys, names, 1s));
+      known_keys.add({name, load<packing::Secret>(bytes_in(given.keys(0).secret()))});
+    }
+    return pool::unpack(known_keys, address, run);
+  }
+  // Blocks of that owner in the host's file, which must hold nothing plain, and nothing unlisted.
   size_t blocks_on_disk(size_t index, uint64_t owner) {
+    const Bytes file = host(index).cache().peek(0, plan.host_cache_bytes);
     size_t count = 0;
-    for (uint64_t at = 0; at < plan.host_cache_bytes; at += kBlockBytes) {
-      const auto words = load<std::array<uint64_t, 2>>(host(index).cache().peek(at + 8, 16));
-      count += words[0] == words[1] && words[0] >> 56 == owner ? 1 : 0;
+    for (uint64_t chunk = 1; chunk < file.size() / kMiB; ++chunk) {
+      const auto header = cache::ChunkHeader::decode(file.slice(chunk * kBlockBytes, kBlockBytes))
+                              .value_or(cache::ChunkHeader());
+      const Bytes data = file.slice(chunk * kMiB, kMiB);
+      EXPECT_FALSE(header.has_plain_blocks);
+      EXPECT_TRUE(data.slice(header.bounds.back()) == Bytes::zeros(kMiB - header.bounds.back()));
+      for (uint32_t at = 0; const auto& [segment, tag, slot, blocks] : header.runs) {
+        const pool::SealedRun run = unpack(
+            {segment, 0, slot}, header.extract(at, blocks, tag, data.slice(header.bounds[at])));
+        for (uint32_t i = 0; i < blocks; ++i, ++at) {
+          count += load<uint64_t>(run.block(i)) >> 56 == owner ? 1 : 0;
+        }
+      }
     }
     return count;
   }
@@ -199,6 +229,7 @@ class Images : public testing::Test {
   sim::World world;
   const sim::Plan plan = images_plan();
   sim::Stage stage{world, plan};
+  packing::Keys known_keys;
 };
 
 TEST_F(Images, ABootInAnotherOrderOnAColdHostFindsItsBlocksFetchedOnce) {
@@ -250,6 +281,24 @@ TEST_F(Images, AfterARestartBootsComeFromTheFile) {
   EXPECT_LT(fetched(0), kSetBytes / 20);
 }
 
+TEST_F(Images, WhatWasFetchedForABootReachesTheFileWithNoSecondFetch) {
+  learn();
+  boot(0, "golden-0003", boot_reads());
+  world.run_for(30s);
+  EXPECT_GE(blocks_on_disk(0, 1), kSetBytes / kBlockBytes);
+  EXPECT_LT(fetched(0), kSetBytes * 11 / 10);
+}
+
+TEST_F(Images, TheFileHoldsTwiceAsMuchOfAnImageThatCompresses) {
+  make_image("light", kCompressible);
+  warm(0, "light@v1");
+  EXPECT_EQ(blocks_on_disk(0, kCompressible), kImageBlocks);
+  EXPECT_TRUE(host(0).cache().peek(17 * kMiB, kMiB) == Bytes::zeros(kMiB));
+  restart(0);
+  boot(0, "light-0003", boot_reads(), kCompressible);
+  EXPECT_LT(fetched(0), kSetBytes / 20);
+}
+
 TEST_F(Images, NeighbouringPatchesComeFromTheFile) {
   constexpr uint32_t kPatched = 400;
   {
@@ -258,7 +307,7 @@ TEST_F(Images, NeighbouringPatchesComeFromTheFile) {
       client.send({.command = nbd::kCmdWrite,
                    .offset = block * kBlockBytes + block % 7 * kSectorBytes,
                    .length = kSectorBytes},
-                  contents(1, block, 1).slice(0, kSectorBytes));
+                  contents(1, block, 1).slice(block % 7 * kSectorBytes, kSectorBytes));
       ASSERT_EQ(world.run(stage.process, client.receive()).error, 0);
     }
   }
