@@ -111,7 +111,10 @@ def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
     site.join("b")
     site.join("d", "--no-node")
     keys = {name: sorted(key.name for key in (tmp_path / name).rglob("*.key")) for name in "bd"}
-    assert keys == {"b": ["client.key", "cluster.key", "member-b.key"], "d": ["cluster.key"]}
+    assert keys == {
+        "b": ["client.key", "cluster.key", "master.key", "member-b.key"],
+        "d": ["cluster.key"],
+    }
     assert not any(key.stat().st_mode & 0o077 for key in tmp_path.rglob("*.key"))
     assert "[node." not in site.machines["d"].config.read_text()
 

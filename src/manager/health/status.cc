@@ -328,6 +328,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   add_nodes(status, context_, view, diagnoses, count);
   add_hosts(status);
   add_managers(status);
+  judge_keys(status);
   judge_etcd_room(status, peers_);
   judge_lone_member(status, context_.roster.records());
   judge_broken_link(status, context_.cleaner.broken_link());

@@ -23,6 +23,8 @@ class Status {
   // A crowd of askers, as after an outage, shares a few reports.
   Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
 
+  std::function<void(pb::ClusterStatus&)> judge_keys;
+
  private:
   Task<pb::ClusterStatus> compose(pb::StatusRequest request);
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the

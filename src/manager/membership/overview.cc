@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
@@ -306,6 +307,8 @@ uint32_t Overview::count_hosts_up() const {
 
 uint32_t Overview::least_level() const {
   uint32_t level = std::ranges::min(peers_.all() | std::views::transform(&Peers::Peer::level));
+  // Otherwise hosts would stop encrypting while a manager has been away since this one started.
+  if (roster_.records().cluster.has_keystore()) level = std::max(level, cluster::kRacksLevel);
   for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
   for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
   return level;

@@ -102,6 +102,7 @@ Task<> Peers::watch(Peer& peer) {
     peer.hears_more_since =
         hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;
     peer.repair_trouble = reply ? reply->repair_trouble() : "";
+    peer.key_trouble = reply ? reply->key_trouble() : "";
     peer.held_back.clear();
     peer.full_etcd_members.clear();
     if (reply) {

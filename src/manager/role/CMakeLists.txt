@@ -1,1 +1,1 @@
-millpond_library(manager_role manager_health manager_images)
+millpond_library(manager_role manager_health manager_images manager_keys)

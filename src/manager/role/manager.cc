@@ -12,6 +12,7 @@
 #include "manager/health/status.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/keys/key_service.h"
 #include "manager/membership/checksums.h"
 #include "manager/membership/dealer.h"
 #include "manager/membership/notaries.h"
@@ -22,7 +23,6 @@
 #include "protocol/admin/methods.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
-#include "protocol/keys/secret.h"
 #include "protocol/meta/receipts.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/pieces.h"
@@ -156,6 +156,7 @@ class Manager {
   Peers peers_;
   Overview overview_;
   OldPrograms old_programs_;
+  KeyService keys_;
   Hosts hosts_;
   Failover failover_;
   Dealer dealer_;
@@ -186,6 +187,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
       old_programs_(network, roster_, overview_),
+      keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
       dealer_(meta_, roster_, liveness_, overview_,
@@ -215,11 +217,9 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   store_.ledger_grace = [this] {
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
-  store_.ask_for_keys = [](pb::KeyNames names) -> Task<pb::DerivedKeys> {
-    pb::DerivedKeys reply;
-    for (const pb::KeyName& name : names.names()) *reply.add_keys() = keys::derive_key({}, name);
-    co_return reply;
-  };
+  store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
+  status_.judge_keys = std::bind_front(&KeyService::describe, &keys_);
+  peers_.presume_level(options.least_level);
   add_routes();
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
   tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
@@ -265,7 +265,7 @@ void Manager::add_routes() {
   context_.count_clones = std::bind_front(&Librarian::count_clones, &librarian_);
   router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
   on(cluster::kCommit, &Manager::commit);
-  router_.on(cluster::kDeriveKeys, std::bind_front(&WatchedStore::derive_keys, &store_));
+  keys_.route(router_);
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
@@ -345,6 +345,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
     reply.set_informed(reply.informed() && !peers_.outheard());
     reply.set_level(cluster::kOwnLevel);
     reply.set_repair_trouble(peers_.self().repair_trouble);
+    reply.set_key_trouble(peers_.self().key_trouble);
     for (const std::string& member : peers_.self().full_etcd_members) {
       reply.add_full_etcd_members(member);
     }

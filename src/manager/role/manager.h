@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "manager/keys/master_key.h"
 #include "protocol/meta/store.h"
 #include "runtime/base/units.h"
 #include "runtime/rpc/network.h"
@@ -18,6 +19,8 @@ struct Options {
   Duration repair_delay = 75s;        // how long a node may be away before its copies are rebuilt
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};
+  MasterKeySource master_key{};  // required
+  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
 };
 
 // Runs until cancelled.

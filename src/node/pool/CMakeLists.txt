@@ -1,1 +1,1 @@
-millpond_library(node_pool node_drive node_log storage_pool)
+millpond_library(node_pool protocol_keys node_drive node_log storage_pool)

@@ -10,6 +10,7 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/keys/methods.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 
@@ -262,6 +263,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   state.store->drive().watch();
   cluster::answer_echoes(handlers.router());
   handlers.router().on(cluster::kTryDrive, std::bind_front(&drive::WatchedFile::try_now, &drive()));
+  handlers.router().on(keys::kOfferKeystore,
+                       std::bind_front(&Store::offer_keystore, state.store.get()));
   if (route_rest) route_rest(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;

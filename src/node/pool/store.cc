@@ -219,7 +219,7 @@ Task<> Store::raise_format() {
   const Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
   Superblock raised = superblock_;
   if (std::exchange(raised.version, kFormatVersion) == kFormatVersion) co_return;
-  co_await write_superblock(*file_, raised);
+  co_await write_superblock(*file_, raised, keystore_);
   superblock_ = raised;
 }
 

@@ -25,6 +25,7 @@
 #include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/table.h"
+#include "protocol/keys/keystore.pb.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
@@ -59,6 +60,9 @@ class Store {
   // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
   // another cluster.
   Task<> join_cluster(uint64_t cluster);
+
+  // Answers keys::kOfferKeystore. Call it after join_cluster.
+  Task<pb::KeystoreCopy> offer_keystore(pb::KeystoreCopy offer);
 
   // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.
   Task<> put(NewSegment segment);
@@ -130,6 +134,7 @@ class Store {
         Pace pace);
 
   Task<> recover();
+  Task<> write_keystore(std::string keystore);
   bool adopt(const Slots& slots);
   bool adopt_mark(Slot slot);
   Task<uint64_t> audit_pages(uint64_t& first);
@@ -170,6 +175,7 @@ class Store {
   std::unique_ptr<drive::WatchedFile> file_;
   std::unique_ptr<File> log_;
   Superblock superblock_;
+  std::string keystore_;
   Device device_;
   Index index_;
   Allocator space_;

@@ -75,7 +75,7 @@ Task<uint64_t> Store::audit_pages(uint64_t& first) {
 Task<uint64_t> Store::audit() {
   check_writable();
   Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
-  uint64_t mended = co_await audit_superblock(*file_, superblock_);
+  uint64_t mended = co_await audit_superblock(*file_, superblock_, keystore_);
   alone = {};
   for (uint64_t next = 0; next * kEntriesPerPage < index_.size();) {
     // Once for each side, and once to see that it has worked.

@@ -32,6 +32,7 @@ Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t si
   const Superblock superblock = co_await open_or_format(env, *file, path, std::move(id_if_new));
   std::unique_ptr<Store> store(
       new Store(env, std::move(path), std::move(file), superblock, std::move(pace)));
+  store->keystore_ = co_await read_keystore(*store->file_);
   co_await store->recover();
   co_return store;
 }
@@ -45,7 +46,7 @@ Task<> Store::join_cluster(uint64_t cluster) {
   superblock_.cluster = cluster;
   // Segments stay as they are. This only keeps out a program that cannot read the new ones.
   superblock_.version = std::max(superblock_.version, kPlainVersion);
-  co_await write_superblock(*file_, superblock_);
+  co_await write_superblock(*file_, superblock_, keystore_);
 }
 
 Task<> Store::recover() {

@@ -22,13 +22,28 @@ uint32_t checksum_of(Superblock superblock) {
           .first(superblock.salt == 0 ? offsetof(Superblock, salt) : sizeof superblock));
 }
 
-Bytes image_of(Superblock superblock) {
+struct KeystoreHeader {
+  uint32_t bytes = 0;
+  uint32_t checksum = 0;  // of those bytes
+};
+constexpr size_t kKeystoreStart = kKeystoreOffset + sizeof(KeystoreHeader);
+static_assert(kKeystoreStart + kMostKeystoreBytes == kBlockBytes);
+
+Bytes image_of(Superblock superblock, std::string_view keystore) {
   superblock.checksum = checksum_of(superblock);
-  return drive::block_of(bytes_of(superblock));
+  Bytes block = drive::block_of(bytes_of(superblock));
+  if (keystore.empty()) return block;
+  CHECK(keystore.size() <= kMostKeystoreBytes);
+  const KeystoreHeader header{static_cast<uint32_t>(keystore.size()), checksum(bytes_in(keystore))};
+  std::ranges::copy(bytes_of(header), block.mutable_data() + kKeystoreOffset);
+  std::ranges::copy(keystore, block.mutable_data() + kKeystoreStart);
+  return block;
 }
 
-Task<> write_copy(File& file, uint64_t home, const Superblock& superblock) {
-  return file.write(home * kBlockBytes, image_of(superblock), File::Durability::kOnReturn);
+Task<> write_copy(File& file, uint64_t home, const Superblock& superblock,
+                  std::string_view keystore) {
+  return file.write(home * kBlockBytes, image_of(superblock, keystore),
+                    File::Durability::kOnReturn);
 }
 
 // Throws kNotFound if the block has no trace of a superblock.
@@ -72,14 +87,28 @@ Task<NodeId> owner_of(File& file) {
   co_return unwrap(std::move(none));
 }
 
-Task<> write_superblock(File& file, Superblock superblock) {
-  for (const uint64_t home : kSuperblockHomes) co_await write_copy(file, home, superblock);
+Task<std::string> read_keystore(File& file) {
+  for (const uint64_t home : kSuperblockHomes) {
+    const Result<Bytes> block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
+    if (!block) continue;
+    const auto header = load<KeystoreHeader>(*block, kKeystoreOffset);
+    if (header.bytes == 0 || header.bytes > kMostKeystoreBytes) continue;
+    const Bytes keystore = block->slice(kKeystoreStart, header.bytes);
+    if (checksum(keystore) == header.checksum) co_return std::string(keystore.text());
+  }
+  co_return {};
 }
 
-Task<uint64_t> audit_superblock(File& file, const Superblock& superblock) {
+Task<> write_superblock(File& file, Superblock superblock, std::string keystore) {
+  for (const uint64_t home : kSuperblockHomes)
+    co_await write_copy(file, home, superblock, keystore);
+}
+
+Task<uint64_t> audit_superblock(File& file, const Superblock& superblock,
+                                std::string_view keystore) {
   return drive::mend_twins(file,
                            {kSuperblockHomes[0] * kBlockBytes, kSuperblockHomes[1] * kBlockBytes},
-                           image_of(superblock));
+                           image_of(superblock, keystore));
 }
 
 Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource id_if_new) {
@@ -102,7 +131,7 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
     NodeId node = 0;
     if (id_if_new) node = co_await id_if_new();
     const Superblock superblock = design(env, file.size(), node);
-    co_await write_superblock(file, superblock);
+    co_await write_superblock(file, superblock, {});
     spdlog::info("formatted a pool of {} MiB in {}", file.size() / kMiB, path);
     co_return superblock;
   }
@@ -121,7 +150,8 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
   }
   if (!first || !second || first->checksum != second->checksum) {
     probe("poolstore.superblock_mended");
-    co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock);
+    const std::string keystore = co_await read_keystore(file);
+    co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock, keystore);
   }
   co_return superblock;
 }

@@ -19,8 +19,15 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
 // The node whose pool it holds, or zero if it has no sound superblock. Writes nothing.
 Task<NodeId> owner_of(File& file);
 
-Task<> write_superblock(File& file, Superblock superblock);
+// The cluster's keystore follows each superblock, in its block. See docs/formats/keys.md.
+inline constexpr size_t kKeystoreOffset = 128;
+inline constexpr size_t kMostKeystoreBytes = kBlockBytes - kKeystoreOffset - 8;
+// Empty unless one of the two copies is sound.
+Task<std::string> read_keystore(File& file);
+
+Task<> write_superblock(File& file, Superblock superblock, std::string keystore);
 // Writes the copies that differ from it, and returns how many did.
-Task<uint64_t> audit_superblock(File& file, const Superblock& superblock);
+Task<uint64_t> audit_superblock(File& file, const Superblock& superblock,
+                                std::string_view keystore);
 
 }  // namespace millpond::poolstore

@@ -9,7 +9,7 @@
 
 namespace millpond::keys {
 
-Secret derive(const Secret& from, std::string_view purpose, ByteSpan subject) {
+Secret derive(ByteSpan from, std::string_view purpose, ByteSpan subject) {
   static EVP_KDF* const kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr);
   const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context(EVP_KDF_CTX_new(kdf),
                                                                           EVP_KDF_CTX_free);

@@ -12,7 +12,7 @@ namespace millpond::keys {
 using packing::Secret;
 
 // HKDF with SHA-256. Each use has its own `purpose`.
-Secret derive(const Secret& from, std::string_view purpose, ByteSpan subject = {});
+Secret derive(ByteSpan from, std::string_view purpose, ByteSpan subject = {});
 
 // The key of that name, from its tenant's.
 pb::DerivedKey derive_key(const Secret& tenant_key, const pb::KeyName& name);

@@ -30,6 +30,7 @@ void up(Context& context, const std::string& dir, const dev::Layout& layout) {
   if (const std::string& page = config.managers.front().page_address; !page.empty()) {
     fmt::print(stderr, "Watch it at http://{}/ or with `millpond top`.\n", page);
   }
+  fmt::print(stderr, "Disks are encrypted: `millpond key show` prints the recovery key.\n");
   fmt::print(stderr, "The cluster serves, with {} and {}. To use it:\n",
              count_text(config.nodes.size(), "node"), count_text(status.hosts_size(), "host"));
   fmt::print("export MILLPOND_CONFIG={}\n", shell_word(file));

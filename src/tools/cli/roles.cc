@@ -4,6 +4,7 @@
 #include "tools/cli/roles.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <cstring>
 
@@ -110,6 +111,14 @@ Task<std::vector<monitor::Member>> only(monitor::Member member, Env& /*env*/) {
   co_return {std::move(member)};
 }
 
+// A core file would hold keys. The hard limit stays, so `prlimit` can allow one.
+void forbid_core_files() {
+  rlimit limit{};
+  getrlimit(RLIMIT_CORE, &limit);
+  limit.rlim_cur = 0;
+  setrlimit(RLIMIT_CORE, &limit);
+}
+
 // Runs a role with its metrics, and its page if it has one.
 void run_monitored(Context& context, monitor::Options options,
                    const std::function<Task<>(rpc::Network&)>& role) {
@@ -137,6 +146,7 @@ void run_host(Context& context, const std::string& name) {
   if (!options.remote_address.empty()) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
+  forbid_core_files();
   make_parent(options.socket);
   find_cache(context.config(), options);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
@@ -151,6 +161,7 @@ void run_manager(Context& context, const std::string& name) {
                                    .name = manager.name,
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
+  forbid_core_files();
   os::prefer_huge_pages();
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return serve_manager(network, config.etcd, manager.options);

@@ -144,11 +144,11 @@ void add_init(CLI::App& app, Context& context) {
   auto& founders = context.make<std::vector<std::string>>();
   auto& copies = context.make<std::optional<int>>();
   auto& machine = context.make<setup::Machine>();
-  CLI::App& command =
-      add_command(app, "init",
-                  "Write a new cluster's configuration, key and certificates, on its first machine",
-                  {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
-                   "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --drives /dev/nvme0n1 /dev/nvme1n1"});
+  CLI::App& command = add_command(
+      app, "init",
+      "Write a new cluster's configuration, keys and certificates, on its first machine",
+      {"init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3",
+       "init a=10.0.0.1 b=10.0.0.2 c=10.0.0.3 --drives /dev/nvme0n1 /dev/nvme1n1"});
   add_operands(command, "MACHINE", founders,
                "As NAME=ADDRESS: the 1, 3 or 5 that run etcd and a manager, this one among them");
   add_count(command, "--copies", copies, config::kMinCopies, config::kMaxCopies,
@@ -159,6 +159,9 @@ void add_init(CLI::App& app, Context& context) {
                                               copies.value_or(config::kMinCopies), machine);
     explain_start(config);
     explain_invitations(config, machine.socket_group);
+    fmt::print(
+        "\nDisks are encrypted. Copy the recovery key to a safe place outside the cluster:\n  {}\n",
+        config.master_key.file.string());
   });
 }
 

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <map>
 
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/checksum.h"
 #include "runtime/os/cores.h"
@@ -49,7 +50,7 @@ class Loader {
     const Section cluster = root.table("cluster");
     cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
                    "etcd_endpoints", "etcd_ca_file", "etcd_cert_file", "etcd_key_file",
-                   "etcd_token"});
+                   "etcd_token", "master_key_file"});
     config_.file = file;
     config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
@@ -57,6 +58,7 @@ class Loader {
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
 
     read_etcd(root, cluster);
+    read_master_key(cluster);
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
     const std::vector<Section> hosts = processes(root, "host");
@@ -129,8 +131,19 @@ class Loader {
     if (members.empty()) config_.etcd.endpoints = cluster.addresses("etcd_endpoints");
   }
 
+  // Only managers have the key to the cluster's own etcd, and it is never renewed. That to another
+  // etcd may be.
+  void read_master_key(const Section& cluster) {
+    config_.master_key.file = cluster.path("master_key_file", kMasterKeyFile);
+    if (cluster.has("master_key_file")) return;
+    config_.master_key.fallback =
+        config_.etcd_members.empty() ? config_.key_file : config_.etcd.credentials.key;
+  }
+
   void read_managers(const Section& root, const Section& cluster) {
     manager::Options shared;
+    shared.master_key = std::bind_front(load_master_key, config_.master_key);
+    if (cluster.has("master_key_file")) shared.least_level = millpond::cluster::kRacksLevel;
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     for (const Section& section : processes(root, "manager")) {

@@ -12,6 +12,7 @@
 #include "manager/role/manager.h"
 #include "node/role/node.h"
 #include "runtime/tls/handshake.h"
+#include "tools/config/master_key.h"
 
 namespace millpond::config {
 
@@ -32,6 +33,7 @@ struct Config {
   std::string text;     // of the file
   std::string machine;  // the one that the file is for
   std::string key_file;
+  MasterKeyFiles master_key;
   tls::Encryption encryption = tls::Encryption::kBetweenMachines;
   bool commit_memory = false;
   std::vector<std::string> manager_addresses;

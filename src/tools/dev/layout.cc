@@ -71,7 +71,10 @@ class Planner {
 
   void plan_cluster() {
     if (is_new()) {
-      draft_.add("cluster", "", {{"copies", copies()}, {"etcd_token", random_word()}});
+      draft_.add("cluster", "",
+                 {{"copies", copies()},
+                  {"etcd_token", random_word()},
+                  {"master_key_file", config::kMasterKeyFile}});
     } else {
       require_unchanged("--copies", layout_.copies, old_.managers.front().options.copies);
       require_unchanged("--etcd", layout_.etcd, old_.etcd_members.size());
@@ -209,6 +212,7 @@ config::Config lay_out(const fs::path& dir, const Layout& layout) {
     throw Error(Code::kInvalid, "{0} copies need at least --nodes {0}", copies);
   }
   const config::Config old = is_new ? config::Config() : load(dir);
+  if (is_new) config::create_master_key({.file = dir / config::kMasterKeyFile});
   Planner(fs::canonical(dir), old, layout).save();
   config::Config config = load(dir);
   config::create_root_secrets(config);

@@ -44,15 +44,20 @@ std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
 }
 
 // Where the secrets of the machine `name` are kept, by their names in an invitation.
-std::map<std::string, fs::path> secrets_of(const config::Config& config, const std::string& name) {
+std::map<std::string, fs::path> secrets_of(const config::Config& config, const std::string& name,
+                                           bool has_master_key) {
   std::map<std::string, fs::path> files{{"cluster_key", config.key_file}};
   const auto add = [&](const std::string& role, const etcd::Credentials& credentials) {
     files["authority"] = credentials.authority;
     files[role + "_certificate"] = credentials.certificate;
     files[role + "_key"] = credentials.key;
   };
-  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0)
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) {
     add("client", config.etcd.credentials);
+    if (has_master_key || config.master_key.fallback.empty()) {
+      files["master_key"] = config.master_key.file;
+    }
+  }
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == name) add("member", member.credentials);
   }
@@ -61,7 +66,8 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
 
 void give_to_folder_owner(const config::Config& config) {
   const fs::path certificates = fs::path(config.etcd.credentials.authority).parent_path();
-  for (const fs::path& tree : {config.file, fs::path(config.key_file), certificates}) {
+  for (const fs::path& tree :
+       {config.file, fs::path(config.key_file), certificates, config.master_key.file}) {
     give_tree_to_owner_of(config.file.parent_path(), tree);
   }
 }
@@ -141,6 +147,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
             {{"copies", copies, "fixed when the cluster first starts"},
              {"encrypt", true, "connections between machines"},
              {"key_file", "cluster.key"},
+             {"master_key_file", config::kMasterKeyFile, "only on managers' machines"},
              {"etcd_token", config::random_word()}});
   for (const auto& [name, place] : founders) {
     draft.add("etcd", name,
@@ -157,6 +164,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   require_outward(self->place, managers_of(config));
   os::create_directories(config.file.parent_path());
   config::create_root_secrets(config);
+  config::create_master_key(config.master_key);
   config::issue_missing_certificates(config);
   draft.save();
   give_to_folder_owner(config);
@@ -172,7 +180,7 @@ std::string invite(const config::Config& config, const std::string& name) {
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == name && config::renew_certificate(member)) give_to_folder_owner(config);
   }
-  for (const auto& [key, path] : secrets_of(config, name)) {
+  for (const auto& [key, path] : secrets_of(config, name, fs::exists(config.master_key.file))) {
     invitation.secrets[key] =
         key.ends_with("_key") ? os::read_private_file(path) : os::read_file(path);
   }
@@ -194,7 +202,8 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
 
   config::Config config = draft.parse();
   require_outward(place, managers_of(config));
-  const std::map<std::string, fs::path> secrets = secrets_of(config, name);
+  const std::map<std::string, fs::path> secrets =
+      secrets_of(config, name, invitation.secrets.contains("master_key"));
   for (const auto& [key, path] : secrets) {
     if (!invitation.secrets.contains(key)) throw not_an_invitation();
   }

@@ -13,13 +13,13 @@
 
 namespace millpond::setup {
 
-// Writes `file`, with the cluster's key and etcd's certificates beside it. Each of `machines` is
+// Writes `file`, with the cluster's keys and etcd's certificates beside it. Each of `machines` is
 // NAME=ADDRESS, and runs etcd and a manager; one is this machine. Throws kExists or kInvalid.
 config::Config init(const std::filesystem::path& file, const std::vector<std::string>& machines,
                     int copies, const Machine& machine);
 
 // All that the machine `name` needs to join, secrets included: the cluster's key and, only if it
-// runs them, the certificates of its manager and its member of etcd.
+// runs them, the master key and the certificates of its manager and its member of etcd.
 std::string invite(const config::Config& config, const std::string& name);
 
 // Writes `file` and the secrets from an invitation. An empty `address` stands for the one in the

@@ -45,6 +45,11 @@ void log_commit(Revision revision, const pb::CommitRequest& commit) {
   }
 }
 
+manager::MasterKey master_key_of(const Member& member) {
+  if (!member.master_key) throw Error(Code::kNotFound, "its file is gone");
+  return {*member.master_key};
+}
+
 // Only its own drives may stop a role. An operator erases those that it cannot start from.
 void answer_stop(const Member& member, size_t drive, const Error& error) {
   if (!member.damaged && !member.retired) throw Error(error);
@@ -202,7 +207,8 @@ Task<> Cluster::run_role(Member& member) {
                             {.address = address,
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
-                             .repair_delay = plan_.repair_delay});
+                             .repair_delay = plan_.repair_delay,
+                             .master_key = std::bind_front(master_key_of, std::cref(member))});
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/role/node.h"
+#include "protocol/keys/secret.h"
 #include "protocol/meta/records.pb.h"
 #include "runtime/io/sync.h"
 #include "sim/checker/stamp.h"
@@ -35,6 +36,7 @@ struct Member {
   std::vector<node::DriveOptions> drives{};  // a node's configuration
   Remote<node::Controls> controls{};
   Condition reconfigured{};
+  std::optional<keys::Secret> master_key = keys::derive(bytes_in("a manager's file"), "master");
 };
 
 class Cluster {

@@ -1,1 +1,1 @@
-millpond_test(keys protocol_keys sim_world)
+millpond_test(keys sim_cluster)

@@ -42,8 +42,9 @@ class OldReleases : public testing::Test {
 
   Task<> run_manager(std::string name) {
     rpc::Network own(world.process(name).env(), handshake);
-    const auto served =
-        co_await attempt(serve(own, store, {.address = name + ":1", .managers = managers}));
+    const auto served = co_await attempt(serve(
+        own, store,
+        {.address = name + ":1", .managers = managers, .master_key = [] { return MasterKey(); }}));
     manager_failure = served.error().what();
   }
   void start_manager() {

@@ -68,7 +68,10 @@ void Site::start_host(const std::string& machine, const std::string& name, uint3
 Task<> Site::run_manager(sim::Process& process) {
   rpc::Network network(process.env(), handshake_);
   StoreLink link(*this, process);
-  co_await serve(network, link, {.address = process.name() + ":1", .managers = manager_addresses_});
+  co_await serve(network, link,
+                 {.address = process.name() + ":1",
+                  .managers = manager_addresses_,
+                  .master_key = [] { return MasterKey(); }});
 }
 
 Task<> Site::run_node(Node& node, std::string name) {

@@ -1,0 +1,1 @@
+millpond_library(manager_keys manager_health protocol_keys)

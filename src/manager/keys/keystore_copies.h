@@ -1,0 +1,59 @@
+// The nodes' copies of the keystore, as one manager knows them.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "manager/membership/liveness.h"
+#include "manager/membership/roster.h"
+#include "runtime/io/backoff.h"
+#include "runtime/rpc/network.h"
+
+namespace millpond::manager {
+
+// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
+class KeystoreCopies {
+ public:
+  // `changed` is notified after each answer.
+  KeystoreCopies(rpc::Network& network, const Roster& roster, const Liveness& liveness,
+                 Condition& changed)
+      : network_(network),
+        roster_(roster),
+        liveness_(liveness),
+        changed_(changed),
+        calls_(network.env()) {}
+
+  // Offers `keystore` to the nodes that are not known to have one in their present boots. If it is
+  // empty, they are only asked what they have.
+  void offer(const std::string& keystore);
+
+  // The one that most nodes have, or an empty one. Nothing until enough nodes have said.
+  std::optional<std::string> commonest() const;
+  // Empty if no node is known to have it.
+  std::string find(const pb::KeystoreRecord& record) const;
+  // Whether it is in as many failure domains as data would be.
+  bool is_durable(const std::string& keystore) const;
+  std::vector<std::string> nodes_with_other_than(const std::string& keystore) const;
+
+ private:
+  struct Copy {
+    std::optional<std::string> keystore;  // once the node has answered
+    bool is_awaited = false;
+    Backoff backoff{50ms, 1s};
+    Time answered = Time::min();
+    Time next_try = Time::min();
+  };
+
+  Task<> ask(std::string address, std::string keystore, std::shared_ptr<Copy> copy);
+  const std::string* held_by(const pb::Node& node) const;
+  bool are_enough(const std::function<bool(const std::string&)>& counts) const;
+
+  rpc::Network& network_;
+  const Roster& roster_;
+  const Liveness& liveness_;
+  Condition& changed_;
+  std::map<BootId, std::shared_ptr<Copy>> copies_;
+  TaskGroup calls_;
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,29 @@
+// The keystore: the tenants' keys, each wrapped by the master key. It is kept and compared as
+// encoded bytes. See docs/formats/keys.md.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/keys/secret.h"
+
+namespace millpond::keys {
+
+using TenantKeys = std::map<uint32_t, Secret>;
+
+// Names a master key, and tells nothing of it. Never zero.
+uint64_t fingerprint_of(const Secret& master);
+
+// The same arguments give the same bytes.
+std::string wrap_keys(const Secret& master, const TenantKeys& tenants);
+// Those that `master` opens. Nothing if the bytes are no keystore.
+TenantKeys unwrap_keys(const Secret& master, const std::string& keystore);
+
+// The one that a cluster begins with. The key of `default` in it is derived from the master key, so
+// the recovery key gives it even if every copy is lost.
+std::string first_keystore(const Secret& master);
+
+// What the metadata keeps of it. `master` is zero if the bytes are no keystore.
+pb::KeystoreRecord record_of(const std::string& keystore);
+
+}  // namespace millpond::keys

@@ -1,0 +1,67 @@
+#include <unistd.h>
+
+#include "protocol/keys/keystore.h"
+#include "protocol/keys/methods.h"
+#include "runtime/os/files.h"
+#include "tools/cli/commands.h"
+#include "tools/setup/ownership.h"
+
+namespace millpond::cli {
+namespace {
+
+// False if the cluster has no keys yet. Throws if it has another master key.
+bool check_master_key(Context& context, const tls::Key& key, bool was_shown = false) {
+  pb::MasterKeyCheck request;
+  request.set_master(keys::fingerprint_of(key.bytes));
+  request.set_shown(was_shown);
+  return context.call(keys::kCheckMasterKey, request).master() != 0;
+}
+
+tls::Key own_master_key(const config::Config& config) {
+  try {
+    return {config::load_master_key(config.master_key).secret};
+  } catch (const Error& error) {
+    if (error.code() != Code::kNotFound) throw;
+    throw Error(error.code(), "{}. Only managers' machines have the recovery key", error.what());
+  }
+}
+
+void show_key(Context& context) {
+  const tls::Key key = own_master_key(context.config());
+  const bool is_in_use = check_master_key(context, key);
+  fmt::print("{}\n", key.hex());
+  if (is_in_use && std::fflush(stdout) == 0) check_master_key(context, key, true);
+}
+
+void restore_key(Context& context, const std::string& file) {
+  const config::Config& config = context.config();
+  if (file == "-" && isatty(STDIN_FILENO) == 1) {
+    fmt::print(stderr, "Type the recovery key, then Enter and Ctrl-D.\n");
+  }
+  const auto key =
+      tls::Key::from_hex(file == "-" ? os::read_standard_input() : os::read_file(file));
+  check_master_key(context, key);
+  const std::filesystem::path former = config::restore_master_key(config.master_key, key.bytes);
+  setup::give_tree_to_owner_of(config.file.parent_path(), config.master_key.file);
+  if (!former.empty()) fmt::print(stderr, "The former file is kept as {}.\n", former.string());
+  fmt::print(stderr, "{} holds the master key. A running manager takes it within seconds.\n",
+             config.master_key.file.string());
+}
+
+}  // namespace
+
+void add_key_commands(CLI::App& app, Context& context) {
+  CLI::App& family = add_family(app, "key", "Save and restore the key to all encrypted data");
+  add_command(family, "show", "Print the recovery key, on a manager's machine",
+              {"key show > recovery.key"})
+      .callback([&] { show_key(context); });
+
+  auto& file = context.make<std::string>() = "-";
+  CLI::App& restore =
+      add_command(family, "restore", "Give this machine's manager the master key again",
+                  {"key restore recovery.key"});
+  restore.add_option("FILE", file, "The recovery key; by default standard input")->type_name("");
+  restore.callback([&] { restore_key(context, file); });
+}
+
+}  // namespace millpond::cli

@@ -1,0 +1,27 @@
+// Where a manager's machine keeps the master key. See docs/encryption.md.
+#pragma once
+
+#include <filesystem>
+
+#include "manager/keys/master_key.h"
+
+namespace millpond::config {
+
+inline constexpr const char* kMasterKeyFile = "master.key";
+
+struct MasterKeyFiles {
+  std::filesystem::path file;
+  // In a cluster that was set up without that file: the secret that stands in for it.
+  std::filesystem::path fallback;
+};
+
+// For a new cluster only. It keeps one that is there.
+void create_master_key(const MasterKeyFiles& files);
+
+// Throws as tls::Key::load does.
+manager::MasterKey load_master_key(const MasterKeyFiles& files);
+
+// Returns where it has moved a file that held anything else, or an empty path.
+std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key);
+
+}  // namespace millpond::config

@@ -1,0 +1,261 @@
+// The real roles in a simulated cluster, with three managers and four nodes.
+#include <gmock/gmock.h>
+
+#include "node/pool/superblock.h"
+#include "protocol/cluster/level.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/keys/keystore.h"
+#include "protocol/keys/methods.h"
+#include "protocol/keys/names.h"
+#include "sim/cluster/stage.h"
+
+namespace millpond::keys {
+namespace {
+
+using sim::Member;
+using sim::Role;
+using testing::HasSubstr;
+
+class KeyServiceTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr Secret kOtherMaster{9};
+
+  static sim::Plan make_plan() {
+    sim::Plan plan{};
+    plan.copies = 2;
+    plan.nodes = 4;
+    plan.hosts = 1;
+    plan.managers = 3;
+    plan.log_bytes = 4 * kMiB;
+    plan.pool_bytes = 64 * kMiB;
+    plan.cache_bytes = kMiB;
+    plan.host_bytes = 64 * kMiB;
+    plan.repair_delay = 1min;
+    return plan;
+  }
+
+  template <class Request, class Reply>
+  Result<Reply> call(const std::string& address, rpc::Method<Request, Reply> method,
+                     Request request) {
+    return world.run(stage.process,
+                     attempt(stage.network.peer(address).call(method, request, 20s)));
+  }
+  Result<pb::DerivedKey> ask(size_t manager, uint32_t tenant = 0) {
+    pb::KeyNames names;
+    *names.add_names() = stored({.owner = 5, .tenant = tenant});
+    const auto reply = call(address_of(manager), cluster::kDeriveKeys, names);
+    if (!reply) return std::unexpected(reply.error());
+    return reply->keys(0);
+  }
+  bool gives_the_key(size_t manager) {
+    const auto key = ask(manager);
+    return key && key->secret() == derive_key(tenant_key, stored({.owner = 5})).secret();
+  }
+  std::string address_of(size_t manager) const { return cluster.manager_addresses()[manager]; }
+  pb::ClusterStatus status(size_t manager = 0) {
+    return unwrap(call(address_of(manager), admin::kStatus, {}));
+  }
+
+  static bool holds(const Member& node, const std::string& bytes, uint64_t home = 0) {
+    return node.pool().peek(home * kBlockBytes, kBlockBytes).text().contains(bytes);
+  }
+  ptrdiff_t holders() const {
+    return std::ranges::count_if(nodes, [&](const Member* node) { return holds(*node, keystore); });
+  }
+  void give_managers(std::optional<Secret> key) {
+    for (Member* manager : managers) manager->master_key = key;
+  }
+  void cut_power() {
+    for (Member* member : cluster.members()) member->process.cut_power();
+  }
+  void start(const std::vector<Member*>& members, Duration wait = 5s) {
+    for (Member* member : members) cluster.start(*member);
+    world.run_for(wait);
+  }
+  pb::Cluster record() const {
+    return cluster.store().records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).front();
+  }
+  void put_record(const std::optional<pb::KeystoreRecord>& named) {
+    pb::Cluster changed = record();
+    changed.clear_keystore();
+    if (named) *changed.mutable_keystore() = *named;
+    pb::CommitRequest request;
+    request.add_puts()->set_key(meta::cluster_key().text);
+    request.mutable_puts(0)->set_value(meta::encode_value(1, changed));
+    cluster.store().commit_now(request);
+  }
+
+  sim::World world{static_cast<uint64_t>(GetParam())};
+  const sim::Plan plan = make_plan();
+  sim::Stage stage{world, plan};
+  sim::Cluster& cluster = stage.cluster;
+  const std::vector<Member*> managers = cluster.members(Role::kManager);
+  const std::vector<Member*> nodes = cluster.members(Role::kNode);
+  const Secret master = *managers[0]->master_key;
+  const std::string keystore = first_keystore(master);
+  const Secret tenant_key = unwrap_keys(master, keystore).at(0);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyServiceTest, testing::Range(1, 4));
+
+TEST_P(KeyServiceTest, EveryNodeGetsTheKeystoreAndNoDriveOrRecordGetsAKey) {
+  world.run_for(5s);
+  EXPECT_EQ(holders(), 4);
+  for (size_t manager = 0; manager < 3; ++manager) EXPECT_TRUE(gives_the_key(manager));
+
+  std::string kept;
+  for (const auto& [key, history] : cluster.store().save().keys) {
+    for (const auto& version : history) kept += version.value.value_or("");
+  }
+  EXPECT_FALSE(kept.contains(keystore.substr(keystore.size() - 16)));
+  for (const Member* node : nodes) {
+    for (const sim::Drive* file : node->files()) {
+      for (const auto& [index, block] : file->save().blocks) kept += block.text();
+    }
+  }
+  for (const Secret& secret : {master, tenant_key}) {
+    EXPECT_FALSE(kept.contains(Bytes::copy(secret).text()));
+  }
+}
+
+TEST_P(KeyServiceTest, NoKeyIsGivenBeforeTwoNodesHaveIt) {
+  give_managers(std::nullopt);
+  world.run_for(5s);
+  for (const size_t node : {1, 2, 3}) nodes[node]->pool().write_latency = {2500ms, 2500ms};
+  give_managers(master);
+  while (!gives_the_key(0)) {
+    ASSERT_LT(world.now(), 1min);
+    world.run_for(10ms);
+  }
+  cut_power();
+  EXPECT_GE(holders(), 2);
+}
+
+TEST_P(KeyServiceTest, OneManagerGivesKeysAtOnceWithNoNodeAndKeepsTheLevel) {
+  world.run_for(5s);
+  cut_power();
+  start({managers[1]}, 100ms);
+  pb::ReadRequest read;
+  read.add_ranges()->set_begin(meta::cluster_key().text);
+  while (!call(address_of(1), cluster::kRead, read)) world.run_for(10ms);
+  const Duration asked = world.now();
+  EXPECT_TRUE(gives_the_key(1));
+  EXPECT_LT(world.now() - asked, 100ms);
+
+  world.run_for(4s);
+  pb::Pulse pulse;
+  pulse.set_want_view(true);
+  EXPECT_GE(call(address_of(1), cluster::kPulse, pulse)->view().level(), cluster::kRacksLevel);
+}
+
+TEST_P(KeyServiceTest, NodesThatAreWipedOrAddedGetIt) {
+  world.run_for(5s);
+  cut_power();
+  for (Member* node : nodes) {
+    node->damaged = true;
+    for (sim::Drive* file : node->files()) file->wipe();
+  }
+  start(cluster.members());
+  const Member& added = cluster.add(Role::kNode);
+  world.run_for(5s);
+  EXPECT_EQ(holders(), 4);
+  EXPECT_TRUE(holds(added, keystore));
+}
+
+TEST_P(KeyServiceTest, ANodeMendsItsCopyFromItsOtherSuperblock) {
+  world.run_for(5s);
+  cut_power();
+  give_managers(std::nullopt);
+  nodes[0]->pool().flip_bit(3 * kBlockBytes + poolstore::kKeystoreOffset + 30);
+  nodes[1]->pool().flip_bit(30);
+  start(cluster.members());
+  ASSERT_TRUE(call(address_of(0), admin::kCheck, {}));
+  EXPECT_TRUE(holds(*nodes[0], keystore, 3));
+  EXPECT_EQ(holders(), 4);
+}
+
+TEST_P(KeyServiceTest, AMissingOrWrongMasterKeyIsNamedAndTheRightOneNeedsNoRestart) {
+  world.run_for(5s);
+  for (const std::optional<Secret> wrong : {std::optional<Secret>(), std::optional(kOtherMaster)}) {
+    for (Member* manager : managers) manager->process.kill();
+    give_managers(wrong);
+    start(managers);
+    EXPECT_THAT(ask(0)->refusal(), HasSubstr(wrong ? "fingerprint" : "no master key"));
+    EXPECT_EQ(status().health(), "unavailable");
+    EXPECT_THAT(status().problems(0).action(), HasSubstr("millpond key restore"));
+    give_managers(master);
+    world.run_for(3s);
+    EXPECT_TRUE(gives_the_key(0));
+    EXPECT_EQ(status().health(), "ok");
+  }
+}
+
+TEST_P(KeyServiceTest, ManagersWithoutTheMasterKeyAskOneThatHasIt) {
+  world.run_for(5s);
+  cut_power();
+  managers[0]->master_key = kOtherMaster;
+  managers[1]->master_key.reset();
+  start(cluster.members());
+  EXPECT_TRUE(gives_the_key(0));
+  EXPECT_TRUE(gives_the_key(1));
+  EXPECT_EQ(status(2).health(), "degraded");
+}
+
+TEST_P(KeyServiceTest, AMasterKeyThatGoesIsReportedWhileItsManagerStillServes) {
+  world.run_for(5s);
+  give_managers(std::nullopt);
+  world.run_for(3s);
+  EXPECT_TRUE(gives_the_key(0));
+  EXPECT_EQ(status().health(), "degraded");
+}
+
+TEST_P(KeyServiceTest, MetadataOlderThanTheKeystoreDoesNotLetAWrongMasterKeyIn) {
+  world.run_for(5s);
+  cut_power();
+  put_record(std::nullopt);
+  give_managers(kOtherMaster);
+  nodes[0]->damaged = true;
+  for (sim::Drive* file : nodes[0]->files()) file->wipe();
+  start({managers[0], managers[1], managers[2], nodes[0]});
+  EXPECT_FALSE(ask(0));
+  start({nodes[1], nodes[2], nodes[3]});
+  EXPECT_THAT(ask(0)->refusal(), HasSubstr("fingerprint"));
+  EXPECT_EQ(holders(), 4);
+  give_managers(master);
+  world.run_for(3s);
+  EXPECT_TRUE(gives_the_key(0));
+}
+
+TEST_P(KeyServiceTest, ManagersThatBeginWithDifferentMasterKeysGiveTheSameKeys) {
+  managers[1]->master_key = kOtherMaster;
+  managers[2]->master_key = Secret{8};
+  world.run_for(5s);
+  ASSERT_EQ(ask(0)->secret().size(), sizeof(Secret));
+  for (const size_t other : {1, 2}) EXPECT_EQ(ask(other)->secret(), ask(0)->secret());
+}
+
+TEST_P(KeyServiceTest, ANodeNeverReplacesItsKeystore) {
+  world.run_for(5s);
+  pb::KeystoreCopy other;
+  other.set_keystore(first_keystore(kOtherMaster));
+  EXPECT_EQ(call(nodes[0]->drives[0].pool_address, kOfferKeystore, other)->keystore(), keystore);
+  other.set_keystore(std::string(kBlockBytes, 'x'));
+  EXPECT_EQ(call(nodes[0]->drives[0].pool_address, kOfferKeystore, other).error().code(),
+            Code::kInvalid);
+  EXPECT_EQ(holders(), 4);
+}
+
+TEST_P(KeyServiceTest, OneNodeAndTheMasterKeyGiveTheKeysOfOtherTenants) {
+  give_managers(std::nullopt);
+  world.run_for(5s);
+  pb::KeystoreCopy wider;
+  wider.set_keystore(wrap_keys(master, {{0, tenant_key}, {7, Secret{7}}}));
+  ASSERT_TRUE(call(nodes[2]->drives[0].pool_address, kOfferKeystore, wider));
+  cut_power();
+  give_managers(master);
+  start(cluster.members());
+  EXPECT_EQ(ask(0, 7)->secret(), derive_key(Secret{7}, stored({.owner = 5})).secret());
+  EXPECT_THAT(ask(0, 8)->refusal(), HasSubstr("no key for that tenant"));
+}
+
+}  // namespace
+}  // namespace millpond::keys
