@@ -8,8 +8,6 @@ namespace millpond::poolstore {
 
 namespace {
 
-constexpr uint64_t kBlocksPerPiece = 64;
-constexpr uint64_t kBlocksInFlight = 128;
 // A batch ends with a few pages of its map, and its disk sends no more until they are written. So
 // they pass the large segments of other disks.
 constexpr int64_t kSmallSegmentBlocks = 16;
@@ -19,7 +17,7 @@ constexpr int64_t kDestagePerUpkeep = 9;
 }  // namespace
 
 Device::Device(Env& env, drive::WatchedFile& file, Pace pace)
-    : env_(env), file_(file), throttle_(env, std::move(pace)), in_flight_(kBlocksInFlight) {}
+    : env_(env), file_(file), throttle_(env, std::move(pace)) {}
 
 Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   bytes_written_ += bytes.size();
@@ -50,26 +48,35 @@ Task<Semaphore::Permit> Device::take_turn(int64_t blocks, bool is_upkeep) {
   co_return co_await order_.acquire();
 }
 
+Task<> Device::write_piece(uint64_t first, Bytes piece) {
+  const uint64_t blocks = piece.size() / kBlockBytes;
+  const Time began = env_.now();
+  co_await write_blocks(first, std::move(piece));
+  window_.note_write(blocks, env_.now() - began);
+}
+
 Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep) {
   Semaphore::Permit turn = co_await take_turn(static_cast<int64_t>(blocks_of(runs)), is_upkeep);
   // A failure cancels nothing: a cancelled write could land after its space had been reused.
   Result<> outcome;
   TaskGroup pieces(env_);
+  const uint64_t window = is_upkeep || log_is_busy() ? WriteWindow::kLeastBlocks : window_.blocks();
   auto next = image.begin();
   ByteSpan rest;
   for (const Run& run : runs) {
-    const uint64_t step = ceil_div(run.count, ceil_div(run.count, kBlocksPerPiece));
+    const uint64_t step = ceil_div(run.count, ceil_div(run.count, window / 2));
     for (uint64_t first = run.first; first < run.end(); first += step) {
       const uint64_t count = std::min(step, run.end() - first);
       co_await throttle_.pass(count * kBlockBytes);
-      Semaphore::Permit room = co_await in_flight_.acquire(count);
+      Semaphore::Permit room =
+          co_await in_flight_.acquire(count * WriteWindow::kMostBlocks / window);
       Bytes piece = file_.write_buffer(count * kBlockBytes);
       for (size_t at = 0, size = 0; at < piece.size(); at += size, rest = rest.subspan(size)) {
         if (rest.empty()) rest = *next++;
         size = std::min(rest.size(), piece.size() - at);
         std::copy_n(rest.data(), size, piece.mutable_data() + at);
       }
-      pieces.spawn(holding(std::move(room), write_blocks(first, std::move(piece)), outcome));
+      pieces.spawn(holding(std::move(room), write_piece(first, std::move(piece)), outcome));
     }
   }
   turn = {};

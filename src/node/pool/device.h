@@ -8,6 +8,7 @@
 #include "node/drive/watched_file.h"
 #include "node/pool/format.h"
 #include "node/pool/throttle.h"
+#include "node/pool/write_window.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
@@ -46,6 +47,7 @@ class Device {
 
  private:
   Task<Semaphore::Permit> take_turn(int64_t blocks, bool is_upkeep);
+  Task<> write_piece(uint64_t first, Bytes piece);
 
   Env& env_;
   drive::WatchedFile& file_;
@@ -55,7 +57,8 @@ class Device {
   int destages_waiting_ = 0;
   int64_t owed_to_destage_ = 0;  // in blocks, since upkeep last had a turn
   Condition destage_began_;
-  Semaphore in_flight_;
+  WriteWindow window_;
+  Semaphore in_flight_{WriteWindow::kMostBlocks};  // a piece takes its part of the window
   uint64_t bytes_written_ = 0;
 };
 

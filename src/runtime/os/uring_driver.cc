@@ -9,6 +9,12 @@ namespace millpond::os {
 
 namespace {
 
+bool is_unix(int fd) {
+  int domain = 0;
+  socklen_t size = sizeof domain;
+  return getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+}
+
 // Small messages arrive through one standing (multishot) receive, into the ring's buffers. A large
 // read withdraws it, so that the kernel fills the reader's own buffer; so does a full inbox.
 // Under strain, large transfers are left to the kernel's workers, which make the copies.
@@ -67,7 +73,8 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
         unsettled_ = kSmallReadsToSettle;
         const std::span<uint8_t> gap = inbox_.open_gap();
         io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
-        if (strain_.wants_help_with(gap.size())) entry->flags |= IOSQE_ASYNC;
+        // A unix socket holds about 200 KB, and its sender would wait for two wake-ups each time.
+        if (strain_.wants_help_with(gap.size()) && !is_unix_) entry->flags |= IOSQE_ASYNC;
         return;
       }
       if (unsettled_ > 0) {
@@ -95,6 +102,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
 
   Ring& ring_;
   const Strain& strain_;
+  const bool is_unix_ = is_unix(fd());
   Slot<&UringSocket::finish_send> sender_;
   Slot<&UringSocket::finish_receive> receiver_;
   Receive receive_ = Receive::kNone;

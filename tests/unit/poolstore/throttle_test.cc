@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/pool/write_window.h"
 #include "sim/world/world.h"
 
 namespace millpond::poolstore {
@@ -49,6 +50,23 @@ TEST_F(ThrottleTest, ASyncThatAGuestAwaitsComesSooner) {
   fill_log(100 * kMiB, 5);
   EXPECT_GT(throttle.sync_interval(true), 0ms);
   EXPECT_LT(throttle.sync_interval(true), throttle.sync_interval(false));
+}
+
+TEST(WriteWindow, FollowsTheSpeedOfTheDevice) {
+  WriteWindow window;
+  const auto after_writes_at = [&](uint64_t bytes_per_second) {
+    for (int i = 0; i < 100; ++i) {
+      const double bytes = static_cast<double>(window.blocks() * kBlockBytes);
+      window.note_write(window.blocks() / 2,
+                        from_seconds(bytes / static_cast<double>(bytes_per_second)));
+    }
+    return window.blocks();
+  };
+  EXPECT_EQ(after_writes_at(4 * kGiB), WriteWindow::kMostBlocks);
+  EXPECT_NEAR(after_writes_at(500 * kMiB), 384, 100);
+  EXPECT_EQ(after_writes_at(100 * kMiB), WriteWindow::kLeastBlocks);
+  for (int i = 0; i < 1000; ++i) window.note_write(8, 300us);
+  EXPECT_EQ(window.blocks(), WriteWindow::kLeastBlocks) << "small writes are quick on any device";
 }
 
 }  // namespace
