@@ -173,7 +173,13 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
 Task<> Reclaimer::audit_all(meta::Client meta) {
   std::vector<DiskId> disks;
   for (const auto& [id, disk] : index_.disks()) disks.push_back(id);
-  for (const auto piece : in_pieces(disks, meta::kMaxOperations)) co_await audit(meta, piece);
+  std::vector<Task<>> audits;
+  for (const auto piece : in_pieces(disks, meta::kMaxOperations)) {
+    audits.push_back(audit(meta, piece));
+  }
+  // The node serves nothing until this is done, and after a power cut each read is slow.
+  constexpr size_t kAuditsAtOnce = 16;
+  co_await run_all(env_, std::move(audits), kAuditsAtOnce);
 }
 
 Task<> Reclaimer::audit_stragglers(meta::Client meta) {
