@@ -18,6 +18,12 @@ bool is_served(const Context& context, const pb::Disk& disk) {
          !context.hosts.is_silent(owner->session());
 }
 
+// Whether it may stay where it is, if the operator names no host.
+bool is_well_placed(const Context& context, const pb::Disk& disk) {
+  const pb::Host* owner = context.roster.host(disk.owner());
+  return is_served(context, disk) && (owner == nullptr || !owner->draining());
+}
+
 // One name of an attach command.
 struct Wanted {
   std::string snapshot;
@@ -171,7 +177,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   const pb::Disk disk = (co_await reread(reader, seen)).record;
   std::string name = wanted.reached.empty() ? request.host() : wanted.reached;
   if (name.empty()) name = clients_host(context, disk);
-  if (name.empty() && is_served(context, disk)) name = disk.owner();
+  if (name.empty() && is_well_placed(context, disk)) name = disk.owner();
   if (name.empty()) name = std::exchange(wanted.planned, {});
   if (name.empty()) name = context.hosts.place({&disk, 1}).front();
   if (context.roster.host(name) == nullptr) {
@@ -214,7 +220,7 @@ Task<bool> plan(Context& context, std::vector<Wanted>& all) {
   std::vector<Wanted*> homeless;
   std::vector<pb::Disk> disks;
   for (Wanted& wanted : all) {
-    if (!wanted.seen || is_served(context, *wanted.seen)) continue;
+    if (!wanted.seen || is_well_placed(context, *wanted.seen)) continue;
     homeless.push_back(&wanted);
     disks.push_back(*wanted.seen);
   }

@@ -56,6 +56,7 @@ Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
+Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> resume_deletion(Context& context, pb::ResumeDeletionRequest request);
 Task<pb::CheckReport> check(Context& context, pb::CheckRequest request);

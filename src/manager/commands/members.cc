@@ -210,6 +210,18 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+Task<bool> try_mark_draining(Context& context, std::string name, bool draining) {
+  meta::Reader reader(context.meta);
+  auto host = co_await reader.get(meta::hosts() / name);
+  if (!host) throw no_such_member("host", name);
+  if (host->record.draining() == draining) co_return true;
+  host->record.set_draining(draining);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::hosts() / name, host->revision);
+  transaction.put(meta::hosts() / name, host->record);
+  co_return (co_await transaction.commit()).has_value();
+}
+
 Task<> fence_log(rpc::Network& network, pb::Node node, pb::Leap leap,
                  std::map<std::string, std::string>& unfenced) {
   Env& env = network.env();
@@ -296,6 +308,27 @@ Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request) {
   co_await until_settled(context);
   co_await converge(context, [&] { return try_remove_node(context, seen, request.force()); });
   co_return {};
+}
+
+Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
+  const std::string name =
+      (co_await resolve_member(context, request, "host", meta::hosts())).name();
+  co_await converge(context, [&] { return try_mark_draining(context, name, !request.cancel()); });
+  co_await context.roster.refresh(kOperatorPatience);
+  if (request.cancel()) co_return {};
+
+  meta::Reader reader(context.meta);
+  std::vector<meta::Key<pb::Disk>> keys;
+  for (const auto& ref : co_await reader.list(meta::owned_by(name))) {
+    keys.push_back(meta::disks() / ref.record.disk());
+  }
+  pb::DetachRequest detaching;
+  *detaching.mutable_intent() = request.intent();
+  detaching.mutable_intent()->set_revision(reader.revision());
+  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
+    if (disk && !disk->record.removed()) detaching.add_names(disk->record.name());
+  }
+  co_return co_await detach(context, std::move(detaching));
 }
 
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {

@@ -401,6 +401,7 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
     pb::HostStatus& host = *status.add_hosts();
     host.set_name(name);
     host.set_socket(record.socket());
+    host.set_draining(record.draining());
     host.set_address(record.address());
     host.set_up(context_.liveness.host_up(record.session()));
     add_totals(status, record.earlier());

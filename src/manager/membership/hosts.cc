@@ -150,7 +150,7 @@ std::vector<std::string> Hosts::place(std::span<const pb::Disk> disks) {
     const auto objection = [&](size_t candidate) {
       const pb::Host& host = *hosts[candidate];
       return 4 * loads[candidate]->failures + (host.session() == disk.owner_session() ? 2 : 0) +
-             (is_fading[candidate] ? 1 : 0);
+             (is_fading[candidate] || host.draining() ? 1 : 0);
     };
     if (!sharers.contains(image)) sharers[image] = rank(shares);
     const std::optional<size_t> sharer = least_loaded(sharers[image], load, shares, objection);

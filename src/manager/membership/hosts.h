@@ -36,8 +36,8 @@ class Hosts {
 
   // The name of a host for each disk, other than its owner. Hosts fill up to an even level, and
   // below it clones of one image go together, since they share a cache. A host that has just failed
-  // to take a disk, or is about to count as silent, is the last resort. Throws kUnavailable if
-  // there is none.
+  // to take a disk, is draining, or is about to count as silent, is the last resort. Throws
+  // kUnavailable if there is none.
   std::vector<std::string> place(std::span<const pb::Disk> disks);
 
   // Throws kUnavailable, with the reason, if an order to that host could not succeed.

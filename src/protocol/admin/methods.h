@@ -57,6 +57,8 @@ inline constexpr rpc::Method<pb::CheckRequest, pb::CheckReport> kCheck{0x0631};
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kDrainNode{0x0632};
 // Forgets a node for good. It must be drained, or else down.
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveNode{0x0633};
+// Marks a host as draining, and detaches its disks: there is an outcome for each.
+inline constexpr rpc::Method<pb::MemberRequest, pb::Outcomes> kDrainHost{0x0660};
 // Forgets a host that is down and owns no disks.
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x0634};
 // After a restore of the metadata: lets the cleaner delete whatever the restored records do not
