@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
+from test_upgrade import old, sizes  # noqa: F401
 
 
 def restore(cluster: Cluster, key: str, status: int = 0) -> str:
@@ -56,27 +57,28 @@ def test_the_recovery_key_puts_a_missing_or_wrong_master_key_right(cluster: Clus
         assert re.search(r"Max core file size +0 ", limits)
 
 
-def test_a_cluster_with_no_master_key_file_tells_of_its_recovery_key(cluster: Cluster) -> None:
-    """As one that an earlier release set up."""
-    cluster.down()
-    for name in ("etcd0", "node0", "node1", "node2"):
-        cluster.wipe(name)
-    for file in (cluster.dir / "master.key", *cluster.dir.glob("certs/*.founded")):
-        file.unlink()
-    cluster.config.write_text(re.sub("master_key_file.*\n", "", cluster.config.read_text()))
-    cluster.up()
-    data = os.urandom(MIB)
+def test_an_upgraded_cluster_gets_keys_and_tells_of_them(old: Cluster) -> None:  # noqa: F811
+    cluster, data, backup = old, os.urandom(MIB), old.dir / "backup"
     cluster.create("d", "1M")
-    cluster.write("d", 0, data)
+    cluster.cli("metadata", "backup", backup)
+    cluster.down()
+    cluster.program = MILLPOND
+    cluster.up()
     wait_until(lambda: "millpond key show" in problems(cluster), "the reminder")
     cluster.wait_for_health("ok")
     key = cluster.cli("key", "show").stdout
-    assert "millpond key show" not in problems(cluster)
+    wait_until(lambda: "millpond key show" not in problems(cluster), "the reminder going")
+    wait_for_keystore(cluster)
 
+    # The backup is older than the keys, and new certificates give another master key.
     cluster.down()
+    for member in cluster.processes("etcd"):
+        cluster.cli("metadata", "restore", backup, "--name", member)
     for file in cluster.dir.glob("certs/client.*"):
         file.unlink()
-    assert "millpond key restore" in cluster.refused("dev", "up", cluster.dir)
+    cluster.cli("dev", "up", cluster.dir, status=None)
+    wait_until(lambda: "millpond key restore" in problems(cluster), lambda: problems(cluster))
     restore(cluster, key)
-    cluster.wait_for_health("ok")
+    wait_until(lambda: "keystore" not in problems(cluster), lambda: problems(cluster))
+    cluster.write("d", 0, data)
     assert_same(cluster.read("d", host="host1"), data)

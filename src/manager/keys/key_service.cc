@@ -81,10 +81,10 @@ Task<> KeyService::run() {
 // The metadata may be older than the keystore, so the nodes are asked first. A host that asks for a
 // key has seen the level, which this manager may not know while another is away.
 Task<> KeyService::create() {
-  if (!was_asked_ && overview_.directory().view().level() < cluster::kRacksLevel) co_return;
+  const bool is_due = was_asked_ || overview_.directory().view().level() >= cluster::kRacksLevel;
   copies_.offer({});
   std::optional<std::string> keystore = copies_.commonest();
-  if (!keystore || (keystore->empty() && !*master_)) co_return;
+  if (!keystore || (keystore->empty() && !(is_due && *master_))) co_return;
   if (keystore->empty()) keystore = keys::first_keystore((*master_)->secret);
   co_await change_record([&](pb::KeystoreRecord& stored) {
     if (!stored.digest().empty()) return false;

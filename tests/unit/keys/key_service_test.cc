@@ -75,10 +75,9 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   pb::Cluster record() const {
     return cluster.store().records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).front();
   }
-  void put_record(const std::optional<pb::KeystoreRecord>& named) {
+  void forget_keystore() {
     pb::Cluster changed = record();
     changed.clear_keystore();
-    if (named) *changed.mutable_keystore() = *named;
     pb::CommitRequest request;
     request.add_puts()->set_key(meta::cluster_key().text);
     request.mutable_puts(0)->set_value(meta::encode_value(1, changed));
@@ -211,7 +210,7 @@ TEST_P(KeyServiceTest, AMasterKeyThatGoesIsReportedWhileItsManagerStillServes) {
 TEST_P(KeyServiceTest, MetadataOlderThanTheKeystoreDoesNotLetAWrongMasterKeyIn) {
   world.run_for(5s);
   cut_power();
-  put_record(std::nullopt);
+  forget_keystore();
   give_managers(kOtherMaster);
   nodes[0]->damaged = true;
   for (sim::Drive* file : nodes[0]->files()) file->wipe();
@@ -223,6 +222,14 @@ TEST_P(KeyServiceTest, MetadataOlderThanTheKeystoreDoesNotLetAWrongMasterKeyIn) 
   give_managers(master);
   world.run_for(3s);
   EXPECT_TRUE(gives_the_key(0));
+}
+
+TEST_P(KeyServiceTest, MetadataOlderThanTheKeystoreGetsItBackWhileAManagerIsAway) {
+  world.run_for(5s);
+  cut_power();
+  forget_keystore();
+  start({managers[0], nodes[0], nodes[1]});
+  EXPECT_EQ(record().keystore().digest(), record_of(keystore).digest());
 }
 
 TEST_P(KeyServiceTest, ManagersThatBeginWithDifferentMasterKeysGiveTheSameKeys) {
