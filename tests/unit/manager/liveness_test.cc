@@ -234,6 +234,17 @@ TEST_F(Failover, SpreadsADeadHostsDisksOnceItHasBeenSilentLongEnough) {
   for (const char* host : {"h1", "h2", "h3"}) EXPECT_NEAR(owned(host), 10, 2) << host;
 }
 
+class FailoverOfMany : public Site {};
+
+TEST_F(FailoverOfMany, IsNotHeldUpByThousandsOfDisksThatAreStuck) {
+  start(1, 3, 2);
+  desktops(2100, "h0");
+  for (const pb::Disk& each : records(meta::disks())) stuck.insert(each.id());
+  process("h0").cut_power();
+  world.run_for(5s);
+  EXPECT_EQ(owned("h0"), 0);
+}
+
 TEST_F(Failover, GivesNoDiskToAHostThatDiedAMomentLater) {
   process("h0").cut_power();
   world.run_for(400ms);

@@ -181,6 +181,7 @@ Task<pb::Done> Site::change_owner(Host& host, DiskId id, std::optional<SessionId
   if (to_here) transaction.put(meta::owned_by(disk.owner()) / id, ref);
   if (!co_await transaction.commit()) throw Error(Code::kStale, "it has moved");
   host.report.set_disks(host.report.disks() + (to_here ? 1 : -1));
+  if (stuck.contains(id)) co_await host.process->env().sleep(1h);
   if (to_here && id == poison) world.after(100ms, [&host] { host.process->kill(); });
   co_return {};
 }

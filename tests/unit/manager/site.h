@@ -90,6 +90,7 @@ class Site : public testing::Test {
   std::map<std::string, Host> hosts;
   std::map<std::string, std::string> domains;  // by name; otherwise each node is its own
   std::set<DiskId> in_use;                     // a detach is refused
+  std::set<DiskId> stuck;                      // its takeover never ends
   DiskId poison = 0;                           // kills the host that takes it
 
  private:
