@@ -91,7 +91,7 @@ class Model {
       disks_[disk].push_back(id);
       for (const uint32_t block : blocks.first(count))
         --segments_[std::exchange(homes_[block], id)].live;
-      written_ += footprint(count);
+      written_ += footprint({.blocks = count});
       blocks = blocks.subspan(count);
     }
   }
@@ -109,7 +109,7 @@ class Model {
                                             segment.live,
                                             now_ - segment.born,
                                             segment.survivors});
-        used += footprint(blocks);
+        used += footprint({.blocks = blocks});
       }
     }
     const uint64_t limit =

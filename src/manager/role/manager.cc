@@ -129,6 +129,7 @@ class Manager {
                                        std::ref(askers_), std::ref(notaries_), command));
   }
   uint64_t logged_bytes() const;
+  bool has_data_to_convert();
   void add_routes();
 
   Task<pb::CommitReply> commit(pb::CommitRequest request);
@@ -196,7 +197,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                {.is_mine = [this](LayerId layer) { return leads(layer); },
                 .images = {.list = [this] { return librarian_.layers(); },
                            .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
-                           .quiet_time = options.repair_delay}}),
+                           .quiet_time = options.repair_delay},
+                .has_data_to_convert = std::bind_front(&Manager::has_data_to_convert, this)}),
       context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
                roster_,   liveness_,
                overview_, hosts_,
@@ -259,6 +261,14 @@ uint64_t Manager::logged_bytes() const {
     if (const auto* log = liveness_.log(node.boot())) bytes += log->report.device_written_bytes();
   }
   return bytes;
+}
+
+bool Manager::has_data_to_convert() {
+  return overview_.directory().view().level() >= cluster::kRacksLevel &&
+         std::ranges::any_of(roster_.records().nodes, [this](const pb::Node& node) {
+           const auto* pool = liveness_.pool(node.boot());
+           return pool != nullptr && pool->report.unencrypted_bytes() > 0;
+         });
 }
 
 void Manager::add_routes() {

@@ -1,6 +1,7 @@
 // How a node's log lies on its device. docs/formats/log.md gives the reasons.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -50,6 +51,8 @@ struct Entry {
 
   // Records count from 1. Every version takes a record 0 for one that has been destaged.
   bool is_mark() const { return seq == 0; }
+  // Whether it has, or had, a guest's bytes unencrypted.
+  bool is_plain() const { return !zero && !pointer && !pieces; }
   uint64_t position() const { return sector * kSectorBytes; }
   uint64_t guest_bytes() const { return zero || lost ? 0 : pointer ? log::kPointerBytes : length; }
   // As they are stored.
@@ -81,6 +84,10 @@ struct Listing {
   }
 };
 static_assert(sizeof(Listing) == 56);
+
+inline bool any_plain(std::span<const Listing> listings) {
+  return std::ranges::any_of(listings, &Entry::is_plain, &Listing::entry);
+}
 
 // Starts every batch, and ends every summary.
 struct Header {

@@ -10,6 +10,7 @@
 #include "node/log/reclaimer.h"
 #include "node/log/sessions.h"
 #include "node/log/suspects.h"
+#include "node/log/wiper.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
@@ -48,6 +49,7 @@ class Service::State {
     const uint64_t superblocks = co_await storage_->device.audit();
     co_return superblocks + co_await auditor_.audit();
   }
+  Task<> keep_wiped() { return wiper_.run(); }
   Task<> catch_up(meta::Client meta);
   Task<> fence_before(uint32_t leap, meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
@@ -82,6 +84,7 @@ class Service::State {
   Compactor compactor_;
   Auditor auditor_;
   Suspects suspects_;
+  Wiper wiper_;
   rpc::Router router_;
   Remote<Lender>::Home lending_;
 };
@@ -106,6 +109,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
       suspects_(env_, writer_, options_.node, options_.boot),
+      wiper_(env_, storage_->device, storage_->space, writer_),
       lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
@@ -280,6 +284,7 @@ pb::LogReport Service::State::report() {
   report.set_failure(failure());
   *report.mutable_drive() = vitals();
   report.set_damaged(writer_.damaged());
+  report.set_unwiped(!wiper_.is_done());
   const Time now = env_.now();
   report.set_debt_bytes(debt_.bytes_to_report(now));
   const uint64_t share = grant(now).share;
@@ -347,6 +352,7 @@ Service::~Service() = default;
 
 pb::LogReport Service::report() { return state_->report(); }
 Task<uint64_t> Service::audit() { return state_->audit(); }
+Task<> Service::keep_wiped() { return state_->keep_wiped(); }
 Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
 Task<> Service::fence_before(uint32_t leap, meta::Client meta) {
   return state_->fence_before(leap, meta);

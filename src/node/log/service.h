@@ -43,6 +43,9 @@ class Service {
   // Mends what only a start would read, and returns how much was bad.
   Task<uint64_t> audit();
 
+  // Until cancelled: see node/log/wiper.h.
+  Task<> keep_wiped();
+
   // Serves until cancelled. Appends, leases, surveys and fetches do not depend on `meta`.
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
 

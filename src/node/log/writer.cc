@@ -39,6 +39,7 @@ Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered s
       began_blank_(start.blank),
       report_(std::move(report)),
       tasks_(env) {
+  if (any_plain(head_.listings)) note_plain(head_.chunk);
   tasks_.spawn(write_batches());
   tasks_.spawn(vouch_when_quiet());
   tasks_.spawn(prepare_chunks());
@@ -159,6 +160,14 @@ Writer::Batch Writer::take_batch() {
   return batch;
 }
 
+std::optional<ChunkId> Writer::next_free() const {
+  for (const ChunkId id : plain_chunks_) {
+    const Space::Chunk& chunk = space_.chunk(id);
+    if (!chunk.held && chunk.live_bytes == 0 && chunk.pins == 0) return id;
+  }
+  return space_.first_free();
+}
+
 // A chunk is closed by the same write as its last records, so a nearly full one is closed early.
 std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
   const bool nearly_full =
@@ -167,7 +176,7 @@ std::optional<ChunkId> Writer::choose_next(const Batch& batch) const {
   const bool is_asked = to_close_ == head_.generation && failure_.empty();
   const bool closes =
       batch.overflows || ((nearly_full || is_asked) && space_.allows(Claim::kOrdinary, 1));
-  return closes ? space_.first_free() : std::nullopt;
+  return closes ? next_free() : std::nullopt;
 }
 
 // Gives the batch its place at the head.
@@ -196,6 +205,7 @@ Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
   window.put_batch(header, batch.placed, data);
   head_.listings.insert(head_.listings.end(), batch.placed.begin(), batch.placed.end());
   head_.position = batch_end;
+  if (any_plain(batch.placed)) note_plain(head_.chunk);
   if (next) {
     window.put_summary(header, head_.listings, batch_end);
     space_.open(*next, head_.generation + 1);
@@ -239,6 +249,7 @@ Task<> Writer::await_all_landed() {
 }
 
 void Writer::move_to(ChunkId next) {
+  if (!any_plain(head_.listings)) plain_chunks_.erase(head_.chunk);
   space_.close(head_.chunk);
   head_ = {next, head_.generation + 1, device_.layout().start_of(next), {}};
 }

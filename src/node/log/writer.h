@@ -61,6 +61,11 @@ class Writer {
   }
   // Goes on in another chunk if it can, so that a start will read this one by its summary.
   Task<> close_head();
+  // The chunks that may hold plain records, be they released. Those that are free are used first,
+  // and a chunk that is closed has been written over from end to end.
+  const absl::btree_set<ChunkId>& plain_chunks() const { return plain_chunks_; }
+  void note_plain(ChunkId chunk) { plain_chunks_.insert(chunk); }
+  std::optional<ChunkId> next_free() const;
   // Empty while the device works.
   const std::string& failure() const { return failure_; }
 
@@ -117,6 +122,7 @@ class Writer {
   Index& index_;
   Head head_;
   std::deque<uint64_t> in_flight_;  // the position of each batch that has not landed
+  absl::btree_set<ChunkId> plain_chunks_;
   bool damaged_;
   const bool began_blank_;
   bool is_vouched_for_ = false;  // a batch says that every record before it is durable

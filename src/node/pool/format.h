@@ -10,14 +10,15 @@
 
 namespace millpond::poolstore {
 
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint16_t kFormatVersion = 4;
 // A pool has this one until its first packed segment, so that an upgrade can be taken back.
-inline constexpr uint32_t kPlainVersion = 3;
+inline constexpr uint16_t kPlainVersion = 3;
 inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
 
 struct Superblock {
   std::array<char, 16> magic{"millpond pool"};
-  uint32_t version = kPlainVersion;
+  uint16_t version = kPlainVersion;
+  uint16_t is_wiped = 0;  // 1, from version 4, if no guest's bytes are anywhere in it unencrypted
   uint32_t checksum = 0;  // of the whole, with this field zero, but for a salt of zero
   NodeId node = 0;
   uint64_t cluster = 0;  // zero until the node first joins one

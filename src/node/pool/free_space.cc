@@ -47,6 +47,14 @@ bool FreeSpace::contains(Run run) const {
   return next != by_start_.begin() && run.end() <= std::prev(next)->first + std::prev(next)->second;
 }
 
+Run FreeSpace::first_from(uint64_t block) const {
+  auto found = by_start_.upper_bound(block);
+  if (contains({block, 1})) --found;
+  if (found == by_start_.end()) return {};
+  const uint64_t first = std::max(block, found->first);
+  return {first, found->first + found->second - first};
+}
+
 void FreeSpace::remove(Run run) {
   CHECK(contains(run));
   const auto found = std::prev(by_start_.upper_bound(run.first));
@@ -62,6 +70,17 @@ Run FreeSpace::take(uint64_t count) {
   const Run run{by_length_.lower_bound({count, 0})->second, count};
   remove(run);
   return run;
+}
+
+std::pair<FreeSpace*, Run> Allocator::first_from(uint64_t block, uint64_t most) {
+  std::pair<FreeSpace*, Run> best{nullptr, {UINT64_MAX, 0}};
+  for (FreeSpace* space : {&warm, &cold, &held}) {
+    const Run run = space->first_from(block);
+    if (run.count > 0 && run.first < best.second.first) {
+      best = {space, {run.first, std::min(run.count, most)}};
+    }
+  }
+  return best;
 }
 
 Runs Allocator::allocate(uint64_t count, bool avoid_cold) {

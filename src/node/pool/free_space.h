@@ -16,6 +16,8 @@ class FreeSpace {
 
   void add(Run run);
   bool contains(Run run) const;
+  // The first free blocks from `block` on. Their count is zero if there are none.
+  Run first_from(uint64_t block) const;
   // `run` must be contained.
   void remove(Run run);
 
@@ -38,6 +40,8 @@ struct Allocator {
 
   // Never fails if there are `count` free blocks, however scattered.
   Runs allocate(uint64_t count, bool avoid_cold = false);
+  // The first free blocks from `block` on, `most` at most, and where they are. Null if none are.
+  std::pair<FreeSpace*, Run> first_from(uint64_t block, uint64_t most);
 
   FreeSpace warm;
   FreeSpace cold;

@@ -213,12 +213,15 @@ Task<pool::SealedRun> read_packed(Env& env, Files files, const Location& locatio
   std::vector<Spot> spots;
   spots.reserve(count);
   for (uint32_t i = 0; i < count; ++i) {
-    uint8_t* to = run.data.mutable_data() + run.start(i);
-    for (const auto [position, length, is_own] : find(i)) {
-      if (length > 0) spots.push_back({is_own != 0, position + is_own * data_at, length, to});
-      to += length;
+    size_t at = run.start(i);
+    for (const Stretch& stretch : find(i)) {
+      if (stretch.length == 0) continue;
+      const uint64_t position = stretch.position + (stretch.is_own ? data_at : 0);
+      spots.push_back(
+          {stretch.is_own != 0, position, stretch.length, run.data.mutable_data() + at});
+      at += stretch.length;
     }
-    std::fill(to, run.data.mutable_data() + run.start(i + 1), 0);
+    std::fill_n(run.data.mutable_data() + at, run.start(i + 1) - at, 0);
   }
   co_await gather_spots(env, files, location.runs, std::move(spots), failed);
   co_return run;

@@ -214,13 +214,17 @@ Task<> Store::put(NewSegment segment) {
   co_await done.get();
 }
 
-// It keeps out a program that cannot read packed segments.
-Task<> Store::raise_format() {
+// The version keeps out a program that cannot read packed segments.
+Task<> Store::update_superblock(bool raises_version) {
   const Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
-  Superblock raised = superblock_;
-  if (std::exchange(raised.version, kFormatVersion) == kFormatVersion) co_return;
-  co_await write_superblock(*file_, raised, keystore_);
-  superblock_ = raised;
+  Superblock wanted = superblock_;
+  if (raises_version) wanted.version = kFormatVersion;
+  wanted.is_wiped = wanted.version == kFormatVersion && is_wiped_ ? 1 : 0;
+  if (wanted.version == superblock_.version && wanted.is_wiped == superblock_.is_wiped) co_return;
+  // A write that fails may still land.
+  superblock_.is_wiped |= superblock_.version == kFormatVersion ? wanted.is_wiped : 0;
+  co_await write_superblock(*file_, wanted, keystore_);
+  superblock_ = wanted;
 }
 
 // Gives the slots for the segment's entries, once its data is durable.
@@ -228,11 +232,15 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
     if (segment.has_holes() || has_lost_sectors(segment.blocks)) co_await mark_flaw(segment.name);
-    if (superblock_.version < kFormatVersion && is_packed(segment.form())) co_await raise_format();
+    const bool is_plain = segment.has_plain_data();
+    const bool is_first = superblock_.version < kFormatVersion && is_packed(segment.form());
+    if (is_plain) note_plain(segment.name, {static_cast<uint16_t>(segment.counted())});
+    if (is_plain || is_first) co_await update_superblock(is_first);
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
     co_await device_.write(runs, segment.image(), segment.is_upkeep);
   } catch (const Error& error) {
     probe("poolstore.write_error");
+    ++wipes_spoiled_;
     for (const Slot slot : slots) index_.release(slot);
     if (error.code() != Code::kNoSpace && !std::exchange(writing_again_, true)) {
       tasks_.spawn(write_again(runs, segment.image()));
@@ -307,7 +315,10 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     spare(segment.pins);
     done.fail(error);
   }
-  if (!catalog_.contains(segment.name)) forget_flaw(segment.name);
+  if (!catalog_.contains(segment.name)) {
+    forget_flaw(segment.name);
+    forget_plain(segment.name);
+  }
   if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
   if (segment.is_awaited) --awaited_;
   reserved_blocks_ -= reserved;
@@ -355,6 +366,7 @@ Task<> Store::erase_now(const std::vector<Name>& names) {
     if (!catalog_.contains(name)) continue;
     segments.push_back(take_from_catalog(name));
     forget_flaw(name);
+    forget_plain(name);
   }
   if (!segments.empty()) co_await remove(segments).get();
 }
@@ -423,6 +435,8 @@ Task<> Store::return_idle_space() {
     least_warm_blocks_ = space_.warm.blocks();
     co_await env_.sleep(kIdleSpacePeriod);
     while (least_warm_blocks_ > 0 && failure_.empty() && !is_confined()) {
+      Semaphore::Permit alone = co_await free_space_at_rest_.acquire();
+      if (least_warm_blocks_ == 0) break;
       const Run run = space_.warm.take(std::min(least_warm_blocks_, kDiscardBlocks));
       least_warm_blocks_ -= run.count;
       discarding_blocks_ = run.count;
@@ -431,6 +445,7 @@ Task<> Store::return_idle_space() {
       co_await attempt(file_->discard(run.first * kBlockBytes, run.count * kBlockBytes));
       space_.cold.add(run);
       discarding_blocks_ = 0;
+      alone = {};
       // The file takes no other request during a discard.
       co_await env_.sleep(1ms + 100 * (env_.now() - start));
     }

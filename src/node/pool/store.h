@@ -113,6 +113,13 @@ class Store {
   // bad, and returns how much was. Throws kIo.
   Task<uint64_t> audit();
 
+  // Of segments that have plain blocks of guests, or may have.
+  uint64_t unencrypted_bytes() const { return plain_blocks_ * kBlockBytes; }
+  // Whether it has none, even in its free space.
+  bool is_wiped() const { return is_wiped_; }
+  // Until cancelled. It would be in vain while hosts still send plain blocks.
+  Task<> keep_wiped();
+
   uint64_t used_bytes() const;
   // No more than the file has already and its file system can give it.
   uint64_t capacity_bytes() const;
@@ -128,6 +135,11 @@ class Store {
   struct Taken {
     Slots slots;
     Pins pins = {};
+  };
+
+  struct Plain {
+    uint16_t blocks = 0;
+    bool may_be_pages = false;
   };
 
   Store(Env& env, std::string path, std::unique_ptr<File> file, const Superblock& superblock,
@@ -146,7 +158,7 @@ class Store {
   uint64_t counted_for(const Slots& slots) const;
   pool::StoredSegment describe(const Slots& slots) const;
   void add_to_catalog(Slots slots, uint64_t reserved_blocks = 0, Pins pins = {});
-  Task<> raise_format();
+  Task<> update_superblock(bool raises_version);
   void spare(Pins& pins);
   Taken take_from_catalog(const Name& name);
   Task<> erase_now(const std::vector<Name>& names);
@@ -164,6 +176,13 @@ class Store {
   Task<> return_idle_space();
   Task<> keep_spare_space();
   Task<> hold_more(uint64_t blocks);
+
+  void note_plain(const Name& name, Plain plain);
+  void forget_plain(const Name& name);
+  void find_plain();
+  Task<> rule_out_pages();
+  Task<> zero_out(Run run);
+  Task<> wipe_free_space(uint64_t spoiled);
 
   uint64_t data_blocks() const;
   bool is_confined() const {
@@ -207,8 +226,14 @@ class Store {
 
   Time file_system_full_until_ = Time::min();
   uint64_t least_warm_blocks_ = 0;  // in the present period
-  uint64_t discarding_blocks_ = 0;
+  uint64_t discarding_blocks_ = 0;  // or being wiped
+  Semaphore free_space_at_rest_;    // held for either
   Condition space_freed_;
+
+  absl::btree_map<Name, Plain> plain_;
+  uint64_t plain_blocks_ = 0;
+  uint64_t wipes_spoiled_ = 0;  // counts what may leave plain bytes where a wipe has been
+  bool is_wiped_ = false;
   TaskGroup tasks_;
 };
 

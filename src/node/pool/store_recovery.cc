@@ -87,6 +87,7 @@ Task<> Store::recover() {
   for (const Slot slot : marks) {
     if (!adopt_mark(slot)) abandoned.push_back(slot);
   }
+  find_plain();
   if (!failure_.empty()) co_return;
   knows_all_segments_ = true;
 

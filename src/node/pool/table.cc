@@ -74,6 +74,12 @@ bool NewSegment::has_plain_blocks() const {
   return !std::ranges::all_of(blocks, pool::is_packed, &pool::SealedBlock::data);
 }
 
+bool NewSegment::has_plain_data() const {
+  return !places.empty() || std::ranges::any_of(blocks, [](const pool::SealedBlock& block) {
+    return !pool::is_packed(block.data) && block.seal.tag() < pool::kPageTag;
+  });
+}
+
 uint64_t NewSegment::stored() const {
   const Form kind = form();
   if (is_packed(kind)) return packed_blocks(kind, count(), own_bytes(*this));

@@ -53,7 +53,7 @@ constexpr uint32_t places_per_slot(Form form) { return form == Form::kScattered 
 
 // A scattered segment has at most a pin for each slot.
 constexpr uint64_t table_bytes(Form form, uint32_t blocks) {
-  if (form == Form::kPacked) return blocks * (sizeof(pool::Seal) + sizeof(uint32_t));
+  if (form == Form::kPacked) return blocks * pool::kPackedSlotBytes;
   const uint64_t slot_bytes =
       sizeof(pool::Seal) + places_per_slot(form) * sizeof(Place) + sizeof(Pins::value_type);
   return is_scattered(form) ? blocks * slot_bytes + 8 : seal_blocks(blocks) * kBlockBytes;
@@ -85,6 +85,8 @@ struct NewSegment {
   Form form() const;
   bool has_holes() const { return places.empty() && logged.empty() && !is_complete(blocks); }
   bool has_plain_blocks() const;
+  // Of guests, and not pages of maps.
+  bool has_plain_data() const;
   // The size of its image, in blocks.
   uint64_t stored() const;
   // The same, with room to settle it.

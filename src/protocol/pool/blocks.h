@@ -1,6 +1,7 @@
 // The pool as maps and disks see it: immutable segments of tagged, checksummed blocks.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <optional>
 #include <tuple>
@@ -19,6 +20,7 @@ inline constexpr uint32_t kMaxSegmentBlocks = 1024;
 // key can look inside.
 inline constexpr uint64_t kMostStoredBytes = 4224;
 constexpr bool is_stored_size(uint64_t bytes) { return bytes > 0 && bytes <= kMostStoredBytes; }
+inline constexpr uint64_t kPackedSlotBytes = 16;  // in the table of a segment that has one
 inline bool is_packed(ByteSpan block) { return block.size() != kBlockBytes; }
 
 // Marks the term of a segment that only a pointer in the log may name: see host/disk/straight.h.
@@ -93,6 +95,16 @@ inline uint64_t stored_bytes(const std::vector<Block>& blocks) {
   uint64_t bytes = 0;
   for (const Block& block : blocks) bytes += block.data.size();
   return bytes;
+}
+
+// As the nodes will list it.
+inline StoredSegment segment_of(Address first, const std::vector<Block>& blocks) {
+  StoredSegment segment{first.segment, first.group, static_cast<uint32_t>(blocks.size())};
+  if (std::ranges::none_of(blocks, is_packed, &Block::data)) return segment;
+  segment.packed_size =
+      ceil_div(blocks.size() * kPackedSlotBytes + stored_bytes(blocks), kBlockBytes);
+  segment.is_mixed = !std::ranges::all_of(blocks, is_packed, &Block::data);
+  return segment;
 }
 
 // Who is waiting for a transfer.

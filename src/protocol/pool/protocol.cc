@@ -102,7 +102,7 @@ std::string encode_segments(std::span<const StoredSegment> segments) {
 std::vector<StoredSegment> decode_segments(const std::string& bytes) {
   std::vector<StoredSegment> segments = load_all<StoredSegment>(bytes_in(bytes));
   for (const StoredSegment& segment : segments) {
-    if (segment.blocks > kMaxSegmentBlocks) {
+    if (segment.blocks > kMaxSegmentBlocks || (segment.blocks == 0 && segment.packed_size != 0)) {
       throw Error(Code::kDamaged, "a list of segments is malformed");
     }
   }

@@ -75,6 +75,10 @@ SealedBlocks split_run(const SealedRun& run);
 Seal seal_of(Address address, uint64_t tag, ByteSpan data);
 // The same seal, from the checksum of the block alone and its size.
 Seal seal_of(Address address, uint64_t tag, uint32_t data_checksum, size_t bytes = kBlockBytes);
+// The other way: the checksum of the block for which `seal` was made.
+inline uint32_t checksum_under(Address address, Seal seal, size_t bytes) {
+  return seal.checksum ^ seal_of(address, seal.tag(), 0U, bytes).checksum;
+}
 bool is_intact(Address address, Seal seal, ByteSpan data);
 inline bool is_intact(Address address, const SealedBlock& block) {
   return is_intact(address, block.seal, block.data);

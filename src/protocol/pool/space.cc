@@ -13,7 +13,8 @@ uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose) {
 }
 
 uint64_t overfill_limit(uint64_t capacity_bytes, Purpose purpose) {
-  constexpr uint64_t kOneVictim = (kMaxSegmentBlocks + 8) * kBlockBytes;
+  constexpr uint64_t kOneVictim =
+      kMaxSegmentBlocks * (kMostStoredBytes + kPackedSlotBytes) + 5 * kBlockBytes;
   const uint64_t limit = fill_limit(capacity_bytes, purpose);
   if (purpose == Purpose::kGuest) return limit;
   const uint64_t reserve = capacity_bytes - limit;

@@ -7,7 +7,7 @@ uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time no
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
-    if (known == stock_.end()) fresh += segment.blocks;
+    if (known == stock_.end()) fresh += size_of(segment, segment.blocks);
     stock.emplace_hint(stock.end(), segment,
                        known == stock_.end() ? Origin{.time = now} : known->second);
   }
@@ -30,7 +30,9 @@ std::optional<uint64_t> Account::drift(const Census::Layer& layer) const {
   return believed - std::min(believed, layer.record.data_blocks() + page_blocks());
 }
 
-void Account::record_scan(const Census::Layer& layer, Tally tally) {
+void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
+  first_scanned_ = std::min(first_scanned_, now);
+  next_search_ = now + std::min<Duration>(now - first_scanned_, 1h);
   scan_ = {layer.record, layer.revision, std::move(tally)};
 }
 
@@ -68,6 +70,31 @@ bool Account::has_many_small() const {
   const auto is_small = [this](const auto& entry) { return live_in(entry.first) < kSmallBlocks; };
   return std::ssize(stock_) >= kMergeCountWhenBusy &&
          std::ranges::count_if(stock_, is_small) >= kMergeCountWhenBusy;
+}
+
+Sample Account::believed_live() const {
+  Sample sample;
+  for (const auto& [segment, origin] : stock_) sample.add(segment, live_in(segment));
+  return sample;
+}
+
+bool Account::is_unconverted(const pool::StoredSegment& segment) const {
+  if (!scan_ || !segment.has_plain_blocks()) return false;
+  const auto use = scan_->tally.segments.find(segment.id);
+  return use != scan_->tally.segments.end() && use->second.has_data;
+}
+
+bool Account::has_unconverted() const {
+  return std::ranges::any_of(stock_,
+                             [this](const auto& entry) { return is_unconverted(entry.first); });
+}
+
+bool Account::wants_search(const Census::Layer& layer, Time now) const {
+  return now >= next_search_ && std::ranges::any_of(stock_, [&](const auto& entry) {
+           const pool::StoredSegment& segment = entry.first;
+           return segment.has_plain_blocks() && is_settled(layer.record, segment.id) &&
+                  !(scan_ && is_settled(scan_->record, segment.id));
+         });
 }
 
 Holding Account::holding(const Census::Layer& layer, Time now) const {

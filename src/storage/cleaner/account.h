@@ -12,13 +12,13 @@ namespace millpond::cleaner {
 // One layer's segments, with those of the layers that it has absorbed.
 class Account {
  public:
-  // Returns the blocks in segments that were not there before.
+  // Returns the size of the segments that were not there before.
   uint64_t restock(std::span<const pool::StoredSegment> segments, Time now);
 
   // How many blocks have died since the last scan, by the layer's count. Nothing if the layer is as
   // it was scanned.
   std::optional<uint64_t> drift(const Census::Layer& layer) const;
-  void record_scan(const Census::Layer& layer, Tally tally);
+  void record_scan(const Census::Layer& layer, Tally tally, Time now);
 
   // Forgets the segments that the last scan proves dead, and returns them.
   std::vector<pool::StoredSegment> take_dead();
@@ -27,6 +27,14 @@ class Account {
   // Whether a segment has been waiting for its commit since before `time`.
   bool has_unsettled(const Census::Layer& layer, Time time) const;
   bool has_many_small() const;
+  // What the last scan found live, and all that has come since.
+  Sample believed_live() const;
+
+  // Whether the last scan found guests' data in a segment that has plain blocks.
+  bool is_unconverted(const pool::StoredSegment& segment) const;
+  bool has_unconverted() const;
+  // Whether to scan in search of those. Pages of maps are plain too, so the gaps grow.
+  bool wants_search(const Census::Layer& layer, Time now) const;
 
   // The settled segments that can be moved. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;
@@ -54,6 +62,8 @@ class Account {
 
   absl::btree_map<pool::StoredSegment, Origin> stock_;
   std::optional<Scan> scan_;
+  Time first_scanned_ = kNever;
+  Time next_search_ = Time::min();
 };
 
 }  // namespace millpond::cleaner

@@ -38,6 +38,7 @@ struct Cleaner::State {
       : env(network.env()),
         directory(cluster),
         is_mine(options.is_mine),
+        has_data_to_convert(options.has_data_to_convert),
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
@@ -52,7 +53,9 @@ struct Cleaner::State {
   Task<bool> round() {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
-    if (reader.revision() != revision || collector.has_surplus() ||
+    const bool converts = has_data_to_convert();
+    collector.set_converting(converts);
+    if (reader.revision() != revision || converts || collector.has_surplus() ||
         collector.has_images_to_move()) {
       last_change = env.now();
     }
@@ -103,6 +106,7 @@ struct Cleaner::State {
   Env& env;
   cluster::Directory& directory;
   std::function<bool(LayerId)> is_mine;
+  std::function<bool()> has_data_to_convert;
   pool::Client pool;
   map::PageCache pages;
   Tools tools;

@@ -24,6 +24,8 @@ struct Options {
   std::function<bool(LayerId)> is_mine;
   uint64_t page_cache_bytes = 256 * kMiB;
   ImageOptions images = {};
+  // Whether every machine reads packed blocks, and some node still has plain ones of guests.
+  std::function<bool()> has_data_to_convert = [] { return false; };
 };
 
 // What a fault means to a disk or a snapshot.

@@ -44,6 +44,9 @@ constexpr size_t kSmallOrdersPerLarge = 16;
 constexpr uint64_t kMostSurplusBytes = 4 * kGiB;
 constexpr uint64_t kMostSurplusBytesWhenBusy = kMaxOrderBlocks * kBlockBytes;
 constexpr uint64_t kMostMisplacedBytes = 256 * kMiB;
+// Plain blocks are converted this many to a round or, while guests write, an order a second.
+constexpr uint64_t kMostConvertedBlocks = 16 * kMaxOrderBlocks;
+constexpr Duration kBusyConversionInterval = 1s;
 
 using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
 
@@ -89,7 +92,7 @@ size_t add_victims(std::span<const Candidate> victims, uint64_t most_live, pb::C
   size_t count = 0;
   for (uint64_t live = 0, read = 0; count < std::min(victims.size(), kMaxOrderVictims); ++count) {
     const Candidate& victim = victims[count];
-    live += victim.live;
+    live += victim.most_size();
     read += victim.segment.blocks;
     if (count > 0 && (live > most_live || read > 2 * kMaxOrderBlocks)) break;
     *(victim.survivors ? order.add_cold_victims() : order.add_victims()) =
@@ -181,6 +184,7 @@ void Collector::notice_new_split(const Census& census) {
 uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id) {
   drifts_.erase(id);
   pressing_.erase(id);
+  unconverted_.erase(id);
   const Census::Layer* layer = census.find(id);
   const bool in_use = layer != nullptr && layer->in_use;
   const bool mine = in_use && is_mine_(id);
@@ -196,10 +200,12 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
   }
 
   uint64_t stored = 0;
+  Sample sample;
   uint64_t editions = 1;
   const Shelves shelves = shelves_of(stock, layer->record);
   for (const Stock::Shelf* shelf : shelves) {
     stored += shelf->footprint;
+    sample = {sample.slots + shelf->contents.slots, sample.size + shelf->contents.size};
     editions = mix(editions, shelf->edition);
   }
   images_.count(layer->record, shelves, mine);
@@ -211,6 +217,8 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
       fresh = account.restock(segments_on(shelves), tools_.meta.env.now());
     }
     live += account.page_blocks();
+    sample = account.believed_live();
+    if (account.has_unconverted()) unconverted_.insert(id);
     if (const std::optional<uint64_t> drift = account.drift(*layer)) drifts_[id] = *drift;
     reviewed_.insert(id);
     untidy_.insert(id);
@@ -219,6 +227,7 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
       pressing_.insert(id);
     }
   }
+  live = sample.size_of(live);
   const uint64_t garbage = stored - std::min(stored, live);
   set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
   return fresh;
@@ -255,7 +264,8 @@ Task<> Collector::scan_layers(Round& round) {
     if (tools_.pages.tired(8)) co_await tools_.pages.rest();
     const bool wanted = round.space.idle || round.space.overdrawn ||
                         drift > layer.record.data_blocks() / divisor ||
-                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed);
+                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
+                        (converts_ && accounts_.at(id).wants_search(layer, env.now()));
     if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
   }
   std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
@@ -276,7 +286,7 @@ Task<> Collector::scan_layers(Round& round) {
     if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
   }
   uint64_t freed = 0;
-  for (const pool::StoredSegment& segment : dead) freed += footprint(segment.blocks);
+  for (const pool::StoredSegment& segment : dead) freed += footprint(segment);
   freed = std::min(freed, round.own_garbage);
   round.own_garbage -= freed;
   round.space.garbage -= freed;
@@ -295,7 +305,7 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
       env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
   if (tally) {
     const LayerId id = layer.record.id();
-    accounts_.at(id).record_scan(layer, std::move(*tally));
+    accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
     for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
   } else {
     rest(layer.record.id(), tally.error(), began);
@@ -316,7 +326,7 @@ Task<> Collector::clean_layers(Round& round) {
   std::vector<Holding> work = co_await choose_work(
       round.census, goal, Gaps(directory_.view(), leeway_.of_each_node(), share));
   co_await add_surplus(round.census, goal, work);
-  add_misplaced(round.census, work);
+  add_unconverted(round, add_misplaced(round.census, work), work);
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
@@ -399,10 +409,14 @@ Task<> Collector::add_surplus(const Census& census, Goal goal, std::vector<Holdi
   }
 }
 
-// Likewise. It takes no more than one round can move.
-void Collector::add_misplaced(const Census& census, std::vector<Holding>& work) {
+// Likewise. It takes no more than one round can move. Returns whether images may move now.
+bool Collector::add_misplaced(const Census& census, std::vector<Holding>& work) {
   const std::vector<LayerId> due = images_.due(surplus_.for_images);
-  uint64_t left = std::min({images_.allowance(!due.empty()), surplus_.room, kMostMisplacedBytes});
+  const bool converts_image = converts_ && std::ranges::any_of(unconverted_, [this](LayerId id) {
+                                return images_.is_of_image(id);
+                              });
+  const uint64_t allowance = images_.allowance(!due.empty() || converts_image);
+  uint64_t left = std::min({allowance, surplus_.room, kMostMisplacedBytes});
   uint64_t left_for_images = surplus_.for_images.at_once;
   for (const LayerId id : due) {
     const Census::Layer& layer = *census.find(id);
@@ -411,7 +425,7 @@ void Collector::add_misplaced(const Census& census, std::vector<Holding>& work) 
     Holding victims{.layer = id};
     const Holding all = accounts_.at(id).holding(layer, tools_.meta.env.now());
     for (const Candidate& each : all.segments) {
-      const uint64_t bytes = each.live * kBlockBytes;
+      const uint64_t bytes = each.most_size() * kBlockBytes;
       const uint64_t growth = images_.is_of_image(id) ? bytes : 0;
       if (!images_.is_misplaced(id, each.segment.group)) continue;
       if (bytes > left || growth > left_for_images) break;
@@ -423,6 +437,40 @@ void Collector::add_misplaced(const Census& census, std::vector<Holding>& work) 
     probe(images_.is_of_image(id) ? "cleaner.image_moved_in" : "cleaner.former_image_moved_out");
     work.push_back(std::move(victims));
   }
+  return allowance > 0;
+}
+
+// Blocks that do not compress grow by a hundredth, which comes out of the guests' room.
+void Collector::add_unconverted(const Round& round, bool images_may_move,
+                                std::vector<Holding>& work) {
+  if (!converts_ || is_behind() || round.space.room == 0) return;
+  LayerSet busy;
+  for (Holding& victims : work) {
+    victims.converts = unconverted_.contains(victims.layer);
+    busy.insert(victims.layer);
+  }
+  const Time now = tools_.meta.env.now();
+  const bool idle = round.space.idle;
+  if (!idle && now < next_busy_conversion_) return;
+  next_busy_conversion_ = now + kBusyConversionInterval;
+  uint64_t left = std::min(idle ? kMostConvertedBlocks : kMaxOrderBlocks, 16 * round.space.room);
+  for (const LayerId id : unconverted_) {
+    if (left == 0) break;
+    const Census::Layer& layer = *round.census.find(id);
+    const bool must_wait = images_.is_of_image(id) && !idle && !images_may_move;
+    if (must_wait || busy.contains(id) || !may_order(layer)) continue;
+    const Account& account = accounts_.at(id);
+    Holding victims = account.holding(layer, now);
+    victims.converts = true;
+    std::erase_if(victims.segments, [&](const Candidate& each) {
+      if (left == 0 || !account.is_unconverted(each.segment)) return true;
+      left -= std::min<uint64_t>(left, each.segment.blocks);
+      return false;
+    });
+    if (victims.segments.empty()) continue;
+    probe("cleaner.converted");
+    work.push_back(std::move(victims));
+  }
 }
 
 Task<> Collector::clean(Round& round, Holding victims) {
@@ -431,11 +479,12 @@ Task<> Collector::clean(Round& round, Holding victims) {
   std::span<const Candidate> waiting = victims.segments;
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
+    order.set_converts(victims.converts);
     for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
     const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
     waiting = waiting.subspan(taken.size());
     uint64_t live = 0;
-    for (const Candidate& victim : taken) live += victim.live;
+    for (const Candidate& victim : taken) live += victim.most_size();
     const Semaphore::Permit permit = co_await round.moving->acquire(live);
     if (!leeway_.allows(taken)) {
       probe("cleaner.out_of_leeway");

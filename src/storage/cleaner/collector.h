@@ -28,6 +28,7 @@ class Collector {
   // unless room is short: then all segments are ranked.
   void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
   void set_surplus(Surplus surplus) { surplus_ = std::move(surplus); }
+  void set_converting(bool converts) { converts_ = converts; }
   bool has_surplus() const { return !surplus_.bytes.empty(); }
   bool has_images_to_move() const { return !images_.due(surplus_.for_images).empty(); }
   // One round. The stock must be older than the census: only then is a layer that the census
@@ -59,7 +60,8 @@ class Collector {
   Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
   bool may_order(const Census::Layer& layer) const;
   Task<> add_surplus(const Census& census, Goal goal, std::vector<Holding>& work);
-  void add_misplaced(const Census& census, std::vector<Holding>& work);
+  bool add_misplaced(const Census& census, std::vector<Holding>& work);
+  void add_unconverted(const Round& round, bool images_may_move, std::vector<Holding>& work);
   Task<> clean(Round& round, Holding victims);
   void rest(LayerId layer, const Error& error, Time began);
 
@@ -81,6 +83,9 @@ class Collector {
   LayerSet untidy_;                     // those that may be worth cleaning when the pool is idle
   LayerSet pressing_;                   // and when it is busy, with room to spare
   Surplus surplus_;
+  LayerSet unconverted_;  // accounts that have plain blocks of guests
+  bool converts_ = false;
+  Time next_busy_conversion_{};
 
   uint64_t own_page_blocks_ = 0;  // written by orders since the last inventory
   Duration ranking_time_{};

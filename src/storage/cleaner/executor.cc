@@ -25,7 +25,7 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   Revision committed = 0;
   pb::Cleaned cleaned =
       co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order, committed));
-  cleaned_bytes_ += cleaned.written_blocks() * kBlockBytes;
+  cleaned_bytes_ += cleaned.written_bytes();
   if (!cleaned.emptied().empty()) co_await herald_.announce(order.layer(), committed);
   co_await erase_emptied(cleaned);
   co_return cleaned;

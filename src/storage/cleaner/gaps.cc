@@ -53,11 +53,13 @@ void Gaps::drop_costly(std::vector<Holding>& holdings, double most_use) const {
   double spent = 0;
   for (const auto& [candidate, holding] : doubtful) {
     const Gap& gap = gaps_.at(candidate.segment.group);
-    const double freed = gap.freeing * static_cast<double>(footprint(candidate.segment.blocks));
-    const double cost = std::max(0.0, candidate.live - freed * most_use);
-    if (moved + candidate.live > gap.most_live) continue;
+    const double freed = gap.freeing * static_cast<double>(footprint(candidate.segment));
+    const double cost =
+        std::max(0.0, static_cast<double>(candidate.live_size()) - freed * most_use);
+    const auto size = static_cast<double>(candidate.most_size());
+    if (moved + size > gap.most_live) continue;
     if (cost > 0 && (!gap.must_move || spent + cost > allowance_)) continue;
-    moved += candidate.live;
+    moved += size;
     spent += cost;
     holding->segments.push_back(candidate);
   }

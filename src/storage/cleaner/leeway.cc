@@ -1,6 +1,7 @@
 #include "storage/cleaner/leeway.h"
 
 #include "protocol/pool/space.h"
+#include "storage/cleaner/rewrite.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -26,7 +27,7 @@ void Leeway::note(const pb::Cleaned& cleaned) {
 void Leeway::add(const pb::Segment& segment, int64_t sign) {
   const pb::GroupView* listed = directory_.group(segment.group());
   if (listed == nullptr) return;
-  const int64_t bytes = sign * static_cast<int64_t>(footprint(segment.blocks()) * kBlockBytes);
+  const int64_t bytes = sign * static_cast<int64_t>(footprint(from_message(segment)) * kBlockBytes);
   for (const NodeId node : listed->group().nodes()) {
     recent_.push_back({env_.now(), node, bytes});
     gains_[node] += bytes;
@@ -72,7 +73,7 @@ bool Leeway::allows(std::span<const Candidate> victims) {
     for (const Candidate& victim : victims) {
       const pb::GroupView* listed = directory_.group(victim.segment.group);
       if (listed == nullptr || std::ranges::count(listed->group().nodes(), node.node().id()) == 0) {
-        foreign += victim.live;
+        foreign += victim.most_size();
       }
     }
     return foreign * kBlockBytes <= left_on(node, owed);

@@ -77,7 +77,8 @@ Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
   co_await walk(pages, layer, [&](const pool::Address& address, map::BlockRange blocks) {
     const auto& [owner, term, counter] = address.segment;
     Tally::Use& use = uses[{owner, term, counter}];
-    use = {address.group, use.blocks + std::max(static_cast<uint32_t>(blocks.count), 1U)};
+    use = {address.group, use.blocks + std::max(static_cast<uint32_t>(blocks.count), 1U),
+           use.has_data || blocks.count > 0};
     if (blocks.count == 0) ++tally.page_blocks;
   });
   for (const auto& [id, use] : uses)

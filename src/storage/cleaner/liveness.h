@@ -12,6 +12,7 @@ struct Tally {
   struct Use {
     GroupId group = 0;
     uint32_t blocks = 0;  // of data and of pages
+    bool has_data = false;
   };
 
   absl::btree_map<pool::SegmentId, Use> segments;

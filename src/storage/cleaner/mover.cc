@@ -89,7 +89,7 @@ Task<> Mover::keep_live(pool::Address first, std::vector<pool::Block> blocks) {
   co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
   for (size_t i = 0; i < blocks.size(); ++i) {
     if (live[i] == 0) continue;
-    survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data)});
+    survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data), blocks[i].checksum});
     if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_survivors();
   }
 }
@@ -104,12 +104,20 @@ Task<> Mover::write_survivors() {
   std::vector<pool::Block> blocks = std::exchange(survivors_, {});
   const auto block_of = [](const pool::Block& block) { return pool::block_of(block.tag); };
   std::ranges::sort(blocks, {}, block_of);
+  if (conversion_) {
+    blocks =
+        co_await compute(tools_.meta.env, [all = std::move(blocks), how = *conversion_]() mutable {
+          for (pool::Block& block : all) {
+            if (!pool::is_packed(block.data)) block = pool::pack(block, how.key, how.effort);
+          }
+          return std::move(all);
+        });
+  }
   const pool::Address first = co_await sink_.write(blocks);
   for (size_t i = 0; i < blocks.size(); ++i) {
     map::append(moves_, {{block_of(blocks[i]), 1}, first + i});
   }
-  *cleaned_.add_survivors() =
-      to_message({first.segment, first.group, static_cast<uint32_t>(blocks.size())});
+  *cleaned_.add_survivors() = to_message(pool::segment_of(first, blocks));
 }
 
 }  // namespace millpond::cleaner

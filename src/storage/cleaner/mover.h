@@ -4,6 +4,7 @@
 #include <set>
 
 #include "storage/cleaner/rewrite.h"
+#include "storage/pool/unpacking.h"
 
 namespace millpond::cleaner {
 
@@ -16,6 +17,8 @@ class Mover {
   Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pb::Cleaned& cleaned)
       : tools_(tools), map_(std::move(map)), sink_(sink), cleaned_(cleaned) {}
 
+  // Plain blocks are packed from now on. Packed ones are moved as they are, which needs no key.
+  void convert(const packing::Key& key, packing::Effort effort) { conversion_ = {key, effort}; }
   // Their survivors share segments with no others, unless they are too few to be worth one. A
   // victim with a live block that cannot be read is not emptied.
   Task<> empty(const Victims& victims);
@@ -23,6 +26,11 @@ class Mover {
   Task<map::LayerMap> finish();
 
  private:
+  struct Conversion {
+    packing::Key key;
+    packing::Effort effort;
+  };
+
   Task<> empty(pool::StoredSegment victim);
   Task<std::vector<pool::Address>> find_in_map(pool::Address first, uint32_t count);
   Task<bool> try_keep_live(pool::Address first, uint32_t count);
@@ -34,6 +42,7 @@ class Mover {
   map::LayerMap map_;
   pool::SegmentSink& sink_;
   pb::Cleaned& cleaned_;
+  std::optional<Conversion> conversion_;
   std::vector<pool::Block> survivors_;
   std::vector<map::Extent> moves_;  // in the order of writing
   std::set<pool::SegmentId> with_pages_;

@@ -14,21 +14,49 @@ inline constexpr uint32_t kSmallBlocks = 128;
 inline constexpr ptrdiff_t kMergeCountWhenBusy = 256;
 
 // The blocks that a segment takes on a node, with its checksums.
-inline uint64_t footprint(uint32_t blocks) { return blocks + (blocks > 1 ? 1 : 0); }
+inline uint64_t footprint(const pool::StoredSegment& segment) {
+  return segment.packed_size != 0 ? segment.packed_size
+                                  : segment.blocks + (segment.blocks > 1 ? 1 : 0);
+}
+// About how many of those belong to `slots` of its slots. Maps do not know the size of each.
+inline uint64_t size_of(const pool::StoredSegment& segment, uint64_t slots) {
+  return segment.packed_size != 0 ? ceil_div(slots * segment.packed_size, segment.blocks) : slots;
+}
 
-struct Candidate {
-  pool::StoredSegment segment;
-  uint32_t live = 0;  // or fewer
-  Duration age{};
-  bool survivors = false;  // the cleaner wrote it
+// Some slots, and their size.
+struct Sample {
+  uint64_t slots = 0;
+  uint64_t size = 0;
 
-  uint64_t gain() const { return footprint(segment.blocks) - live; }
-  double use() const {
-    return static_cast<double>(live) / static_cast<double>(footprint(segment.blocks));
+  void add(const pool::StoredSegment& segment, uint64_t count) {
+    slots += count;
+    size += cleaner::size_of(segment, count);
+  }
+  // About the size of `count` of them. Any more count as plain.
+  uint64_t size_of(uint64_t count) const {
+    return count >= slots ? size + count - slots
+                          : static_cast<uint64_t>(__uint128_t{count} * size / slots);
   }
 };
 
-// The pool as a whole, in blocks of one copy.
+struct Candidate {
+  pool::StoredSegment segment;
+  uint32_t live = 0;  // slots, or fewer
+  Duration age{};
+  bool survivors = false;  // the cleaner wrote it
+
+  // The room that they are likely to take, and about the most that they can.
+  uint64_t live_size() const { return size_of(segment, live); }
+  uint64_t most_size() const {
+    return std::min(std::max<uint64_t>(live, live_size()), footprint(segment));
+  }
+  uint64_t gain() const { return footprint(segment) - live_size(); }
+  double use() const {
+    return static_cast<double>(live_size()) / static_cast<double>(footprint(segment));
+  }
+};
+
+// The pool as a whole, in blocks of the devices, for one copy.
 struct Space {
   uint64_t live = 0;
   uint64_t garbage = 0;
@@ -55,6 +83,7 @@ double benefit_for_cost(const Candidate& candidate);
 struct Holding {
   LayerId layer = 0;
   std::vector<Candidate> segments;
+  bool converts = false;  // see pb::Cleaning
 };
 
 // The victims that meet the goal, and small segments that are due to be merged. The best layers

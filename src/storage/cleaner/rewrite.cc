@@ -1,5 +1,6 @@
 #include "storage/cleaner/rewrite.h"
 
+#include "protocol/keys/names.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/mover.h"
 #include "storage/pool/reach.h"
@@ -16,6 +17,7 @@ class CountingSink : public pool::SegmentSink {
 
   Task<pool::Address> write(std::vector<pool::Block> blocks) override {
     cleaned_.set_written_blocks(cleaned_.written_blocks() + blocks.size());
+    cleaned_.set_written_bytes(cleaned_.written_bytes() + stored_bytes(blocks));
     return sink_.write(std::move(blocks));
   }
 
@@ -52,6 +54,7 @@ Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
   if (!parent->record.map().empty()) {
     layer.add_absorbed(parent->record.id());
     layer.mutable_absorbed()->MergeFrom(parent->record.absorbed());
+    for (const pb::KeyName& name : parent->record.keys()) keys::add_to(layer, keys::name_of(name));
   }
   transaction.expect(key, parent->revision);
   transaction.erase(key);
@@ -103,6 +106,14 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
 
   const map::LayerMap map(tools.pages, layer);
   Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
+  if (order.converts()) {
+    // Plain data is from before there were other tenants.
+    const packing::KeyName name{.owner = layer.id()};
+    const packing::Keys found = co_await tools.pool.keys().get({name});
+    mover.convert(*found.find(name),
+                  layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
+    keys::add_to(layer, name);
+  }
   co_await mover.empty(order.victims());
   co_await mover.empty(order.cold_victims());
   (co_await mover.finish()).store_in(layer);
@@ -130,7 +141,8 @@ uint64_t memory_for(const pb::Cleaning& order) {
   for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
     for (const pb::Segment& victim : *victims) blocks += victim.blocks();
   }
-  return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * kBlockBytes +
+  return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * pool::kMostStoredBytes *
+             (order.converts() ? 2 : 1) +
          (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
 }
 
@@ -151,11 +163,17 @@ pb::Segment to_message(const pool::StoredSegment& segment) {
   message.set_counter(segment.id.counter);
   message.set_group(segment.group);
   message.set_blocks(segment.blocks);
+  message.set_packed_size(segment.packed_size);
+  message.set_is_mixed(segment.is_mixed);
   return message;
 }
 
 pool::StoredSegment from_message(const pb::Segment& segment) {
-  return {{segment.layer(), segment.term(), segment.counter()}, segment.group(), segment.blocks()};
+  return {{segment.layer(), segment.term(), segment.counter()},
+          segment.group(),
+          segment.blocks(),
+          segment.packed_size(),
+          segment.is_mixed()};
 }
 
 }  // namespace millpond::cleaner

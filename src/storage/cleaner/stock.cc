@@ -2,7 +2,6 @@
 
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
-#include "storage/cleaner/policy.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -60,11 +59,16 @@ Task<> Stock::list_all() {
 }
 
 Task<> Stock::apply(std::vector<pool::StoredSegment> segments, bool added) {
-  for (const pool::StoredSegment& segment : segments) {
+  for (pool::StoredSegment segment : segments) {
     Shelf& shelf = shelves_[segment.id.layer];
+    // It leaves at the size at which it came.
+    if (const auto known = shelf.segments.find(segment); known != shelf.segments.end())
+      segment = *known;
     if (added ? shelf.segments.insert(segment).second : shelf.segments.erase(segment) != 0) {
-      const uint64_t blocks = footprint(segment.blocks);
-      shelf.footprint = added ? shelf.footprint + blocks : shelf.footprint - blocks;
+      const int64_t sign = added ? 1 : -1;
+      shelf.footprint += sign * footprint(segment);
+      shelf.contents.slots += sign * segment.blocks;
+      shelf.contents.size += sign * size_of(segment, segment.blocks);
       shelf.edition = ++edition_;
       touched_.insert(segment.id.layer);
     }

@@ -13,6 +13,7 @@
 
 #include "protocol/pool/changes.h"
 #include "storage/cleaner/census.h"
+#include "storage/cleaner/policy.h"
 #include "storage/pool/peers.h"
 
 namespace millpond::cleaner {
@@ -22,7 +23,8 @@ class Stock {
   struct Shelf {
     absl::btree_set<pool::StoredSegment> segments;
     uint64_t footprint = 0;  // of them all
-    uint64_t edition = 0;    // new with each change, among all shelves
+    Sample contents;
+    uint64_t edition = 0;  // new with each change, among all shelves
   };
 
   Stock(rpc::Network& network, cluster::Directory& directory, Tools tools)

@@ -6,9 +6,9 @@ void Surplus::take_from(Holding& holding) {
   std::vector<Candidate> taken;
   for (const Candidate& candidate : holding.segments) {
     const auto group = bytes.find(candidate.segment.group);
-    if (group == bytes.end() || candidate.live * kBlockBytes > room) continue;
-    room -= candidate.live * kBlockBytes;
-    group->second -= std::min(group->second, candidate.segment.blocks * kBlockBytes);
+    if (group == bytes.end() || candidate.most_size() * kBlockBytes > room) continue;
+    room -= candidate.most_size() * kBlockBytes;
+    group->second -= std::min(group->second, candidate.segment.bytes());
     if (group->second == 0) bytes.erase(group);
     taken.push_back(candidate);
   }

@@ -195,7 +195,8 @@ Task<std::vector<Block>> Client::read_blocks(Address address, uint32_t count) {
   std::vector<Block> blocks;
   blocks.reserve(count);
   for (uint32_t i = 0; i < count; ++i) {
-    blocks.push_back({run.seal(i).tag(), run.slice(i)});
+    blocks.push_back(
+        {run.seal(i).tag(), run.slice(i), checksum_under(address + i, run.seal(i), run.size(i))});
   }
   co_return blocks;
 }

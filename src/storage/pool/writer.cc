@@ -81,14 +81,14 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
   CHECK(!blocks.empty() && blocks.size() <= kMaxSegmentBlocks);
   Client::State& state = *client_.state_;
   const auto count = static_cast<uint32_t>(blocks.size());
+  const auto size = static_cast<uint32_t>(segment_of({}, blocks).bytes() / kBlockBytes);
   const auto shared = std::make_shared<const std::vector<Block>>(std::move(blocks));
   // While guests' requests queue, fewer segments are on their way beside them.
   const uint64_t weight =
       kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
-  const Semaphore::Permit permit =
-      co_await state.write_window.acquire(count * kBlockBytes * weight);
+  const Semaphore::Permit permit = co_await state.write_window.acquire(size * kBlockBytes * weight);
   for (bool is_first_try = true;; is_first_try = false) {
-    Result<Placement> placed = co_await attempt(place(count, origin));
+    Result<Placement> placed = co_await attempt(place(size, origin));
     ran_out_ |= !placed;
     const Placement placement = unwrap(std::move(placed));
     const Address address{.segment = next_, .group = placement.group};
@@ -98,7 +98,7 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
                             .count = count,
                             .group_version = placement.version,
                             .purpose = purpose_};
-    const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, count); };
+    const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, size); };
     const bool stored =
         co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves);
     state.reach.note_write(stored);

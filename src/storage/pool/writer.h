@@ -41,6 +41,7 @@ class Writer : public SegmentSink {
   void discard();
 
  private:
+  // These two take a segment's size in blocks of a device.
   Task<Placement> place(uint32_t blocks, const Origin* origin);
   bool may_leave(NodeId node, uint32_t blocks) const;
 

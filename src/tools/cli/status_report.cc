@@ -136,6 +136,13 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Log", space_text(status.log()) + unsettled});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
+  if (status.unencrypted_bytes() > 0) {
+    table.add(
+        {"Encryption", human_size(status.unencrypted_bytes()) + " of that is not yet encrypted"});
+  } else if (status.unwiped_nodes() > 0) {
+    table.add({"Encryption", "old data is yet to be wiped from the free space of " +
+                                 count_text(status.unwiped_nodes(), "node")});
+  }
   add_images(table, status);
   table.add({"Caches", caches_text(status)});
   table.add({"Totals",
@@ -198,6 +205,8 @@ Json status_json(const pb::ClusterStatus& status) {
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
   json["pool"]["unsettled_bytes"] = status.unsettled_bytes();
+  json["pool"]["unencrypted_bytes"] = status.unencrypted_bytes();
+  json["pool"]["unwiped_nodes"] = status.unwiped_nodes();
   for (const pb::NodeStatus& node : status.nodes())
     json["nodes"].push_back(node_json(status, node));
   for (const pb::HostStatus& host : status.hosts()) {

@@ -1,6 +1,10 @@
 #include "site.h"
 
+#include "protocol/keys/names.h"
+#include "runtime/base/checksum.h"
+#include "runtime/base/mix.h"
 #include "storage/cleaner/census.h"
+#include "storage/pool/unpacking.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
@@ -9,7 +13,10 @@ namespace {
 Bytes data_of(uint64_t seed) {
   Bytes data = Bytes::allocate(kBlockBytes);
   std::memset(data.mutable_data(), 0, kBlockBytes);
-  std::memcpy(data.mutable_data(), &seed, sizeof seed);
+  // It packs to about a quarter.
+  for (size_t at = 0; at < kKiB; at += sizeof seed, seed = mix(seed, at)) {
+    std::memcpy(data.mutable_data() + at, &seed, sizeof seed);
+  }
   return data;
 }
 
@@ -24,7 +31,9 @@ Task<> Site::run_cleaner(Env& env) {
   cluster::Directory own_directory;
   own_directory.update(directory.view());
   Cleaner cleaner(own_network, own_directory, {env, store},
-                  {.is_mine = [](LayerId) { return true; }, .page_cache_bytes = 64 * kKiB});
+                  {.is_mine = [](LayerId) { return true; },
+                   .page_cache_bytes = 64 * kKiB,
+                   .has_data_to_convert = [this] { return converts; }});
   TaskGroup tasks(env);
   tasks.spawn(copy_views(env, directory, own_directory));
   co_await cleaner.run();
@@ -62,7 +71,10 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
   for (auto entry = data.begin(); entry != data.end();) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
-      blocks.push_back({entry->first, data_of(entry->second)});
+      blocks.push_back({entry->first, data_of(entry->second), checksum(data_of(entry->second))});
+      if (!packs_with) continue;
+      blocks.back() = pool::pack(blocks.back(), *packs_with);
+      keys::add_to(layer, packs_with->name);
     }
     const pool::Address first = co_await writer.write(blocks);
     for (size_t i = 0; i < blocks.size(); ++i)

@@ -80,6 +80,8 @@ class Site : public pool::Rig {
   // For asking, as `check` and `disk info` do. It does not run.
   Cleaner adviser{network, directory, meta, {.is_mine = [](LayerId) { return false; }}};
   std::map<std::string, Reader> readers;
+  std::optional<packing::Key> packs_with;
+  bool converts = false;
 
  private:
   Task<> run_cleaner(Env& env);

@@ -38,6 +38,35 @@ TEST(Pieces, OlderProgramsAreKeptOutFromTheFirst) {
   EXPECT_EQ(version(), 4);
 }
 
+TEST(Wiping, LeavesNoPlainRecordButThoseThatStillCount) {
+  Rig rig;
+  const auto shows = [&](Name name) {
+    const Bytes all = rig.drive().peek(0, rig.options.size_if_new);
+    return all.text().contains(make_record(name, kSectorBytes).data.text());
+  };
+  rig.start();
+  EXPECT_FALSE(rig.report().unwiped());
+  for (Seq seq = 1; seq <= 20; ++seq) rig.append({.seq = seq}, 64 * kKiB);
+  rig.append({.disk = 2});
+  rig.put_disk(2);
+  rig.restart();
+  rig.release(1, 20);
+  rig.start_wiping();
+  rig.world.run_for(3s);
+  EXPECT_FALSE(shows({.seq = 1}) || shows({.seq = 12}));
+  EXPECT_TRUE(rig.report().unwiped());
+  EXPECT_EQ(rig.fetch(2, {{.disk = 2}}).size(), 1);
+
+  rig.release(2, 1);
+  rig.world.run_for(3s);
+  EXPECT_FALSE(rig.report().unwiped() || shows({.disk = 2}));
+  for (Seq seq = 1; seq <= 20; ++seq) EXPECT_FALSE(shows({.seq = seq}));
+  rig.restart();
+  rig.start_wiping();
+  rig.world.run_for(100ms);
+  EXPECT_FALSE(rig.report().unwiped() || rig.report().damaged());
+}
+
 TEST(Pieces, OweThePoolTheirOwnSizeAndAWholeBlockForEachPartOfOne) {
   Rig rig;
   rig.start();

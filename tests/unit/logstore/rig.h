@@ -66,6 +66,7 @@ class Rig {
   sim::Drive& drive() { return node.drive("log"); }
   // Where the first copy of a record's data lies on the drive.
   uint64_t position_of(Name name);
+  void start_wiping() { node.spawn(service_->keep_wiped()); }
   pb::LogReport report() const { return service_->report(); }
 
   sim::World world;

@@ -87,8 +87,9 @@ TEST_F(PackedStoreTest, ASegmentTakesOnlyItsStoredBytes) {
   uint64_t blocks = 0;
   for (const uint32_t count : {1, 2, 1024}) {
     ASSERT_TRUE(put(count, count));
-    blocks +=
-        ceil_div(16 * count + stored_bytes(pool::blocks_of(count, count, contents)), kBlockBytes);
+    blocks += ceil_div(
+        pool::kPackedSlotBytes * count + stored_bytes(pool::blocks_of(count, count, contents)),
+        kBlockBytes);
   }
   EXPECT_EQ(store->used_bytes(), blocks * kBlockBytes);
   open();
@@ -148,6 +149,37 @@ TEST_F(PackedStoreTest, ASegmentThatLacksAnEntryIsDropped) {
     open();
     EXPECT_EQ(store->blocks_in(name_of(0)), 0) << part;
   }
+}
+
+TEST_F(PackedStoreTest, WipesFreeSpaceOnceItsLastPlainDataHasGone) {
+  const auto put_plain = [&](uint32_t number) { run(store->put(segment(name_of(number), 300))); };
+  const auto shows = [&](uint32_t number) {
+    return drive.peek(0, bytes).text().contains(pool::content_of(number, 299).text());
+  };
+  const auto restart_and_wait = [&] {
+    open();
+    process.spawn(store->keep_wiped());
+    world.run_for(10s);
+  };
+  EXPECT_TRUE(store->is_wiped());
+  const Bytes page = pool::content_of(9, 0);
+  run(store->put({.name = name_of(9),
+                  .blocks = {{seal_of(name_of(9).address(), pool::kPageTag, page), page}}}));
+  ASSERT_TRUE(put(1, 15));
+  for (const uint32_t number : {2, 3}) put_plain(number);
+  run(store->erase({name_of(2)}));
+  restart_and_wait();
+  EXPECT_FALSE(store->is_wiped());
+  EXPECT_NEAR(store->unencrypted_bytes(), 301 * kBlockBytes, kBlockBytes);
+
+  run(store->erase({name_of(3)}));
+  ASSERT_TRUE(shows(2) && shows(3));
+  restart_and_wait();
+  EXPECT_EQ(store->unencrypted_bytes(), 0);
+  EXPECT_FALSE(shows(2) || shows(3));
+  open();
+  EXPECT_TRUE(store->is_wiped() && holds(1, 15));
+  EXPECT_TRUE(is_complete(*run(store->read(name_of(9).address(), 1))));
 }
 
 TEST(Store, FormatsAndOpensTerabytesWithLittleIo) {
