@@ -38,7 +38,7 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   Result<Reply> call(const std::string& address, rpc::Method<Request, Reply> method,
                      Request request) {
     return world.run(stage.process,
-                     attempt(stage.network.peer(address).call(method, request, 20s)));
+                     attempt(stage.network.peer(address).call(method, std::move(request), 20s)));
   }
   Result<pb::DerivedKey> ask(size_t manager, uint32_t tenant = 0) {
     pb::KeyNames names;

@@ -95,7 +95,8 @@ TEST_F(ExtentCacheTest, HoldsMorePackedBlocksThanPlainOnesAndGivesThemAsTheyCame
   ExtentCache packed(world.process("node").env(), 4 * kMiB, Check::kNo, Keeps::kAny);
   std::mt19937 random(1);
   for (int i = 0; i < 6000; ++i) {
-    const Address address = place_of(random() % (i % 2 == 0 ? 600 : 6000) + i / 2000 * 1000);
+    const Address address =
+        place_of(random() % (i % 2 == 0 ? 600 : 6000) + i / 2000 * uint64_t{1000});
     const uint32_t count = std::min<uint32_t>(1 + random() % 12, 1024 - address.slot);
     SealedRuns runs;
     const bool is_hit = packed.find(address, count, runs) == count;
