@@ -25,11 +25,14 @@ void frame(Input& input) {
 
 void record(Input& input) {
   log::RecordHeader header{.disk = 1, .epoch = 1, .seq = 1, .length = kSectorBytes};
+  if (input.ConsumeBool()) {
+    header.kind = log::Kind::kPieces;
+    header.packed_bytes = 1 + input.up_to(kSectorBytes - 1);
+  }
   log::seal(header);
   Bytes bytes = near(input, flatten({Bytes::copy(bytes_of(header)), Bytes::zeros(kSectorBytes)}));
   const log::Record taken = log::take_record(bytes);
-  CHECK(taken.data.size() == taken.header.data_bytes() &&
-        taken.data.size() <= log::kMaxRecordBytes);
+  CHECK(taken.data.size() == taken.header.data_bytes() && taken.data.size() <= log::kMaxDataBytes);
 }
 
 void packed(Input& input) {
@@ -43,13 +46,13 @@ void packed(Input& input) {
 void references(Input& input) {
   const pool::ByReference valid{
       .disk = 1,
-      .records = {{1, 1, {1, 2}}, {1, 2, {3}}},
-      .slots = {{pool::Source{0}, {}}, {}, {pool::Source{1, true, 0}, {}}}};
+      .records = {{1, 1, {1, 2}, {40, 4128}}, {1, 2, {3}, {600}}},
+      .slots = {{pool::Source{0}, {}}, {}, {pool::Source{.record = 1, .second = 0}, {}}}};
   const pool::ByReference parsed =
       pool::decode_references(near(input, flatten(encode_references(valid))), 3);
   for (const auto& [source, block] : parsed.slots) {
     CHECK(source ? std::max(source->record, source->second.value_or(0)) < parsed.records.size()
-                 : block.data.size() == kBlockBytes);
+                 : pool::is_stored_size(block.data.size()));
   }
 }
 
@@ -64,8 +67,15 @@ void transfer(Input& input) {
 
 void blocks(Input& input) {
   const auto count = static_cast<uint32_t>(input.up_to(2));
-  const Bytes bytes = near(input, Bytes::zeros(sizeof(pool::Seal) + kBlockBytes));
-  CHECK(pool::decode_blocks(bytes, count).size() == count);
+  pool::SealedBlocks valid(count);
+  for (pool::SealedBlock& block : valid) {
+    block.data = Bytes::zeros(input.ConsumeBool() ? kBlockBytes : input.up_to(20));
+  }
+  Rope message;
+  pool::append_blocks(message, valid);
+  const pool::SealedBlocks parsed = pool::decode_blocks(near(input, flatten(message)), count);
+  CHECK(parsed.size() == count);
+  for (const pool::SealedBlock& block : parsed) CHECK(pool::is_stored_size(block.data.size()));
 }
 
 void inventory(Input& input) { pool::decode_segments(std::string(input.bytes(256).text())); }

@@ -5,12 +5,22 @@
 #include "node/log/service.h"
 #include "node/pool/service.h"
 #include "protocol/log/protocol.h"
-#include "protocol/pool/protocol.h"
+#include "protocol/pool/reference.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 
 namespace millpond::fuzz {
 namespace {
+
+// A record that every log is sent, for references to name.
+constexpr uint32_t kPieceCount = 12;
+constexpr uint16_t kPieceBytes = 1500;
+constexpr log::RecordHeader kPieces{.disk = 9,
+                                    .epoch = log::epoch_id(1, 0),
+                                    .seq = 1,
+                                    .length = kPieceCount * kBlockBytes,
+                                    .kind = log::Kind::kPieces,
+                                    .packed_bytes = kPieceCount * kPieceBytes};
 
 class Rig {
  public:
@@ -25,8 +35,10 @@ class Rig {
   void run() {
     for (int boots = 0; boots < 3; ++boots) {
       started_ = 0;
-      node_.spawn(run_until_refused(serve_log()));
+      lender_ = {};
       node_.spawn(run_until_refused(serve_pool()));
+      world_.run_until([&] { return started_ >= 1; }, 1min);
+      node_.spawn(run_until_refused(serve_log()));
       world_.run_until([&] { return started_ >= 2; }, 1min);
       world_.run(client_, send_requests());
       node_.cut_power();
@@ -42,8 +54,12 @@ class Rig {
 
   Task<> serve_log() {
     rpc::Network network(node_.env(), handshake_);
-    const auto log = co_await logstore::Service::open(
-        network, {.path = "log", .size_if_new = 2 * kMiB, .node = 1, .boot = boot_});
+    const auto log = co_await logstore::Service::open(network, {.path = "log",
+                                                                .size_if_new = 2 * kMiB,
+                                                                .node = 1,
+                                                                .boot = boot_,
+                                                                .pins = pins_,
+                                                                .lender = lender_});
     ++started_;
     co_await log->serve(node_.env().listen("log:1"), {node_.env(), store_});
   }
@@ -51,7 +67,9 @@ class Rig {
   Task<> serve_pool() {
     rpc::Network network(node_.env(), handshake_);
     const auto pool = co_await poolstore::Service::open(
-        network, {.path = "pool", .size_if_new = 8 * kMiB}, boot_);
+        network, {.path = "pool", .size_if_new = 8 * kMiB, .lender = lender_, .log_path = "log"},
+        boot_);
+    pins_ = pool->pins();
     pool_id_ = pool->id();
     ++started_;
     co_await pool->serve(node_.env().listen("pool:1"), directory_, {node_.env(), store_});
@@ -77,6 +95,7 @@ class Rig {
   Task<> send_requests() {
     rpc::Network network(client_.env(), handshake_);
     const auto log = co_await attempt(network.connect("log:1"));
+    if (log) (*log)->notify(log::kAppend, append(kPieces));
     for (uint64_t left = input_.up_to(24); left > 0; --left) {
       const bool to_pool = input_.ConsumeBool();
       auto [id, message] = to_pool ? pool_request() : log_request();
@@ -103,6 +122,15 @@ class Rig {
                              .offset = input_.number(8) * kSectorBytes,
                              .length = input_.PickValueInArray({1, 8, 128, 512}) * kSectorBytes,
                              .kind = input_.rarely() ? log::Kind::kZero : log::Kind::kWrite};
+    if (input_.ConsumeBool()) {
+      header.kind = log::Kind::kPieces;
+      header.packed_bytes = input_.up_to(
+          1 + log::most_packed_bytes(log::blocks_touched(header.offset, header.length)));
+    }
+    return append(header);
+  }
+
+  Rope append(log::RecordHeader header) {
     log::seal(header);
     return {Bytes::copy(boot_), Bytes::copy(bytes_of(header)), Bytes::zeros(header.data_bytes())};
   }
@@ -152,12 +180,28 @@ class Rig {
     transfer.count = 1 + input_.up_to(3);
     pool::SealedBlocks blocks;
     for (uint32_t slot = 0; slot < transfer.count; ++slot) {
-      const Bytes data = Bytes::zeros(kBlockBytes);
+      const Bytes data = Bytes::zeros(input_.ConsumeBool() ? kBlockBytes : input_.up_to(5000));
       blocks.push_back({pool::seal_of(transfer.address + slot, slot, data), data});
     }
     Rope message{pool::encode_transfer(transfer)};
     pool::append_blocks(message, blocks);
     return message;
+  }
+
+  Rope write_by_reference(pool::Transfer transfer) {
+    transfer.address.slot = 0;
+    transfer.count = kPieceCount;
+    pool::ByReference segment{
+        .disk = kPieces.disk,
+        .records = {{kPieces.epoch, kPieces.seq, pool::PartChecksums(kPieceCount),
+                     pool::PieceSizes(kPieceCount, kPieceBytes)}}};
+    for (uint32_t slot = 0; slot < kPieceCount; ++slot) {
+      std::optional source = pool::Source{};
+      if (input_.rarely()) source->second = 0;
+      if (input_.rarely()) source.reset();
+      segment.slots.push_back({source, {{{slot, 0}}, Bytes::zeros(kPieceBytes)}});
+    }
+    return {pool::encode_transfer(transfer), flatten(encode_references(segment))};
   }
 
   template <class Request>
@@ -174,7 +218,7 @@ class Rig {
                                   .group_version = small32()};
     const pool::Address& address = transfer.address;
     const std::string steps = pool::encode_steps(std::array{pool::Step{address, transfer.count}});
-    switch (input_.up_to(9)) {
+    switch (input_.up_to(11)) {
       case 0: {
         auto inventory = addressed<pb::InventoryRequest>();
         inventory.set_group(address.group);
@@ -201,6 +245,9 @@ class Rig {
         read.set_steps(steps);
         return {pool::kReadSteps.id, rpc::encode(read)};
       }
+      case 6:
+      case 7:
+        return {pool::kWriteByReference.id, write_by_reference(transfer)};
       default:
         return {pool::kWrite.id, write(transfer)};
     }
@@ -214,6 +261,8 @@ class Rig {
   sim::MemoryStore store_{world_};
   cluster::Directory directory_;
   BootId boot_ = BootId(log::kBootIdBytes, 'b');
+  Remote<logstore::Lender> lender_;
+  logstore::Pins pins_;
   NodeId pool_id_ = 0;
   int started_ = 0;
 };
