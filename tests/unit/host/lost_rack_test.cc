@@ -103,6 +103,20 @@ TEST_F(ThreeRacks, EachInTurnIsTakenOutWithNoRebuild) {
   expect_contents();
 }
 
+TEST_F(ThreeRacks, ANodeThatHasJustRegisteredAgainIsNotRebuilt) {
+  ASSERT_EQ(take_out({"node0"}), "");
+  sim::Member& node = *stage.cluster.members(sim::Role::kNode).front();
+  node.process.kill();
+  world.run_for(2 * plan.repair_delay);
+  const ProbeCount moves("repair.move_started");
+  stage.cluster.start(node);
+  while (excused() > 0) world.run_for(100us);
+  node.process.pause();
+  world.run_for(plan.repair_delay - 1s);
+  EXPECT_EQ(moves(), 0);
+  EXPECT_TRUE(eventually([&] { return moves() > 0; }));
+}
+
 TEST_F(ThreeRacks, OneThatIsForgottenIsRebuilt) {
   write(10 * kMiB);
   ASSERT_EQ(take_out(nodes_of(0), 40s), "");
@@ -129,6 +143,9 @@ TEST_F(ThreeRacks, NoneIsTakenOutJustAfterAPartnerHasDied) {
 
 TEST_F(ThreeRacks, OfTwoCommandsForPartnersOneIsRefused) {
   const pb::Group group = stage.cluster.store().records(meta::groups()).front();
+  stage.cluster.store().latency = {50ms, 50ms};
+  // Each waits for this one's answer, having read the records.
+  world.process("node0").network_delay = 100ms;
   std::vector<Task<Result<>>> commands;
   for (const pb::Node& node : stage.cluster.store().records(meta::nodes())) {
     if (std::ranges::count(group.nodes(), node.id()) > 0) {
