@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Loses two nodes of different racks for good, reads every byte, and counts the damaged desktops."""
+"""Loses two nodes of different racks for good, reads every byte, and counts damaged desktops."""
 
 from __future__ import annotations
 
@@ -25,12 +25,7 @@ def piece_of(disk: str, number: int) -> bytes:
 def start_in_racks(cluster: Cluster, nodes: int, hosts: int) -> None:
     cluster.up(nodes=nodes, hosts=hosts, log_size="32M", pool_size="8G", host_cache="0",
                host_memory="32M", node_cache="8M", repair_delay="3s")
-    cluster.down()
-    cluster.config.write_text(re.sub(
-        r'domain = "node(\d+)"', lambda match: f'domain = "rack{int(match[1]) % RACKS}"',
-        cluster.config.read_text()))
-    cluster.up()
-    cluster.wait_for_health("ok")
+    cluster.put_in_racks(RACKS)
 
 
 def await_third_copy(cluster: Cluster) -> str:

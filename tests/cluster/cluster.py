@@ -123,6 +123,16 @@ class Cluster:
     def down(self) -> None:
         self.cli("dev", "down", self.dir)
 
+    def put_in_racks(self, count: int) -> None:
+        """Restarts it with node N in the failure domain rackM, where M is N modulo `count`."""
+        self.down()
+        text = self.config.read_text()
+        for number in range(len(self.settings()["node"])):
+            text = text.replace(f'domain = "node{number}"', f'domain = "rack{number % count}"')
+        self.config.write_text(text)
+        self.up()
+        self.wait_for_health("ok")
+
     def processes(self, role: str | None = None) -> dict[str, Any]:
         """What `dev ps` says of each, by name."""
         return {p["name"]: p for p in self.json("dev", "ps", self.dir) if role in (None, p["role"])}

@@ -1,7 +1,6 @@
 """Failure domains of several machines: third copies of images, and maintenance."""
 
 import random
-import re
 import time
 from typing import Callable
 
@@ -21,12 +20,7 @@ def copies_of_image(cluster: Cluster) -> list[int]:
 def site(make_cluster: Callable[..., Cluster]) -> Cluster:
     """Three racks of two nodes, and an image with three clones."""
     cluster = make_cluster(nodes=6, repair_delay="2s", host_cache="0")
-    cluster.down()
-    cluster.config.write_text(re.sub(
-        r'domain = "node(\d)"', lambda match: f'domain = "rack{int(match[1]) % 3}"',
-        cluster.config.read_text()))
-    cluster.up()
-    cluster.wait_for_health("ok")
+    cluster.put_in_racks(len(RACKS))
     cluster.create("golden", len(IMAGE))
     cluster.write("golden", 0, IMAGE)
     cluster.cli("snapshot", "create", "golden@v1")
