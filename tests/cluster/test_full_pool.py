@@ -23,7 +23,7 @@ def accepted(client: nbd.NBD, data: bytes, offset: int) -> bool:
 
 def fill(cluster: Cluster, disk: str, length: int, stride: int) -> bytearray:
     """Writes until it is refused, and returns what the disk must then hold."""
-    expected = bytearray(SIZE)
+    expected = bytearray(cluster.read(disk))
     client = cluster.open(disk)
     generator = random.Random(1)
     for offset in range(0, SIZE, stride):
@@ -35,7 +35,7 @@ def fill(cluster: Cluster, disk: str, length: int, stride: int) -> bytearray:
     raise AssertionError("the pool never filled")
 
 
-# A sector takes a whole block in the pool, eight times what it takes in the log.
+# Over a snapshot, a sector takes a whole block in the pool, far more than it takes in the log.
 @pytest.mark.parametrize("length,stride", [(256 * KIB, 256 * KIB), (512, 4 * KIB)])
 def test_a_full_pool_refuses_writes_and_keeps_working(
     make_cluster: Callable[..., Cluster], length: int, stride: int
@@ -44,6 +44,9 @@ def test_a_full_pool_refuses_writes_and_keeps_working(
     cluster.create("ballast")
     cluster.write("ballast", 0, os.urandom(24 * MIB))
     cluster.create("full", SIZE)
+    if length < 4 * KIB:
+        cluster.write("full", 0, os.urandom(32 * MIB))
+        cluster.cli("snapshot", "create", "full@before")
     expected = fill(cluster, "full", length, stride)
     assert any("pool" in str(problem) for problem in cluster.status()["problems"])
 

@@ -1,24 +1,19 @@
 """A block that is bad on every copy costs its own bytes, and nothing more."""
 
+import random
+
 import nbd
 import pytest
 
+import pieces
 from cluster import KIB, MIB
 
 BLOCK = 4 * KIB
-DOOMED = b"doomed block " + bytes(range(243)) + b"x" * (BLOCK - 256)
+DOOMED = random.Random(1).randbytes(BLOCK)  # nothing else here fails to compress
 
 
-def spoil_every_copy(cluster, doomed=DOOMED):
-    spoiled = 0
-    for pool in cluster.dir.glob("node*/pool*"):
-        with open(pool, "r+b") as file:
-            at = file.read().find(doomed)
-            if at >= 0:
-                file.seek(at + 2000)
-                file.write(b"y")
-                spoiled += 1
-    assert spoiled == 2
+def spoil_every_copy(cluster, length=BLOCK):
+    pieces.spoil_every_copy(cluster, length)
     # The nodes still have it in memory, and so does the host that wrote it.
     holders = ["host0", *(f"node{number}" for number in range(3))]
     cluster.kill(*holders)
@@ -74,7 +69,7 @@ def test_a_patch_outlives_the_block_under_it_and_never_uncovers_it(make_cluster,
     patch = b"w" * 2560 if lost == "image" else DOOMED[:2560]
     cluster.write("c", 0, patch)
     cluster.cli("disk", "detach", "c", "d")
-    spoil_every_copy(cluster, DOOMED[:2560])
+    spoil_every_copy(cluster, BLOCK if lost == "image" else 2560)
 
     client = cluster.open("c", "host1")
     expect_lost(client, BLOCK, 0)

@@ -1,12 +1,12 @@
 """Nodes are lost, come back, are added and are drained, and the pool keeps its copies."""
 
 import errno
-import mmap
 import os
 import random
 from typing import Any, Callable, Iterator
 
 from cluster import MIB, Cluster, assert_same, wait_until
+from pieces import spoil_every_copy
 
 Make = Callable[..., Cluster]
 
@@ -136,16 +136,9 @@ def test_flipped_bytes_are_never_read_and_check_mends_them(cluster: Cluster) -> 
 
 def test_check_reports_a_block_that_is_damaged_in_every_copy(make_cluster: Make) -> None:
     cluster = make_cluster(pool_size="64M")
-    block = fill(cluster, "d", 1)[8192:12288]
+    fill(cluster, "d", 1)
     wait_until_settled(cluster, MIB)
-    copies = 0
-    for name in cluster.processes("node"):
-        with open(cluster.dir / name / "pool", "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
-            if (offset := pool.find(block)) >= 0:
-                pool[offset] ^= 0x10
-                pool.flush()
-                copies += 1
-    assert copies == 2
+    spoil_every_copy(cluster)
     assert "damaged in every copy" in cluster.cli("check", status=1).stdout
 
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/log/packing.h"
-#include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::appender {
@@ -96,10 +94,9 @@ Seq Appender::append(log::Record record) {
   record.header.seq = numbered() + 1;
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
-  pending.packed = log::pack(record.data);
   pending.is_light = links_.window().is_crowded() &&
                      links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
-  pending.is_fresh = checksum(record.data) == record.header.data_checksum;
+  pending.is_fresh = log::data_checksum_of(record.data) == record.header.data_checksum;
   pending.record = std::move(record);
   launch(pending);
   pending.is_fresh = false;
@@ -181,16 +178,10 @@ void Appender::launch(Pending& pending) {
 bool Appender::is_sound(Pending& pending) {
   if (pending.is_fresh) return true;
   const auto& [header, data] = pending.record;
-  if (checksum(data) != header.data_checksum) {
-    spoiled_ = true;
-    busy_or_idle_.notify_all();
-    return false;
-  }
-  if (!pending.packed.empty() &&
-      log::unpack_checked(pending.packed, data.size(), header.data_checksum).empty()) {
-    pending.packed = log::pack(data);
-  }
-  return true;
+  if (log::data_checksum_of(data) == header.data_checksum) return true;
+  spoiled_ = true;
+  busy_or_idle_.notify_all();
+  return false;
 }
 
 // Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
@@ -205,8 +196,8 @@ void Appender::send_until(Pending& pending, size_t wanted) {
       if (pending.sent[i] || !member.reachable()) continue;
       if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
       if (!is_sound(pending)) return;
-      pending.passes_queue |= member.link->append(
-          preamble(member.boot, header), pending.record.data, pending.packed, pending.is_light);
+      pending.passes_queue |=
+          member.link->append(preamble(member.boot, header), pending.record.data, pending.is_light);
       pending.sent.set(i);
     }
   }

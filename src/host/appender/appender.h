@@ -73,7 +73,6 @@ class Appender : private Tenant {
 
   struct Pending {
     log::Record record;
-    Bytes packed;
     MemberSet sent;  // and not refused
     MemberSet durable;
     MemberSet first_choices;

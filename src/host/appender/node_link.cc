@@ -88,7 +88,7 @@ void NodeLink::note_copy(Time now, Duration took, Duration rival) {
   shared_.directory.suspect(node_);
 }
 
-bool NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed, bool is_light) {
+bool NodeLink::append(ByteSpan preamble, const Bytes& data, bool is_light) {
   if (is_light && !express_) {
     // Its first connection has lost nothing, and must not make every disk send its records again.
     express_.emplace(shared_.network, shared_.session, shared_.ticks, events([this] {
@@ -98,9 +98,7 @@ bool NodeLink::append(ByteSpan preamble, const Bytes& data, const Bytes& packed,
   const bool passes =
       is_light && express_->connected() && express_->unanswered() < line_.unanswered();
   if (passes) probe("appender.passed_queue");
-  const bool packs = !packed.empty();
-  (passes ? *express_ : line_)
-      .append((packs ? log::kAppendPacked : log::kAppend).id, preamble, packs ? packed : data);
+  (passes ? *express_ : line_).append(log::kAppend.id, preamble, data);
   return passes;
 }
 

@@ -65,9 +65,9 @@ class NodeLink {
   // It has made a copy of a record, whose first copy took `rival`.
   void note_copy(Time now, Duration took, Duration rival);
 
-  // `preamble` is the boot id and the record's header. `packed` may be empty. Returns whether the
+  // `preamble` is the boot id and the record's header. Returns whether the
   // record passes the queue of the others, as only a light disk's may.
-  bool append(ByteSpan preamble, const Bytes& data, const Bytes& packed, bool is_light);
+  bool append(ByteSpan preamble, const Bytes& data, bool is_light);
   void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
 

@@ -1,51 +1,38 @@
-// A write with the checksums that it had when it arrived, before any wait.
+// A write as log records, with the checksums that it had when it arrived, before any wait.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
-#include <algorithm>
-
 #include "protocol/log/record.h"
-#include "runtime/base/checksum.h"
+#include "protocol/packing/piece.h"
+#include "runtime/io/env.h"
 
 namespace millpond::disk {
 
 // Each `at` counts from the start of the write, and is a multiple of log::kMaxRecordBytes.
 class Arrival {
  public:
-  Arrival(uint64_t offset, Bytes data) : offset_(offset), data_(std::move(data)) {
-    for (uint64_t at = 0; at < size(); at += log::kMaxRecordBytes) {
-      checksums_.push_back(checksum_now(at));
-    }
-  }
+  Arrival(uint64_t offset, const Bytes& data);
 
   uint64_t offset() const { return offset_; }
-  uint64_t size() const { return data_.size(); }
-  const Bytes& data() const { return data_; }
+  uint64_t size() const { return size_; }
 
-  log::RecordHeader header(uint64_t at) const {
-    return {.offset = offset_ + at,
-            .length = length(at),
-            .data_checksum = checksums_[at / log::kMaxRecordBytes]};
+  const log::Record& record(uint64_t at) const { return records_[at / log::kMaxRecordBytes]; }
+  const log::RecordHeader& header(uint64_t at) const { return record(at).header; }
+  std::span<const log::Record> records(uint64_t at, uint64_t bytes) const {
+    return {&record(at), ceil_div(bytes, log::kMaxRecordBytes)};
   }
-  log::Record record(uint64_t at) const { return {header(at), data_.slice(at, length(at))}; }
+  bool is_intact(uint64_t at, uint64_t bytes) const;
 
-  bool is_intact(uint64_t at, uint64_t bytes) const {
-    for (const uint64_t end = at + bytes; at < end; at += log::kMaxRecordBytes) {
-      if (checksum_now(at) != header(at).data_checksum) return false;
-    }
-    return true;
-  }
+  // Both make records of pieces, and throw kUndecided if the data has changed since it arrived. The
+  // second uses other threads, and changes nothing if it is cancelled.
+  void pack(const packing::Key& key, packing::Effort effort);
+  Task<> pack_on_workers(Env& env, packing::Key key, packing::Effort effort);
 
  private:
-  uint64_t length(uint64_t at) const { return std::min(log::kMaxRecordBytes, size() - at); }
-  uint32_t checksum_now(uint64_t at) const {
-    return checksum(ByteSpan(data_).subspan(at, length(at)));
-  }
-
   uint64_t offset_;
-  Bytes data_;
-  absl::InlinedVector<uint32_t, 4> checksums_;
+  uint64_t size_;
+  absl::InlinedVector<log::Record, 1> records_;
 };
 
 }  // namespace millpond::disk

@@ -83,7 +83,7 @@ Task<std::vector<Remains>> read_with_losses(const Below& below, const Ground& gr
   std::vector<pool::Step> steps;
   steps.reserve(ground.reads.size());
   for (const auto& read : ground.reads) steps.push_back({read.address, read.count});
-  const auto runs = co_await below.pool.fetch(std::move(steps), pool::Purpose::kDestage);
+  const auto runs = co_await below.pool.fetch_unpacked(std::move(steps), pool::Purpose::kDestage);
   std::vector<Remains> blocks;
   for (size_t i = 0; i < runs.size(); ++i) {
     for (uint32_t slot = 0; slot < runs[i].count(); ++slot) {

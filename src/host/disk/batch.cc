@@ -1,10 +1,12 @@
 #include "host/disk/batch.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 
+#include "host/disk/record_data.h"
 #include "runtime/base/checksum.h"
+#include "storage/pool/unpacking.h"
 
 namespace millpond::disk {
 namespace {
@@ -24,11 +26,15 @@ void split_at_blocks(Piece piece, Visit visit) {
   }
 }
 
+[[noreturn]] void refuse_changed(std::string_view what, uint64_t number) {
+  throw Error(Code::kDamaged, "{} {} has changed in this machine's memory", what, number);
+}
+
 // Builds a Batch from parts that come in order.
 class Assembler {
  public:
-  Assembler(const Survivors& survivors, const std::vector<Remains>& bases)
-      : survivors_(survivors), bases_(bases) {}
+  Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key* key)
+      : survivors_(survivors), bases_(bases), key_(key), keys_(packing::Keys::of(key)) {}
 
   void add(Piece part) {
     const TailRecord& record = survivors_.records.at(part.seq);
@@ -49,95 +55,130 @@ class Assembler {
   }
 
  private:
-  void fill_in(uint64_t block, Piece part, const TailRecord& record) {
-    if (open_.data.empty()) {
-      const std::vector<uint64_t>& partial = survivors_.partial_blocks;
-      const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
-      const Remains* base = has_base ? &bases_[next_base_++] : nullptr;
-      open_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
-      if (has_base && checksum(open_.data) != base->checksum) {
-        throw Error(Code::kDamaged, "block {} has changed in this machine's memory", block);
+  struct Checked {
+    RecordData data;
+    uint32_t number = 0;  // among the batch's records, if it is packed
+  };
+
+  // Checks the record when it is first used. Its pieces' checksums then stand for the guest's.
+  const Checked& check(const TailRecord& record) {
+    const Seq seq = record.range.seq;
+    if (const auto known = checked_.find(seq); known != checked_.end()) return known->second;
+    if (record.is_spoiled()) refuse_changed("write", seq);
+    Checked checked{{record.range, record.data, record.is_packed},
+                    static_cast<uint32_t>(batch_.records.size())};
+    if (record.is_packed) {
+      pool::LoggedRecord& logged = batch_.records.emplace_back(record.epoch, seq);
+      for (const Bytes& piece : checked.data.parts()) {
+        logged.parts.push_back(checksum(piece));
+        logged.sizes.push_back(static_cast<uint16_t>(piece.size()));
       }
-      lost_ = has_base ? base->lost : 0;
-      is_logged_ = lost_ == 0 && (!has_base || (base->patched == 0 && base->data == zero_block_));
-      is_patch_ = has_base && base->is_unread;
-      if (is_patch_) lost_ = pool::kAllSectors & ~base->patched;
+      if (pool::join_pieces(logged.parts, logged.sizes) != record.checksum) {
+        refuse_changed("write", seq);
+      }
     }
-    const Bytes data = record.zero ? Bytes::zeros(part.length) : record.data_of(part);
-    std::memcpy(open_.data.mutable_data() + part.offset % kBlockBytes, data.data(), data.size());
+    return checked_.emplace(seq, std::move(checked)).first->second;
+  }
+
+  // What a packed record has of a block, as it lies in the logs.
+  pool::Block logged_piece(const Checked& record, uint64_t block) const {
+    const size_t index = record.data.index_of(block);
+    return {block, record.data.parts()[index], batch_.records[record.number].parts[index],
+            pool::Source{.record = record.number}};
+  }
+
+  void open_block(uint64_t block) {
+    const std::vector<uint64_t>& partial = survivors_.partial_blocks;
+    const bool has_base = next_base_ < partial.size() && partial[next_base_] == block;
+    const Remains* base = has_base ? &bases_[next_base_++] : nullptr;
+    open_ = {block, has_base ? Bytes::copy(base->data) : Bytes::allocate(kBlockBytes)};
+    if (has_base && checksum(open_.data) != base->checksum) refuse_changed("block", block);
+    lost_ = has_base ? base->lost : 0;
+    is_logged_ = lost_ == 0 && (!has_base || (base->patched == 0 && packing::is_zeros(base->data)));
+    is_patch_ = has_base && base->is_unread;
+    if (is_patch_) lost_ = pool::kAllSectors & ~base->patched;
+    logged_ = {};
+  }
+
+  void fill_in(uint64_t block, Piece part, const TailRecord& record) {
+    if (open_.data.empty()) open_block(block);
+    uint8_t* to = open_.data.mutable_data() + part.offset % kBlockBytes;
     lost_ &= ~pool::sectors_of(part.offset, part.length);
-    if (!record.zero) add_source(part, record);
-  }
-
-  // A node can piece a block together from zeros, and all that one or two records have of it.
-  void add_source(Piece part, const TailRecord& record) {
-    const uint32_t number = number_of(record);
-    const uint64_t start = round_down(part.offset, kBlockBytes);
-    std::optional<pool::Source>& source = open_.source;
-    if (part.offset != std::max(start, record.range.offset) ||
-        part.end() != std::min(start + kBlockBytes, record.range.end()) ||
-        (source && source->second)) {
-      is_logged_ = false;
-    } else if (source) {
-      source->second = number;
+    if (record.zero) {
+      std::fill_n(to, part.length, 0);
     } else {
-      source = {.record = number, .is_pieced = true};
+      check(record).data.copy(keys_, part, to);
+      is_logged_ = is_logged_ && add_source(part, record);
     }
   }
 
-  // Checks the record when it is first used. Its blocks' checksums then stand for the guest's.
-  uint32_t number_of(const TailRecord& record) {
-    const auto [number, is_new] = numbers_.try_emplace(record.range.seq, batch_.records.size());
-    if (!is_new) return number->second;
-    pool::PartChecksums parts = pool::part_checksums(record.range.offset, record.data);
-    if (pool::join_parts(record.range.offset, record.range.length, parts) != record.checksum) {
-      throw Error(Code::kDamaged, "write {} has changed in this machine's memory",
-                  record.range.seq);
+  // A slot can hold all that one or two records have of its block. False if that will not do.
+  bool add_source(Piece part, const TailRecord& record) {
+    const uint64_t start = round_down(part.offset, kBlockBytes);
+    if (!record.is_packed || part.offset != std::max(start, record.range.offset) ||
+        part.end() != std::min(start + kBlockBytes, record.range.end())) {
+      return false;
     }
-    batch_.records.push_back({record.epoch, record.range.seq, std::move(parts)});
-    return number->second;
+    pool::Block piece = logged_piece(check(record), start / kBlockBytes);
+    if (!logged_.source) {
+      logged_ = std::move(piece);
+      return true;
+    }
+    if (std::exchange(logged_.source->second, piece.source->record)) return false;
+    logged_.checksum = join_checksums(*logged_.checksum, *piece.checksum, piece.data.size());
+    logged_.data = flatten({logged_.data, piece.data});
+    // Two that happen to be as large as a block would pass for a plain one.
+    return pool::is_packed(logged_.data);
   }
 
   void close_block() {
-    if (!is_logged_) open_.source.reset();
+    pool::Block plain = std::exchange(open_, {});
     if (lost_ == 0) is_patch_ = false;
-    open_.checksum = checksum(open_.data);
-    open_.tag = pool::tag_of(open_.tag + (is_patch_ ? pool::kFirstPatch : 0), lost_);
-    add_block(std::exchange(open_, {}), is_patch_ || lost_ == 0);
+    if (lost_ == 0 && packing::is_zeros(plain.data)) return add_zeros({plain.tag, 1});
+    plain.checksum = checksum(plain.data);
+    plain.tag = logged_.tag = pool::tag_of(plain.tag + (is_patch_ ? pool::kFirstPatch : 0), lost_);
+    batch_.blocks.push_back(is_logged_ && logged_.source ? logged_ : to_store(plain));
+    if (is_patch_ || lost_ == 0) cache_last(std::move(plain));
   }
 
   void add_whole(Piece part, const TailRecord& record) {
-    const uint32_t number = number_of(record);
-    for (uint64_t at = part.offset; at < part.end(); at += kBlockBytes) {
-      const uint64_t block = at / kBlockBytes;
-      add_block({block, record.data_of({at, kBlockBytes}),
-                 batch_.records[number].parts[block - record.range.offset / kBlockBytes],
-                 pool::Source{number}},
-                record.range.length <= kLongestCachedWrite);
+    const Checked& checked = check(record);
+    for (uint64_t block = part.offset / kBlockBytes; block < part.end() / kBlockBytes; ++block) {
+      const Bytes& data = checked.data.parts()[checked.data.index_of(block)];
+      if (holds_zeros(data)) {
+        add_zeros({block, 1});
+        continue;
+      }
+      batch_.blocks.push_back(record.is_packed ? logged_piece(checked, block)
+                                               : to_store({block, data, checksum(data)}));
+      if (record.range.length > kLongestCachedWrite) continue;
+      Bytes plain = Bytes::allocate(kBlockBytes);
+      checked.data.copy(keys_, {block * kBlockBytes, kBlockBytes}, plain.mutable_data());
+      cache_last({block, plain, checksum(plain)});
     }
   }
 
-  void add_block(pool::Block block, bool cacheable) {
-    if (block.checksum == zero_checksum_ && block.data == zero_block_ &&
-        pool::lost_in(block.tag) == 0) {
-      return add_zeros({block.tag, 1});
-    }
-    batch_.blocks.push_back(std::move(block));
-    batch_.cacheable.push_back(cacheable);
+  pool::Block to_store(const pool::Block& plain) const {
+    return key_ == nullptr ? plain : pool::pack(plain, *key_);
+  }
+
+  void cache_last(pool::Block plain) {
+    batch_.cacheable.emplace_back(batch_.blocks.size() - 1, std::move(plain));
   }
 
   void add_zeros(map::BlockRange range) { map::append(batch_.zeros, {range, std::nullopt}); }
 
   const Survivors& survivors_;
   const std::vector<Remains>& bases_;
-  const Bytes zero_block_ = Bytes::zeros(kBlockBytes);
-  const uint32_t zero_checksum_ = checksum(zero_block_);
-  absl::flat_hash_map<Seq, uint32_t> numbers_;
+  const packing::Key* key_;
+  const packing::Keys keys_;
+  absl::node_hash_map<Seq, Checked> checked_;
   size_t next_base_ = 0;
   pool::Block open_;        // the block that parts are being put into
   pool::Sectors lost_ = 0;  // of it
   bool is_patch_ = false;
-  bool is_logged_ = false;  // it is nothing but its source
+  pool::Block logged_;      // its records' pieces
+  bool is_logged_ = false;  // it is nothing but those
   Batch batch_;
 };
 
@@ -160,8 +201,9 @@ Survivors find_survivors(const std::vector<TailRecord>& records) {
   return survivors;
 }
 
-Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases) {
-  Assembler assembler(survivors, bases);
+Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
+               const std::optional<packing::Key>& key) {
+  Assembler assembler(survivors, bases, key ? &*key : nullptr);
   for (const Piece& piece : survivors.pieces) {
     split_at_blocks(piece, [&](Piece part) { assembler.add(part); });
   }

@@ -7,6 +7,7 @@
 
 #include "host/disk/log_data.h"
 #include "host/disk/salvage.h"
+#include "protocol/packing/key.h"
 #include "protocol/pool/reference.h"
 #include "storage/map/extent.h"
 
@@ -24,14 +25,17 @@ Survivors find_survivors(const std::vector<TailRecord>& records);
 
 struct Batch {
   std::vector<pool::Block> blocks;  // in order, and none of them all zeros
-  std::vector<bool> cacheable;      // for each block: it is worth a place in the cache
+  // Those that are worth a place in the cache, unpacked, each with its index among the blocks.
+  std::vector<std::pair<size_t, pool::Block>> cacheable;
   map::Extents zeros;
   std::vector<pool::LoggedRecord> records;  // by pool::Source::record
 };
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.
-// Throws kDamaged if that data is no longer what the guest wrote.
-Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases);
+// Throws kDamaged if that data is no longer what the guest wrote. With the disk's key, every block
+// is packed. Without it, no record may be.
+Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
+               const std::optional<packing::Key>& key = {});
 
 // The map entries for `batch`, whose blocks fill the segments at `segments` in order.
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments);

@@ -376,9 +376,10 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
     bases = co_await read_below(survivors.partial_blocks);
     flight.reading_since = kNever;
   }
+  const auto key = tenure_.key() != nullptr ? std::optional(*tenure_.key()) : std::nullopt;
   co_return co_await compute(context_.env,
-                             [survivors = std::move(survivors), bases = std::move(bases)] {
-                               return assemble(survivors, bases);
+                             [survivors = std::move(survivors), bases = std::move(bases), key] {
+                               return assemble(survivors, bases, key);
                              });
 }
 
@@ -394,9 +395,9 @@ Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& wri
 }
 
 Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& segments) {
-  for (size_t i = 0, copied = 0; i < batch.blocks.size(); ++i) {
-    if (!batch.cacheable[i]) continue;
-    context_.pool.remember(address_of(segments, i), batch.blocks[i]);
+  size_t copied = 0;
+  for (const auto& [index, block] : batch.cacheable) {
+    context_.pool.remember(address_of(segments, index), block);
     if (++copied % kBlocksBetweenRests == 0) co_await context_.env.sleep(0ns);
   }
 }
@@ -416,6 +417,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     }
     layer = stack_.filling().record;
     map.store_in(layer);
+    if (const packing::Key* key = tenure_.key()) keys::add_to(layer, key->name);
     writer.prepare_commit(transaction, layer);
     // A sweep would take the next batch's segments for garbage.
     if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);

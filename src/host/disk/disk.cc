@@ -36,6 +36,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   }
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
+  co_await obtain_key(recovered);
   co_await stack_.reload(nullptr);
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
@@ -80,11 +81,21 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   Meter::Request request = meter_.begin_write();
   const Straight::Share queued = straight_.note_write(write.offset(), write.size());
   const bool goes_straight = straight_.suits(write.offset(), write.size());
+  const auto position_at = [&](uint64_t done) {
+    const uint64_t after = write.size() - done - write.header(done).length;
+    return admission::Position{position.before + done, after + position.after};
+  };
+  // A write that is held back costs no work, and no second buffer, meanwhile.
+  for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
+    if (turnstile_.writes_are_free()) continue;
+    co_await turnstile_.pass(write.header(done), position_at(done));
+    request.note_admitted();
+  }
+  if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
-    const uint64_t after = write.size() - done - write.header(done).length;
-    const Result<Seq> seq = co_await attempt(
-        append(write.record(done), request, {position.before + done, after + position.after}));
+    const Result<Seq> seq =
+        co_await attempt(append(write.record(done), request, position_at(done)));
     // Nothing of a write may take effect after its answer, even if that is a refusal.
     if (!seq) co_await appender_->wait_for(last);
     last = unwrap(seq);
@@ -95,8 +106,8 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
 
 Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position,
                        admission::Need need) {
-  if (!turnstile_.try_admit_write(record.header, need)) {
-    co_await turnstile_.admit_write(record.header, position, need);
+  if (!turnstile_.try_take_room(record.header, need)) {
+    co_await turnstile_.take_room(record.header, need);
     request.note_admitted();
   }
   if (!can_number(record.header.kind)) co_await await_number(request, record.header.kind);
@@ -107,6 +118,10 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
 bool Disk::can_number(log::Kind kind) const {
   return tenure_.has_ended() ||
          (!paused_ && appender_->has_room() && !destager_.tail_is_full(kind));
+}
+
+bool Disk::can_number_unawaited() const {
+  return !has_ended() && !leaving_ && can_number(log::Kind::kWrite);
 }
 
 Task<> Disk::await_number(Meter::Request& request, log::Kind kind) {

@@ -45,8 +45,8 @@ class Disk {
   Task<Rope> read(uint64_t offset, uint64_t length, admission::Position position = {});
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length);
   // It takes its checksums when it is called, however long the task then waits to begin.
-  Task<> write(uint64_t offset, Bytes data, admission::Position position = {}) {
-    return carry_out(Arrival(offset, std::move(data)), position);
+  Task<> write(uint64_t offset, const Bytes& data, admission::Position position = {}) {
+    return carry_out(Arrival(offset, data), position);
   }
   Task<> zero(uint64_t offset, uint64_t length);
   // What a cancelled write has had numbered still takes effect: by the time of
@@ -82,6 +82,12 @@ class Disk {
   }
 
  private:
+  Task<> obtain_key(const Recovered& recovered);
+  Task<> obtain_key_after_upgrade();
+  packing::Effort effort() const;
+  // False if it is a job for the next.
+  bool try_pack(Arrival& write) const;
+  Task<> pack_on_workers(Arrival& write);
   Task<> carry_out(Arrival write, admission::Position position);
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {},
                    admission::Need need = admission::Need::kData);
@@ -91,6 +97,8 @@ class Disk {
   Task<Seq> append_straight(const Arrival& write, Meter::Request& request,
                             admission::Position position);
   bool can_number(log::Kind kind) const;
+  // For a write whose client has left.
+  bool can_number_unawaited() const;
   Task<> await_number(Meter::Request& request, log::Kind kind);
   void check_staying(uint64_t bytes_numbered) const;
   Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);

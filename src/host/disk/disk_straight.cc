@@ -10,12 +10,6 @@ namespace {
 
 constexpr Duration kMappingPatience = 10s;
 
-// Of the `length` bytes that lie `done` bytes into `whole`, which has `size`.
-admission::Position position_within(admission::Position whole, uint64_t size, uint64_t done,
-                                    uint64_t length) {
-  return {whole.before + done, size - done - length + whole.after};
-}
-
 }  // namespace
 
 // It is admitted as if it went through the log, which any part of it may yet do. It does if its
@@ -23,18 +17,11 @@ admission::Position position_within(admission::Position whole, uint64_t size, ui
 Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
                                 admission::Position position) {
   const uint64_t offset = write.offset();
-  const Bytes& data = write.data();
   const auto log_part = [&](uint64_t at) { appender_->append(write.record(at)); };
-  for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
-    if (turnstile_.writes_are_free()) continue;
-    co_await turnstile_.pass(write.header(done), position_within(position, data.size(), done,
-                                                                 write.header(done).length));
-    request.note_admitted();
-  }
-  const uint64_t room = admission::pool_bytes_for(offset, data.size(), false);
+  const uint64_t room = admission::pool_bytes_for(offset, write.size(), false);
   if (!context_.pool_guard.try_pledge(room)) {
     probe("straight.short_of_room");
-    for (uint64_t done = 0; done < data.size(); done += log::kMaxRecordBytes) {
+    for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
       const Result<> taken = co_await attempt(turnstile_.take_room(write.header(done)));
       // Nothing of a write may take effect after its refusal.
       if (!taken) co_await appender_->wait_for(numbered());
@@ -50,21 +37,18 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
   // A client may say goodbye and close its socket with writes unanswered. In the log this one would
   // have its numbers by now.
   absl::Cleanup if_cancelled = [&] {
-    for (uint64_t at = 0;
-         at < data.size() && !has_ended() && !leaving_ && can_number(log::Kind::kPointer);
-         at += log::kMaxRecordBytes) {
+    for (uint64_t at = 0; at < write.size() && can_number_unawaited(); at += log::kMaxRecordBytes) {
       log_part(at);
     }
   };
-  const Straight::Drafts drafts = co_await straight_.store(offset, data);
+  const Straight::Drafts drafts = co_await straight_.store(write);
   std::move(if_cancelled).Cancel();
   for (const std::shared_ptr<Straight::Draft>& draft : drafts) {
-    for (uint64_t done = 0; done < draft->data.size(); done += log::kMaxRecordBytes) {
+    for (uint64_t done = 0; done < draft->length; done += log::kMaxRecordBytes) {
       if (!can_number(log::Kind::kPointer)) co_await await_number(request, log::Kind::kPointer);
       check_staying(position.before + (draft->offset - offset) + done);
       // Its seals were made after some waits. The appender deals with a write that has changed.
-      const bool may_point =
-          done == 0 && write.is_intact(draft->offset - offset, draft->data.size());
+      const bool may_point = done == 0 && write.is_intact(draft->offset - offset, draft->length);
       if (auto pointer =
               may_point ? straight_.take_pointer(*draft, numbered() + 1) : std::nullopt) {
         appender_->append(std::move(*pointer));

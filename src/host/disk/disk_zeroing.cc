@@ -161,6 +161,10 @@ Task<> Disk::append_zeroing(Piece range, Meter::Request& request, admission::Pos
                             Need need) {
   const log::RecordHeader header{
       .offset = range.offset, .length = range.length, .kind = log::Kind::kZero};
+  if (!turnstile_.writes_are_free()) {
+    co_await turnstile_.pass(header, position);
+    request.note_admitted();
+  }
   co_await appender_->wait_for(co_await append({.header = header}, request, position, need));
 }
 

@@ -43,7 +43,7 @@ Task<bool> all_gone(Context& context, const std::set<NodeId>& nodes) {
 Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
   std::map<Seq, uint64_t> sizes;
   for (const auto& [seq, record] : records) {
-    if (record.only_in_log()) sizes.emplace(seq, record.range.length);
+    if (record.only_in_log()) sizes.emplace(seq, record.data_bytes);
   }
   return fetch_data(context, tenure, std::move(sizes),
                     [&records](Seq seq, Bytes data) { records.at(seq).data = std::move(data); });

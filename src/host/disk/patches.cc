@@ -79,7 +79,7 @@ Task<Patches> fetch_patches(pool::Client& pool, map::Extents entries) {
   for (const auto& [blocks, address] : entries) {
     steps.push_back({*address, static_cast<uint32_t>(blocks.count)});
   }
-  const auto found = co_await pool.fetch(std::move(steps), pool::Purpose::kDestage);
+  const auto found = co_await pool.fetch_unpacked(std::move(steps), pool::Purpose::kDestage);
   for (size_t i = 0; i < entries.size(); ++i) add_checked(entries[i], {found[i]}, patches);
   co_return patches;
 }

@@ -3,6 +3,7 @@
 #include "host/disk/fresh_view.h"
 #include "host/disk/log_data.h"
 #include "host/disk/pointer.h"
+#include "host/disk/record_data.h"
 
 namespace millpond::disk {
 namespace {
@@ -28,7 +29,7 @@ class MixedRead {
     for (auto& [seq, part] : parts_) {
       part.record = reading_.tail.at(seq);
       const Bytes data = std::exchange(part.record.data, {});
-      if (part.record.only_in_log() && !take(seq, data)) in_log[seq] = part.record.range.length;
+      if (part.record.only_in_log() && !take(seq, data)) in_log[seq] = part.record.data_bytes;
     }
     if (!in_log.empty() && !co_await fetch(in_log)) co_return false;
     co_await read_gaps();
@@ -66,11 +67,10 @@ class MixedRead {
   // False unless `data` is what the guest wrote.
   bool take(Seq seq, const Bytes& data) {
     Part& part = parts_.at(seq);
-    if (data.empty() || checksum(data) != part.record.checksum) return false;
-    for (const Piece& piece : part.pieces) {
-      std::copy_n(data.data() + (piece.offset - part.record.range.offset), piece.length,
-                  place_of(piece));
-    }
+    if (data.empty() || log::data_checksum_of(data) != part.record.checksum) return false;
+    const RecordData blocks(part.record.range, data, part.record.is_packed);
+    const packing::Keys keys = packing::Keys::of(reading_.tenure.key());
+    for (const Piece& piece : part.pieces) blocks.copy(keys, piece, place_of(piece));
     part.copied = checksum_of(part);
     return true;
   }

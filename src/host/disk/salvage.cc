@@ -14,7 +14,7 @@ Task<std::optional<Remains>> read_entry(pool::Client& pool, map::Extent entry, M
   const auto read = co_await attempt(pool.read_blocks(*entry.address, 1));
   if (!read && !means_lost(read.error(), missing)) throw Error(read.error());
   if (!read || pool::block_of(read->front().tag) != entry.blocks.first) co_return std::nullopt;
-  co_return Remains{read->front().data, pool::lost_in(read->front().tag)};
+  co_return Remains{co_await pool.unpack(read->front()), pool::lost_in(read->front().tag)};
 }
 
 Task<Bytes> salvage_part(pool::Client& pool, const LayerView& view, uint64_t offset,

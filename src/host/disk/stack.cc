@@ -53,6 +53,9 @@ Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
 Task<> Stack::load(const Tenure::Lock& lock, Duration preparation) {
   map::Chain chain = co_await load_chain(context_, filling().record.parent(),
                                          [&] { return tenure_.refresh(lock); });
+  std::vector<packing::KeyName> names;
+  keys::collect(filling().record, names);
+  co_await obtain_keys(context_, std::move(names));
   if (preparation > 0ns) {
     co_await attempt(
         with_timeout(context_.env, preparation, chain.prepare_to_replace(view_->below)));
@@ -96,12 +99,21 @@ void Stack::start_filling() {
   next_segment_ = {.layer = layer.id(), .term = layer.term(), .counter = layer.floor()};
 }
 
+Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names) {
+  for (Backoff backoff(5ms, 200ms);; co_await backoff.wait(context.env)) {
+    const Result<packing::Keys> keys = co_await attempt(context.keys.get(names));
+    if (keys) co_return;
+    if (keys.error().code() != Code::kUnavailable) throw Error(keys.error());
+  }
+}
+
 Task<map::Chain> load_chain(Context& context, LayerId layer,
                             std::function<Task<meta::Reader>()> begin_reading) {
   constexpr Duration kMostPause = 200ms;
   for (Backoff backoff(5ms, kMostPause);;) {
     meta::Reader reader = co_await begin_reading();
     Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
+    if (chain) co_await obtain_keys(context, chain->keys());
     if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
       co_return unwrap(std::move(chain));
     }

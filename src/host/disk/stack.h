@@ -64,8 +64,11 @@ class Stack {
   uint64_t loads_ = 0;
 };
 
+// Waits until the host has them, so that no request will need a manager. Throws kNoKey.
+Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names);
+
 // The chain from `layer` down, at the revision of a reader from `begin_reading`. Waits for layers
-// that their owners are still destaging.
+// that their owners are still destaging, and for its keys.
 Task<map::Chain> load_chain(Context& context, LayerId layer,
                             std::function<Task<meta::Reader>()> begin_reading);
 

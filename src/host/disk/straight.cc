@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/disk/pointer.h"
+#include "host/disk/record_data.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -19,15 +20,25 @@ constexpr Duration kLeastPatience = 50ms;
 constexpr Duration kGiveUpAfter = 5s;
 constexpr Duration kRestAfterFailure = 1s;
 
-bool is_zeros(const Bytes& block) {
-  return block.data()[0] == 0 && std::memcmp(block.data(), block.data() + 1, block.size() - 1) == 0;
+// Apart from those that are zeros.
+std::vector<pool::Block> blocks_to_store(std::span<const log::Record> records) {
+  std::vector<pool::Block> blocks;
+  for (const auto& [header, data] : records) {
+    const bool is_packed = header.kind == log::Kind::kPieces;
+    uint64_t block = header.offset / kBlockBytes;
+    for (Bytes& part : split_by_block({header.offset, header.length}, data, is_packed)) {
+      if (!holds_zeros(part)) blocks.push_back({block, std::move(part)});
+      ++block;
+    }
+  }
+  return blocks;
 }
 
 }  // namespace
 
-Straight::Draft::Draft(Straight& straight, uint64_t offset, Bytes data)
+Straight::Draft::Draft(Straight& straight, uint64_t offset, uint64_t length)
     : offset(offset),
-      data(std::move(data)),
+      length(length),
       straight_(straight),
       first_name_(straight.next_),
       writer_(straight.context_.pool, straight.next_, pool::Purpose::kGuest) {
@@ -58,15 +69,15 @@ bool Straight::is_streaming() const {
 
 Duration Straight::patience() const { return std::max(kLateAfter * usual_wait_, kLeastPatience); }
 
-Task<Straight::Drafts> Straight::store(uint64_t offset, Bytes data) {
+Task<Straight::Drafts> Straight::store(const Arrival& arrival) {
   const pb::Layer& layer = stack_.filling().record;
   next_.layer = layer.id();
   next_.term = layer.term() | pool::kStraight;
   Drafts drafts;
-  for (uint64_t done = 0; done < data.size(); done += log::kMaxPointedBytes) {
-    const uint64_t length = std::min(log::kMaxPointedBytes, data.size() - done);
-    drafts.push_back(std::make_shared<Draft>(*this, offset + done, data.slice(done, length)));
-    tasks_.spawn(write(drafts.back()));
+  for (uint64_t done = 0; done < arrival.size(); done += log::kMaxPointedBytes) {
+    const uint64_t length = std::min(log::kMaxPointedBytes, arrival.size() - done);
+    drafts.push_back(std::make_shared<Draft>(*this, arrival.offset() + done, length));
+    tasks_.spawn(write(drafts.back(), blocks_to_store(arrival.records(done, length))));
   }
   const Time deadline = context_.env.now() + patience();
   for (const std::shared_ptr<Draft>& draft : drafts) {
@@ -81,16 +92,11 @@ Task<Straight::Drafts> Straight::store(uint64_t offset, Bytes data) {
 
 // It outlives a caller that has stopped waiting, so that the pool's client learns which node is
 // at fault.
-Task<> Straight::write(std::shared_ptr<Draft> draft) {
+Task<> Straight::write(std::shared_ptr<Draft> draft, std::vector<pool::Block> blocks) {
   Env& env = context_.env;
   const Time began = env.now();
-  std::vector<pool::Block> blocks;
-  std::vector<bool> stored;
-  for (uint64_t at = 0; at < draft->data.size(); at += kBlockBytes) {
-    Bytes block = draft->data.slice(at, kBlockBytes);
-    stored.push_back(!is_zeros(block));
-    if (stored.back()) blocks.push_back({(draft->offset + at) / kBlockBytes, std::move(block)});
-  }
+  std::vector<bool> stored(draft->length / kBlockBytes);
+  for (const pool::Block& block : blocks) stored[block.tag - draft->offset / kBlockBytes] = true;
   if (blocks.empty()) {
     // They take no room in the log, or in the pool.
   } else if (const Result<pool::Address> segment = co_await attempt(

@@ -5,6 +5,7 @@
 // sweep, and the nodes keep it from being missed by repair: see node/pool/versions.h.
 #pragma once
 
+#include "host/disk/arrival.h"
 #include "host/disk/stack.h"
 #include "host/disk/straight_floor.h"
 #include "storage/pool/writer.h"
@@ -16,12 +17,12 @@ class Straight {
   // One part of a write. Its segment is deleted with it, unless its pointer has been numbered.
   class Draft {
    public:
-    Draft(Straight& straight, uint64_t offset, Bytes data);
+    Draft(Straight& straight, uint64_t offset, uint64_t length);
     Draft(const Draft&) = delete;
     ~Draft();
 
     const uint64_t offset;
-    const Bytes data;
+    const uint64_t length;
 
    private:
     friend class Straight;
@@ -62,7 +63,7 @@ class Straight {
   }
 
   // Returns once every part is in the pool, or it is no longer worth waiting for the rest.
-  Task<Drafts> store(uint64_t offset, Bytes data);
+  Task<Drafts> store(const Arrival& arrival);
   // The record that the caller must number as `seq` at once. Nothing if that part has to go through
   // the log after all.
   std::optional<log::Record> take_pointer(Draft& draft, Seq seq);
@@ -85,7 +86,7 @@ class Straight {
   }
   bool is_streaming() const;
   Duration patience() const;
-  Task<> write(std::shared_ptr<Draft> draft);
+  Task<> write(std::shared_ptr<Draft> draft, std::vector<pool::Block> blocks);
 
   Context& context_;
   const Tenure& tenure_;

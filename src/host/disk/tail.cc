@@ -29,19 +29,21 @@ void Tail::add(log::Record record, appender::Holders holders) {
     pointed = std::make_shared<const map::Extents>(follow_pointer(record));
     record.data = {};
   }
-  TailRecord& added =
-      records_.emplace_back(TailRecord{.range = {header.offset, header.length, header.seq},
-                                       .zero = header.kind == log::Kind::kZero,
-                                       .checksum = header.data_checksum,
-                                       .epoch = header.epoch,
-                                       .holders = holders.sent,
-                                       .durable = holders.durable,
-                                       .pointed = std::move(pointed)});
+  TailRecord& added = records_.emplace_back(
+      TailRecord{.range = {header.offset, header.length, header.seq},
+                 .zero = header.kind == log::Kind::kZero,
+                 .is_packed = header.kind == log::Kind::kPieces,
+                 .checksum = header.data_checksum,
+                 .data_bytes = static_cast<uint32_t>(round_up(header.data_bytes(), kSectorBytes)),
+                 .epoch = header.epoch,
+                 .holders = holders.sent,
+                 .durable = holders.durable,
+                 .pointed = std::move(pointed)});
   overlay_.add(added.range);
   (added.zero ? zeroed_bytes_ : written_bytes_) += header.length;
   block_bytes_ += added.block_bytes();
   if (memory_.used + record.data.size() > memory_.limit) {
-    leaving_data_ |= record.data.size() == log::kMaxRecordBytes;
+    leaving_data_ |= !added.is_packed && record.data.size() == log::kMaxRecordBytes;
   } else if (!leaving_data_) {
     added.data = std::move(record.data);
   }

@@ -13,7 +13,9 @@ namespace millpond::disk {
 struct TailRecord {
   Piece range;
   bool zero = false;
-  uint32_t checksum = 0;  // taken when the guest's bytes arrived
+  bool is_packed = false;   // its data is pieces
+  uint32_t checksum = 0;    // of its data, as in its header
+  uint32_t data_bytes = 0;  // in the log
   log::EpochId epoch = 0;
   appender::MemberSet holders;  // those of the epoch that were sent it
   appender::MemberSet durable;  // those that have acknowledged it
@@ -21,10 +23,8 @@ struct TailRecord {
   std::shared_ptr<const map::Extents> pointed;  // a pointer has these, and no data
 
   bool only_in_log() const { return !zero && !pointed && data.empty(); }
-  bool is_spoiled() const { return !data.empty() && millpond::checksum(data) != checksum; }
+  bool is_spoiled() const { return !data.empty() && log::data_checksum_of(data) != checksum; }
   uint64_t block_bytes() const { return zero || pointed ? 0 : round_up(range.length, kBlockBytes); }
-  // The data of a piece of this record.
-  Bytes data_of(Piece piece) const { return data.slice(piece.offset - range.offset, piece.length); }
 };
 
 class Tail {
@@ -70,8 +70,8 @@ class Tail {
   uint64_t block_bytes_ = 0;
   uint64_t zeroed_bytes_ = 0;
   uint64_t held_bytes_ = 0;
-  // The records of a long write share one buffer, and any that is kept keeps all of it. So once one
-  // has not fitted, none is kept until the next destage.
+  // The plain records of a long write share one buffer, and any that is kept keeps all of it. So
+  // once one has not fitted, none is kept until the next destage.
   bool leaving_data_ = false;
 };
 

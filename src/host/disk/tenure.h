@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "host/disk/context.h"
+#include "protocol/keys/names.h"
 
 namespace millpond::disk {
 
@@ -48,6 +49,8 @@ class Tenure {
   // The first reason stays. kUndecided means that the metadata may still name this host.
   void end(Error why);
   void end_by_takeover();
+  // The disk's own. Null while the cluster has machines that cannot read packed blocks.
+  const packing::Key* key() const { return context_.keys.find(keys::name_of(record())); }
   bool has_ended() const { return why_.has_value(); }
   void check() const;
   Task<Error> ended();

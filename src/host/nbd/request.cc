@@ -95,6 +95,7 @@ std::optional<Refusal> refusal_for(const Error& error) {
     case Code::kNoSpace:
       return Refusal{kENoSpc, error.what()};
     case Code::kDamaged:
+    case Code::kNoKey:
       return Refusal{kEIo, error.what()};
     case Code::kDenied:
       return Refusal{kEPerm, error.what()};

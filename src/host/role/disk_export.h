@@ -26,13 +26,13 @@ class DiskExport : public nbd::Export {
     return unless_yielded(disk().read(offset, length));
   }
   Task<> write(uint64_t offset, Bytes data) override {
-    return as_writer(disk().write(offset, std::move(data)));
+    return as_writer(disk().write(offset, data));
   }
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
     return unless_yielded(disk().read(offset, length, {place.before, place.after}));
   }
   Task<> write_piece(uint64_t offset, Bytes data, nbd::Place place) override {
-    return as_writer(disk().write(offset, std::move(data), {place.before, place.after}));
+    return as_writer(disk().write(offset, data, {place.before, place.after}));
   }
   Task<> zero(uint64_t offset, uint64_t length) override {
     return as_writer(disk().zero(offset, length));

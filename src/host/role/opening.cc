@@ -93,8 +93,8 @@ void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
       std::ranges::count(kProxies, peer.program) != 0 ||
       (attachment.kind() == pb::Attachment::TOOL && peer.program == kStorageDaemon);
   // Only its import has that name, and a relayed attachment would outlive one that is killed.
-  const bool is_import = disk.made_temporary() && disk.name().starts_with("importing-") &&
-                         peer.address.empty() && !meta::came_by_name(attachment);
+  const bool is_import =
+      meta::is_being_imported(disk) && peer.address.empty() && !meta::came_by_name(attachment);
   if (!is_proxy && !is_hidden && (peer.process.pid != 0 || is_import)) return;
   probe("host.unseen_client_refused");
   const std::string who = !peer.address.empty() ? "a client at " + peer.address

@@ -30,10 +30,12 @@ bool fits_its_kind(const RecordHeader& header) {
 
 }  // namespace
 
-uint32_t data_checksum_of(ByteSpan data) {
-  const size_t padding = -data.size() % kSectorBytes;
-  return padding == 0 ? checksum(data) : checksum_zeros(padding, checksum(data));
+uint32_t data_checksum_of(uint32_t unpadded, size_t bytes) {
+  const size_t padding = -bytes % kSectorBytes;
+  return padding == 0 ? unpadded : checksum_zeros(padding, unpadded);
 }
+
+uint32_t data_checksum_of(ByteSpan data) { return data_checksum_of(checksum(data), data.size()); }
 
 void seal(RecordHeader& header) { header.header_checksum = checksum_of(header); }
 

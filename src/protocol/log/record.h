@@ -65,6 +65,8 @@ struct Record {
 
 // Of a record's data, padded with zeros to whole sectors.
 uint32_t data_checksum_of(ByteSpan data);
+// The same, from the checksum of the data alone.
+uint32_t data_checksum_of(uint32_t unpadded, size_t bytes);
 
 // Sets the header's own checksum.
 void seal(RecordHeader& header);

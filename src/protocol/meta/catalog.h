@@ -57,6 +57,10 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 void take_name(Transaction& transaction, pb::Disk& disk,
                const std::optional<Versioned<pb::Pins>>& former);
 
+inline bool is_being_imported(const pb::Disk& disk) {
+  return disk.made_temporary() && disk.name().starts_with("importing-");
+}
+
 // Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
                     const std::string& snapshot = {});

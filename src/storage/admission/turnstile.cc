@@ -27,18 +27,13 @@ void Turnstile::close() {
   account_.close();
 }
 
-bool Turnstile::try_admit_write(const log::RecordHeader& header, Need need) {
-  return writes_are_free() && pool_.try_take(room_for(header), need);
+bool Turnstile::try_take_room(const log::RecordHeader& header, Need need) {
+  return pool_.try_take(room_for(header), need);
 }
 
 Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
   const TimedWait wait = timed(Queue::kLimit);
   co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
-}
-
-Task<> Turnstile::admit_write(log::RecordHeader header, Position position, Need need) {
-  co_await pass(header, position);
-  co_await take_room(header, need);
 }
 
 Task<> Turnstile::pass(log::RecordHeader header, Position position) {

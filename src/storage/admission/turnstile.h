@@ -31,18 +31,15 @@ class Turnstile {
   bool reads_are_free() const { return limiter_.is_free(); }
   Task<> admit_read(uint64_t bytes, Position position = {});
 
-  // One of these for each record, before it is numbered. The first is the usual way, and fails
-  // whenever something needs counting or waiting for. The second may throw kNoSpace. A request
-  // counts as one operation, with its first record.
-  bool try_admit_write(const log::RecordHeader& header, Need need = Need::kData);
-  Task<> admit_write(log::RecordHeader header, Position position, Need need = Need::kData);
-
-  // The two halves of that, for a write that is used only once all its records have passed. Room
-  // must be used as soon as it is taken.
+  // Each record of a write passes first, unless writes are free. A request counts as one operation,
+  // with its first record.
   bool writes_are_free() const {
     return limiter_.is_free() && pacer_.is_free() && account_.is_free();
   }
   Task<> pass(log::RecordHeader header, Position position);
+  // It then takes its room, just before it is numbered. The first is the usual way, and fails if
+  // it would have to wait. The second may throw kNoSpace.
+  bool try_take_room(const log::RecordHeader& header, Need need = Need::kData);
   Task<> take_room(log::RecordHeader header, Need need = Need::kData);
 
  private:

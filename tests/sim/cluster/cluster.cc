@@ -7,6 +7,9 @@
 #include "host/role/host.h"
 #include "manager/role/manager.h"
 #include "node/role/node.h"
+#include "protocol/keys/keystore.h"
+#include "protocol/keys/names.h"
+#include "protocol/keys/secret.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/value.h"
@@ -89,6 +92,12 @@ std::vector<Drive*> Member::files() const {
 Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   store_.on_commit = [this](const pb::CommitRequest& commit) {
     if (spdlog::should_log(spdlog::level::debug)) log_commit(store_.revision(), commit);
+    for (const pb::Entry& put : commit.puts()) {
+      if (!durable_writes_ || !put.key().starts_with(meta::disks().text)) continue;
+      pb::Disk disk;
+      meta::decode_value(put, disk);
+      durable_writes_->note_disk(disk.id());
+    }
     committed_.notify_all();
   };
   for (int i = 0; i < plan.managers; ++i) add(Role::kManager);
@@ -231,17 +240,21 @@ Task<> Cluster::run_node(Member& member, rpc::Network& network) {
 }
 
 void Cluster::note_durable(int rack, ByteSpan block) {
-  // Garbage from a torn write could pass for any stamp.
-  constexpr Stamp kMostStamps = 1 << 20;
-  for (const Stamp stamp : find_stamps(block)) {
-    if (stamp >= kMostStamps) continue;
-    if (stamp >= holders_.size()) holders_.resize(stamp + 1);
-    holders_[stamp] |= uint64_t{1} << rack;
-  }
+  if (durable_writes_) durable_writes_->note_durable(rack, block);
 }
 
-int Cluster::durable_copies(Stamp stamp) const {
-  return stamp < holders_.size() ? std::popcount(holders_[stamp]) : 0;
+packing::Key Cluster::key_of(DiskId disk) {
+  static const keys::Secret kTenantKey =
+      keys::unwrap_keys(true_master_key(), keys::first_keystore(true_master_key())).at(0);
+  packing::Key key{{.owner = disk}};
+  std::ranges::copy(keys::derive_key(kTenantKey, keys::stored(key.name)).secret(),
+                    key.secret.begin());
+  return key;
+}
+
+DurableWrites& Cluster::durable_writes() {
+  if (!durable_writes_) durable_writes_.emplace(key_of);
+  return *durable_writes_;
 }
 
 }  // namespace millpond::sim

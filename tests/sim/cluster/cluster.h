@@ -9,7 +9,7 @@
 #include "protocol/keys/secret.h"
 #include "protocol/meta/records.pb.h"
 #include "runtime/io/sync.h"
-#include "sim/checker/stamp.h"
+#include "sim/cluster/durable_writes.h"
 #include "sim/cluster/plan.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
@@ -17,6 +17,10 @@
 namespace millpond::sim {
 
 enum class Role : uint8_t { kNode, kHost, kManager };
+
+inline keys::Secret true_master_key() {
+  return keys::derive(bytes_in("a manager's file"), "master");
+}
 
 struct Member {
   const std::string& name() const { return process.name(); }
@@ -36,7 +40,7 @@ struct Member {
   std::vector<node::DriveOptions> drives{};  // a node's configuration
   Remote<node::Controls> controls{};
   Condition reconfigured{};
-  std::optional<keys::Secret> master_key = keys::derive(bytes_in("a manager's file"), "master");
+  std::optional<keys::Secret> master_key = true_master_key();
 };
 
 class Cluster {
@@ -68,8 +72,9 @@ class Cluster {
   Process& store_process() { return world_.process("etcd"); }
   Condition& committed() { return committed_; }
 
-  // How many racks have ever had a sector of this write on durable storage.
-  int durable_copies(Stamp stamp) const;
+  static packing::Key key_of(DiskId disk);
+  // It looks at all that the nodes write from its first use on, which takes time.
+  DurableWrites& durable_writes();
 
  private:
   Task<> supervise(Member& member);
@@ -84,7 +89,7 @@ class Cluster {
   MemoryStore store_{world_};
   Condition committed_;
   std::deque<Member> members_;
-  std::vector<uint64_t> holders_;  // for each stamp, a bit for each rack
+  std::optional<DurableWrites> durable_writes_;
 };
 
 }  // namespace millpond::sim

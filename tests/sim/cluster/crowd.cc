@@ -32,13 +32,14 @@ std::string Crowd::disk_name(std::string_view habit, size_t index) {
 
 Task<> Crowd::make_image() {
   data_ = Bytes::allocate(kMiB);
-  // It starts with blocks that differ, and the rest repeats the first.
+  // It starts with blocks that differ, and each of the rest has the start of the first.
   stage_.random.fill({data_.mutable_data(), kVariedBytes});
   for (uint64_t at = 0; at < data_.size(); at += kBlockBytes) {
     if (at < kVariedBytes) {
       data_.mutable_data()[at] = 1 + at / kBlockBytes;
     } else {
-      std::memcpy(data_.mutable_data() + at, data_.data(), kBlockBytes);
+      std::memset(data_.mutable_data() + at, 0, kBlockBytes);
+      std::memcpy(data_.mutable_data() + at, data_.data(), kBlockBytes / 4 - 64);
     }
   }
   pb::CreateDiskRequest disk;

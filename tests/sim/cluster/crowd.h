@@ -17,7 +17,7 @@ struct Habit {
   uint32_t write_bytes = kBlockBytes;  // reads are of one block
   int depth = 16;
   std::optional<size_t> host = std::nullopt;  // else they are dealt to all
-  bool compresses = false;                    // to one block for each write
+  bool compresses = false;                    // to a quarter
 };
 
 // What one kind of request did in a stretch of time. A latency counts from when it was due.

@@ -199,7 +199,8 @@ void Guest::record(const Pending& pending, const NbdClient::Reply& reply) {
     return;
   }
   access.outcome = History::Outcome::kDone;
-  access.copies = stage_.cluster.durable_copies(access.stamp);
+  access.copies =
+      stage_.cluster.durable_writes().copies_of(access.stamp, access.first, access.count);
   if (pending.request.command == nbd::kCmdRead) access.seen = read_stamps(reply.data, access.first);
   if (pending.request.command == nbd::kCmdBlockStatus) {
     record_holes(access, reply);

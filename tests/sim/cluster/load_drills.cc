@@ -4,6 +4,7 @@
 
 #include "protocol/admin/methods.h"
 #include "protocol/meta/keys.h"
+#include "protocol/packing/piece.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/crowd.h"
@@ -272,6 +273,7 @@ void drill_overload(Score& score, double load, bool compresses = false) {
   hogs.compresses = compresses;
   Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes),
               {hogs, asking("light", 30, 0.1, kNodes, 10)});
+  for (size_t i = 0; compresses && i < kNodes; ++i) trial.node(i).pool().write_speed /= 4;
   trial.run_until(100s);
   score.at_least(
       "writes a second, as a part of what the pools can take",
@@ -326,6 +328,11 @@ void drill_tiny_logs(Score& score) {
                 in_ms(trial.writes("desktop", 0s, 70s).longest()), 4000);
 }
 
+// To each log, for a write that does not compress.
+constexpr double sent_for(uint64_t bytes) {
+  return static_cast<double>(bytes) / kBlockBytes * packing::kMostPieceBytes + 128;
+}
+
 double moves() {
   return static_cast<double>(probe_counts()["disk.epoch_replaced"] +
                              probe_counts()["appender.fenced"]);
@@ -335,7 +342,7 @@ double moves() {
 void drill_narrow_uplinks(Score& score) {
   constexpr int kHosts = 3;
   constexpr uint64_t kUplinkSpeed = 512 * kKiB;
-  constexpr double kCarried = double{kUplinkSpeed} * kHosts / 2 / (kBlockBytes + 128);
+  constexpr double kCarried = double{kUplinkSpeed} * kHosts / 2 / sent_for(kBlockBytes);
   Trial trial(score, busy_plan(4, kHosts, kLogBytes),
               {{"hog", 30, 2 * kCarried / 30}, {"light", 6, 1, 2}});
   const double moves_before = moves();
@@ -355,7 +362,7 @@ void drill_narrow_uplinks(Score& score) {
 void drill_shallow_links(Score& score) {
   constexpr int kNodes = 3;
   constexpr uint64_t kLinkSpeed = 8 * kMiB;
-  constexpr double kCarried = double{kLinkSpeed} * kNodes / 2 / (kWriteBytes + 128);
+  constexpr double kCarried = double{kLinkSpeed} * kNodes / 2 / sent_for(kWriteBytes);
   Trial trial(score, busy_plan(kNodes, 3, 2 * kLogBytes),
               {{"hog", 60, 3 * kCarried / 60, 0, kWriteBytes}, {"light", 12, 5, 5}});
   for (size_t i = 0; i < kNodes; ++i) {
@@ -379,7 +386,7 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies) {
   constexpr size_t kDisks = 96;
   constexpr size_t kLight = 16;
   constexpr uint64_t kLinkSpeed = 4 * kMiB;
-  constexpr double kTwoCopies = 2 * (kBlockBytes + 128);
+  constexpr double kTwoCopies = 2 * sent_for(kBlockBytes);
   constexpr Duration kFrom = 10s;
   constexpr Duration kTo = 50s;
   const double carried = double{kLinkSpeed} * (kNodes - int{one_dies}) / kTwoCopies;

@@ -78,6 +78,7 @@ Verdict run_scenario(uint64_t seed) {
   const Plan plan = Plan::draw(world.random());
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
+  stage.cluster.durable_writes();
   Operator people(stage);
   Nemesis nemesis(stage);
 

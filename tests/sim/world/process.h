@@ -97,10 +97,11 @@ class Process {
   Latency offload_latency{20us, 500us};
   // Called with each buffer that it reads from a stream. A test may keep it, and spoil it later.
   std::function<void(const Bytes&)> on_received;
-  std::string stuck_thread;  // the name of one that runs nothing
-  Duration clock_lead{};     // of its Unix time
-  Duration network_delay{};  // added to all that it sends or receives
-  double loss_rate = 0;      // of that, the share that TCP must send again
+  std::function<void(const Bytes&)> on_sent;  // likewise
+  std::string stuck_thread;                   // the name of one that runs nothing
+  Duration clock_lead{};                      // of its Unix time
+  Duration network_delay{};                   // added to all that it sends or receives
+  double loss_rate = 0;                       // of that, the share that TCP must send again
 
  private:
   void set_clock(Time time);

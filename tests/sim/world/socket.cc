@@ -73,6 +73,7 @@ class Socket::Handle final : public Stream {
 
   void write(Bytes bytes) override {
     if (socket_->ended_ || bytes.empty()) return;
+    if (socket_->process_.on_sent) socket_->process_.on_sent(bytes);
     socket_->backlog_.push(std::move(bytes));
     socket_->flush_soon();
   }

@@ -44,7 +44,8 @@ class TurnstileTest : public testing::Test {
   }
 
   Task<> admit(log::RecordHeader header, Need need = Need::kData) {
-    if (!turnstile.try_admit_write(header, need)) co_await turnstile.admit_write(header, {}, need);
+    if (!turnstile.writes_are_free()) co_await turnstile.pass(header, {});
+    if (!turnstile.try_take_room(header, need)) co_await turnstile.take_room(header, need);
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {
@@ -87,7 +88,8 @@ TEST(CostTest, PartialBlocksCountAsWholeOnes) {
 
 TEST_F(TurnstileTest, WithNoPressureAndNoLimitsNothingSuspends) {
   EXPECT_TRUE(turnstile.reads_are_free());
-  EXPECT_TRUE(turnstile.try_admit_write({.length = kBlockBytes}));
+  EXPECT_TRUE(turnstile.writes_are_free());
+  EXPECT_TRUE(turnstile.try_take_room({.length = kBlockBytes}));
 }
 
 TEST_F(TurnstileTest, TheLowestGrantRulesUntilItIsWithdrawn) {
@@ -199,11 +201,11 @@ TEST_F(TurnstileTest, WritesWaitOutALargeDebtUnlessThePoolIsFullWithoutIt) {
 TEST_F(TurnstileTest, PartsOfSharedBlocksGetHalfTheReserveAndOwnOnesWaitForTheRest) {
   const log::RecordHeader part{.length = 512, .kind = log::Kind::kZero};
   show_slack(-int64_t{kMiB}, Need::kData);
-  EXPECT_FALSE(turnstile.try_admit_write({.length = 512}));
-  EXPECT_TRUE(turnstile.try_admit_write(part, Need::kHiding));
+  EXPECT_FALSE(turnstile.try_take_room({.length = 512}));
+  EXPECT_TRUE(turnstile.try_take_room(part, Need::kHiding));
   show_slack(-int64_t{kMiB}, Need::kHiding);
   EXPECT_FALSE(world.run(host, attempt(admit(part, Need::kHiding))));
-  EXPECT_TRUE(turnstile.try_admit_write(part, Need::kPatching));
+  EXPECT_TRUE(turnstile.try_take_room(part, Need::kPatching));
   show_slack(-int64_t{kMiB}, Need::kPatching);
   TaskGroup waiting(env);
   waiting.spawn(admit(part, Need::kPatching));
@@ -217,14 +219,14 @@ TEST_F(TurnstileTest, SmallZeroingsThatFreeNothingStopWithinTheMargin) {
   show_pool(kGiB, 800 * kMiB, 160 * kMiB);
   const log::RecordHeader small{.length = kBlockBytes, .kind = log::Kind::kZero};
   uint64_t admitted = 0;
-  while (admitted < 1'000'000 && turnstile.try_admit_write(small, Need::kHiding)) ++admitted;
+  while (admitted < 1'000'000 && turnstile.try_take_room(small, Need::kHiding)) ++admitted;
   EXPECT_GT(admitted, 10'000);
   EXPECT_LT(admitted * pool_bytes_for(0, kBlockBytes, true), 16 * kMiB);
   EXPECT_FALSE(world.run(host, attempt(admit(small, Need::kHiding))));
-  EXPECT_TRUE(turnstile.try_admit_write({.length = kMiB, .kind = log::Kind::kZero}, Need::kNone));
+  EXPECT_TRUE(turnstile.try_take_room({.length = kMiB, .kind = log::Kind::kZero}, Need::kNone));
   show_pool(kGiB, 800 * kMiB, 100 * kMiB);
   world.run_for(200ms);
-  EXPECT_TRUE(turnstile.try_admit_write(small, Need::kHiding));
+  EXPECT_TRUE(turnstile.try_take_room(small, Need::kHiding));
 }
 
 }  // namespace

@@ -4,6 +4,10 @@
 #include <rapidcheck.h>
 
 #include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "protocol/packing/piece.h"
 
 namespace millpond::disk {
 namespace {
@@ -35,6 +39,25 @@ std::vector<TailRecord> random_records() {
   return records;
 }
 
+const packing::Key kKey{{.owner = 7}, {1, 2, 3}};
+
+// All but a few, as in the tail of a disk whose cluster has just been upgraded.
+std::vector<TailRecord> packed(std::vector<TailRecord> records) {
+  for (TailRecord& record : records) {
+    if (record.zero || record.range.seq % 8 == 0) continue;
+    record.data = packing::pack(kKey, record.range.offset, record.data, record.checksum)->pieces;
+    record.checksum = log::data_checksum_of(record.data);
+    record.is_packed = true;
+  }
+  return records;
+}
+
+Bytes unpacked(const pool::Block& block) {
+  Bytes data = Bytes::allocate(kBlockBytes);
+  packing::unpack(packing::Keys(kKey), block.tag, block.data, data.mutable_data());
+  return data;
+}
+
 TEST(Batch, GivesTheDiskThatTheRecordsDo) {
   EXPECT_TRUE(rc::check([] {
     const std::vector<TailRecord> records = random_records();
@@ -45,10 +68,11 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
       std::memcpy(&model[record.range.offset], data.data(), data.size());
     }
 
-    const Survivors survivors = find_survivors(records);
+    const auto key = *rc::gen::arbitrary<bool>() ? std::optional(kKey) : std::nullopt;
+    const Survivors survivors = find_survivors(key ? packed(records) : records);
     const Bytes old_block = Bytes::copy(ByteSpan(disk).first(kBlockBytes));
     const Batch batch =
-        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}));
+        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}), key);
     for (const map::Extent& extent : extents_of(batch, {pool::Address{}})) {
       for (uint64_t i = 0; i < extent.blocks.count; ++i) {
         const uint64_t block = extent.blocks.first + i;
@@ -56,35 +80,42 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
                                                   : pool::Block{block, Bytes::zeros(kBlockBytes)};
         RC_ASSERT(stored.tag == block);
         RC_ASSERT(!extent.address || stored.checksum == checksum(stored.data));
-        std::memcpy(&disk[block * kBlockBytes], stored.data.data(), kBlockBytes);
+        const Bytes data = key && extent.address ? unpacked(stored) : stored.data;
+        std::memcpy(&disk[block * kBlockBytes], data.data(), kBlockBytes);
       }
     }
     RC_ASSERT(disk == model);
+    for (const auto& [index, block] : batch.cacheable) {
+      RC_ASSERT(block.tag == batch.blocks.at(index).tag);
+      RC_ASSERT(block.data == Bytes::copy(ByteSpan(&model[block.tag * kBlockBytes], kBlockBytes)));
+    }
   }));
 }
 
 // What a node makes of a block's source.
 Bytes pieced_together(const std::vector<TailRecord>& records, const Batch& batch, uint64_t block,
                       pool::Source source) {
-  std::vector<uint8_t> disk(kDiskBlocks * kBlockBytes);
-  for (const uint32_t number : {source.record, source.second.value_or(source.record)}) {
-    const TailRecord& record = records.at(batch.records.at(number).seq - records.front().range.seq);
-    std::ranges::copy(ByteSpan(record.data), &disk[record.range.offset]);
-  }
-  return Bytes::copy(ByteSpan(disk).subspan(block * kBlockBytes, kBlockBytes));
+  const auto piece_of = [&](uint32_t number) {
+    const pool::LoggedRecord& logged = batch.records.at(number);
+    const TailRecord& record = records.at(logged.seq - records.front().range.seq);
+    const size_t index = block - record.range.offset / kBlockBytes;
+    return record.data.slice(std::accumulate(logged.sizes.data(), &logged.sizes.at(index), 0U),
+                             logged.sizes.at(index));
+  };
+  return flatten({piece_of(source.record), source.second ? piece_of(*source.second) : Bytes()});
 }
 
 TEST(Batch, NamesABlockOnlyByRecordsThatGiveAllOfIt) {
   size_t pairs = 0;
   EXPECT_TRUE(rc::check([&] {
-    const std::vector<TailRecord> records = random_records();
+    const std::vector<TailRecord> records = packed(random_records());
     const Survivors survivors = find_survivors(records);
     std::vector<Remains> bases;
     bases.reserve(survivors.partial_blocks.size());
     for (const uint64_t block : survivors.partial_blocks) {
       bases.push_back({Bytes::copy(std::vector<uint8_t>(kBlockBytes, block % 2 * kOldByte))});
     }
-    const Batch batch = assemble(survivors, bases);
+    const Batch batch = assemble(survivors, bases, kKey);
     for (const pool::Block& block : batch.blocks) {
       if (!block.source) continue;
       pairs += block.source->second.has_value();
@@ -96,14 +127,39 @@ TEST(Batch, NamesABlockOnlyByRecordsThatGiveAllOfIt) {
 
 TEST(Batch, NoticesABitThatHasFlippedInMemory) {
   EXPECT_TRUE(rc::check([] {
-    std::vector<TailRecord> records = random_records();
+    std::vector<TailRecord> records = packed(random_records());
     Bytes& data = records.back().data;
     RC_PRE(!data.empty());
     data.mutable_data()[*rc::gen::inRange<size_t>(0, data.size())] ^= 4;
     const Survivors survivors = find_survivors(records);
     const std::vector bases(survivors.partial_blocks.size(), Remains{Bytes::zeros(kBlockBytes)});
-    RC_ASSERT_THROWS_AS(assemble(survivors, bases), Error);
+    RC_ASSERT_THROWS_AS(assemble(survivors, bases, kKey), Error);
   }));
+}
+
+TEST(Batch, PacksAnewTwoPiecesThatWouldPassForAPlainBlock) {
+  std::mt19937 dice(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same case each time
+  Bytes data = Bytes::allocate(kBlockBytes);
+  std::generate_n(data.mutable_data(), data.size(), dice);
+  std::vector<TailRecord> halves;
+  for (size_t zeros = 0;
+       halves.empty() || halves[0].data.size() + halves[1].data.size() != kBlockBytes; ++zeros) {
+    ASSERT_LT(zeros, 2048);
+    data.mutable_data()[zeros] = 0;
+    const Bytes first = data.slice(0, 512);
+    const Bytes second = data.slice(512);
+    halves = packed({{.range = {0, 512, 1}, .checksum = checksum(first), .data = first},
+                     {.range = {512, 3584, 2}, .checksum = checksum(second), .data = second}});
+  }
+  const pool::Block block = assemble(find_survivors(halves), {}, kKey).blocks.at(0);
+  ASSERT_TRUE(pool::is_packed(block.data));
+  EXPECT_TRUE(unpacked(block) == data);
+}
+
+TEST(Batch, PacksAPatchThatHasOnlyAZeroing) {
+  const Survivors survivors = find_survivors({{.range = {0, kSectorBytes, 1}, .zero = true}});
+  const Remains unread{.data = Bytes::zeros(kBlockBytes), .is_unread = true};
+  EXPECT_TRUE(packing::holds_zeros(assemble(survivors, {unread}, kKey).blocks.at(0).data));
 }
 
 TEST(Batch, AHugeZeroingIsOneExtent) {

@@ -23,7 +23,7 @@ class AbsentPatches : public Site {
     detach();
     client = open(0, "c");
     for (uint64_t block = 1; block < kPatched; ++block) {
-      client->write_bytes(block * kBlockBytes, Bytes::copy(std::vector<uint8_t>(1024, 5)));
+      client->write_bytes(block * kBlockBytes, Bytes::copy(model).slice(0, 2048));
     }
     write_sectors(0, 2, 7);
     EXPECT_TRUE(destages());
@@ -88,11 +88,10 @@ class AbsentPatches : public Site {
   void lose_first_patch() {
     detach_clone();
     world.run_for(1min);
-    const std::string patch(1024, 7);
+    const Bytes patch = as_stored(0, Bytes::copy(std::string(1024, 7)), "c");
     for (sim::Member* node : nodes()) {
-      for (const auto& [index, data] : node->pool().save().blocks) {
-        if (data.text().starts_with(patch)) node->pool().flip_bit(index * kBlockBytes);
-      }
+      const size_t at = node->pool().peek(0, 16 * kMiB).text().find(patch.text());
+      if (at != std::string::npos) node->pool().flip_bit(at);
       restart(*node);
     }
     reopen();

@@ -26,6 +26,7 @@ TEST_P(Appending, AWriteWaitsForTheOneBeforeIt) {
     client->send_write(0, value);
     world.run_for(1ms);
     const Client::Ticket earlier = client->send_write(2, value, 50);
+    world.run_for(2ms);  // for it to be packed, and numbered
     client->write(1, value);
     EXPECT_EQ(client->read(1), value);
     EXPECT_TRUE(client->has_succeeded(earlier));

@@ -62,7 +62,7 @@ class BothCopies : public Site {
   void lose_the_last_write(Duration after) {
     client->write(0, 1);
     client->write(0, 2);
-    const Bytes block = client->read_bytes(0);
+    const Bytes block = as_stored(0, client->read_bytes(0));
     world.run_for(after);
     second->damaged = true;
     crash([&] {
@@ -162,7 +162,7 @@ TEST_P(BothCopies, LogsThatAreReplacedAfterAKillAreReported) {
 
 TEST_P(BothCopies, UnreadRotAndALostPartnerAreReported) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
-  const Bytes block = client->read_bytes(0);
+  const Bytes block = as_stored(0, client->read_bytes(0));
   put_away();
   crash([&] {
     int copies = 0;
@@ -268,7 +268,7 @@ TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
 TEST_P(BothCopies, APowerCutThatTearsBothCopiesRaisesNoDoubt) {
   client->write(0, 1);
   client->write(0, 2);
-  const Bytes block = client->read_bytes(0);
+  const Bytes block = as_stored(0, client->read_bytes(0));
   crash([&] {
     for (sim::Member* node : {first, second}) ASSERT_TRUE(rot(node->log(), plan.log_bytes, block));
   });

@@ -16,7 +16,7 @@ using testing::IsEmpty;
 
 class Checking : public Site {
  protected:
-  // Bytes that cannot be packed, so that they can be found on a drive.
+  // Bytes that do not compress.
   static Bytes noise(uint64_t seed, uint64_t size = kBlockBytes) {
     std::string text(size, 0);
     for (size_t i = 0; i < size; ++i) text[i] = static_cast<char>(mix(seed, i));
@@ -96,7 +96,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Checking, kSeeds);
 
 TEST_P(Checking, AfterItABadRecordInALogIsNeededNoMore) {
   log_noise();
-  first->log().flip_bit(find(first->log(), 4 * kMiB, noise(1)) + 100);
+  first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);
   const pb::CheckReport report = command(admin::kCheck, {});
   EXPECT_THAT(report.faults(), IsEmpty());
   EXPECT_GT(report.mended(), 0U);
@@ -107,7 +107,8 @@ TEST_P(Checking, AfterItABadRecordInALogIsNeededNoMore) {
 
 TEST_P(Checking, NorIsABadTable) {
   log_noise();
-  const size_t batch = round_down(find(first->log(), 4 * kMiB, noise(1)) - 1, kBlockBytes);
+  const size_t batch =
+      round_down(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) - 1, kBlockBytes);
   first->log().flip_bit(batch + 8);
   EXPECT_THAT(faults(), IsEmpty());
   manager().pause();
@@ -123,7 +124,8 @@ TEST_P(Checking, NorIsAClosedChunkWithABadTableAndABadSummary) {
   log_noise();
   ASSERT_TRUE(client->succeeds(client->send_write(64, 1, 64)));
   client->write(10, 1);
-  const size_t batch = round_down(find(first->log(), 4 * kMiB, noise(1)) - 1, kBlockBytes);
+  const size_t batch =
+      round_down(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) - 1, kBlockBytes);
   ASSERT_LT(batch, kFirstChunkEnd);
   first->log().flip_bit(batch + 8);
   first->log().flip_bit(kFirstChunkEnd - 8);
@@ -137,7 +139,7 @@ TEST_P(Checking, NorIsAClosedChunkWithABadTableAndABadSummary) {
 
 TEST_P(Checking, ItFailsWhileABadRecordCannotBeDestaged) {
   log_noise();
-  first->log().flip_bit(find(first->log(), 4 * kMiB, noise(1)) + 100);
+  first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);
   for (size_t i = 0; i < 3; ++i) host(i).kill();
   EXPECT_THAT(faults(), ElementsAre(HasSubstr("its log has bad copies")));
 }
@@ -149,7 +151,7 @@ TEST_P(Checking, ItNamesJustThoseThatReadALostBlock) {
   create("other");
   client->write(5, 2);
   settle();
-  rot_in_every_pool(noise(1, 64 * kBlockBytes).slice(5 * kBlockBytes));
+  rot_in_every_pool(as_stored(5, noise(1, 6 * kBlockBytes).slice(5 * kBlockBytes)));
   EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 20480",
                                      "snapshot d@s has lost data, first at byte 20480"));
   world.run_for(5s);
@@ -165,7 +167,7 @@ TEST_P(Checking, ItNamesJustThoseThatReadALostBlock) {
 TEST_P(Checking, ALossLastsUntilEverySectorIsWrittenAgain) {
   client->write_bytes(0, noise(1, 64 * kBlockBytes));
   settle();
-  rot_in_every_pool(noise(1, 64 * kBlockBytes));
+  rot_in_every_pool(as_stored(0, noise(1)));
   client = open(0);
   client->write_bytes(0, noise(2, kSectorBytes));
   client->write_bytes(kBlockBytes, noise(3, 63 * kBlockBytes));
@@ -197,7 +199,7 @@ TEST_P(Checking, SectorsThatAreStoredAsLostCountToo) {
     world.run_for(1min);
   };
   write_sector(0);
-  rot_in_every_pool(noise(10));
+  rot_in_every_pool(as_stored(0, noise(10, kSectorBytes), "desk"));
   write_sector(1);
   EXPECT_EQ(health(), "degraded");
   EXPECT_THAT(victims(), ElementsAre("disk desk has lost data, first at byte 0"));
@@ -216,7 +218,7 @@ TEST_P(Checking, ACloneThatHasRewrittenItsImagesLostSectorsIsNotNamed) {
   make_clone("d@s", "image");
   settle();
   write_and_settle("image", 0, noise(10, kSectorBytes));
-  rot_in_every_pool(noise(10));
+  rot_in_every_pool(as_stored(0, noise(10, kSectorBytes), "image"));
   write_and_settle("image", 1, noise(11, kSectorBytes));
   snapshot("image@s");
   make_clone("image@s", "desk");

@@ -1,4 +1,5 @@
 // Cleaning makes room and never takes it, whichever nodes take no writes or are out of reach.
+#include "protocol/packing/piece.h"
 #include "protocol/pool/space.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
@@ -15,8 +16,9 @@ class CleaningRoom : public Site {
     big = open(0, "big");
   }
 
+  // Until the blocks take that much room.
   void fill(uint64_t bytes) {
-    for (; filled * kBlockBytes < bytes; filled += kRun) {
+    for (; filled * packing::kMostPieceBytes < bytes; filled += kRun) {
       ASSERT_TRUE(big->succeeds(big->send_write(filled, 1, kRun))) << filled;
     }
   }

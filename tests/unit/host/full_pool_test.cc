@@ -64,21 +64,20 @@ TEST_P(FullPool, PartsOfADisksOwnBlocksAreZeroedWithoutEnd) {
   EXPECT_EQ(full->read(2), 0);
 }
 
+// Each stores a whole block anew. A clone's patches would be too small to use the reserve up.
 TEST_P(FullPool, PartsOfSharedBlocksUseTheReserveAndNoMore) {
   fill(8192);
   snapshot("full@s");
-  make_clone("full@s", "clone");
   fill_up();
-  auto clone = open(1, "clone");
-  const uint64_t refused = trim_sectors(*clone, 1, 8192);
+  const uint64_t refused = trim_sectors(*full, 1, 8192);
   EXPECT_GT(refused, 200);
   ASSERT_LT(refused, 8192);
-  EXPECT_FALSE(is_trimmed(*clone, refused));
-  EXPECT_TRUE(clone->succeeds(clone->send_trim(refused * kBlockBytes, kBlockBytes)));
+  EXPECT_FALSE(is_trimmed(*full, refused));
+  EXPECT_TRUE(full->succeeds(full->send_trim(refused * kBlockBytes, kBlockBytes)));
   EXPECT_TRUE(full->succeeds(full->send_trim(8192 * kBlockBytes + 512, 512)));
-  clone.reset();
-  expect_detaches("clone");
-  EXPECT_TRUE(is_trimmed(*open(0, "clone"), refused - 1));
+  full.reset();
+  expect_detaches("full");
+  EXPECT_TRUE(is_trimmed(*open(1, "full"), refused - 1));
 }
 
 TEST_P(FullPool, ALargeZeroingIsDoneWholeOrChangesNothing) {

@@ -1,4 +1,5 @@
 // What a host does with the buffers that it has received: which it keeps, and when it checks them.
+#include "protocol/packing/piece.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 #include "unit/probe_count.h"
@@ -15,8 +16,11 @@ class HostBuffers : public Site {
       kept.push_back(bytes);
       most_kept = std::max(most_kept, total_size({kept.begin(), kept.end()}));
     };
+    host(0).on_sent = [this](const Bytes& bytes) {
+      if (bytes.size() == packing::kMostPieceBytes) packed = bytes;
+    };
   }
-  ~HostBuffers() override { host(0).on_received = nullptr; }
+  ~HostBuffers() override { host(0).on_received = host(0).on_sent = nullptr; }
 
   static void flip_bit(Bytes buffer) { buffer.mutable_data()[1000] ^= 8; }
 
@@ -48,6 +52,7 @@ class HostBuffers : public Site {
 
   std::vector<Bytes> kept;  // by the host, when it last received one
   size_t most_kept = 0;
+  Bytes packed;  // the host's own copy of its last write of one block
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HostBuffers, kSeeds);
 
@@ -59,10 +64,21 @@ TEST_P(HostBuffers, ABitThatFlipsBeforeAStraightWriteIsSealedIsNotStored) {
   expect_no_harm_from_a_flip_in_a_write_of(64, true);
 }
 
+TEST_P(HostBuffers, ALongWriteIsKeptIfItsClientLeavesWhileItIsBeingPacked) {
+  host(0).offload_latency = {1s, 1s};
+  const ProbeCount packed_late("disk.packed_after_goodbye");
+  client->send_write(0, 1, 128);
+  world.run_for(10ms);
+  client.reset();
+  world.run_for(100ms);
+  EXPECT_EQ(packed_late(), 1);
+  EXPECT_EQ(open(0)->read(127), 1);
+}
+
 TEST_P(HostBuffers, ABitThatFlipsDuringADestageIsNeitherServedNorStored) {
   client->write(5, 1);
-  const Bytes buffer = kept.back();
-  const Bytes right = Bytes::copy(buffer);
+  const Bytes buffer = packed;
+  const Bytes right = kept.back();
   delay_destage(200ms);
   snapshot("d@s");
   world.run_for(100ms);
@@ -82,8 +98,8 @@ TEST_P(HostBuffers, ABitThatFlipsWhileAReadWaitsForThePoolIsNotServed) {
   snapshot("d@s");
   world.run_for(1s);
   client->write(0, 2);
-  const Bytes buffer = kept.back();
-  const Bytes right = Bytes::copy(buffer);
+  const Bytes buffer = packed;
+  const Bytes right = kept.back();
   host(0).network_delay = 50ms;
   TaskGroup fault(stage.env);
   fault.spawn(after(50ms, [&] { flip_bit(buffer); }));
@@ -95,10 +111,9 @@ TEST_P(HostBuffers, ABitThatFlipsBeforeTheSecondCopyClosesOnlyItsOwnDisk) {
   create("other");
   const std::unique_ptr<Client> other = open(0, "other");
   for (sim::Member* node : {second, spare}) node->process.kill();
-  kept.clear();
   const Client::Ticket write = client->send_write(5, 1);
-  ASSERT_TRUE(eventually([&] { return !kept.empty(); }));
-  const Bytes buffer = kept.back();
+  ASSERT_TRUE(eventually([&] { return !packed.empty(); }));
+  const Bytes buffer = packed;
   world.run_for(100ms);
   flip_bit(buffer);
   for (sim::Member* node : {second, spare}) cluster.start(*node);
@@ -140,7 +155,7 @@ TEST_P(HostBuffers, TheWritesOfManyConnectionsStayWithinTheHostsMemory) {
 TEST_P(HostBuffers, AWriteThatNoLogCanReadBackForAMomentIsNotCalledLost) {
   delay_destage(1min);
   client->write(5, 1);
-  flip_bit(kept.back());
+  flip_bit(packed);
   const ProbeCount failed_reads("log.unreadable");
   const ProbeCount losses("disk.loss");
   for (sim::Member* node : nodes()) node->log().read_error_rate = 1;

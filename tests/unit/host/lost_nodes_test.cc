@@ -224,7 +224,8 @@ TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 7, 64)));
   // Block 1 is written over below, and block 2 is not.
   const bool is_garbage = GetParam() != 1;
-  const Bytes block = client->read_bytes(is_garbage ? 1 : 2);
+  const uint64_t number = is_garbage ? 1 : 2;
+  const Bytes block = as_stored(number, client->read_bytes(number));
   write_and_detach();
   client = open(0);
   client->write(1, 2);

@@ -48,12 +48,13 @@ class LostSnapshots : public Site {
   // A write to block 1 that can be found in the logs.
   void write_noise() {
     for (size_t i = 0; i < noise.size(); ++i) noise[i] = static_cast<char>(mix(1, i));
-    client->write_bytes(kBlockBytes, Bytes::copy(bytes_in(noise)));
+    client->write_bytes(kBlockBytes, Bytes::copy(noise));
+    stored_noise = as_stored(1, Bytes::copy(noise));
   }
   void lose_noise() {
     world.run_for(1s);
     lose_logs([&](sim::Member& node) {
-      node.log().flip_bit(node.log().peek(0, 4 * kMiB).text().find(noise.substr(0, kSectorBytes)));
+      node.log().flip_bit(node.log().peek(0, 4 * kMiB).text().find(stored_noise.text()));
     });
   }
   // It keeps its owner, since a snapshot of its own is still in the log.
@@ -74,6 +75,7 @@ class LostSnapshots : public Site {
     return done ? "" : done.error().what();
   }
 
+  Bytes stored_noise;
   std::string noise = std::string(kBlockBytes, 0);
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LostSnapshots, testing::Values(1, 2));

@@ -2,6 +2,8 @@
 
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
+#include "protocol/packing/piece.h"
+#include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 
 #include "sim/cluster/audit.h"
@@ -133,6 +135,11 @@ pb::Disk Site::record(const std::string& disk) {
     if (found.name() == disk) return found;
   }
   return {};
+}
+
+Bytes Site::as_stored(uint64_t block, const Bytes& data, const std::string& disk) {
+  const packing::Key key = sim::Cluster::key_of(record(disk).id());
+  return packing::pack(key, block * kBlockBytes, data, checksum(data)).value().pieces;
 }
 
 bool Site::eventually(const std::function<bool()>& done, Duration limit) {

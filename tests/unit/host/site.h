@@ -72,6 +72,8 @@ class Site : public testing::TestWithParam<int> {
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
   std::array<sim::Member*, 3> nodes() const { return {first, second, spare}; }
   pb::Disk record(const std::string& disk = "d");
+  // What drives hold of a disk's write of `data` to the start of a block.
+  Bytes as_stored(uint64_t block, const Bytes& data, const std::string& disk = "d");
   // Whether `done` comes true within `limit`.
   bool eventually(const std::function<bool()>& done, Duration limit = kPatience);
 

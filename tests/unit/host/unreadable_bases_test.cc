@@ -9,7 +9,7 @@ class UnreadableBases : public Site {
   UnreadableBases() {
     EXPECT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
     std::ranges::copy(ByteSpan(client->read_bytes(0)), std::back_inserter(model));
-    first_bytes.assign(model.begin(), model.begin() + 64);
+    stored = as_stored(0, Bytes::copy(model));
     client.reset();
     detach();
     client = open(1);
@@ -36,9 +36,8 @@ class UnreadableBases : public Site {
   // In every copy of the block.
   void toggle_damage() {
     for (sim::Member* node : nodes()) {
-      for (const auto& [index, data] : node->pool().save().blocks) {
-        if (data.text().starts_with(first_bytes)) node->pool().flip_bit(index * kBlockBytes + 99);
-      }
+      const size_t at = node->pool().peek(0, 16 * kMiB).text().find(stored.text().substr(0, 64));
+      if (at != std::string::npos) node->pool().flip_bit(at + 99);
     }
   }
   // Whether it is all destaged within a few minutes.
@@ -52,7 +51,7 @@ class UnreadableBases : public Site {
   }
 
   std::vector<uint8_t> model;
-  std::string first_bytes;
+  Bytes stored;
   int snapshots = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreadableBases, kSeeds);

@@ -318,10 +318,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, HeldUp, testing::Values(1));
 TEST_P(HeldUp, ADetachFailsWhileABlockIsRottenAndItsOtherCopyIsAway) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
   const Bytes sector = client->read_bytes(0, kSectorBytes);
+  const Bytes stored = as_stored(0, client->read_bytes(0));
   detach(/*force=*/true);
   world.run_for(20s);
   const auto place_on = [&](sim::Member* node) {
-    return node->pool().peek(0, 16 * kMiB).text().find(sector.text());
+    return node->pool().peek(0, 16 * kMiB).text().find(stored.text());
   };
   std::vector<sim::Member*> holders;
   for (sim::Member* node : nodes()) {

@@ -1,0 +1,20 @@
+"""Finding an encrypted block on a drive. docs/formats/piece.md has the layout."""
+
+import mmap
+import struct
+
+from cluster import Cluster
+
+
+def spoil_every_copy(cluster: Cluster, length: int = 4096) -> None:
+    """Of one write of that length to the start of a block, which did not compress."""
+    wanted = struct.pack("<IHBB", 0, length, length // 512, 0)
+    spoiled = 0
+    for path in cluster.dir.glob("node*/pool*"):
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
+            if (at := pool.find(wanted)) >= 0:
+                wanted = pool[at : at + 24]  # with its MAC
+                pool[at + 2000] ^= 0x10
+                pool.flush()
+                spoiled += 1
+    assert spoiled == 2
