@@ -1,0 +1,3 @@
+add_executable(packing_bench main.cc)
+set_target_properties(packing_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(packing_bench PRIVATE protocol_packing)
