@@ -2,6 +2,7 @@
 // changes. A parser may throw an Error, and must do nothing worse.
 #include "host/cache/chunk.h"
 #include "input.h"
+#include "protocol/keys/keystore.h"
 #include "protocol/log/packing.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/records.pb.h"
@@ -110,6 +111,12 @@ void page(Input& input) {
   }
 }
 
+void keystore(Input& input) {
+  const std::string bytes(near(input, Bytes::copy(keys::first_keystore({}))).text());
+  keys::unwrap_keys({}, bytes);
+  keys::record_of(bytes);
+}
+
 void chunk(Input& input) {
   pool::SealedBlocks blocks(1 + input.up_to(4));
   for (pool::SealedBlock& block : blocks) block.data = Bytes::zeros(1 + input.up_to(kBlockBytes));
@@ -128,8 +135,8 @@ void chunk(Input& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) try {
   using namespace millpond::fuzz;
   Input input(data, size);
-  input.PickValueInArray({frame, record, packed, references, acks, transfer, blocks, inventory,
-                          value, page, chunk})(input);
+  input.PickValueInArray({keystore, frame, record, packed, references, acks, transfer, blocks,
+                          inventory, value, page, chunk})(input);
   return 0;
 } catch (const millpond::Error&) {
   return 0;
