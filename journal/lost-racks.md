@@ -36,3 +36,12 @@ and the mark still ends with the time or a restart, so forgetting it is safe.
 
 New is the refusal. It asks the partners, since heartbeats can be 1.5 s old. Each commit also rewrites the cluster's record, so of two commands at once one sees the other.
 A rack's drives can be more than one commit holds. So each has its own call, which names them all, and the first is the one refused.
+
+## Timed drills
+
+`tests.promises --racks --timed --seed 2 --seconds 200`: six nodes in three racks, 19 drills, on a shared machine.
+
+| | 0.7.0 | With the mend of lost commits |
+|---|---|---|
+| A lost host's disk serves elsewhere | 1.5 to 2.0 s, and once 4.0 | 1.5 to 1.9 s |
+| Longest wait of another rack's guest | 43 ms | 20 ms |

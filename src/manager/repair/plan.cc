@@ -109,8 +109,18 @@ bool is_much_fuller(const NodeState& from, const NodeState& to, bool is_urgent) 
   return from.fill() - to.fill() > std::clamp(is_urgent ? 0 : from.fill() / 4, 0.01, 0.05);
 }
 
-// Gives `to` the group that brings it nearest to the node that loses it, without passing that node.
-bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan) {
+// `needed` has the nodes for whose room copies wait. The room of the others is of no use to those,
+// so they take all that fits. Otherwise `to` may not pass `from` by much.
+bool is_worth_moving(uint64_t bytes, const NodeState& from, const NodeState& to,
+                     const std::set<NodeId>& needed) {
+  if (needed.contains(from.id) != needed.contains(to.id)) return needed.contains(from.id);
+  const double closing = static_cast<double>(bytes) / static_cast<double>(from.capacity) +
+                         static_cast<double>(bytes) / static_cast<double>(to.capacity);
+  return is_much_fuller(from, to, !needed.empty()) && closing <= 1.25 * (from.fill() - to.fill());
+}
+
+// Gives `to` the largest such group of the fullest node.
+bool even_out(Picture& picture, const NodeState& to, const std::set<NodeId>& needed, Plan& plan) {
   GroupState* best = nullptr;
   const NodeState* best_from = nullptr;
   // A pair that hosts use would need a new group in place of this one.
@@ -123,10 +133,7 @@ bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan)
     if (!picture.is_whole(group)) continue;
     for (const NodeId id : group.record.nodes()) {
       const NodeState& from = picture.node(id);
-      const auto bytes = static_cast<double>(group.bytes);
-      const double closing =
-          bytes / static_cast<double>(from.capacity) + bytes / static_cast<double>(to.capacity);
-      if (!is_much_fuller(from, to, is_urgent) || closing > 1.25 * (from.fill() - to.fill()) ||
+      if (!is_worth_moving(group.bytes, from, to, needed) ||
           picture.shares_domain(to.id, without(group.final_nodes(), id)) ||
           picture.failed_to_reach(to.id, group.final_nodes()) != Time::min()) {
         continue;
@@ -148,12 +155,19 @@ bool even_out(Picture& picture, const NodeState& to, bool is_urgent, Plan& plan)
 // cannot take them, and moving other groups there frees it where it is needed.
 void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
   if (!plan.changes.empty()) return;
-  bool is_urgent = false;
+  std::set<NodeId> needed;
   for (const GroupState& group : picture.groups) {
     if (picture.is_whole(group)) continue;
     if (!is_homeless(picture, group)) return;
-    is_urgent = true;
+    std::vector<NodeId> staying = group.final_nodes();
+    std::erase_if(staying, [&](NodeId id) {
+      return picture.is_missing(group, id) || picture.node(id).draining;
+    });
+    for (const auto& [id, node] : picture.nodes) {
+      if (node.takes_groups() && !picture.shares_domain(id, staying)) needed.insert(id);
+    }
   }
+  const bool is_urgent = !needed.empty();
   const NodeState* fullest = nullptr;
   for (const auto& [id, node] : picture.nodes) {
     if (node.takes_groups() && (fullest == nullptr || node.fill() > fullest->fill()))
@@ -162,8 +176,8 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
   for (const auto& [id, node] : picture.nodes) {
     if (!node.takes_groups() || node.ails) continue;
     // One that is still copying keeps the imbalance in view, so that the next move need not wait.
-    plan.uneven |= node.incoming > 0 || (is_much_fuller(*fullest, node, is_urgent) &&
-                                         even_out(picture, node, is_urgent, plan));
+    plan.uneven |= node.incoming > 0 || ((is_urgent || is_much_fuller(*fullest, node, false)) &&
+                                         even_out(picture, node, needed, plan));
   }
   if (!act && !is_urgent) plan.changes.clear();
 }
