@@ -34,6 +34,7 @@ class Appender : private Tenant {
 
   Seq acknowledged() const { return acknowledged_; }
   Seq numbered() const { return acknowledged_ + pending_.size(); }
+  Seq& settled() { return settled_; }
   const pb::Epoch& epoch() const { return epoch_; }
 
   // Whether the epoch should be replaced. Links::log_set_changed() is notified when it should.

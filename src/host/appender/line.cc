@@ -7,7 +7,7 @@ constexpr Duration kAppendTimeout = 3s;
 
 }  // namespace
 
-Line::Line(rpc::Network& network, SessionId session, Ticks ticks, Events events)
+Line::Line(rpc::Network& network, const SessionId& session, Ticks ticks, Events events)
     : network_(network),
       session_(session),
       ticks_(ticks),

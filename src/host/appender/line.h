@@ -27,7 +27,7 @@ class Line {
     std::function<void()> reconnected;
   };
 
-  Line(rpc::Network& network, SessionId session, Ticks ticks, Events events);
+  Line(rpc::Network& network, const SessionId& session, Ticks ticks, Events events);
   ~Line();
 
   bool connected() const { return connection_ && connection_->is_open(); }
@@ -50,7 +50,7 @@ class Line {
   void on_acks(const Bytes& message);
 
   rpc::Network& network_;
-  const SessionId session_;
+  const SessionId& session_;
   const Ticks ticks_;
   const Events events_;
   rpc::Router router_;

@@ -122,12 +122,19 @@ bool Links::note_ailments() {
   return changed;
 }
 
+void Links::set_resting(bool rests) {
+  if (std::exchange(rests_, rests) == rests) return;
+  candidates_.clear();
+  log_set_.Clear();
+  shared_.news.notify_all();
+}
+
 Task<> Links::keep_choosing() {
   for (;;) {
     shared_.window.note_time(env().now(), appending_.queued());
-    choose();
+    if (!rests_) choose();
     std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
-    co_await shared_.news.wait_until(shared_.ticks.next(env().now(), kRenewEvery));
+    co_await shared_.news.wait_until(rests_ && links_.empty() ? kNever : next_renewal());
   }
 }
 
@@ -193,6 +200,9 @@ void Links::describe(pb::HostReport& report) const {
       is_lasting_ && !is_asked_ && own != hand_) {
     report.mutable_own_logs()->Assign(own.begin(), own.end());
   }
+}
+
+void Links::add_epoch_changes(pb::HostReport& report) const {
   for (const auto& [reason, count] : epoch_changes_) {
     pb::EpochChanges& changes = *report.add_epoch_changes();
     changes.set_reason(std::string(reason));

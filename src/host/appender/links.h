@@ -1,5 +1,4 @@
-// All of a host's links to logs, and the log set that it wants its disks to use. Owned by the
-// host's thread.
+// All the links to logs of one of a host's loops, and the log set that it wants its disks to use.
 #pragma once
 
 #include <bitset>
@@ -36,6 +35,11 @@ class Links {
   admission::Credits& credits() { return shared_.credits; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
+  // The name under which it renews from now on. Leases do not depend on it, but failover does.
+  void set_session(SessionId session) { shared_.session = session; }
+  // A loop that rests has no disks, and keeps no log set and no links.
+  void set_resting(bool rests);
+  Time next_renewal() const { return shared_.ticks.next(env().now(), kRenewEvery); }
   // The number of the last renewal that has been sent to any log.
   uint64_t renewals() const { return shared_.renewals; }
   // Whether each read waits for renewals that were sent after it came.
@@ -61,6 +65,7 @@ class Links {
   // A disk has replaced its epoch, which had `members`.
   void count_epoch_change(const LogSet& members);
   void describe(pb::HostReport& report) const;
+  void add_epoch_changes(pb::HostReport& report) const;
 
   // The link stays up for as long as somebody holds it.
   std::shared_ptr<NodeLink> to(NodeId node);
@@ -105,6 +110,7 @@ class Links {
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
   bool confirms_reads_ = false;
+  bool rests_ = false;
   std::vector<const pb::NodeView*> ranked_;
   uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;

@@ -21,8 +21,19 @@ pb::Epoch* epoch_lacking(pb::Disk& disk, const pb::Mark& mark) {
 
 }  // namespace
 
-MarkKeeper::MarkKeeper(Links& links, meta::Client meta, const std::string& host)
-    : links_(links), meta_(meta), key_(meta::marks() / host), tasks_(links.env()) {
+Marks marks_of(Links& links) {
+  Marks marks;
+  for (const auto& [disk, tenant] : links.tenants()) marks[disk] = tenant->mark();
+  return marks;
+}
+
+MarkKeeper::MarkKeeper(Links& links, meta::Client meta, const std::string& host,
+                       std::function<Task<Marks>()> collect)
+    : links_(links),
+      meta_(meta),
+      key_(meta::marks() / host),
+      collect_(std::move(collect)),
+      tasks_(links.env()) {
   tasks_.spawn(run());
 }
 
@@ -31,19 +42,20 @@ Task<> MarkKeeper::run() {
   for (bool has_served = false;;) {
     const int64_t hosts = links_.directory().view().hosts();
     co_await links_.env().sleep(std::max(kLeastMarkPause, hosts * kMarkPausePerHost));
-    has_served |= !links_.tenants().empty();
-    if (has_served && !co_await attempt(store())) stored_.reset();
+    Marks here = co_await collect_();
+    has_served |= !here.empty();
+    if (has_served && !co_await attempt(store(std::move(here)))) stored_.reset();
   }
 }
 
-Task<> MarkKeeper::store() {
+Task<> MarkKeeper::store(Marks here) {
   meta::Reader reader(meta_);
   if (!stored_) stored_ = (co_await reader.get(key_)).value_or(meta::Versioned<pb::Marks>{});
   std::map<DiskId, pb::Mark> marks;
   std::vector<meta::Key<pb::Disk>> gone;
   std::map<DiskId, pb::Mark> of_gone;
   for (const pb::Mark& mark : stored_->record.marks()) {
-    const bool is_here = links_.tenants().contains(mark.disk());
+    const bool is_here = here.contains(mark.disk());
     (is_here ? marks : of_gone)[mark.disk()] = mark;
     if (!is_here) gone.push_back(meta::disks() / mark.disk());
   }
@@ -54,8 +66,8 @@ Task<> MarkKeeper::store() {
       if (epoch_lacking(disk->record, mark) != nullptr) marks[mark.disk()] = mark;
     }
   }
-  for (const auto& [disk, tenant] : links_.tenants()) {
-    if (std::optional<pb::Mark> mark = tenant->mark()) marks[disk] = std::move(*mark);
+  for (auto& [disk, mark] : here) {
+    if (mark) marks[disk] = std::move(*mark);
   }
 
   pb::Marks next;

@@ -26,6 +26,7 @@ class Clone {
   void note_read(map::BlockRange range);
   // After note_read, if memory lacks the range. Says how its blocks should be cached.
   pool::Favour note_miss(map::BlockRange range);
+  bool is_booting() const { return boot_ != nullptr; }
 
  private:
   void begin_boot();

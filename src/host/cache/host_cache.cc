@@ -45,13 +45,27 @@ Task<> HostCache::open_file(std::string path, uint64_t size) {
   }
 }
 
-pb::CacheReport HostCache::report() const {
+Clone& HostCache::join(CloneKey key) {
+  Joined& joined = clones_[key];
+  if (joined.users++ == 0) joined.clone = std::make_unique<Clone>(library_, key.origin);
+  return *joined.clone;
+}
+
+void HostCache::leave(CloneKey key) {
+  if (--clones_.at(key).users == 0) clones_.erase(key);
+}
+
+pb::CacheReport report_of(const pool::ReadCounts& counts) {
   pb::CacheReport report;
-  const pool::ReadCounts& counts = library_.pool.counts();
   report.set_read_bytes(counts.all * kBlockBytes);
   report.set_file_read_bytes(counts.from_local_copies * kBlockBytes);
   report.set_node_read_bytes(counts.from_nodes * kBlockBytes);
   report.set_fetched_ahead_bytes(counts.ahead * kBlockBytes);
+  return report;
+}
+
+pb::CacheReport HostCache::report() const {
+  pb::CacheReport report;
   report.set_from_hosts_bytes(library_.taken_blocks * kBlockBytes);
   report.set_to_hosts_bytes(library_.given_blocks * kBlockBytes);
   report.set_memory_bytes(library_.pool.cache().held_bytes());

@@ -2,6 +2,7 @@
 // and in a file. For the host's thread. docs/boot-cache.md says how it behaves.
 #pragma once
 
+#include "host/cache/clone.h"
 #include "host/cache/warmer.h"
 #include "protocol/cluster/cluster.pb.h"
 
@@ -21,6 +22,18 @@ struct Options {
   LatePlace late{};  // if set, it replaces those two
 };
 
+// One tenure of a disk.
+struct CloneKey {
+  DiskId disk = 0;
+  uint32_t term = 0;
+  LayerId origin = 0;
+
+  auto operator<=>(const CloneKey&) const = default;
+};
+
+// Of one loop's reads.
+pb::CacheReport report_of(const pool::ReadCounts& counts);
+
 class HostCache {
  public:
   HostCache(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
@@ -33,6 +46,13 @@ class HostCache {
   void start(Options options);
   Library& library() { return library_; }
 
+  // A Clone lasts until all who have joined it have left, so a boot goes on when its disk moves to
+  // another loop.
+  Clone& join(CloneKey key);
+  void leave(CloneKey key);
+  Clone& clone(CloneKey key) { return *clones_.at(key).clone; }
+
+  // Without the counts of reads.
   pb::CacheReport report() const;
   Task<pb::WarmProgress> warm(pb::WarmOrder order);
   Task<Rope> share(pb::ShareRequest request) { return give_share(library_, std::move(request)); }
@@ -44,7 +64,13 @@ class HostCache {
   Task<> open_file(std::string path, uint64_t size);
   Task<> open_late_file(LatePlace late);
 
+  struct Joined {
+    std::unique_ptr<Clone> clone;
+    int users = 0;
+  };
+
   Library library_;
+  std::map<CloneKey, Joined> clones_;
   Warmer warmer_;
   std::string file_failure_;
   TaskGroup tasks_;

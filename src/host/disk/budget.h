@@ -21,13 +21,23 @@ struct Budget {
         cleaning(divided / 64),
         requests(divided / 4) {}
 
+  // For one of that many loops. They share the blocks, the tails and the requests, and divide the
+  // rest.
+  Budget among(uint64_t loops) const {
+    Budget part = *this;
+    part.pages /= loops;
+    part.batch = std::min(batch, tails / 8 / loops);
+    part.cleaning /= loops;
+    return part;
+  }
+
   // What a storm takes of the shares that are not for blocks.
   uint64_t heap() const { return std::min(tails / 2, 256 * kMiB); }
   uint64_t destaging() const { return 2 * batch; }
   // Records on their way from the logs for guests' reads. It comes out of the slack.
   uint64_t fetching() const { return cleaning; }
   // The shortest write that may go straight to the pool. The cleaner would merge smaller segments.
-  uint64_t least_straight() const { return std::clamp(batch / 8, kBlockBytes, 512 * kKiB); }
+  uint64_t least_straight() const { return std::clamp(tails / 64, kBlockBytes, 512 * kKiB); }
 
   uint64_t blocks;
   uint64_t pages;

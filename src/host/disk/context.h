@@ -1,14 +1,16 @@
-// What all the disks of one host share. Owned by the host's thread, and outlives its disks.
+// What all the disks of one of a host's loops share. It belongs to that loop, and outlives its
+// disks.
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <string>
 
 #include "host/appender/links.h"
-#include "host/appender/marks.h"
+#include "host/cache/cache_link.h"
 #include "host/cache/host_cache.h"
 #include "host/disk/budget.h"
 #include "host/disk/meter.h"
@@ -23,9 +25,19 @@ namespace millpond::disk {
 // Memory for records that are acknowledged and not yet destaged.
 struct TailMemory {
   uint64_t limit = 0;
-  uint64_t used = 0;
-  uint64_t records = 0;
-  uint64_t holders = 0;  // disks that use some
+  std::atomic<uint64_t> used = 0;
+  std::atomic<uint64_t> records = 0;
+  std::atomic<uint64_t> holders = 0;  // disks that use some
+};
+
+// What all the loops of a host share. For any thread.
+struct Shared {
+  const std::string host;
+  const SessionId session;
+  const Budget budget;
+  TailMemory tails{.limit = budget.tails};
+  admission::Unseen unseen{};
+  const Remote<cache::HostCache> cache{};
 };
 
 // The host's disks' calls to the metadata that are still unanswered.
@@ -52,36 +64,42 @@ struct Totals {
 
 struct Context {
   Context(rpc::Network& network, cluster::Directory& thread_directory, meta::Client meta_client,
-          std::string host_name, SessionId host_session, uint64_t memory_bytes)
+          Shared& shared)
       : env(network.env()),
         directory(thread_directory),
         meta(meta_client),
-        host(std::move(host_name)),
-        session(host_session),
-        budget(memory_bytes),
+        host(shared.host),
+        session(shared.session),
+        budget(shared.budget),
         links(network, directory, host, session),
-        marks(links, meta, host),
-        pool_guard(env, directory),
+        pool_guard(env, directory, shared.unseen),
         pool(network, directory, meta, budget.blocks),
         keys(pool.keys()),
         pages(env, pool, budget.pages),
         chains(pages),
-        cache(network, directory, meta, pool, chains),
-        tails{.limit = budget.tails},
+        cache(env, pool, shared.cache),
+        tails(shared.tails),
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
         fetching(budget.fetching()),
         slow(network, directory) {}
+
+  void set_budget(const Budget& part) {
+    budget = part;
+    pages.set_capacity(budget.pages);
+    destaging.set_capacity(budget.destaging());
+    cleaning.set_capacity(budget.cleaning);
+    fetching.set_capacity(budget.fetching());
+  }
 
   Env& env;
   cluster::Directory& directory;
   const meta::Client meta;
   const std::string host;
   const SessionId session;
-  const Budget budget;
+  Budget budget;
 
   appender::Links links;
-  appender::MarkKeeper marks;
   admission::PoolGuard pool_guard;
   pool::Client pool;
   keys::Ring& keys;
@@ -89,8 +107,8 @@ struct Context {
   map::Chains chains;
   std::set<LayerId> destaged;          // some layers whose whole chains are known to be in the pool
   std::map<DiskId, Time> acceptances;  // when each order to accept a loss lapses
-  cache::HostCache cache;
-  TailMemory tails;
+  cache::CacheLink cache;
+  TailMemory& tails;
   MetadataCalls metadata_calls;
   // All in bytes. No disk may hold any of them across a wait that has no end.
   Semaphore destaging;

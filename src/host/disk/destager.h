@@ -46,6 +46,7 @@ class Destager {
   // Why destage has failed or waited for seconds, if that is for want of room or of a readable
   // block.
   std::optional<Error> obstacle() const;
+  bool is_failing() const { return failure_.has_value(); }
 
   // Keeps batches out while somebody else writes segments for the filling layer.
   Task<Semaphore::Permit> exclude() { return writing_.acquire(kMostFlights); }

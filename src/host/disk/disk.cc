@@ -11,7 +11,7 @@
 
 namespace millpond::disk {
 
-Disk::Disk(Context& context, Claim claim)
+Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
@@ -20,7 +20,7 @@ Disk::Disk(Context& context, Claim claim)
           [this] { on_end(); }),
       meter_(context.env, record(), context.reads, context.writes, &context.slow),
       stack_(context, tenure_, std::move(claim.layers)),
-      tail_(context.tails, record().destaged()),
+      tail_(tail ? std::move(*tail) : Tail(context.tails, record().destaged())),
       straight_(context, tenure_, stack_),
       destager_(context, tenure_, stack_, tail_, straight_, [this] { on_destaged(); }),
       reading_{context, tenure_, stack_, tail_},
@@ -45,6 +45,10 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
     stopwatch.end_phase("epoch");
   }
   tenure_.check();
+  begin_serving();
+}
+
+void Disk::begin_serving() {
   turnstile_.set_limits(record().limits());
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),

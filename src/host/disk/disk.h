@@ -12,6 +12,7 @@
 #include "host/disk/snapshot_reader.h"
 #include "host/disk/takeover.h"
 #include "host/disk/takeover_times.h"
+#include "host/disk/transit.h"
 #include "protocol/meta/withdrawal.h"
 #include "storage/admission/turnstile.h"
 #include "storage/cleaner/cleaner.pb.h"
@@ -20,7 +21,9 @@ namespace millpond::disk {
 
 class Disk {
  public:
-  Disk(Context& context, Claim claim);
+  Disk(Context& context, Claim claim, std::optional<Tail> tail = std::nullopt);
+  // One from another loop. It is open.
+  Disk(Context& context, Transit transit, const Expected& expected);
 
   // Recovers the log and loads the chain. Nothing else may be called before it returns.
   Task<> open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch);
@@ -81,6 +84,13 @@ class Disk {
     tenure_.end(Error(Code::kStale, "disk {} has been set aside", record().name()));
   }
 
+  // The steps of a move to another loop. The last two need the Stillness, and no request in flight.
+  bool may_move() const;
+  const pb::Layer& filling() const { return stack_.filling().record; }
+  Task<Stillness> keep_still();
+  bool is_ready_to_move(const pb::Layer& expected) const;
+  Transit pack();
+
  private:
   Task<> obtain_key(const Recovered& recovered);
   Task<> obtain_key_after_upgrade();
@@ -88,6 +98,7 @@ class Disk {
   // False if it is a job for the next.
   bool try_pack(Arrival& write) const;
   Task<> pack_on_workers(Arrival& write);
+  void begin_serving();
   Task<> carry_out(Arrival write, admission::Position position);
   Task<Seq> append(log::Record record, Meter::Request& request, admission::Position position = {},
                    admission::Need need = admission::Need::kData);

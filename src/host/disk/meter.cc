@@ -47,6 +47,15 @@ void Meter::Request::finish(uint64_t bytes) {
   }
 }
 
+void Meter::go_on_from(const pb::DiskFigures& figures) {
+  reads_ = figures.reads();
+  writes_ = figures.writes();
+  bytes_ = figures.bytes();
+  written_bytes_ = figures.written_bytes();
+  total_ = Duration(figures.total_ns());
+  held_ = figures.held();
+}
+
 pb::DiskFigures Meter::figures() const {
   pb::DiskFigures figures;
   figures.set_id(disk_.id());

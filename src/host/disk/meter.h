@@ -55,6 +55,7 @@ class Meter {
   Request begin_write() { return {*this, host_writes_, writes_}; }
 
   pb::DiskFigures figures() const;
+  void go_on_from(const pb::DiskFigures& figures);
 
  private:
   const Scheduler& clock_;

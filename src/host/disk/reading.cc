@@ -158,7 +158,7 @@ Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
   if (tail.find(offset, length).empty()) {
     std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
     if (cached) co_return std::move(*cached);
-    favour = clone.note_miss(blocks_of(offset, length));
+    favour = co_await clone.note_miss(blocks_of(offset, length));
   }
   co_return co_await read_with_fresh_views(
       context.env, stack, offset, length,

@@ -1,7 +1,6 @@
 // Reads of an attached disk: the tail, laid over the layers.
 #pragma once
 
-#include "host/cache/clone.h"
 #include "host/disk/allocation.h"
 #include "host/disk/stack.h"
 #include "host/disk/tail.h"
@@ -15,7 +14,7 @@ struct Reading {
   Tenure& tenure;
   Stack& stack;
   const Tail& tail;
-  mutable cache::Clone clone{context.cache.library(), tenure.record().origin_layer()};
+  mutable cache::CacheLink::Reader clone{context.cache, tenure.record()};
   mutable map::Extents scratch{};
   // So that a disk whose logs are silent leaves most of the host's share to the others.
   mutable Semaphore fetching{context.budget.fetching() / 4};

@@ -31,6 +31,7 @@ class Stack {
 
   // Everything that has been destaged. Null until the first reload.
   const std::shared_ptr<const LayerView>& view() const { return view_; }
+  void set_view(map::LayerMap top, map::Chain below);
 
   // Loads the chain again, unless that has been done since `stale` was the view.
   Task<> reload(std::shared_ptr<const LayerView> stale);
@@ -53,7 +54,6 @@ class Stack {
 
  private:
   Task<> load(const Tenure::Lock& lock, Duration preparation);
-  void set_view(map::LayerMap top, map::Chain below);
   void start_filling();
 
   Context& context_;

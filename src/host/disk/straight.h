@@ -55,6 +55,12 @@ class Straight {
 
   void inherit(Seq last) { floor_.inherit(last); }
 
+  // For a move to another loop, while it is idle.
+  using Names = std::pair<pool::SegmentId, StraightFloor>;
+  bool is_idle() const { return tasks_.empty(); }
+  Names names() const { return {next_, floor_}; }
+  void go_on_from(Names names) { std::tie(next_, floor_) = std::move(names); }
+
   // Every write holds one until it is answered.
   Share note_write(uint64_t offset, uint64_t length);
   // Whether this write is part of a stream, which wants bandwidth more than a quick answer.

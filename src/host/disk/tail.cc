@@ -80,8 +80,9 @@ bool Tail::drop_spoiled_data() {
 }
 
 void Tail::hold(uint64_t bytes) {
-  memory_.used = memory_.used - held_bytes_ + bytes;
-  memory_.holders = memory_.holders - (held_bytes_ > 0 ? 1 : 0) + (bytes > 0 ? 1 : 0);
+  memory_.used += bytes - held_bytes_;
+  if (held_bytes_ == 0) ++memory_.holders;
+  if (bytes == 0) --memory_.holders;
   held_bytes_ = bytes;
 }
 

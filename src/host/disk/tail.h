@@ -30,8 +30,7 @@ struct TailRecord {
 class Tail {
  public:
   Tail(TailMemory& memory, Seq destaged) : memory_(memory), destaged_(destaged) {}
-  Tail(const Tail&) = delete;
-  Tail& operator=(const Tail&) = delete;
+  Tail(Tail&&) = default;
   ~Tail() { drop_through(last()); }
 
   Seq destaged() const { return destaged_; }

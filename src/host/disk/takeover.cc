@@ -4,6 +4,7 @@
 
 #include "host/appender/appender.h"
 #include "host/appender/fetch.h"
+#include "host/appender/marks.h"
 #include "host/appender/survey.h"
 #include "host/disk/casualties.h"
 #include "host/disk/pointer.h"

@@ -41,6 +41,7 @@ class Tenure {
 
   // The next epoch of this term, on the host's log set. It is not committed yet.
   pb::Epoch draft_epoch();
+  uint32_t& epochs_drafted() { return epochs_drafted_; }
 
   // Commits that acknowledged writes are lost, ends the tenure and throws kDamaged, with
   // `advice` if the usual one will not do.

@@ -156,6 +156,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
                                               const pb::Attachment& attachment) {
   const std::string host = context_.host;
   pb::Disk disk = co_await read_disk(context_.meta, order.name());
+  const Places::Hold hold = disks_.hold(disk.id());
   co_await clients_.await_departures(disk.id());
   clients_.tidy(disk);
   pb::VmAttached attached;
@@ -228,6 +229,7 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   check_order(order);
   if (order.name().contains('@')) co_return;
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
+  const Places::Hold hold = disks_.hold(disk.id());
   const pb::Attachment* own = find_in_use(disk, context_.host, order);
   if (own == nullptr) co_return;
   if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
@@ -244,6 +246,7 @@ Task<> Attaching::void_stamps(pb::VmOrder order) {
   const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
   if (!disk && disk.error().code() == Code::kNotFound) co_return;
   const DiskId id = unwrap(disk).id();
+  const Places::Hold hold = disks_.hold(id);
   const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
   co_await disks_.edit(id, raise);
   co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
@@ -258,6 +261,7 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
   const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
   if (!disk && disk.error().code() == Code::kNotFound) co_return;
   if (!disk) throw Error(disk.error());
+  const Places::Hold hold = disks_.hold(disk->id());
   if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
   }

@@ -35,11 +35,16 @@ Clients::Use::Use(Clients& clients, DiskId disk, const pb::Attachment& attachmen
       socket_(socket),
       presence_(clients.find(disk, attachment.client())) {
   if (!presence_) {
-    presence_ =
-        clients.present_[disk].emplace_back(std::make_shared<Presence>(attachment.client()));
+    presence_ = clients.present_[disk].emplace_back(
+        new Presence{{}, attachment.client(), clients.disks_.hold(disk)});
   }
   presence_->uses.push_back(this);
   presence_->sockets.insert(socket);
+}
+
+Clients::Use::Use(Clients& clients, DiskId disk, const PackedUse& packed)
+    : Use(clients, disk, packed.attachment, packed.socket) {
+  static_cast<Conduct&>(*presence_) = packed.conduct;
 }
 
 Clients::Use::~Use() {
@@ -391,6 +396,23 @@ Task<> Clients::require_unused(pb::UnusedOrder order) {
     if (!is_connected(each)) probe("host.absent_client_in_the_way");
     throw in_use(*disk, context_.host, &each, is_connected(each), order.overtaken());
   }
+}
+
+std::optional<size_t> Clients::count_if_all_connected(DiskId disk, size_t connections) const {
+  const auto here = present_.find(disk);
+  if (here == present_.end()) return 0;
+  size_t uses = 0;
+  for (const auto& presence : here->second) {
+    if (presence->uses.empty() || std::ranges::any_of(presence->uses, &Use::is_dropped))
+      return std::nullopt;
+    uses += presence->uses.size();
+  }
+  return uses == connections ? std::optional(here->second.size()) : std::nullopt;
+}
+
+void Clients::let_go(DiskId disk) {
+  if (!present_.contains(disk)) return;
+  for (const auto& presence : present_.at(disk)) presence->outcome = Outcome::kStays;
 }
 
 // Only a tool's role can change, and what a client is told must not.

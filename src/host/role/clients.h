@@ -1,5 +1,5 @@
-// This host's clients, and its part in keeping their attachments true: see
-// protocol/meta/attachments.h. Owned by the host's thread, and outlives every connection.
+// The clients of one loop's disks, and its part in keeping their attachments true: see
+// protocol/meta/attachments.h. Owned by that loop, and outlives every connection.
 //
 // In memory is only what the disks' records cannot know yet: who is connected, how each client's
 // last connection ended, and who has begun to write.
@@ -15,15 +15,35 @@
 namespace millpond::host {
 
 class Clients {
+  enum class Outcome : uint8_t { kStays, kIdle, kLetsGo };
+
+  // What a client has done here.
+  struct Conduct {
+    Outcome outcome = Outcome::kStays;  // once it has no connection
+    std::set<uint64_t> sockets;         // its ends of the connections that we have not cut
+    bool is_unsure = false;             // the commit that opens its attachment may be on its way
+    bool wrote = false;
+    bool refused = false;
+  };
   struct Presence;
 
  public:
+  // A Use on its way to another loop.
+  struct PackedUse {
+    pb::Attachment attachment;
+    uint64_t socket;
+    Conduct conduct;
+  };
+
   // One connection's share in its attachment, from before that is opened.
   class Use {
    public:
     Use(Clients& clients, DiskId disk, const pb::Attachment& attachment, uint64_t socket);
+    Use(Clients& clients, DiskId disk, const PackedUse& packed);
     Use(const Use&) = delete;
     ~Use();
+
+    PackedUse pack() const { return {attachment_, socket_, *presence_}; }
 
     // As it was found.
     const pb::Attachment& attachment() const { return attachment_; }
@@ -85,18 +105,17 @@ class Clients {
   Task<> require_unused(pb::UnusedOrder order);
   pb::Whereabouts::Answer whereabouts(DiskId disk, const pb::Client& client) const;
 
- private:
-  enum class Outcome : uint8_t { kStays, kIdle, kLetsGo };
+  // How many clients the disk has, if they have just that many connections and none is to close.
+  std::optional<size_t> count_if_all_connected(DiskId disk, size_t connections) const;
+  // They are going to another loop, so the end of their uses here is no parting.
+  void let_go(DiskId disk);
 
+ private:
   // A client that is connected, or whose parting is not committed yet.
-  struct Presence {
+  struct Presence : Conduct {
     pb::Client client;
-    std::list<Use*> uses;
-    Outcome outcome = Outcome::kStays;  // once it has no connection
-    std::set<uint64_t> sockets;         // its ends of the connections that we have not cut
-    bool is_unsure = false;             // the commit that opens its attachment may be on its way
-    bool wrote = false;
-    bool refused = false;
+    Places::Hold hold;
+    std::list<Use*> uses{};
   };
 
   std::shared_ptr<Presence> find(DiskId disk, const pb::Client& client) const;

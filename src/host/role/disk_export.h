@@ -9,11 +9,13 @@ namespace millpond::host {
 // While it exists, the disk is not handed to another host.
 class DiskExport : public nbd::Export {
  public:
-  DiskExport(std::shared_ptr<OwnedDisk> owned, Clients& clients, std::shared_ptr<Clients::Use> use)
+  DiskExport(std::shared_ptr<OwnedDisk> owned, Clients& clients, std::shared_ptr<Clients::Use> use,
+             bool writes = false)
       : owned_(std::move(owned)),
         clients_(clients),
         use_(std::move(use)),
-        info_(export_info(owned_->disk->record(), use_->attachment())) {
+        info_(export_info(owned_->disk->record(), use_->attachment())),
+        writes_(writes) {
     ++owned_->connections;
   }
   ~DiskExport() override {
@@ -46,6 +48,9 @@ class DiskExport : public nbd::Export {
     if (writes_) owned_->orphaned_through = owned_->disk->numbered();
     use_->note_parting(parting);
   }
+
+  const Clients::Use& use() const { return *use_; }
+  bool writes() const { return writes_; }
 
  protected:
   disk::Disk& disk() const { return *owned_->disk; }

@@ -88,6 +88,7 @@ Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
     co_return {.size = (co_await find_snapshot_for(caller, false)).size(), .read_only = true};
   }
   pb::Disk disk = (co_await find_disk_for(caller)).record;
+  const Places::Hold hold = disks_.hold(disk.id());
   clients_.tidy(disk);
   // Where any name opens, anyone may ask about it.
   const bool is_open_to_all = open_by_name_ && caller.name.id.empty() && caller.name.token == 0;
@@ -225,6 +226,7 @@ Task<std::shared_ptr<Clients::Use>> Exports::begin_use(const Caller& caller, Fou
       seen = co_await find_disk(caller.name.path.disk, /*or_from_memory=*/false);
     }
     const pb::Disk& disk = seen.record;
+    const Places::Hold hold = disks_.hold(disk.id());
     clients_.tidy(seen.record);
     pb::Attachment own;
     try {

@@ -2,51 +2,47 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/nbd/server.h"
-#include "host/role/orders.h"
+#include "host/role/dispatch.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/control/slow.h"
-#include "storage/pool/reach.h"
 
 namespace millpond::host {
 namespace {
 
 // How long a stopping host waits for requests in flight. Clients send the unanswered ones again.
 constexpr Duration kShutdownPatience = 5s;
+constexpr Duration kFiguresPatience = 1s;
+// The marks of a loop that takes longer stay as they were.
+constexpr Duration kMarksPatience = 100ms;
 
 class Host {
  public:
   Host(rpc::Network& network, Options options)
       : network_(network),
-        options_(std::move(options)),
+        common_(std::make_shared<Common>(std::move(options), network.env().random() | 1)),
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
-        context_(network, uplink_.directory(), uplink_.meta(), options_.name,
-                 network.env().random() | 1, options_.memory_bytes),
+        first_(network, uplink_, common_, 0),
         lookout_(network, uplink_.directory(), options_.name),
-        disks_(network, uplink_, context_),
-        clients_(context_, disks_),
-        attaching_(network, uplink_, context_, disks_, clients_),
-        exports_(network, uplink_, context_, disks_, clients_, options_.open_by_name),
-        orders_(context_, disks_, clients_, attaching_, exports_),
+        loops_(network, common_, first_),
+        dispatch_(loops_, common_),
+        marks_(context_.links, context_.meta, options_.name, [this] { return collect_marks(); }),
         tasks_(network.env()) {
-    context_.links.set_confirms_reads(options_.confirm_reads);
-    context_.links.watch_pool([this] { return context_.pool.reach().can_write(); });
-    orders_.router().on(control::kSlowRequests,
-                        std::bind_front(&disk::SlowRequests::list, &context_.slow));
-    orders_.router().on(cluster::kFigures, std::bind_front(&Host::figures, this));
-    orders_.router().on(cluster::kTryLinks,
-                        std::bind_front(&cluster::Lookout::try_links, &lookout_));
-    orders_.router().on(images::kWarm, std::bind_front(&cache::HostCache::warm, &context_.cache));
-    orders_.router().on(images::kShare, std::bind_front(&cache::HostCache::share, &context_.cache));
+    rpc::Router& router = dispatch_.router();
+    router.on(control::kSlowRequests, std::bind_front(&Host::slow_requests, this));
+    router.on(cluster::kFigures, std::bind_front(&Host::figures, this));
+    router.on(cluster::kTryLinks, std::bind_front(&cluster::Lookout::try_links, &lookout_));
+    router.on(images::kWarm, std::bind_front(&cache::HostCache::warm, &*first_.cache));
+    router.on(images::kShare, std::bind_front(&cache::HostCache::share, &*first_.cache));
   }
 
   Task<> run(Promise<> stop) {
     tasks_.spawn(start(stop));
     co_await stop.get();
-    if (nbd_) co_await attempt(with_timeout(network_.env(), kShutdownPatience, nbd_->shut_down()));
+    if (!first_.server) co_return;
+    co_await loops_.on_each([](Loop& loop) { return loop.server->shut_down(); }, kShutdownPatience);
   }
 
  private:
@@ -57,7 +53,10 @@ class Host {
       stop.fail(error);
       co_return;
     }
-    co_await disks_.keep_reclaiming();
+    co_await first_.disks.keep_reclaiming([this](const meta::Versioned<pb::DiskRef>& listed) {
+      return loops_.on_loop_of(listed.record.disk(),
+                               [listed](Loop& loop) { return loop.disks.reclaim(listed); });
+    });
   }
 
   // The addresses are taken first, so that a second copy of a running host changes nothing.
@@ -79,56 +78,80 @@ class Host {
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     if (options_.commit_memory) context_.pool.cache().commit_memory();
-    context_.cache.start(
+    first_.cache->start(
         {options_.managers, options_.cache_path, options_.cache_bytes, options_.late_cache});
-    control_.emplace(network_, std::move(control), orders_.router());
-    nbd_.emplace(env, std::move(clients), exports_, nbd::Limits::within(context_.budget.requests));
-    if (remote) nbd_->serve_remote(std::move(remote), options_.start_tls);
+    control_.emplace(network_, std::move(control), dispatch_.router());
+    first_.serve(std::move(clients), dispatch_);
+    if (remote) first_.server->serve_remote(std::move(remote), options_.start_tls);
     spdlog::info("host {} serves NBD on {}", options_.name, options_.socket);
   }
 
-  pb::Heartbeat heartbeat() const {
-    pb::Heartbeat heartbeat;
-    pb::HostReport& report = *heartbeat.mutable_host();
+  // All but what the loops count.
+  pb::HostReport describe() const {
+    pb::HostReport report;
     report.set_name(options_.name);
     report.set_session(context_.session);
-    report.set_disks(disks_.size());
+    report.set_loops(loops_.in_use());
     context_.links.describe(report);
-    report.set_map_bytes(context_.pages.used_bytes());
-    report.set_written_bytes(context_.totals.written_bytes);
-    report.set_destaged_bytes(context_.totals.destaged_bytes);
-    report.set_straight_bytes(context_.totals.straight_bytes);
-    report.set_cleaned_bytes(context_.totals.cleaned_bytes);
     for (const auto& [node, sighting] : context_.links.directory().sightings()) {
       *report.add_sightings() = sighting;
     }
-    *report.mutable_cache() = context_.cache.report();
+    *report.mutable_cache() = first_.cache->report();
     report.set_clock_ns(network_.env().now().time_since_epoch().count());
+    return report;
+  }
+
+  pb::Heartbeat heartbeat() {
+    pb::Heartbeat heartbeat;
+    pb::HostReport& report = *heartbeat.mutable_host() = describe();
+    cluster::add_figures(report, first_.counts());
+    loops_.add_further_counts(report);
     return heartbeat;
   }
 
-  Task<pb::Figures> figures(const pb::FiguresRequest& request) const {
+  Task<pb::Figures> figures(pb::FiguresRequest request) {
+    const auto ask = [disks = request.disks()](Loop& loop) { return loop.figures(disks); };
+    auto parts = co_await loops_.on_each(ask, kFiguresPatience);
     pb::Figures figures;
-    *figures.mutable_host() = heartbeat().host();
-    *figures.mutable_read() = context_.reads.figures();
-    *figures.mutable_write() = context_.writes.figures();
-    disks_.takeover_times().describe(figures);
-    if (request.disks()) disks_.add_figures(figures);
-    return cluster::stamped(network_.env(), std::move(figures));
+    *figures.mutable_host() = describe();
+    figures.set_clock_ns(figures.host().clock_ns());
+    for (auto& part : parts) cluster::add_figures(figures, unwrap(std::move(part)));
+    co_return figures;
+  }
+
+  Task<pb::SlowRequests> slow_requests(pb::SlowQuery query) {
+    const auto ask = [query](Loop& loop) { return loop.context.slow.list(query); };
+    pb::SlowRequests all;
+    for (auto& part : co_await loops_.on_each(ask, kFiguresPatience))
+      all.MergeFrom(unwrap(std::move(part)));
+    co_return all;
+  }
+
+  Task<appender::Marks> collect_marks() {
+    const auto ask = [](Loop& loop) { return appender::marks_of(loop.context.links); };
+    if (loops_.in_use() == 1) co_return ask(first_);
+    appender::Marks all;
+    for (auto& part : co_await loops_.on_each(ask, kMarksPatience)) {
+      if (part) all.merge(*part);
+    }
+    co_return all;
   }
 
   rpc::Network& network_;
-  const Options options_;
+  const std::shared_ptr<Common> common_;
+  const Options& options_ = common_->options;
   cluster::Uplink uplink_;
-  disk::Context context_;
+  Loop first_;
+  disk::Context& context_ = first_.context;
+  const Remote<cluster::Uplink>::Home uplink_home_{common_->uplink, context_.env, uplink_};
+  const Remote<cache::HostCache>::Home cache_home_{common_->disks.cache, context_.env,
+                                                   *first_.cache};
+  const Remote<Loop>::Home loop_home_{common_->loops[0], context_.env, first_};
   cluster::Lookout lookout_;
-  OwnedDisks disks_;
-  Clients clients_;
-  Attaching attaching_;
-  Exports exports_;
-  Orders orders_;
+  Loops loops_;
+  Dispatch dispatch_;
+  appender::MarkKeeper marks_;
   std::optional<rpc::Server> control_;
-  std::optional<nbd::Server> nbd_;
   TaskGroup tasks_;
 };
 

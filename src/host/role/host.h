@@ -6,6 +6,7 @@
 
 #include "host/cache/host_cache.h"
 #include "host/nbd/server.h"
+#include "host/role/loop_options.h"
 #include "runtime/base/units.h"
 #include "runtime/io/sync.h"
 #include "runtime/rpc/network.h"
@@ -36,6 +37,7 @@ struct Options {
   std::string cache_path;  // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
+  LoopOptions loops{};
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

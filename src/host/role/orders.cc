@@ -51,7 +51,6 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.attach_vm(order); });
   });
-  handle(control::kFindClients, &Orders::find_clients);
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(cleaner::kLayersChanged, &Orders::catch_up);
@@ -123,15 +122,6 @@ Task<pb::Done> Orders::void_stamps(pb::VmOrder order) {
 Task<pb::Done> Orders::release_vm(pb::VmOrder order) {
   co_await despite_lost_races([&] { return attaching_.release_vm(order); });
   co_return {};
-}
-
-Task<pb::Whereabouts> Orders::find_clients(pb::ClientsQuery query) {
-  pb::Whereabouts found;
-  found.set_unix_seconds(context_.env.unix_seconds());
-  for (const pb::ClientsQuery::Entry& entry : query.entries()) {
-    found.add_answers(clients_.whereabouts(entry.disk(), entry.client()));
-  }
-  co_return found;
 }
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {

@@ -23,7 +23,6 @@ class Orders {
   Task<pb::Done> confirm_vm(pb::VmOrder order);
   Task<pb::Done> void_stamps(pb::VmOrder order);
   Task<pb::Done> release_vm(pb::VmOrder order);
-  Task<pb::Whereabouts> find_clients(pb::ClientsQuery query);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);
   Task<pb::LayersLoaded> catch_up(pb::LayersChanged news);

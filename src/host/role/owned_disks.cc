@@ -22,7 +22,10 @@ constexpr Duration kRetryPause = 10ms;
 constexpr Duration kBetweenLooksAtAnImage = 5s;
 constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 
-Task<> keeping(std::shared_ptr<OwnedDisk> /*alive*/, Task<> call) { co_await call; }
+template <class Kept>
+Task<> keeping(Kept /*alive*/, Task<> call) {
+  co_await call;
+}
 
 bool is_operators(const pb::AttachOrder& order) {
   return order.has_seen_term() || order.accept_loss();
@@ -110,11 +113,12 @@ std::optional<Seq> OwnedDisks::last_record(const pb::Disk& disk) const {
 }
 
 Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish wish) {
+  const Places::Hold place = hold(order.disk());
   for (Backoff backoff(5ms, 200ms);;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
       entry->second = std::make_shared<OwnedDisk>();
-      tasks_.spawn(keep(entry->second, order, wish));
+      spawn_for(order.disk(), keep(entry->second, order.disk(), open(*entry->second, order, wish)));
     }
     const std::shared_ptr<OwnedDisk> owned = entry->second;
     const auto opened = co_await attempt(owned->opened.get());
@@ -246,14 +250,14 @@ Task<bool> OwnedDisks::abandon_unopened(const pb::DetachOrder& order) {
       seen->record.term() != order.term() || held_.contains(disk)) {
     throw Error(Code::kStale, "the disk has changed hands");
   }
-  tasks_.spawn(follow_abandoned(seen->record));
+  spawn_for(disk, follow_abandoned(seen->record));
   co_return true;
 }
 
 void OwnedDisks::abandon(disk::Disk& disk) {
   probe("host.abandoned");
   disk.abandon();
-  tasks_.spawn(follow_abandoned(disk.record()));
+  spawn_for(disk.record().id(), follow_abandoned(disk.record()));
 }
 
 // Frees the logs as soon as the command has committed, and takes the disk back if it is still ours.
@@ -327,7 +331,8 @@ Task<std::optional<pb::Disk>> OwnedDisks::edit(DiskId disk, Edit change, bool su
   }
 }
 
-Task<> OwnedDisks::keep_reclaiming() {
+Task<> OwnedDisks::keep_reclaiming(Reclaim on_its_loop) {
+  reclaim_on_its_loop_ = std::move(on_its_loop);
   tasks_.spawn(reclaim_after_silences());
   for (;;) {
     co_await reclaim();
@@ -355,15 +360,19 @@ Task<> OwnedDisks::reclaim() {
     co_return;
   }
   std::vector<Task<>> takeovers;
-  for (const auto& [ref, revision] : *refs) {
-    if (ref.owner_session() != context_.session) {
-      takeovers.push_back(take_back(ref.disk(), ref.owner_session()));
-    } else if (const auto held = find(ref.disk()); held && held->disk->revision() < revision) {
-      // A command has changed the record, and could not say so.
-      tasks_.spawn(catch_up(held));
-    }
-  }
+  takeovers.reserve(refs->size());
+  for (const auto& listed : *refs) takeovers.push_back(reclaim_on_its_loop_(listed));
   co_await run_all(context_.env, std::move(takeovers), kReclaimsAtOnce);
+}
+
+Task<> OwnedDisks::reclaim(meta::Versioned<pb::DiskRef> listed) {
+  const auto& [ref, revision] = listed;
+  if (ref.owner_session() != context_.session) {
+    co_await take_back(ref.disk(), ref.owner_session());
+  } else if (const auto held = find(ref.disk()); held && held->disk->revision() < revision) {
+    // A command has changed the record, and could not say so.
+    spawn_for(ref.disk(), catch_up(held));
+  }
 }
 
 Task<> OwnedDisks::take_back(DiskId disk, SessionId from) {
@@ -379,30 +388,50 @@ Task<> OwnedDisks::see_through(std::shared_ptr<OwnedDisk> owned, Task<> call) {
   co_await done.get();
 }
 
-// The whole stay of a disk.
-Task<> OwnedDisks::keep(std::shared_ptr<OwnedDisk> owned, pb::AttachOrder order, Wish wish) {
+void OwnedDisks::spawn_for(DiskId disk, Task<> work) {
+  tasks_.spawn(keeping(hold(disk), std::move(work)));
+}
+
+Task<> OwnedDisks::open(OwnedDisk& owned, pb::AttachOrder order, Wish wish) {
+  const disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
+  owned.disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
+  co_await owned.disk->open(order.accept_loss(), meta::era_of(order), stopwatch);
+  owned.enter(OwnedDisk::State::kServing);
+  owned.opened.set();
+}
+
+std::shared_ptr<OwnedDisk> OwnedDisks::adopt(std::unique_ptr<disk::Disk> disk) {
+  const DiskId id = disk->record().id();
+  const auto owned = std::make_shared<OwnedDisk>();
+  CHECK(held_.emplace(id, owned).second);
+  owned->disk = std::move(disk);
+  owned->enter(OwnedDisk::State::kServing);
+  owned->opened.set();
+  spawn_for(id, keep(owned, id, std::nullopt));
+  return owned;
+}
+
+// The whole stay of a disk on this loop.
+Task<> OwnedDisks::keep(std::shared_ptr<OwnedDisk> owned, DiskId disk,
+                        std::optional<Task<>> opening) {
   std::optional<Error> why;
   try {
-    const disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
-    owned->disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
-    co_await owned->disk->open(order.accept_loss(), meta::era_of(order), stopwatch);
-    owned->enter(OwnedDisk::State::kServing);
-    owned->opened.set();
+    if (opening) co_await *std::exchange(opening, std::nullopt);
     why = co_await owned->disk->ended();
     if (why->code() != Code::kStale) spdlog::warn("{}", why->what());
   } catch (const Error& error) {
     why = error;
     owned->opened.fail(error);
   }
-  held_.erase(order.disk());
+  held_.erase(disk);
   owned->enter(owned->yielded() ? OwnedDisk::State::kYielded : OwnedDisk::State::kGone);
-  if (why->code() == Code::kUndecided) tasks_.spawn(take_back(order.disk(), context_.session));
-  if (why->code() == Code::kDamaged && down_.insert(order.disk()).second) {
-    tasks_.spawn(outlast_loss(order.disk()));
+  if (why->code() == Code::kUndecided) spawn_for(disk, take_back(disk, context_.session));
+  if (why->code() == Code::kDamaged && down_.insert(disk).second) {
+    spawn_for(disk, outlast_loss(disk));
   }
   if (is_stuck(why->code()) && owned->disk && owned->disk->record().loss().empty() &&
-      unopened_.insert(order.disk()).second) {
-    tasks_.spawn(outlast_stuck_image(order.disk()));
+      unopened_.insert(disk).second) {
+    spawn_for(disk, outlast_stuck_image(disk));
   }
 }
 

@@ -1,4 +1,4 @@
-// The disks that this host owns, and how it gets and gives them up. Owned by the host's thread.
+// The disks that one loop of this host owns, and how it gets and gives them up.
 #pragma once
 
 #include <map>
@@ -6,6 +6,7 @@
 
 #include "host/role/handover.h"
 #include "host/role/owned_disk.h"
+#include "host/role/places.h"
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
 
@@ -42,8 +43,11 @@ class OwnedDisks {
     Edit edit;
   };
 
-  OwnedDisks(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context)
-      : network_(network), uplink_(uplink), context_(context), tasks_(context.env) {}
+  OwnedDisks(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context, Here here)
+      : network_(network), uplink_(uplink), context_(context), here_(here), tasks_(context.env) {}
+
+  // Whoever calls anything here about a disk must have one. Throws Elsewhere.
+  Places::Hold hold(DiskId disk) const { return here_.hold(disk); }
 
   size_t size() const { return held_.size(); }
   void add_figures(pb::Figures& figures) const;
@@ -62,13 +66,18 @@ class OwnedDisks {
                                                      Promise<> unwanted = {});
   // As attach, but throws kStale unless the metadata names this host as the owner.
   Task<std::shared_ptr<OwnedDisk>> require_owned(DiskId disk);
+  // One that has come from another loop, and is open.
+  std::shared_ptr<OwnedDisk> adopt(std::unique_ptr<disk::Disk> disk);
   Task<> detach(pb::DetachOrder order);
   // As require_owned, but throws kBusy unless the disk admits the destination of `migration`.
   Task<std::shared_ptr<OwnedDisk>> visited(DiskId disk, uint64_t migration);
 
   // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
   // them sent may be applied at any later time.
-  Task<> keep_reclaiming();
+  // One loop does so, and has `on_its_loop` call the second for each disk.
+  using Reclaim = std::function<Task<>(meta::Versioned<pb::DiskRef>)>;
+  Task<> keep_reclaiming(Reclaim on_its_loop);
+  Task<> reclaim(meta::Versioned<pb::DiskRef> listed);
 
   // Commits a change to any disk's attachments or migration, and gives the record if there is one.
   // If there is nothing to change, only `surely` makes sure that no earlier commit is still to
@@ -84,7 +93,9 @@ class OwnedDisks {
   Task<bool> abandon_unopened(const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);
-  Task<> keep(std::shared_ptr<OwnedDisk> owned, pb::AttachOrder order, Wish wish);
+  void spawn_for(DiskId disk, Task<> work);
+  Task<> open(OwnedDisk& owned, pb::AttachOrder order, Wish wish);
+  Task<> keep(std::shared_ptr<OwnedDisk> owned, DiskId disk, std::optional<Task<>> opening);
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,
                                                   const Edit& edit);
@@ -97,6 +108,8 @@ class OwnedDisks {
   rpc::Network& network_;
   cluster::Uplink& uplink_;
   disk::Context& context_;
+  const Here here_;
+  Reclaim reclaim_on_its_loop_;
   disk::TakeoverTimes takeover_times_;
   std::map<DiskId, std::shared_ptr<OwnedDisk>> held_;
   std::set<DiskId> down_;      // those that outlast_loss is at work on

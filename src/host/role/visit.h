@@ -33,6 +33,9 @@ class Visit : public nbd::Export {
   Task<> revoked() override { return use_->until_dropped_or(follow_record()); }
   void disconnected(nbd::Parting parting) override;
 
+  // The ordinary connection, once the disk is here.
+  const nbd::Export* arrived() const { return client_.get(); }
+
  private:
   template <class Reply>
   Task<Reply> ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t offset,

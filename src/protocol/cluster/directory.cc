@@ -33,6 +33,7 @@ void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
       next.set_log_used_bytes(known->log_used_bytes());
     }
   }
+  if (groups == Groups::kAll || !view.groups().empty()) ++groups_edition_;
   // Each group stays where it is in memory, so only new ones need a place in the table.
   if (groups == Groups::kChanged) {
     for (pb::GroupView& changed : *view.mutable_groups()) {
@@ -50,6 +51,27 @@ void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
   for (const pb::NodeView& node : view_.nodes()) nodes_[node.node().id()] = &node;
   ++edition_;
   changed_.notify_all();
+}
+
+Directory::News Directory::news_since(Editions& known) {
+  News news{.confirmed_at = confirmed_at_, .sightings = sightings_};
+  if (known.groups != groups_edition_) {
+    news.view = view_;
+    news.groups = Groups::kAll;
+  } else if (known.view != edition_) {
+    google::protobuf::RepeatedPtrField<pb::GroupView> groups;
+    groups.Swap(view_.mutable_groups());
+    news.view = view_;
+    groups.Swap(view_.mutable_groups());
+  }
+  known = {edition_, groups_edition_};
+  return news;
+}
+
+void Directory::follow(News news) {
+  if (news.view) update(std::move(*news.view), /*informed=*/true, news.groups);
+  confirmed_at_ = news.confirmed_at;
+  sightings_ = std::move(news.sightings);
 }
 
 }  // namespace millpond::cluster

@@ -44,6 +44,21 @@ class Directory {
   void suspect(NodeId id) { suspects_.insert(id); }
   absl::flat_hash_set<NodeId> take_suspects() { return std::exchange(suspects_, {}); }
 
+  // What the directory of another thread needs to follow this one.
+  struct Editions {
+    uint64_t view = 0;
+    uint64_t groups = 0;
+  };
+  struct News {
+    std::optional<pb::ClusterView> view;
+    Groups groups = Groups::kChanged;
+    Time confirmed_at;
+    std::map<NodeId, pb::Sighting> sightings;
+  };
+  // Brings `known` up to date.
+  News news_since(Editions& known);
+  void follow(News news);
+
  private:
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
@@ -51,6 +66,7 @@ class Directory {
   std::map<NodeId, pb::Sighting> sightings_;
   absl::flat_hash_set<NodeId> suspects_;
   uint64_t edition_ = 0;
+  uint64_t groups_edition_ = 0;
   Time confirmed_at_ = Time::min();
   Condition changed_;
 };

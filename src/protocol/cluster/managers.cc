@@ -64,17 +64,17 @@ Task<> Managers::catch_up(Revision revision) {
   while (directory_.view().revision() < revision) co_await directory_.changed().wait();
 }
 
-Task<pb::ReadReply> Managers::read(pb::ReadRequest request) {
+Task<pb::ReadReply> ManagerCalls::read(pb::ReadRequest request) {
   const bool urgent = request.urgent();
   return call(kRead, std::move(request), urgent);
 }
 
-Task<pb::CommitReply> Managers::commit(pb::CommitRequest request) {
+Task<pb::CommitReply> ManagerCalls::commit(pb::CommitRequest request) {
   const bool urgent = request.urgent();
   return call(kCommit, std::move(request), urgent);
 }
 
-Task<pb::DerivedKeys> Managers::derive_keys(pb::KeyNames names) {
+Task<pb::DerivedKeys> ManagerCalls::derive_keys(pb::KeyNames names) {
   return call(kDeriveKeys, std::move(names), true);
 }
 

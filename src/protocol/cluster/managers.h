@@ -15,13 +15,31 @@
 
 namespace millpond::cluster {
 
+// Calls to whichever manager serves.
+class ManagerCalls : public meta::Store {
+ public:
+  Task<pb::ReadReply> read(pb::ReadRequest request) override;
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
+
+  // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
+  // another serves. It throws kDenied only if no manager has ever taken this process's key, and
+  // most refuse it.
+  template <class Request, class Reply>
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request, bool urgent) {
+    co_return rpc::decode<Reply>(co_await call_bytes(method.id, rpc::encode(request), urgent));
+  }
+
+  virtual Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) = 0;
+};
+
 // Sends heartbeats to every manager, and relies on one at a time for the view and for calls. It
 // starts with a random one, which spreads the load, and moves on when another stands better.
 //
 // At a large site a host with nothing new to say rests between heartbeats, for as long as each
 // manager tells it: the others for longer than the one that it relies on. They hear of it from its
 // logs meanwhile. Nodes never rest, since their reports are what a failover rests on.
-class Managers : public meta::Store {
+class Managers : public ManagerCalls {
  public:
   Managers(rpc::Network& network, const std::vector<std::string>& addresses,
            std::function<Task<pb::Heartbeat>()> report);
@@ -34,17 +52,7 @@ class Managers : public meta::Store {
   // Notified when a manager has had more pulses from this node than it remembers sending.
   Condition& rewound() { return rewound_; }
 
-  Task<pb::ReadReply> read(pb::ReadRequest request) override;
-  Task<pb::CommitReply> commit(pb::CommitRequest request) override;
-  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
-
-  // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
-  // another serves. It throws kDenied only if no manager has ever taken this process's key, and
-  // most refuse it.
-  template <class Request, class Reply>
-  Task<Reply> call(rpc::Method<Request, Reply> method, Request request, bool urgent) {
-    co_return rpc::decode<Reply>(co_await call_bytes(method.id, rpc::encode(request), urgent));
-  }
+  Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) override;
 
  private:
   struct Manager {
@@ -75,7 +83,6 @@ class Managers : public meta::Store {
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
   Time time_to_abandon(const Manager& manager, Time waiting_since) const;
-  Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent);
 
   rpc::Network& network_;
   std::function<Task<pb::Heartbeat>()> report_;

@@ -12,7 +12,7 @@ namespace millpond::cluster {
 namespace {
 
 template <class Request, class Reply>
-Task<Reply> insist(Managers& managers, meta::Client client, rpc::Method<Request, Reply> method,
+Task<Reply> insist(ManagerCalls& managers, meta::Client client, rpc::Method<Request, Reply> method,
                    Request request) {
   for (meta::Retry retry(client, meta::Urgency::kUrgent);;) {
     Result<Reply> reply = co_await attempt(managers.call(method, request, true));
@@ -70,6 +70,22 @@ Task<> check_is_no_stranger(meta::Reader& reader, const pb::Host& host, const pb
 
 }  // namespace
 
+class Uplink::Relay final : public ManagerCalls {
+ public:
+  Relay(Env& env, Remote<Uplink> first) : env_(env), first_(std::move(first)) {}
+
+  Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) override {
+    return first_.call(
+        env_, [=](Uplink& first) { return first.calls_.call_bytes(method, request, urgent); });
+  }
+
+  Directory directory;
+
+ private:
+  Env& env_;
+  const Remote<Uplink> first_;
+};
+
 Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
                std::function<pb::Heartbeat()> report)
     : Uplink(network, managers, [report = std::move(report)] { return at_once(report()); }) {}
@@ -77,13 +93,17 @@ Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
 Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,
                std::function<Task<pb::Heartbeat>()> report)
     : env_(network.env()),
-      managers_(std::make_unique<Managers>(network, managers, std::move(report))) {}
+      managers_(std::make_unique<Managers>(network, managers, std::move(report))),
+      calls_(*managers_) {}
+
+Uplink::Uplink(Env& env, Remote<Uplink> first)
+    : env_(env), relay_(std::make_unique<Relay>(env, std::move(first))), calls_(*relay_) {}
 
 Uplink::~Uplink() = default;
 
-Directory& Uplink::directory() { return managers_->directory(); }
+Directory& Uplink::directory() { return relay_ ? relay_->directory : managers_->directory(); }
 
-meta::Client Uplink::meta() { return {env_, *managers_}; }
+meta::Client Uplink::meta() { return {env_, calls_}; }
 
 Task<> Uplink::register_node(pb::Node node) {
   meta::check_name(node.name());
@@ -102,7 +122,7 @@ Task<> Uplink::register_node(pb::Node node) {
       pb::IncumbentQuery query;
       query.set_boot(old.record.boot());
       query.set_listen(true);
-      if ((co_await insist(*managers_, meta(), kIncumbent, query)).up()) {
+      if ((co_await insist(calls_, meta(), kIncumbent, query)).up()) {
         refuse("node", node.name(), old.record.log_address());
       }
       const std::string before = host_of(old.record.log_address());
@@ -126,7 +146,7 @@ Task<> Uplink::register_host(pb::Host host) {
       pb::IncumbentQuery query;
       query.set_session(old.record.session());
       query.set_listen(old.record.address() != host.address());
-      const pb::IncumbentReply incumbent = co_await insist(*managers_, meta(), kIncumbent, query);
+      const pb::IncumbentReply incumbent = co_await insist(calls_, meta(), kIncumbent, query);
       if (incumbent.up()) refuse("host", host.name(), old.record.address());
       co_await check_is_no_stranger(reader, host, old.record);
       const pb::HostReport& last = incumbent.last_report();
@@ -158,7 +178,7 @@ Task<> Uplink::fail_if_rewound() {
 Task<bool> Uplink::is_silent(SessionId session) {
   pb::SilenceQuery query;
   query.set_session(session);
-  co_return (co_await insist(*managers_, meta(), kIsSilent, query)).silent();
+  co_return (co_await insist(calls_, meta(), kIsSilent, query)).silent();
 }
 
 }  // namespace millpond::cluster

@@ -8,10 +8,12 @@
 
 #include "protocol/cluster/directory.h"
 #include "protocol/meta/client.h"
+#include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::cluster {
 
+class ManagerCalls;
 class Managers;
 
 // Sends a heartbeat to the managers a few times a second, keeps a Directory from the answers, and
@@ -23,6 +25,9 @@ class Uplink {
   // For a report that must be gathered from other threads. The heartbeat waits for it.
   Uplink(rpc::Network& network, const std::vector<std::string>& managers,
          std::function<Task<pb::Heartbeat>()> report);
+  // For a further thread of the process. It calls through `first`, sends no heartbeat and cannot
+  // register. Its directory must be told to follow the first one's.
+  Uplink(Env& env, Remote<Uplink> first);
   ~Uplink();
 
   Directory& directory();
@@ -45,8 +50,12 @@ class Uplink {
   Task<bool> is_silent(SessionId session);
 
  private:
+  class Relay;
+
   Env& env_;
-  std::unique_ptr<Managers> managers_;
+  std::unique_ptr<Managers> managers_;  // one of these two is null
+  std::unique_ptr<Relay> relay_;
+  ManagerCalls& calls_;
 };
 
 }  // namespace millpond::cluster

@@ -46,20 +46,22 @@ void PoolGuard::look() {
     line.full_since = slack <= 0 && is_full(view, need) ? std::min(line.full_since, now) : kNever;
     line.allowance = slack > 0 ? ceil_div(slack, hosts) : 0;
   }
+  const std::lock_guard lock(unseen_.mutex_);
   if (room->slack(Need::kHiding) > 0) {
-    overdraft_.reset();
-  } else if (!overdraft_) {
-    overdraft_ = room->margin / 2 / hosts;
+    unseen_.overdraft_.reset();
+  } else if (!unseen_.overdraft_) {
+    unseen_.overdraft_ = room->margin / 2 / hosts;
   }
-  while (!unseen_.empty() && unseen_.front().until + kSeenAfter <= directory_.confirmed_at()) {
-    unseen_bytes_ -= unseen_.front().bytes;
-    unseen_.pop_front();
+  while (!unseen_.taken_.empty() &&
+         unseen_.taken_.front().until + kSeenAfter <= directory_.confirmed_at()) {
+    unseen_.bytes_ -= unseen_.taken_.front().bytes;
+    unseen_.taken_.pop_front();
   }
 }
 
 bool PoolGuard::is_within(const Line& line) {
   look();
-  return unseen_bytes_ < line.allowance;
+  return unseen_.bytes_ < line.allowance;
 }
 
 bool PoolGuard::wants_destage() {
@@ -75,20 +77,23 @@ bool PoolGuard::has_room(Need need) {
 
 void PoolGuard::count(uint64_t pool_bytes) {
   const Time now = env_.now();
+  const std::lock_guard lock(unseen_.mutex_);
   // While no manager answers, the last entry grows instead of the queue.
-  if (unseen_.empty() || (now > unseen_.back().until && unseen_.size() < 64))
-    unseen_.emplace_back();
-  if (now > unseen_.back().until) unseen_.back().until = now + kLookEvery;
-  unseen_.back().bytes += pool_bytes;
-  unseen_bytes_ += pool_bytes;
+  if (unseen_.taken_.empty() || (now > unseen_.taken_.back().until && unseen_.taken_.size() < 64))
+    unseen_.taken_.emplace_back();
+  if (now > unseen_.taken_.back().until) unseen_.taken_.back().until = now + kLookEvery;
+  unseen_.taken_.back().bytes += pool_bytes;
+  unseen_.bytes_ += pool_bytes;
 }
 
 // A rebuild or a node's loss can take the reserve at a stroke. Records that store no block still
 // have half the margin then.
 bool PoolGuard::try_take(uint64_t pool_bytes, Need need) {
   if (!has_room(need)) {
-    if (pool_bytes >= kBlockBytes || overdraft_.value_or(UINT64_MAX) < pool_bytes) return false;
-    if (overdraft_) *overdraft_ -= pool_bytes;
+    const std::lock_guard lock(unseen_.mutex_);
+    if (pool_bytes >= kBlockBytes || unseen_.overdraft_.value_or(UINT64_MAX) < pool_bytes)
+      return false;
+    if (unseen_.overdraft_) *unseen_.overdraft_ -= pool_bytes;
   }
   count(pool_bytes);
   return true;
@@ -96,13 +101,13 @@ bool PoolGuard::try_take(uint64_t pool_bytes, Need need) {
 
 bool PoolGuard::try_pledge(uint64_t pool_bytes) {
   const Line& line = lines_.at(std::to_underlying(Need::kData));
-  if (!has_room(Need::kData) || unseen_bytes_ + pool_bytes > line.allowance) return false;
-  unseen_bytes_ += pool_bytes;
+  if (!has_room(Need::kData) || unseen_.bytes_ + pool_bytes > line.allowance) return false;
+  unseen_.bytes_ += pool_bytes;
   return true;
 }
 
 void PoolGuard::redeem(uint64_t pool_bytes) {
-  unseen_bytes_ -= pool_bytes;
+  unseen_.bytes_ -= pool_bytes;
   count(pool_bytes);
 }
 

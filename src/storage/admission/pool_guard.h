@@ -1,4 +1,4 @@
-// Keeps a host from acknowledging writes that the pool could not hold. Owned by the host's thread.
+// Keeps a host from acknowledging writes that the pool could not hold. Each loop has its own.
 //
 // The cluster's view says how much the pool has left once every log is destaged, but it says so
 // late. So each host lets through no more than its part of that slack until the view has had time
@@ -7,20 +7,38 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <set>
 
 #include "protocol/cluster/directory.h"
+#include "runtime/base/mutex.h"
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/room.h"
 
 namespace millpond::admission {
 
+// What all the guards of a host have let through, and the view may not show yet. For any thread.
+class Unseen {
+  friend class PoolGuard;
+
+  struct Taken {
+    Time until;
+    uint64_t bytes = 0;
+  };
+
+  std::atomic<uint64_t> bytes_ = 0;    // taken, or pledged
+  Mutex mutex_;                        // guards the rest
+  std::deque<Taken> taken_;            // oldest first
+  std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
+};
+
 class PoolGuard {
  public:
-  PoolGuard(Env& env, cluster::Directory& directory) : env_(env), directory_(directory) {}
+  PoolGuard(Env& env, cluster::Directory& directory, Unseen& unseen)
+      : env_(env), directory_(directory), unseen_(unseen) {}
 
   // Whether it would need no waiting.
   bool has_room(Need need);
@@ -35,11 +53,6 @@ class PoolGuard {
   bool wants_destage();
 
  private:
-  struct Taken {
-    Time until;
-    uint64_t bytes = 0;
-  };
-
   struct Line {
     uint64_t allowance = 0;  // for what the view may not show yet
     Time full_since = kNever;
@@ -56,10 +69,8 @@ class PoolGuard {
   std::set<NodeId> awaited_;
   Time returned_at_ = Time::min();  // the last of those
   bool wants_destage_ = false;
-  std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
   std::array<Line, std::to_underlying(Need::kNone)> lines_;
-  std::deque<Taken> unseen_;   // oldest first
-  uint64_t unseen_bytes_ = 0;  // theirs, and what is pledged
+  Unseen& unseen_;
 };
 
 }  // namespace millpond::admission

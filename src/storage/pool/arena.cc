@@ -81,20 +81,32 @@ Arena::Arena(Env& env, uint64_t capacity_bytes, Keeps keeps)
       slab_blocks_(std::clamp(blocks_within(capacity_bytes, keeps) / kSlabsOfASmallArena,
                               kFewestSlabBlocks, kMostSlabBlocks)),
       most_slabs_(blocks_within(capacity_bytes, keeps) / slab_blocks_),
-      maker_(env) {}
+      home_(maker_, env, *this) {}
+
+size_t Arena::spare_slabs() const {
+  const std::lock_guard lock(mutex_);
+  return spares_.size();
+}
 
 Slab& Arena::take() {
+  const std::lock_guard lock(mutex_);
   CHECK(slabs_.size() < most_slabs_);
   if (spares_.empty()) spares_.push_back(std::make_unique<Slab>(slab_blocks_, keeps_));
   slabs_.push_back(std::move(spares_.back()));
   spares_.pop_back();
-  if (maker_.empty() && wants_spares()) maker_.spawn(make_spares());
+  start_maker();
   return *slabs_.back();
 }
 
 void Arena::commit() {
+  const std::lock_guard lock(mutex_);
   committed_ = true;
-  if (maker_.empty()) maker_.spawn(make_spares());
+  start_maker();
+}
+
+void Arena::start_maker() {
+  if (!wants_spares() || std::exchange(is_making_, true)) return;
+  maker_.tell([](Arena& arena) { return arena.make_spares(); });
 }
 
 bool Arena::wants_spares() const {
@@ -103,16 +115,23 @@ bool Arena::wants_spares() const {
          std::min({kMostSpares, slabs_.size(), most_slabs_ - slabs_.size()});
 }
 
+// Returns whether it wants more.
+bool Arena::keep_spares(std::span<std::unique_ptr<Slab>> made) {
+  const std::lock_guard lock(mutex_);
+  for (auto& slab : made) {
+    if (slabs_.size() + spares_.size() < most_slabs_) spares_.push_back(std::move(slab));
+  }
+  return is_making_ = wants_spares();
+}
+
 Task<> Arena::make_spares() {
-  while (wants_spares()) {
+  for (bool wants_more = true; wants_more;) {
     auto made = co_await compute(env_, [blocks = slab_blocks_, keeps = keeps_] {
       std::array<std::unique_ptr<Slab>, kSlabsForEachJob> slabs;
       for (auto& slab : slabs) slab = std::make_unique<Slab>(blocks, keeps);
       return slabs;
     });
-    for (auto& slab : made) {
-      if (slabs_.size() + spares_.size() < most_slabs_) spares_.push_back(std::move(slab));
-    }
+    wants_more = keep_spares(made);
   }
 }
 

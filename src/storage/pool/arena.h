@@ -1,5 +1,5 @@
-// The memory of an ExtentCache: slabs of blocks, each made once and then reused for good. For one
-// thread.
+// The memory of an ExtentCache: slabs of blocks, each made once and then reused for good. Any
+// thread may take them, one thread at a time.
 //
 // The first touch of a page is dear, most of all on a virtual machine. So a worker makes and
 // touches slabs a little ahead of their use, and an arena that is not used takes no memory. Or, if
@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "protocol/pool/seal.h"
-#include "runtime/io/env.h"
-#include "runtime/io/task_group.h"
+#include "runtime/base/mutex.h"
+#include "runtime/io/remote.h"
 
 namespace millpond::pool {
 
@@ -68,7 +68,7 @@ class Arena {
 
   uint32_t slab_blocks() const { return slab_blocks_; }
   size_t most_slabs() const { return most_slabs_; }
-  size_t spare_slabs() const { return spares_.size(); }
+  size_t spare_slabs() const;
   // Those that have been taken. They never move.
   const std::vector<std::unique_ptr<Slab>>& slabs() const { return slabs_; }
 
@@ -79,16 +79,21 @@ class Arena {
 
  private:
   bool wants_spares() const;
+  void start_maker();
+  bool keep_spares(std::span<std::unique_ptr<Slab>> made);
   Task<> make_spares();
 
   Env& env_;
   Keeps keeps_;
   uint32_t slab_blocks_;
   size_t most_slabs_;
+  mutable Mutex mutex_;  // between the maker and whoever takes
   bool committed_ = false;
+  bool is_making_ = false;
   std::vector<std::unique_ptr<Slab>> slabs_;
   std::vector<std::unique_ptr<Slab>> spares_;
-  TaskGroup maker_;
+  const Remote<Arena> maker_;
+  Remote<Arena>::Home home_;
 };
 
 }  // namespace millpond::pool

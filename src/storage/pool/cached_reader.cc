@@ -45,7 +45,7 @@ class CachedReader::Load {
 
 CachedReader::CachedReader(Env& env, uint64_t capacity_bytes, Loader loader, Check check,
                            Keeps keeps)
-    : cache_(env, capacity_bytes, check, keeps),
+    : own_cache_(env, capacity_bytes, check, keeps),
       loader_(std::move(loader)),
       remembered_reads_(1 + capacity_bytes / (kScanBlocks * kBlockBytes)) {}
 
@@ -65,9 +65,9 @@ Task<SealedRuns> CachedReader::read_with(
     absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader, Address address, uint32_t count,
     Favour favour) {
   SealedRuns runs;
-  for (uint32_t done = 0; (done += cache_.find(address + done, count - done, runs)) < count;) {
+  for (uint32_t done = 0; (done += cache_->find(address + done, count - done, runs)) < count;) {
     const Address at = address + done;
-    uint32_t wanted = cache_.gap(at, count - done).count;
+    uint32_t wanted = cache_->gap(at, count - done).count;
     const auto next = first_load_past(at);
     if (next != loads_.end() && (*next)->first() <= at) {
       const uint32_t skip = at.slot - (*next)->first().slot;
@@ -89,7 +89,7 @@ Task<SealedRuns> CachedReader::read_with(
       CHECK(runs.back().count() > 0 && runs.back().count() <= wanted);
       if (load.promise()) load.promise()->set(runs.back());
       if (load.promise() || favour == Favour::kYes || !starts_scan(at, wanted)) {
-        cache_.insert(at, runs.back(), favour);
+        cache_->insert(at, runs.back(), favour);
       }
     }
     done += runs.back().count();
@@ -108,7 +108,7 @@ Task<> CachedReader::load_ahead(absl::FunctionRef<Task<SealedRun>(Address, uint3
       *this, address, until.slot - address.slot);
   const SealedRun run = co_await loader(address, until.slot - address.slot);
   if (load.promise()) load.promise()->set(run);
-  cache_.insert(address, run);
+  cache_->insert(address, run);
 }
 
 }  // namespace millpond::pool

@@ -36,7 +36,9 @@ class CachedReader {
                     uint32_t count);
 
   // A hit needs no coroutine: try `cache().find` first.
-  ExtentCache& cache() { return cache_; }
+  ExtentCache& cache() { return *cache_; }
+  // Before any read. It uses that of another thread in place of its own.
+  void share_cache(ExtentCache& cache) { cache_ = &cache; }
 
  private:
   class Load;
@@ -44,7 +46,8 @@ class CachedReader {
   std::vector<Load*>::iterator first_load_past(Address address);
   bool starts_scan(Address address, uint32_t count);
 
-  ExtentCache cache_;
+  ExtentCache own_cache_;
+  ExtentCache* cache_ = &own_cache_;
   Loader loader_;
   std::vector<Load*> loads_;  // by first block; they never overlap
   size_t remembered_reads_;

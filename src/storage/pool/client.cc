@@ -149,7 +149,7 @@ Task<Rope> Client::read(Address address, uint32_t count, uint64_t tag, Purpose p
 Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour) {
   check_range(address, count);
   state_->counts.all += count;
-  SealedRuns runs = co_await state_->cached.read(address, count, favour);
+  SealedRuns runs = co_await read_cached(address, count, favour);
   check_tags(address, runs, tag);
   Rope data;
   append_data(data, runs);
@@ -159,7 +159,7 @@ Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag,
 Task<SealedRuns> Client::read_sealed(Address address, uint32_t count) {
   check_range(address, count);
   state_->counts.all += count;
-  return state_->cached.read(address, count, Favour::kNo);
+  return read_cached(address, count, Favour::kNo);
 }
 
 bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {

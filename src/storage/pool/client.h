@@ -25,6 +25,15 @@ class LocalCopies {
   virtual Task<SealedRun> read(Address address, uint32_t count) = 0;
 };
 
+// The client of another thread, which fetches for this one what several threads may want at once.
+class SharedReads {
+ public:
+  virtual ~SharedReads() = default;
+
+  virtual bool is_shared(const SegmentId& segment) const = 0;
+  virtual Task<SealedRuns> read(Address address, uint32_t count, Favour favour) = 0;
+};
+
 // Blocks that guests have read, and how many of them had to be brought from where.
 struct ReadCounts {
   uint64_t all = 0;
@@ -44,6 +53,8 @@ class Client : public BlockSource {
   Task<Rope> read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour);
   // The same with their seals, whatever their tags.
   Task<SealedRuns> read_sealed(Address address, uint32_t count);
+  // As that, for a caller that counts them.
+  Task<SealedRuns> read_cached(Address address, uint32_t count, Favour favour);
   // As read_for_guest at once, appended to `data`, if the cache has them all. The caller counts
   // them.
   bool try_read(Address address, uint32_t count, uint64_t tag, Rope& data);
@@ -62,6 +73,8 @@ class Client : public BlockSource {
   Task<Bytes> unpack(Block block);
 
   ExtentCache& cache();
+  // Before any read. It uses another client's cache in place of its own.
+  void share_cache(ExtentCache& cache, SharedReads& shared);
   keys::Ring& keys();
   // It knows of the reads that go past the cache.
   Reach& reach();
@@ -107,6 +120,7 @@ class Client : public BlockSource {
   friend class Writer;
   struct State;
   std::unique_ptr<State> state_;
+  SharedReads* shared_ = nullptr;
 };
 
 }  // namespace millpond::pool

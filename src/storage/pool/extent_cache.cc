@@ -30,7 +30,17 @@ ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes, Check check, Keeps k
       ring_slabs_(ceil_div(arena_.most_slabs(), kRingShare)),
       main_slabs_(arena_.most_slabs() - ring_slabs_) {}
 
+uint64_t ExtentCache::held_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return held_bytes_;
+}
+
 uint64_t ExtentCache::bytes_to_favour() const {
+  const std::lock_guard lock(mutex_);
+  return room_to_favour();
+}
+
+uint64_t ExtentCache::room_to_favour() const {
   const uint64_t most = main_slabs_ * arena_.slab_blocks();
   return (most - std::min(most, favoured_blocks_)) * kBlockBytes;
 }
@@ -46,20 +56,31 @@ ExtentCache::Entries::iterator ExtentCache::entry_of(Entries& entries, const Sla
   return std::ranges::lower_bound(entries, extent.slot, {}, &Entry::slot);
 }
 
+// The check takes longest, and needs no lock.
 uint32_t ExtentCache::find(Address address, uint32_t count, SealedRuns& runs) {
+  const size_t before = runs.size();
+  const uint32_t found = lend(address, count, runs);
+  if (check_ == Check::kNo) return found;
+  uint32_t intact = 0;
+  for (size_t i = before; i < runs.size(); intact += runs[i++].count()) {
+    if (is_intact(address + intact, runs[i])) continue;
+    probe("pool.cached_block_spoiled");
+    forget_if([&](const SegmentId& segment) { return segment == address.segment; });
+    runs.resize(i);
+    break;
+  }
+  return intact;
+}
+
+uint32_t ExtentCache::lend(Address address, uint32_t count, SealedRuns& runs) {
+  const std::lock_guard lock(mutex_);
   const uint32_t end = address.slot + count;
   uint32_t slot = address.slot;
   for (const Entry& entry : entries_from(address)) {
     if (slot == end || entry.slot > slot) break;
     const uint32_t taken = std::min(end, entry.end()) - slot;
     Slab::Extent& extent = entry.extent();
-    SealedRun run = entry.slab->lend(extent.at + slot - entry.slot, taken);
-    if (check_ == Check::kYes && !is_intact(address + (slot - address.slot), run)) {
-      probe("pool.cached_block_spoiled");
-      forget_if([&](const SegmentId& segment) { return segment == address.segment; });
-      break;
-    }
-    runs.push_back(std::move(run));
+    runs.push_back(entry.slab->lend(extent.at + slot - entry.slot, taken));
     extent.used_at = clock_ += taken;
     extent.proven = true;
     slot += taken;
@@ -68,6 +89,7 @@ uint32_t ExtentCache::find(Address address, uint32_t count, SealedRuns& runs) {
 }
 
 ExtentCache::Gap ExtentCache::gap(Address address, uint32_t count) const {
+  const std::lock_guard lock(mutex_);
   const uint32_t end = address.slot + count;
   uint32_t first = address.slot;  // that it lacks
   uint32_t held_from = first;
@@ -88,6 +110,7 @@ void ExtentCache::insert(Address address, const SealedRun& run, Favour favour) {
     return !is_blank(run.seal(i)) && (keeps_ == Keeps::kAny || !is_packed(run.block(i)));
   };
   for (uint32_t from = 0; from < count;) {
+    const std::lock_guard lock(mutex_);
     const std::span<const Entry> next = entries_from(address + from);
     if (!next.empty() && next.front().slot <= address.slot + from) {
       from = next.front().end() - address.slot;
@@ -96,31 +119,28 @@ void ExtentCache::insert(Address address, const SealedRun& run, Favour favour) {
     const uint32_t limit = next.empty() ? count : std::min(count, next.front().slot - address.slot);
     uint32_t to = from;
     while (to < limit && is_kept(to)) ++to;
-    add(address + from, part_of(run, from, to - from), favour);
-    from = std::max(to, from + 1);
+    from += to == from ? 1 : add(address + from, part_of(run, from, to - from), favour);
   }
 }
 
-void ExtentCache::add(Address address, const SealedRun& run, Favour favour) {
-  for (uint32_t done = 0; done < run.count();) {
-    const Claim claim{favour, time_away(address)};
-    Slab* slab = place_for(claim);
-    const bool favoured = slab != nullptr && favour == Favour::kYes;
-    if (slab == nullptr) slab = place_in_ring();
-    if (slab == nullptr) return;
-    const auto count = static_cast<uint8_t>(std::min(run.count() - done, slab->room()));
-    append(*slab,
-           {.segment = address.segment,
-            .used_at = clock_ += count,
-            .slot = static_cast<uint16_t>(address.slot),
-            .at = static_cast<uint8_t>(slab->filled()),
-            .count = count,
-            .proven = claim.away.has_value(),
-            .favoured = favoured},
-           part_of(run, done, count));
-    address.slot += count;
-    done += count;
-  }
+// Says how many of them it has dealt with. It fills one slab at most, so that others get the lock.
+uint32_t ExtentCache::add(Address address, const SealedRun& run, Favour favour) {
+  const Claim claim{favour, time_away(address)};
+  Slab* slab = place_for(claim);
+  const bool favoured = slab != nullptr && favour == Favour::kYes;
+  if (slab == nullptr) slab = place_in_ring();
+  if (slab == nullptr) return run.count();
+  const auto count = static_cast<uint8_t>(std::min(run.count(), slab->room()));
+  append(*slab,
+         {.segment = address.segment,
+          .used_at = clock_ += count,
+          .slot = static_cast<uint16_t>(address.slot),
+          .at = static_cast<uint8_t>(slab->filled()),
+          .count = count,
+          .proven = claim.away.has_value(),
+          .favoured = favoured},
+         part_of(run, 0, count));
+  return count;
 }
 
 void ExtentCache::append(Slab& slab, Slab::Extent extent, const SealedRun& run) {
@@ -147,7 +167,7 @@ Slab* ExtentCache::place_for(const Claim& claim) {
   if (main_open_ != nullptr && main_open_->room() > 0) return main_open_;
   if (growing) return main_open_ = &arena_.take();
 
-  const bool deserving = claim.favour == Favour::kYes && bytes_to_favour() > capacity_bytes() / 16;
+  const bool deserving = claim.favour == Favour::kYes && room_to_favour() > capacity_bytes() / 16;
   const auto leaves = [&](const Slab::Extent& extent) { return yields(extent, claim); };
   for (size_t left = std::min(main_slabs_, deserving ? kSlabsTriedForFavoured : kSlabsTried);
        left > 0; --left) {
@@ -256,6 +276,7 @@ std::optional<uint64_t> ExtentCache::time_away(Address address) {
 }
 
 void ExtentCache::favour(Address address, uint32_t count) {
+  const std::lock_guard lock(mutex_);
   for (const Entry& entry : entries_from(address)) {
     if (entry.slot >= address.slot + count) break;
     if (!std::exchange(entry.extent().favoured, true)) favoured_blocks_ += entry.count;
@@ -263,6 +284,7 @@ void ExtentCache::favour(Address address, uint32_t count) {
 }
 
 void ExtentCache::favour_none() {
+  const std::lock_guard lock(mutex_);
   for (const std::unique_ptr<Slab>& slab : arena_.slabs()) {
     for (Slab::Extent& extent : slab->extents) extent.favoured = false;
   }
@@ -270,6 +292,7 @@ void ExtentCache::favour_none() {
 }
 
 void ExtentCache::forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted) {
+  const std::lock_guard lock(mutex_);
   absl::erase_if(segments_, [&](const auto& segment) {
     if (!unwanted(segment.first)) return false;
     for (const Entry& entry : segment.second) count_out(*entry.slab, entry.extent());

@@ -1,4 +1,4 @@
-// A bounded cache of runs of blocks, for one thread. A request takes one look-up, and is lent the
+// A bounded cache of runs of blocks, for any thread. A request takes one look-up, and is lent the
 // cache's own memory.
 //
 // Once it is full, a newcomer waits in a small ring, and the rest of the cache is left alone. It
@@ -53,7 +53,7 @@ class ExtentCache {
   void favour_none();
   void forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted);
 
-  uint64_t held_bytes() const { return held_bytes_; }
+  uint64_t held_bytes() const;
   uint64_t capacity_bytes() const { return capacity_blocks() * kBlockBytes; }
   // What it can still take of favoured blocks without displacing any such.
   uint64_t bytes_to_favour() const;
@@ -81,7 +81,9 @@ class ExtentCache {
   uint64_t capacity_blocks() const { return arena_.most_slabs() * arena_.slab_blocks(); }
   std::span<const Entry> entries_from(Address address) const;
   static Entries::iterator entry_of(Entries& entries, const Slab::Extent& extent);
-  void add(Address address, const SealedRun& run, Favour favour);
+  uint32_t lend(Address address, uint32_t count, SealedRuns& runs);
+  uint64_t room_to_favour() const;
+  uint32_t add(Address address, const SealedRun& run, Favour favour);
   void append(Slab& slab, Slab::Extent extent, const SealedRun& run);
   Slab* place_for(const Claim& claim);
   Slab* place_in_ring();
@@ -93,8 +95,9 @@ class ExtentCache {
   std::optional<uint64_t> time_away(Address address);
 
   Arena arena_;
-  Check check_;
-  Keeps keeps_;
+  const Check check_;
+  const Keeps keeps_;
+  mutable Mutex mutex_;  // guards the rest, and the slabs that have been taken
   absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
   size_t ring_slabs_;  // the arena's last
   size_t main_slabs_;  // its first

@@ -209,6 +209,14 @@ Task<> Cluster::run_role(Member& member) {
                           .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
                           .cache_bytes = plan_.host_cache_bytes};
     options.open_by_name = plan_.open_by_name;
+    options.loops = {
+        .most = 1 + plan_.more_loops, .disks = 1 + plan_.more_disks_a_loop, .calm = 1s};
+    if (plan_.restlessness > 0) {
+      options.loops.steer = [this](DiskId /*disk*/) -> std::optional<size_t> {
+        if (!world_.random().chance(plan_.restlessness)) return std::nullopt;
+        return world_.random().below(1 + plan_.more_loops);
+      };
+    }
     co_await host::serve(network, std::move(options), member.stop);
   } else {
     RemoteStore store(store_, member.process, store_process());

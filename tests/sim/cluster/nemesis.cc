@@ -230,15 +230,18 @@ Task<> Nemesis::slow_drive() {
 }
 
 Task<> Nemesis::stick_thread() {
-  Member* node = idle_member(Role::kNode);
-  if (node == nullptr) co_return;
-  node->struck = true;
-  node->process.stuck_thread = random_.one_of({"main", "log0", "pool0", "shard0"});
-  spdlog::warn("fault: the thread {} of {} is stuck", node->process.stuck_thread, node->name());
+  const bool of_host = stage_.plan.more_loops > 0 && random_.chance(0.5);
+  Member* member = idle_member(of_host ? Role::kHost : Role::kNode);
+  if (member == nullptr) co_return;
+  member->struck = true;
+  std::string& stuck = member->process.stuck_thread;
+  stuck = of_host ? random_.one_of({"main", "loop1", "loop1"})
+                  : random_.one_of({"main", "log0", "pool0", "shard0"});
+  spdlog::warn("fault: the thread {} of {} is stuck", stuck, member->name());
   co_await hold();
-  spdlog::warn("fault over: the threads of {} run", node->name());
-  node->process.stuck_thread.clear();
-  node->struck = false;
+  spdlog::warn("fault over: the threads of {} run", member->name());
+  stuck.clear();
+  member->struck = false;
 }
 
 Task<> Nemesis::store_outage() {

@@ -65,6 +65,9 @@ Plan Plan::draw(Random& random) {
     plan.managers = 3;
     plan.more_drives = std::min(plan.more_drives, 1);
   }
+  plan.more_loops = random.one_of({0, 1, 2, 3});
+  plan.more_disks_a_loop = random.one_of({0, 0, 1});
+  plan.restlessness = random.one_of({0.0, 0.1, 0.9});
   return plan;
 }
 

@@ -28,6 +28,9 @@ struct Plan {
   uint64_t cache_bytes;
   uint64_t host_bytes;
   uint64_t host_cache_bytes;  // zero for no cache file
+  size_t more_loops;          // that each host has beside its first
+  size_t more_disks_a_loop;
+  double restlessness;  // the chance that a disk is moved to another loop, each time that it can be
   uint64_t destage_limit;
   Duration repair_delay;
   bool pool_may_fill;

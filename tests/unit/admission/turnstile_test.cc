@@ -72,7 +72,8 @@ class TurnstileTest : public testing::Test {
   Env& env = host.env();
   cluster::Directory directory;
   Credits credits{env};
-  PoolGuard pool{env, directory};
+  Unseen unseen;
+  PoolGuard pool{env, directory, unseen};
   Turnstile turnstile{env, credits, pool, 1};
   uint64_t written = 0;
 };

@@ -1,0 +1,106 @@
+#include "host/role/dispatch.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/control/host_methods.h"
+#include "storage/cleaner/rewrite.h"
+
+namespace millpond::host {
+namespace {
+
+// Longer than any manager waits.
+constexpr Duration kCatchUpPatience = 1min;
+
+}  // namespace
+
+Dispatch::Dispatch(Loops& loops, std::shared_ptr<Common> common)
+    : loops_(loops), first_(loops.first()), common_(std::move(common)) {
+  const auto by_disk = [this]<class... Order, class... Reply>(rpc::Method<Order, Reply>... method) {
+    ((router_.calls[method.id] =
+          [this, id = method.id](const Bytes& order) {
+            return pass_on(id, rpc::decode<Order>(order).disk(), order);
+          }),
+     ...);
+  };
+  by_disk(control::kAttach, control::kRenewAcceptance, control::kDetach, control::kRequireUnused,
+          control::kDisconnect, control::kSnapshot, control::kMapPointers, control::kForgetName,
+          control::kCut, control::kVisitRead, control::kVisitAllocation, cleaner::kClean);
+  router_.calls[control::kRefresh.id] = [this](const Bytes& order) {
+    first_.exports.recheck_snapshots();
+    return pass_on(control::kRefresh.id, rpc::decode<pb::RefreshOrder>(order).disk(), order);
+  };
+  router_.calls[control::kConfirmVm.id] = [this](const Bytes& bytes) {
+    if (const auto order = rpc::decode<pb::VmOrder>(bytes); order.has_arrived()) {
+      for (const Remote<Loop>& loop : common_->loops) {
+        loop.tell([vm = order.arrived()](Loop& there) { there.clients.note_arrived(vm); });
+      }
+    }
+    return pass_on(control::kConfirmVm.id, 0, bytes);
+  };
+  router_.calls[cleaner::kLayersChanged.id] = std::bind_front(&Dispatch::catch_up, this);
+  router_.on(control::kFindClients, std::bind_front(&Dispatch::find_clients, this));
+  // The rest find their disk by its name.
+  for (const auto& [method, handler] : first_.orders.router().calls) {
+    router_.calls.try_emplace(method, std::bind_front(&Dispatch::pass_on, this, method, 0));
+  }
+}
+
+Task<Rope> Dispatch::pass_on(uint16_t method, DiskId disk, Bytes order) {
+  return loops_.on_loop_of(disk, [method, order = std::move(order)](Loop& loop) {
+    return loop.orders.router().calls.at(method)(order);
+  });
+}
+
+Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
+  Env& env = first_.context.env;
+  std::vector<Task<pb::Whereabouts::Answer>> searches;
+  for (const pb::ClientsQuery::Entry& entry : query.entries()) {
+    searches.push_back(loops_.on_loop_of(entry.disk(), [entry](Loop& loop) {
+      return loop.clients.whereabouts(entry.disk(), entry.client());
+    }));
+  }
+  pb::Whereabouts found;
+  found.set_unix_seconds(env.unix_seconds());
+  for (const auto answer : co_await gather(env, std::move(searches))) found.add_answers(answer);
+  co_return found;
+}
+
+// A disk that changed loops meanwhile could be missed by both.
+Task<Rope> Dispatch::catch_up(Bytes news) {
+  const Semaphore::Permit still = co_await loops_.stop_moves();
+  const auto tell = [news](Loop& loop) {
+    return loop.orders.router().calls.at(cleaner::kLayersChanged.id)(news);
+  };
+  Rope reply;
+  for (Result<Rope>& each : co_await loops_.on_each(tell, kCatchUpPatience))
+    reply = unwrap(std::move(each));
+  co_return reply;
+}
+
+// While the metadata is out of reach, only a disk's own loop knows its name.
+DiskId Dispatch::guess_disk(const std::string& export_name) const {
+  const meta::Path path = meta::parse_export_name(export_name).path;
+  return path.snapshot.empty() ? loops_.guess_disk(path.disk) : 0;
+}
+
+Task<nbd::ExportInfo> Dispatch::describe(std::string name, Peer peer) {
+  const auto describe = [name, peer](Loop& loop) { return loop.exports.describe(name, peer); };
+  co_return co_await loops_.on_loop_of(guess_disk(name), describe);
+}
+
+Task<std::unique_ptr<nbd::Opened>> Dispatch::open(std::string name, Peer peer) {
+  co_await loops_.until_sound();
+  const uint64_t ticket = ++tickets_;
+  // An opening ends when its client leaves, on any loop.
+  absl::Cleanup withdraw = [common = common_, ticket] {
+    for (const Remote<Loop>& loop : std::span(common->loops).subspan(1)) {
+      loop.tell([ticket](Loop& there) { there.drop_opening(ticket, std::nullopt); });
+    }
+  };
+  const auto open = [ticket, name, peer](Loop& loop) { return loop.open(ticket, name, peer); };
+  std::unique_ptr<nbd::Opened> opened = co_await loops_.on_loop_of(guess_disk(name), open);
+  std::move(withdraw).Cancel();
+  co_return opened;
+}
+
+}  // namespace millpond::host

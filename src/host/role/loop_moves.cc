@@ -1,0 +1,119 @@
+// How a disk goes from one loop to another, with its connections. Nothing is committed, and clients
+// see only a pause. All that can fail comes before the disk stops.
+#include <absl/cleanup/cleanup.h>
+
+#include "host/role/disk_export.h"
+#include "host/role/loop.h"
+#include "host/role/visit.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::host {
+namespace {
+
+// For each step during which guests go on.
+constexpr Duration kPreparationPatience = 2s;
+
+using Connections = std::vector<std::shared_ptr<nbd::Connection>>;
+
+Error cannot_move() { return {Code::kBusy, "the disk is needed where it is"}; }
+
+// Null unless it serves an attached disk.
+const DiskExport* disk_export_of(const std::shared_ptr<nbd::Connection>& connection) {
+  const nbd::Export* served = connection->served();
+  if (const auto* visit = dynamic_cast<const Visit*>(served)) served = visit->arrived();
+  return dynamic_cast<const DiskExport*>(served);
+}
+
+Task<> pause_all(Env& env, Connections connections) {
+  std::vector<Task<>> pauses;
+  pauses.reserve(connections.size());
+  for (const auto& connection : connections) pauses.push_back(connection->pause());
+  co_await run_all(env, std::move(pauses));
+}
+
+}  // namespace
+
+struct Loop::Luggage {
+  struct Connection {
+    Clients::PackedUse use;
+    bool writes = false;
+    nbd::Packed packed{};
+  };
+
+  std::shared_ptr<Common> common;  // counts the memory of the tail
+  Places::Hold hold;
+  disk::Transit disk;
+  std::map<std::string, Revision> doubtful_names;
+  std::vector<Connection> connections{};
+};
+
+Task<> Loop::move(DiskId disk, size_t to, Duration patience) {
+  Env& env = context.env;
+  const Remote<Loop>& target = common_->loops[to];
+  const std::shared_ptr<OwnedDisk> owned = disks.find(disk);
+  if (!owned || !owned->disk->may_move()) throw cannot_move();
+  Places::Hold hold = disks.hold(disk);
+
+  const pb::Layer filling = owned->disk->filling();
+  const absl::Cleanup forget = [&] {
+    target.tell([disk](Loop& loop) { loop.expected_.erase(disk); });
+  };
+  const auto expect = [record = owned->disk->record(), filling](Loop& loop) {
+    return loop.expect(record, filling);
+  };
+  co_await with_timeout(env, kPreparationPatience, target.call(env, expect));
+  const disk::Stillness still =
+      co_await with_timeout(env, kPreparationPatience, owned->disk->keep_still());
+
+  Connections connections = server->connections_to(disk);
+  const absl::Cleanup resume = [&] {
+    for (const auto& connection : connections) connection->resume();
+  };
+  co_await with_timeout(env, patience, pause_all(env, connections));
+
+  const std::optional<size_t> present = clients.count_if_all_connected(disk, connections.size());
+  // The tenure, each client and this call have a hold. Any other is of work that cannot come along.
+  if (!owned->serving() || !owned->disk->is_ready_to_move(filling) ||
+      owned->choosing_writer.held() > 0 || !std::ranges::all_of(connections, disk_export_of) ||
+      !present || !hold.begin_move(to, 2 + *present)) {
+    throw cannot_move();
+  }
+  target.tell([luggage = pack(std::move(hold), *owned, std::exchange(connections, {}))](
+                  Loop& loop) { loop.unpack(*luggage); });
+}
+
+Task<> Loop::expect(pb::Disk record, pb::Layer filling) {
+  const auto expected = expected_[record.id()] = std::make_shared<disk::Expected>(context, record);
+  co_await with_timeout(context.env, kPreparationPatience, expected->prepare(std::move(filling)));
+}
+
+std::unique_ptr<Loop::Luggage> Loop::pack(
+    Places::Hold hold, OwnedDisk& owned,
+    std::span<const std::shared_ptr<nbd::Connection>> connections) {
+  std::unique_ptr<Luggage> luggage(
+      new Luggage{common_, std::move(hold), owned.disk->pack(), owned.doubtful_names});
+  for (const auto& connection : connections) {
+    const DiskExport& served = *disk_export_of(connection);
+    luggage->connections.push_back({served.use().pack(), served.writes()});
+  }
+  clients.let_go(owned.disk->record().id());
+  for (size_t i = 0; i < connections.size(); ++i)
+    luggage->connections[i].packed = connections[i]->pack();
+  return luggage;
+}
+
+void Loop::unpack(Luggage& luggage) {
+  probe("host.disk_changed_loop");
+  const DiskId id = luggage.disk.claim.disk.record.id();
+  luggage.hold.end_move();
+  const std::shared_ptr<OwnedDisk> owned = disks.adopt(
+      std::make_unique<disk::Disk>(context, std::move(luggage.disk), *expected_.at(id)));
+  owned->doubtful_names = std::move(luggage.doubtful_names);
+  for (auto& [use, writes, packed] : luggage.connections) {
+    server->adopt(std::move(packed),
+                  std::make_unique<DiskExport>(
+                      owned, clients, std::make_shared<Clients::Use>(clients, id, use), writes));
+  }
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,78 @@
+#include "host/role/places.h"
+
+#include <tuple>
+
+namespace millpond::host {
+
+Places::Hold::~Hold() {
+  if (!places_) return;
+  const std::lock_guard lock(places_->mutex_);
+  const auto place = places_->places_.find(disk_);
+  if (--place->second.holds > 0) return;
+  --places_->loops_[place->second.loop].disks;
+  places_->places_.erase(place);
+}
+
+std::optional<size_t> Places::Hold::loop() const {
+  const std::lock_guard lock(places_->mutex_);
+  const Place& place = places_->places_.at(disk_);
+  return place.is_moving ? std::nullopt : std::optional(place.loop);
+}
+
+bool Places::Hold::begin_move(size_t to, size_t holds) const {
+  const std::lock_guard lock(places_->mutex_);
+  Place& place = places_->places_.at(disk_);
+  if (place.holds != holds) return false;
+  places_->move(place, to);
+  return place.is_moving = true;
+}
+
+void Places::Hold::end_move() const {
+  const std::lock_guard lock(places_->mutex_);
+  places_->places_.at(disk_).is_moving = false;
+}
+
+Places::Hold Places::hold(DiskId disk) {
+  const std::lock_guard lock(mutex_);
+  Place& place = places_[disk];
+  if (place.holds++ == 0) {
+    const auto best = std::ranges::min_element(loops_, {}, [this](const Load& load) {
+      const bool has_room = load.disks < disks_a_loop_ && !load.is_busy;
+      return std::tuple(load.is_given_up, !has_room, load.is_busy, has_room ? 0 : load.disks);
+    });
+    place.loop = best - loops_.begin();
+    ++best->disks;
+  }
+  return {shared_from_this(), disk};
+}
+
+size_t Places::disks_on(size_t loop) {
+  const std::lock_guard lock(mutex_);
+  return loops_[loop].disks;
+}
+
+void Places::set_busy(size_t loop, bool is_busy) {
+  const std::lock_guard lock(mutex_);
+  loops_[loop].is_busy = is_busy;
+}
+
+void Places::give_up(size_t loop) {
+  const std::lock_guard lock(mutex_);
+  loops_[loop].is_given_up = true;
+  for (auto& [disk, place] : places_) {
+    if (place.loop == loop) move(place, 0);
+  }
+}
+
+void Places::move(Place& place, size_t to) {
+  --loops_[std::exchange(place.loop, to)].disks;
+  ++loops_[to].disks;
+}
+
+Places::Hold Here::hold(DiskId disk) const {
+  Places::Hold hold = places.hold(disk);
+  if (hold.loop() != loop) throw Elsewhere{std::make_shared<Places::Hold>(std::move(hold))};
+  return hold;
+}
+
+}  // namespace millpond::host

@@ -1,0 +1,95 @@
+#include "host/role/balancer.h"
+
+#include <gtest/gtest.h>
+
+#include "host/role/places.h"
+
+namespace millpond::host {
+namespace {
+
+// Each disk wants some share of a core, and a loop that has too little divides what it has.
+class Balancing : public testing::Test {
+ protected:
+  void attach(size_t count) {
+    for (size_t i = 0; i < count; ++i) {
+      holds.push_back(places->hold(wants.size()));
+      wants.push_back(0);
+    }
+  }
+  size_t loop_of(DiskId disk) { return *holds[disk].loop(); }
+  size_t loops_used() {
+    size_t used = 0;
+    for (size_t i = 0; i < options.most; ++i) used += places->disks_on(i) > 0 ? 1 : 0;
+    return used;
+  }
+  // Gives the number of moves.
+  int run_for(Duration time) {
+    int moves = 0;
+    for (const Time end = now + time; now < end; now += 200ms) {
+      std::vector<Balancer::Load> loads(options.most);
+      for (DiskId disk = 0; disk < wants.size(); ++disk) {
+        Balancer::Load& load = loads[loop_of(disk)];
+        load.share = std::min(load.share + wants[disk], 1.0);
+        load.work[disk] = static_cast<uint64_t>(wants[disk] * 10'000);
+      }
+      for (const Balancer::Move& move : balancer.plan(now, loads)) {
+        EXPECT_TRUE(holds[move.disk].begin_move(move.to, 1));
+        holds[move.disk].end_move();
+        ++moves;
+      }
+    }
+    return moves;
+  }
+
+  const LoopOptions options{.most = 12};
+  const std::shared_ptr<Places> places = std::make_shared<Places>(options);
+  Balancer balancer{options};
+  std::vector<Places::Hold> holds;
+  std::vector<double> wants;
+  Time now{1h};
+};
+
+TEST_F(Balancing, ThirtyDesktopsBootOnOneLoop) {
+  attach(30);
+  std::ranges::fill(wants, 0.01);
+  EXPECT_EQ(run_for(1min), 0);
+  EXPECT_EQ(loops_used(), 1);
+}
+
+TEST_F(Balancing, ManyDesktopsAreSpreadBeforeTheyBoot) {
+  attach(240);
+  EXPECT_EQ(run_for(2min), 0);
+  std::ranges::fill(wants, 0.01);
+  EXPECT_EQ(run_for(1min), 0);
+  EXPECT_EQ(loops_used(), 8);
+}
+
+TEST_F(Balancing, FlatOutDisksGetALoopEachAndComeTogetherAgain) {
+  attach(8);
+  std::ranges::fill(wants, 0.9);
+  EXPECT_EQ(run_for(1s), 7);
+  EXPECT_EQ(loops_used(), 8);
+  EXPECT_EQ(run_for(1min), 0);
+  std::ranges::fill(wants, 0.001);
+  EXPECT_EQ(run_for(1min), 7);
+  EXPECT_EQ(loops_used(), 1);
+}
+
+TEST_F(Balancing, AFlatOutDiskLeavesItsNeighbours) {
+  attach(30);
+  std::ranges::fill(wants, 0.005);
+  wants[7] = 0.9;
+  EXPECT_EQ(run_for(1min), 1);
+  EXPECT_EQ(places->disks_on(loop_of(7)), 1);
+}
+
+TEST_F(Balancing, DisksStayWhereTheyAreWhenAllLoopsAreBusy) {
+  attach(30);
+  std::ranges::fill(wants, 0.9);
+  run_for(10s);
+  EXPECT_EQ(loops_used(), 12);
+  EXPECT_EQ(run_for(1min), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
