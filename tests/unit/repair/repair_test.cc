@@ -268,6 +268,7 @@ TEST_F(RepairTest, ALargeNodeGetsItsShareWhileWritesQueue) {
   std::vector<Task<std::optional<Written>>> writes;
   while (writes.size() < 40) writes.push_back(try_write(pool::kMaxSegmentBlocks));
   world.run(host, gather(host.env(), std::move(writes), 8));
+  world.run_for(1s);  // for the next report, and far too short for rebalancing
   // Its share of the 320 MiB is 128, and an equal one would be 80.
   EXPECT_GT(used_bytes(nodes[3]), 122 * kMiB);
 }
