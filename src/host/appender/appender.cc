@@ -98,6 +98,7 @@ Seq Appender::append(log::Record record) {
                      links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
   pending.is_fresh = log::data_checksum_of(record.data) == record.header.data_checksum;
   pending.record = std::move(record);
+  pending.appended_at = links_.env().now();
   launch(pending);
   pending.is_fresh = false;
   return numbered();
@@ -247,7 +248,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
   links_.env().waits().note({.queue = Queue::kLog,
                              .disk = disk_,
                              .peer = awaited,
-                             .began = pending.sent_at,
+                             .began = pending.appended_at,
                              .ended = now});
   advance();
 }

@@ -81,7 +81,8 @@ class Appender : private Tenant {
     bool is_light = false;
     bool passes_queue = false;  // so its time says nothing of the queue
     bool was_judged = false;
-    Time sent_at;
+    Time appended_at;
+    Time sent_at;  // in this epoch
     Time hedge_at;
     Duration first_copy_took;
     Condition done;
