@@ -27,7 +27,9 @@ With three racks at half full, rebuilding one left guests 5 MiB of a test's pool
 It applies when two or more machines of one domain are down, not only when all are: nine of ten is the same problem. One machine is rebuilt as before, since the manual has operators keep room for that.
 
 With only repair held back, guests still got 6 MiB. The cleaner had done the rebuild: it may spend guests' room to empty a lost node's groups, and it rewrote 84 MB. It now treats such
-machines as away. Then they got 17.6 MiB, since some nodes were over the line before the loss while the others were filled up to it. So the whole pool must keep a fifth too, and the test's 20 MiB fit.
+machines as away. Then they got 17.6 MiB, since some nodes were over the line before the loss while the others were filled up to it. So the whole pool must keep a fifth too.
+Taken as a sum over the nodes, that passed the test on its one seed, but left 14.8 to 24.1 MiB over 16 seeds: room in one rack is of no use without room in the other. Counted as
+what can be placed with both copies, it leaves 23.4 to 24.6 MiB, where a fifth is 24.8.
 
 ## Maintenance
 

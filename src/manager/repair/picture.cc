@@ -49,16 +49,17 @@ uint64_t room_for_guests(const NodeState& node) {
   return node.room - std::min(node.room, admission::withheld_from_guests(node.capacity));
 }
 
-// Less than the sum of the nodes' own, if some are short.
-uint64_t ample_room_in(const std::map<NodeId, NodeState>& nodes) {
-  uint64_t room = 0;
-  uint64_t capacity = 0;
+// Of one copy. A node's own is of no use to guests if the other failure domains are short.
+uint64_t ample_room_in(const std::map<NodeId, NodeState>& nodes, uint32_t copies) {
+  pool::DomainRooms room;
+  pool::DomainRooms capacity;
   for (const auto& [id, node] : nodes) {
     if (!node.takes_groups()) continue;
-    room += room_for_guests(node);
-    capacity += node.capacity;
+    room[node.domain] += room_for_guests(node);
+    capacity[node.domain] += node.capacity;
   }
-  return pool::ample_part(room, capacity);
+  return pool::ample_part(pool::placeable(room, copies).value_or(0),
+                          pool::placeable(capacity, copies).value_or(0));
 }
 
 }  // namespace
@@ -215,7 +216,7 @@ const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_
   const auto rank = [&](const NodeState& node) {
     return std::tuple(failed_to_reach(node.id, partners), node.fill(), node.groups);
   };
-  if (claim == Claim::kAmple && ample_room_in(nodes) < bytes) return nullptr;
+  if (claim == Claim::kAmple && ample_room_in(nodes, copies) < bytes) return nullptr;
   const NodeState* best = nullptr;
   for (const auto& [id, node] : nodes) {
     const uint64_t room = claim == Claim::kAll ? node.room : node.ample_room();
