@@ -15,6 +15,7 @@ from moving_vm import MovingVm
 
 RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.6.0" / "millpond"
 MACHINES = 3
+EMPTY = bytes(MIB)
 
 
 @pytest.fixture
@@ -74,6 +75,19 @@ def assert_stored(cluster: Cluster, stored: dict[str, bytes], host: str) -> None
         assert_same(cluster.read(export, host=host), contents, export)
 
 
+def nodes_showing(cluster: Cluster, contents: bytes) -> list[Path]:
+    """The logs and pools in which some of these bytes can be read."""
+    samples = [contents[at : at + 32] for at in range(0, len(contents), 2 * MIB)]
+    found = []
+    for path in cluster.config.parent.glob("node*/*"):
+        if path.stat().st_size >= MIB:
+            with path.open("rb") as file:
+                parts = iter(lambda: file.read(MIB), b"")
+                if any(sample in part for part in parts if part != EMPTY for sample in samples):
+                    found.append(path)
+    return found
+
+
 def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
     stored = store_a_family(old)
     guests = start_guests(old, 2)
@@ -96,6 +110,8 @@ def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
     hosts = [f"host{number}" for number in range(MACHINES)]
     guests = [guest for host in hosts for guest in start_guests(old, 1, host, reconnects=True)]
 
+    assert nodes_showing(old, stored["base"])
+
     old.program = MILLPOND
     for number in range(MACHINES):
         machine = processes_of(number)
@@ -114,7 +130,10 @@ def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
         for host in hosts:
             assert_stored(old, {f"{name}@s": stored[f"{name}@s"]}, host)
 
+    wait_until(lambda: old.json("status")["pool"]["unencrypted_bytes"] == 0, "the conversion")
     finish(guests)
+    wait_until(lambda: old.json("status")["pool"]["unwiped_nodes"] == 0, "the wiping")
+    assert not nodes_showing(old, stored["base"])
     assert_stored(old, stored, "host1")
     assert old.json("check")["faults"] == []
 

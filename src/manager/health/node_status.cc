@@ -8,6 +8,7 @@
 #include "manager/health/problems.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/blank_log.h"
+#include "protocol/cluster/level.h"
 #include "runtime/base/timing.h"
 
 namespace millpond::manager {
@@ -45,7 +46,11 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
   if (diagnosis.round_trip)
     node.set_round_trip_microseconds(in_microseconds(*diagnosis.round_trip));
   node.set_drive_microseconds(in_microseconds(diagnosis.drive_write));
+  // An older program encrypts nothing, and does not say so.
+  const bool is_old = record.level() < cluster::kRacksLevel;
+  bool is_unwiped = is_old;
   if (const auto* log = liveness.log(record.boot())) {
+    is_unwiped |= log->report.unwiped();
     add_space(*node.mutable_log(), *status.mutable_log(), log->report, view);
     node.set_log_device_written_bytes(log->report.device_written_bytes());
   }
@@ -57,7 +62,12 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
       status.set_unsettled_bytes(status.unsettled_bytes() + pool->second.unsettled_bytes());
     }
     node.set_pool_device_written_bytes(pool->second.device_written_bytes());
+    is_unwiped |= pool->second.unwiped();
+    status.set_unencrypted_bytes(
+        status.unencrypted_bytes() +
+        (is_old ? pool->second.used_bytes() : pool->second.unencrypted_bytes()));
   }
+  if (is_unwiped) status.set_unwiped_nodes(status.unwiped_nodes() + 1);
   return node;
 }
 

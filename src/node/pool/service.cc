@@ -8,6 +8,7 @@
 #include "node/pool/settler.h"
 #include "node/pool/versions.h"
 #include "protocol/cluster/figures.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/keys/methods.h"
@@ -166,6 +167,11 @@ class Handlers {
   rpc::Router router_;
 };
 
+Task<> wipe_once_hosts_pack(Store& store, cluster::Directory& directory) {
+  while (directory.view().level() < cluster::kRacksLevel) co_await directory.changed().wait();
+  co_await store.keep_wiped();
+}
+
 }  // namespace
 
 struct Service::State {
@@ -217,6 +223,8 @@ pb::PoolReport Service::report() const {
   report.set_used_bytes(store.used_bytes());
   report.set_capacity_bytes(store.capacity_bytes());
   report.set_unsettled_bytes(store.unsettled_bytes());
+  report.set_unencrypted_bytes(store.unencrypted_bytes());
+  report.set_unwiped(!store.is_wiped());
   report.set_device_written_bytes(store.bytes_written());
   report.set_failure(store.failure().empty() ? store.drive().failure() : store.failure());
   *report.mutable_drive() = store.drive().vitals();
@@ -280,6 +288,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   TaskGroup background(meta.env);
   background.spawn(borrower.return_pins());
   background.spawn(settler.run());
+  background.spawn(wipe_once_hosts_pack(*state.store, directory));
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
   co_await drop_groups_left(*state.store, handlers.peers(), meta);
 }

@@ -98,6 +98,13 @@ Task<> fence_after_leaps(Env& env, cluster::Directory& directory, Remote<OpenLog
   }
 }
 
+// It ends with the log, which is then the one to say why.
+Task<> wipe_once_hosts_pack(Env& env, cluster::Directory& directory, Remote<OpenLog> log) {
+  while (directory.view().level() < cluster::kRacksLevel) co_await directory.changed().wait();
+  co_await attempt(
+      log.call_once_served(env, [](OpenLog& open) { return open.service.keep_wiped(); }));
+}
+
 }  // namespace
 
 Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t number)
@@ -229,6 +236,7 @@ Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
   tasks.push_back(log_thread.run(std::bind_front(serve_log, std::move(plan), id)));
   tasks.push_back(announce());
   tasks.push_back(fence_after_leaps(env_, surroundings_.uplink.directory(), log_));
+  tasks.push_back(wipe_once_hosts_pack(env_, surroundings_.uplink.directory(), log_));
   co_await run_all(env_, std::move(tasks));
 }
 

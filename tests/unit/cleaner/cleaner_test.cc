@@ -44,6 +44,75 @@ void act_at_random(Site& site, int step) {
   }
 }
 
+packing::Key key_of(Site& site, packing::KeyName name) {
+  return *site.run(site.client.keys().get({name})).find(name);
+}
+
+uint64_t sum_of(const Site& site, uint64_t (pb::PoolReport::*figure)() const) {
+  uint64_t sum = 0;
+  for (const auto& [node, report] : site.reports) sum += (report.*figure)();
+  return sum;
+}
+
+TEST(Cleaner, MovesPackedBlocksWhoseKeyIsMissingAndLeavesFullSegmentsAlone) {
+  Site site;
+  site.packs_with = packing::Key{{.owner = 1, .tenant = 9}};
+  site.create("a");
+  site.write("a", blocks_between(0, 2048));
+  const std::vector<pool::StoredSegment> written = site.segments();
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  EXPECT_EQ(site.segments(), written);
+  const uint64_t used = sum_of(site, &pb::PoolReport::used_bytes);
+  site.write("a", blocks_between(0, 2048, 4), true);
+  site.world.run_for(kToSettle);
+  EXPECT_NEAR(sum_of(site, &pb::PoolReport::used_bytes), 0.77 * used, 0.03 * used);
+  EXPECT_EQ(site.run(attempt(site.read(site.chain_of("a")))).error().code(), Code::kNoKey);
+}
+
+TEST(Cleaner, KeepsABusyPoolsPackedGarbageToHalfOfItsLiveBytes) {
+  Site site;
+  site.packs_with = key_of(site, {.owner = 1});
+  site.create("a");
+  site.write("a", blocks_between(0, 4096));
+  site.world.run_for(1s);
+  const uint64_t live = sum_of(site, &pb::PoolReport::used_bytes);
+  site.write("a", blocks_between(0, 4096, 2));
+  site.write("a", blocks_between(1, 4096, 4));
+  site.write("a", blocks_between(0, 4096, 4));
+  site.create("busy");
+  site.start_cleaner();
+  for (int i = 0; i < 20; ++i, site.world.run_for(500ms)) site.write("busy", blocks_between(0, 64));
+  EXPECT_LT(sum_of(site, &pb::PoolReport::used_bytes), 1.7 * live);
+}
+
+TEST(Cleaner, ConvertsPlainBlocksOnceAndMergedLayersKeepTheirKeys) {
+  Site site;
+  make_image(site, 600);
+  site.write("image", blocks_between(100, 300));
+  site.packs_with = key_of(site, {.owner = 1});
+  site.write("image", blocks_between(600, 900));
+  const LayerId golden = site.readers.at("golden").layer;
+  site.start_cleaner();
+  site.world.run_for(kToSettle);
+  EXPECT_GE(sum_of(site, &pb::PoolReport::unencrypted_bytes), 2 * kBlockBytes * 800);
+  site.converts = true;
+  site.world.run_for(kToSettle);
+  EXPECT_EQ(sum_of(site, &pb::PoolReport::unencrypted_bytes), 0);
+  site.expect_contents();
+  const std::vector<pool::StoredSegment> converted = site.segments();
+  site.world.run_for(kToSettle);
+  EXPECT_EQ(site.segments(), converted);
+
+  site.remove("golden");
+  site.world.run_for(kToSettle);
+  std::set<uint64_t> owners;
+  const pb::Layer merged = site.layer_of("image");
+  for (const pb::KeyName& name : merged.keys()) owners.insert(name.owner());
+  EXPECT_EQ(owners, (std::set<uint64_t>{1, golden, merged.id()}));
+  site.expect_contents();
+}
+
 TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
