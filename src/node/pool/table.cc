@@ -28,8 +28,7 @@ uint64_t room_to_settle(uint32_t blocks, uint64_t data_bytes, uint64_t stored) {
 }
 
 Bytes table_of(const NewSegment& segment, Form form) {
-  const uint64_t size = table_bytes(form, segment.count());
-  Bytes table = Bytes::allocate(is_packed(form) ? size : round_up(size, kBlockBytes));
+  Bytes table = Bytes::allocate(table_bytes(form, segment.count()));
   if (table.empty()) return table;
   uint8_t* at = table.mutable_data();
   const auto append = [&](ByteSpan bytes) { at = std::ranges::copy(bytes, at).out; };
@@ -44,10 +43,7 @@ Bytes table_of(const NewSegment& segment, Form form) {
     }
   }
   if (is_scattered(form)) {
-    CHECK(segment.places.size() + segment.logged.size() == segment.count() &&
-          segment.pins.size() <= segment.count());
-    for (const Place& place : segment.places) append(bytes_of(place));
-    for (const Place& place : segment.second_places) append(bytes_of(place));
+    CHECK(segment.logged.size() == segment.count() && segment.pins.size() <= segment.count());
     for (const Stretches& stretches : segment.logged) append(bytes_of(stretches[1]));
     const ByteSpan pins(reinterpret_cast<const uint8_t*>(segment.pins.data()),
                         std::span(segment.pins).size_bytes());
@@ -63,7 +59,6 @@ Bytes table_of(const NewSegment& segment, Form form) {
 
 Form NewSegment::form() const {
   if (!logged.empty()) return Form::kPackedScattered;
-  if (!places.empty()) return second_places.empty() ? Form::kScattered : Form::kPaired;
   const auto is_packed = [](const pool::SealedBlock& block) {
     return !block.data.empty() && pool::is_packed(block.data);
   };
@@ -75,7 +70,7 @@ bool NewSegment::has_plain_blocks() const {
 }
 
 bool NewSegment::has_plain_data() const {
-  return !places.empty() || std::ranges::any_of(blocks, [](const pool::SealedBlock& block) {
+  return std::ranges::any_of(blocks, [](const pool::SealedBlock& block) {
     return !pool::is_packed(block.data) && block.seal.tag() < pool::kPageTag;
   });
 }
@@ -83,12 +78,11 @@ bool NewSegment::has_plain_data() const {
 uint64_t NewSegment::stored() const {
   const Form kind = form();
   if (is_packed(kind)) return packed_blocks(kind, count(), own_bytes(*this));
-  return table_blocks(kind, count()) +
-         (places.empty() ? count() : std::ranges::count_if(places, &Place::is_own));
+  return stored_blocks(count());
 }
 
 uint64_t NewSegment::counted() const {
-  if (logged.empty()) return places.empty() ? stored() : stored_blocks(count());
+  if (logged.empty()) return stored();
   uint64_t bytes = own_bytes(*this);
   for (const auto& [first, second] : logged) bytes += first.length + second.length;
   return room_to_settle(count(), bytes, stored());
@@ -100,7 +94,6 @@ std::vector<Bytes> NewSegment::image() const {
   parts.reserve(count() + 2);
   uint64_t bytes = parts.emplace_back(table_of(*this, kind)).size();
   for (uint32_t slot = 0; slot < count(); ++slot) {
-    if (!places.empty() && !places[slot].is_own()) continue;
     const pool::SealedBlock& block = blocks[slot];
     bytes += parts.emplace_back(is_packed(kind) ? block.data : block.data_or_zeros()).size();
   }

@@ -6,7 +6,8 @@
 //   packed:    | a Seal for each slot | for each, a uint32_t for where it ends after the table |
 //   packed and scattered: as paired, with a Stretch for each Place
 //
-// In the last two the blocks follow at once, and not from the next block of the device.
+// In the last two the blocks follow at once, and not from the next block of the device. Only
+// older programs wrote the second and the third.
 #pragma once
 
 #include <algorithm>
@@ -75,15 +76,12 @@ struct NewSegment {
   bool is_upkeep = false;   // cleaning, repair or settling, for which no guest is waiting
   bool is_awaited = false;  // it is a guest's write, which has not been answered
   // Only if it is scattered.
-  std::vector<Place> places = {};
-  std::vector<Place> second_places = {};  // one for each slot, or none
-  std::vector<Stretches> logged =
-      {};  // in place of those, if it is packed; empty for its own blocks
+  std::vector<Stretches> logged = {};  // for each slot; both are empty for its own blocks
   Pins pins = {};
 
   uint32_t count() const { return static_cast<uint32_t>(blocks.size()); }
   Form form() const;
-  bool has_holes() const { return places.empty() && logged.empty() && !is_complete(blocks); }
+  bool has_holes() const { return logged.empty() && !is_complete(blocks); }
   bool has_plain_blocks() const;
   // Of guests, and not pages of maps.
   bool has_plain_data() const;

@@ -74,12 +74,9 @@ struct StoredSegment {
 // kPageTag plus its slot.
 inline constexpr uint64_t kPageTag = uint64_t{1} << 63;
 
-// Which of a batch's log records hold a block: see protocol/pool/reference.h.
+// Which of a batch's log records hold a block's pieces: see protocol/pool/reference.h.
 struct Source {
   uint32_t record = 0;
-  // Only for records that are not of pieces: the record has only a part of the block. The rest is
-  // the second record's part, and zeros.
-  bool is_pieced = false;
   std::optional<uint32_t> second = std::nullopt;
 };
 

@@ -8,10 +8,6 @@
 namespace millpond::pool {
 namespace {
 
-uint64_t first_part_bytes(uint64_t offset, uint64_t length) {
-  return std::min(length, kBlockBytes - offset % kBlockBytes);
-}
-
 bool adds_up(const pb::References& message, uint32_t count) {
   const int records = message.epochs_size();
   const auto is_record = [&](uint32_t source) { return source <= static_cast<uint32_t>(records); };
@@ -26,36 +22,12 @@ bool adds_up(const pb::References& message, uint32_t count) {
          std::cmp_equal(message.sources_size(), count) &&
          std::ranges::all_of(message.sources(), is_record) &&
          std::ranges::count(message.sources(), 0U) + message.tags_size() == count &&
-         message.seconds_size() == message.pieced_size() &&
-         message.seals_size() == message.pieced_size() &&
+         message.seconds_size() == message.paired_size() &&
          std::ranges::all_of(message.seconds(), is_record) &&
-         std::ranges::all_of(message.pieced(), is_named);
+         std::ranges::all_of(message.paired(), is_named);
 }
 
 }  // namespace
-
-PartChecksums part_checksums(uint64_t offset, ByteSpan data) {
-  PartChecksums parts;
-  while (!data.empty()) {
-    const uint64_t size = first_part_bytes(offset, data.size());
-    parts.push_back(checksum(data.first(size)));
-    data = data.subspan(size);
-    offset += size;
-  }
-  return parts;
-}
-
-std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartChecksums& parts) {
-  if (parts.size() != ceil_div(offset % kBlockBytes + length, kBlockBytes)) return std::nullopt;
-  std::optional<uint32_t> whole;
-  for (const uint32_t part : parts) {
-    const uint64_t size = first_part_bytes(offset, length);
-    whole = whole ? join_checksums(*whole, part, size) : part;
-    offset += size;
-    length -= size;
-  }
-  return whole;
-}
 
 std::optional<uint32_t> join_pieces(const PartChecksums& parts, const PieceSizes& sizes) {
   if (parts.size() != sizes.size() || !std::ranges::all_of(sizes, is_stored_size)) return {};
@@ -89,10 +61,9 @@ Rope encode_references(const ByReference& segment) {
   }
   SealedBlocks attached;
   for (const auto& [source, block] : segment.slots) {
-    if (source && (source->is_pieced || source->second)) {
-      message.add_pieced(message.sources_size());
-      message.add_seconds(source->second ? *source->second + 1 : 0);
-      message.add_seals(block.seal.checksum);
+    if (source && source->second) {
+      message.add_paired(message.sources_size());
+      message.add_seconds(*source->second + 1);
     }
     message.add_sources(source ? source->record + 1 : 0);
     if (source) {
@@ -138,11 +109,9 @@ ByReference decode_references(const Bytes& bytes, uint32_t count) {
           {Source{source - 1}, {{std::bit_cast<std::array<uint32_t, 2>>(*tag++)}, {}}});
     }
   }
-  for (int i = 0; i < message.pieced_size(); ++i) {
-    auto& [source, pieced] = segment.slots[message.pieced(i)];
-    source->is_pieced = true;
-    if (message.seconds(i) != 0) source->second = message.seconds(i) - 1;
-    pieced.seal.checksum = message.seals(i);
+  for (int i = 0; i < message.paired_size(); ++i) {
+    if (message.seconds(i) != 0)
+      segment.slots[message.paired(i)].source->second = message.seconds(i) - 1;
   }
   return segment;
 }

@@ -1,11 +1,8 @@
 // Naming a block by the log record that holds it, in place of sending it again.
 //
-// A record has one checksum, taken when the guest's bytes arrived. The host sends one for each
-// block that the record touches. The node joins them, and makes seals from them only if that gives
-// the checksum in its own log. So a seal vouches for the guest's bytes, though nobody read them.
-//
-// A pieced block is made of what one or two records have within it, and zeros. Its checksum follows
-// from theirs, and must be the one that the host took of the block.
+// A record has one checksum. The host sends one for each of its pieces, with their sizes. The node
+// joins them, and makes seals from them only if that gives the checksum in its own log. So a seal
+// vouches for the bytes that the host packed, though nobody has read them since.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -14,14 +11,8 @@
 
 namespace millpond::pool {
 
-// One for each block of the disk that some bytes touch, of the bytes within that block.
+// One for each piece of a record.
 using PartChecksums = absl::InlinedVector<uint32_t, 4>;
-
-// Of bytes that lie at `offset` on their disk.
-PartChecksums part_checksums(uint64_t offset, ByteSpan data);
-// The checksum of all the bytes. Nothing if they have another number of parts.
-std::optional<uint32_t> join_parts(uint64_t offset, uint64_t length, const PartChecksums& parts);
-
 using PieceSizes = absl::InlinedVector<uint16_t, 8>;
 
 // The data_checksum of a log record of pieces with these checksums and sizes. Nothing if their
@@ -31,15 +22,15 @@ std::optional<uint32_t> join_pieces(const PartChecksums& parts, const PieceSizes
 struct LoggedRecord {
   uint64_t epoch = 0;
   Seq seq = 0;
-  PartChecksums parts;    // or the checksum of each piece, with `sizes`
-  PieceSizes sizes = {};  // only of a record of pieces
+  PartChecksums parts;
+  PieceSizes sizes = {};
 };
 
 // What follows the Transfer of a kWriteByReference.
 struct ByReference {
   struct Slot {
     std::optional<Source> source;
-    SealedBlock block;  // with a source it has no data, and no checksum unless it is pieced
+    SealedBlock block;  // with a source it has no data and no checksum
   };
 
   DiskId disk = 0;

@@ -115,21 +115,14 @@ Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
   return encode_references(message);
 }
 
-// Which blocks `log` holds. One message names records of pieces, or else only others.
+// Which blocks `log` holds.
 std::vector<bool> held_by(const Origin::Log& log, const Parcel& parcel) {
-  const auto is_of_pieces = [&](uint32_t record) {
-    return !parcel.origin->records[record].sizes.empty();
-  };
-  const bool names_pieces =
-      std::ranges::any_of(parcel.blocks, [](const Block& block) { return is_packed(block.data); });
-  const auto holds = [&](uint32_t record) {
-    return log.holds[record] && is_of_pieces(record) == names_pieces;
-  };
   std::vector<bool> held;
   held.reserve(parcel.blocks.size());
   for (const Block& block : parcel.blocks) {
     const std::optional<Source>& source = block.source;
-    held.push_back(source && holds(source->record) && (!source->second || holds(*source->second)));
+    held.push_back(source && log.holds[source->record] &&
+                   (!source->second || log.holds[*source->second]));
   }
   return held;
 }
