@@ -53,6 +53,15 @@ class OwingLogs : public KnownRoomFaults {
     world.run_for(rest);
     for (sim::Member* node : nodes()) node->pool().full = true;
   }
+  // With luck in their placement, the first writes that have to wait fit after all.
+  void write_more_than_fits() {
+    for (int tries = 0; tries < 3; ++tries) {
+      while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
+      world.run_for(1min);
+      if (command(admin::kStatus, {}).log().used_bytes() > kMiB) return;
+    }
+    FAIL() << "no write is stuck in the logs";
+  }
   bool a_trim_frees_room() {
     const auto used = [&] { return command(admin::kStatus, {}).pool().used_bytes(); };
     const uint64_t before = used();
@@ -75,16 +84,14 @@ TEST_P(OwingLogs, AndOnceThePoolsHaveGivenSpaceBack) {
 
 TEST_P(OwingLogs, ATrimFreesRoomThoughTheWritesBeforeItDoNotFit) {
   fill_file_systems_after(3min);
-  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-  world.run_for(1min);
+  write_more_than_fits();
   ASSERT_GT(command(admin::kStatus, {}).log().used_bytes(), kMiB);
   EXPECT_TRUE(a_trim_frees_room());
 }
 
 TEST_P(OwingLogs, AcceptingALossSaysThatTrimsWentAhead) {
   fill_file_systems_after(3min);
-  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-  world.run_for(1min);
+  write_more_than_fits();
   const ProbeCount went_ahead("disk.trims_went_ahead");
   ASSERT_TRUE(big->succeeds(big->send_trim(kBlockBytes, kBlockBytes)));
   ASSERT_TRUE(eventually([&] { return went_ahead() > 0; }));
@@ -104,8 +111,7 @@ TEST_P(OwingLogs, AcceptingALossSaysThatTrimsWentAhead) {
 TEST_P(OwingLogs, ATrimThatWentAheadKeepsItsPlaceAmongTheWrites) {
   fill_file_systems_after(3min);
   big->write(1, 2);
-  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-  world.run_for(1min);
+  write_more_than_fits();
   const ProbeCount went_ahead("disk.trims_went_ahead");
   ASSERT_TRUE(big->succeeds(big->send_trim(kBlockBytes, kBlockBytes)));
   ASSERT_TRUE(big->succeeds(big->send_trim((filled - 1) * kBlockBytes, kBlockBytes)));
@@ -127,8 +133,7 @@ TEST_P(OwingLogs, ATrimThatWentAheadKeepsItsPlaceAmongTheWrites) {
 
 TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoASnapshot) {
   fill_file_systems_after(3min);
-  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-  world.run_for(1min);
+  write_more_than_fits();
   snapshot("big@before");
   ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
   world.run_for(30s);
@@ -141,8 +146,7 @@ TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoASnapshot) {
 // The snapshot is removed, so nothing needs the trimmed blocks.
 TEST_P(OwingLogs, ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog) {
   fill_file_systems_after(3min);
-  while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-  world.run_for(1min);
+  write_more_than_fits();
   snapshot("big@stuck");
   pb::RemoveRequest removal;
   removal.add_names("big@stuck");
