@@ -82,5 +82,8 @@ the p99 of the client's own lag beside it, in ms:
 
 So the marks cost all of it, and attachments, the deal and placement nothing that shows. The marks stay, since they are what
 lets the third log tell that both others have lost a write. Neither the median nor the nodes' CPU moved, so a few batches are slow, not all.
-Which ones has not been profiled. To try first: `Marks::any_due` writes every mark of a reclaimed chunk again, up to 512 in a batch for
-which guests wait; and `Index::shows` walks a disk's records on the log's thread at each renewal.
+
+The first suspect was the writing of marks. It was their arrival. Every host renewed at the multiples of 200 ms on its clock, and on one machine that is one
+clock. In a profile of 360 desktops, all 29 of the logs' samples in renewals fell within 10 ms of the period, and came to 0.43 ms for each log each time.
+At 1,200 that is 1.4 ms in every 200, which is just the hundredth that a p99 sees. Commit a710825 gives each host instants of its own, from its name. The
+busiest 5 ms then had 5 samples of 39. The marks are as they were. The machine was too busy to show the p99 itself.
