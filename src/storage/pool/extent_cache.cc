@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kRingShare = 10;
 constexpr uint32_t kGhostBlocks = 32;
 constexpr size_t kSlabsTried = 4;
+// Searches that find no room look at this many extents for each block that is read.
+constexpr size_t kExtentsSearchedForABlock = 16;
 // A favoured block must not be turned away while there is much that it could displace.
 constexpr size_t kSlabsTriedForFavoured = 256;
 // After this many cachefuls, what has never been read again gives way to anything.
@@ -167,11 +169,14 @@ Slab* ExtentCache::place_for(const Claim& claim) {
   if (main_open_ != nullptr && main_open_->room() > 0) return main_open_;
   if (growing) return main_open_ = &arena_.take();
 
+  if (claim.favour == Favour::kNo && clock_ < next_search_at_) return nullptr;
+  size_t searched = 0;
   const bool deserving = claim.favour == Favour::kYes && room_to_favour() > capacity_bytes() / 16;
   const auto leaves = [&](const Slab::Extent& extent) { return yields(extent, claim); };
   for (size_t left = std::min(main_slabs_, deserving ? kSlabsTriedForFavoured : kSlabsTried);
        left > 0; --left) {
     Slab& slab = *arena_.slabs()[main_hand_++ % main_slabs_];
+    searched += slab.extents.size();
     uint32_t staying = 0;
     size_t staying_bytes = 0;
     for (const Slab::Extent& extent : slab.extents) {
@@ -185,6 +190,7 @@ Slab* ExtentCache::place_for(const Claim& claim) {
     thin(slab, leaves);
     return main_open_ = &slab;
   }
+  next_search_at_ = clock_ + searched / kExtentsSearchedForABlock;
   return nullptr;
 }
 
