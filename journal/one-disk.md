@@ -39,6 +39,8 @@ I expected the pool's two syncs to be the limit. They are one of three.
 **The queue was in the client.** fio saw 30 ms for each write while the host's slowest took 13, and in some runs not one write
 of 2 GiB went straight. The log answered as fast as the socket delivered, so the host never saw the 4 MiB of queue that make a stream. Now overlapping large
 writes get 20 ms of straight writing after 64 MiB, and after each 512 MiB from then on. A deep queue shows itself within that, and a shallow one goes back to the log.
+It gained nothing in the two pairs that timed it: 656 and 721 MiB/s with it, 792 and 721 without. By then hosts packed, which lengthens a write, and all four
+runs went straight. It stays because two earlier builds, one of which packed, had runs that did not.
 
 **A busy loop gave its large receives to a kernel worker.** On a unix socket that is two wake-ups for each 208 KB, with the sender stopped meanwhile.
 1 GiB on disk, with a pool's window of 4 MiB:
@@ -68,7 +70,8 @@ is the old one while the log is busy (29137b8).
 Of dropping the tail, three fifths was a search of all 195 grades of spare buffers for each one freed. With that bounded (28383c1) it is 1.6% and not 5.
 
 A read that missed spent 27 to 31% of the loop's time on entering the cache, and half of that on a search of four slabs, 256 extents, for room that a
-full cache hardly ever has for a newcomer. Searches that fail now look at 16 extents for each block that is read.
+full cache hardly ever has for a newcomer. Searches that fail now look at 16 extents for each block that is read. Entering the cache is then 11%,
+and with packing a read costs the loop 18.7 µs against 20.6: 51,600 a second against 46,000. A quarter of what is left is sending requests to the shards and waking them.
 
 A log's thread was thought to stop at 65,000 records a second, from its cost at low load. Most of that cost is sleeping and waking. `log_bench`, in memory, with no change to the log:
 

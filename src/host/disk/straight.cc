@@ -13,6 +13,11 @@ namespace {
 constexpr uint64_t kDeepQueue = 8;
 constexpr Duration kLongestGap = 1s;
 
+constexpr Duration kTrial = 20ms;
+constexpr Duration kLongestShallowGap = 100ms;
+constexpr int64_t kBatchesBeforeTrial = 2;
+constexpr int64_t kBatchesBetweenTrials = 16;
+
 // A write that takes this many times the usual is sent through the log, which can do without a
 // node.
 constexpr int kLateAfter = 3;
@@ -58,7 +63,24 @@ Straight::Share Straight::note_write(uint64_t offset, uint64_t length) {
     run_bytes_ = (now < run_ends_ ? run_bytes_ : 0) + length;
     run_ends_ = now + kLongestGap;
   }
+  if (queued_bytes_ > 0 && !is_streaming()) note_shallow_write(length);
   return {queued_bytes_, length};
+}
+
+// If the log answers as fast as the socket delivers, a client's queue is on its own side, unseen.
+// Straight writes take longer, so a short trial of them shows how deep it is.
+void Straight::note_shallow_write(uint64_t length) {
+  const Time now = context_.env.now();
+  const auto batch = static_cast<int64_t>(context_.budget.batch);
+  if (now >= std::exchange(shallow_run_ends_, now + kLongestShallowGap)) {
+    bytes_until_trial_ = kBatchesBeforeTrial * batch;
+  }
+  bytes_until_trial_ -= static_cast<int64_t>(length);
+  if (bytes_until_trial_ > 0) return;
+  probe("straight.trial");
+  bytes_until_trial_ = kBatchesBetweenTrials * batch;
+  run_bytes_ = batch;
+  run_ends_ = std::max(run_ends_, now + kTrial);
 }
 
 bool Straight::is_streaming() const {

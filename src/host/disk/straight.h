@@ -91,6 +91,7 @@ class Straight {
     return length >= context_.budget.least_straight() && (offset | length) % kBlockBytes == 0;
   }
   bool is_streaming() const;
+  void note_shallow_write(uint64_t length);
   Duration patience() const;
   Task<> write(std::shared_ptr<Draft> draft, std::vector<pool::Block> blocks);
 
@@ -101,6 +102,8 @@ class Straight {
   uint64_t queued_bytes_ = 0;  // of large writes
   uint64_t run_bytes_ = 0;     // of those that have found a deep queue, with no long gap
   Time run_ends_ = Time::min();
+  int64_t bytes_until_trial_ = 0;  // of those that overlap another, and go through the log
+  Time shallow_run_ends_ = Time::min();
   Duration usual_wait_ = 20ms;
   size_t late_drafts_ = 0;
   Time resting_until_ = Time::min();

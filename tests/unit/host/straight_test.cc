@@ -65,6 +65,20 @@ TEST_P(StraightWrites, AStreamIsWrittenOnceForEachCopy) {
   EXPECT_EQ(client->read(kDiskBlocks - 1), 4);
 }
 
+TEST_P(StraightWrites, AStreamThatShowsNoDeepQueueGetsABriefTrial) {
+  const ProbeCount trial("straight.trial");
+  const ProbeCount pointer("straight.pointer");
+  constexpr int kPairs = 400;
+  for (int pair = 0; pair < kPairs; ++pair) {
+    const Client::Ticket first = client->send_write(0, 1, kLarge);
+    ASSERT_TRUE(client->succeeds(client->send_write(kLarge, 2, kLarge)) && client->succeeds(first));
+  }
+  EXPECT_GT(trial(), 0);
+  EXPECT_GT(pointer(), 0);
+  EXPECT_LT(pointer(), kPairs / 2) << "two at a time are quicker through the log";
+  EXPECT_EQ(client->read(kLarge), 2);
+}
+
 TEST_P(StraightWrites, OneOutlastsDrivesThatAreMountedLate) {
   // Zeros leave nothing in the pool that a map would name.
   create("new");
