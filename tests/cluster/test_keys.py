@@ -46,6 +46,7 @@ def test_the_recovery_key_puts_a_missing_or_wrong_master_key_right(cluster: Clus
         assert cluster.status()["health"] == "unavailable"
         assert "millpond key restore" in problems(cluster)
         assert cluster.cli("key", "show", status=1).stdout == ""
+        assert "millpond key restore" in cluster.refused("disk", "export", "d", cluster.dir / "d")
         restore(cluster, key)
         cluster.wait_for_health("ok")
         assert_same(cluster.read("d", host="host1"), data)

@@ -79,8 +79,11 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order) {
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
 
-// What keeps a disk from opening while its image is in a log that lacks room, or records.
-bool is_stuck(Code why) { return why == Code::kNoSpace || why == Code::kDamaged; }
+// What keeps a disk from opening while its image is in a log that lacks room, or records, or
+// while its key cannot be had.
+bool is_stuck(Code why) {
+  return why == Code::kNoSpace || why == Code::kDamaged || why == Code::kNoKey;
+}
 
 }  // namespace
 
@@ -431,18 +434,20 @@ Task<> OwnedDisks::keep(std::shared_ptr<OwnedDisk> owned, DiskId disk,
   }
   if (is_stuck(why->code()) && owned->disk && owned->disk->record().loss().empty() &&
       unopened_.insert(disk).second) {
-    spawn_for(disk, outlast_stuck_image(disk));
+    spawn_for(disk, outlast_stuck_image(disk, keys::name_of(owned->disk->record())));
   }
 }
 
-// The disk is ours, and starts from a snapshot that is stuck in another disk's log. Its own
-// snapshots cannot be read until it has been opened.
-Task<> OwnedDisks::outlast_stuck_image(DiskId disk) {
+// The disk is ours, and starts from a snapshot that is stuck in another disk's log, or lacks a key.
+// Its own snapshots cannot be read until it has been opened.
+Task<> OwnedDisks::outlast_stuck_image(DiskId disk, packing::KeyName key) {
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_take_from(context_.session);
   for (Code why = Code::kNoSpace; is_stuck(why) || why == Code::kUnavailable;) {
     co_await context_.env.sleep(kBetweenLooksAtAnImage);
+    // Every disk of the site may be waiting, and each try costs a commit.
+    if (why == Code::kNoKey && !co_await attempt(context_.keys.get({key}))) continue;
     const auto opened = co_await attempt(attach(order));
     if (opened) break;
     why = opened.error().code();

@@ -36,12 +36,11 @@ TEST_P(MissingKey, IsNamedAndCostsNothingOfTheLogOrThePool) {
   EXPECT_EQ(record().loss(), "");
 
   keeper.master_key = right_key;
-  world.run_for(3s);
+  EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).health() == "ok"; }));
   const std::unique_ptr<Client> guest = open(1);
   EXPECT_EQ(guest->read(0), 1);
   EXPECT_EQ(guest->read(1), 2);
   EXPECT_EQ(open(2, "c")->read(0), 1);
-  EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).health() == "ok"; }));
 }
 
 TEST_P(MissingKey, LeavesOpenDisksAndRepairAlone) {
