@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/cluster/level.h"
 #include "protocol/images/images.h"
 #include "protocol/meta/keys.h"
 #include "sim/checker/clients.h"
@@ -15,6 +16,7 @@ constexpr Duration kPatience = 3min;
 constexpr Duration kGuestPatience = 30s;
 constexpr Duration kReapingPromise = 40s;
 constexpr Duration kRecheckInterval = 300ms;
+constexpr const char* kOldHost = "old";
 
 // Repeats `check` until it stops throwing.
 Task<> eventually(Stage& stage, std::function<Task<>()> check, Duration patience = kPatience) {
@@ -89,6 +91,20 @@ Task<> attach_and_read(Stage& stage, Operator& people, Target target) {
                             target);
   });
   co_await read_export(stage, target);
+}
+
+Task<> remove_old_host(Stage& stage) {
+  pb::MemberRequest request;
+  request.set_name(kOldHost);
+  const auto removed = co_await attempt(stage.admin.call(admin::kRemoveHost, request));
+  if (!removed && removed.error().code() != Code::kNotFound) throw Error(removed.error());
+}
+
+Task<> require_conversion(Stage& stage) {
+  const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
+  if (status.unencrypted_bytes() == 0 && status.unwiped_nodes() == 0) co_return;
+  throw Error(Code::kUnavailable, "{} bytes are not encrypted, and {} nodes not wiped",
+              status.unencrypted_bytes(), status.unwiped_nodes());
 }
 
 Task<> require_no_faults(Stage& stage) {
@@ -166,6 +182,25 @@ Task<> read_everything(Stage& stage, Operator& people) {
     read(stage.history.snapshots[snapshot].disk, snapshot);
   }
   return run_all(stage.env, std::move(readers));
+}
+
+Task<> hold_back_upgrade(Stage& stage) {
+  pb::Host old;
+  old.set_name(kOldHost);
+  old.set_level(cluster::kAttachmentsLevel);
+  meta::Transaction transaction({stage.env, stage.cluster.store()});
+  transaction.expect(meta::hosts() / old.name(), 0);
+  transaction.put(meta::hosts() / old.name(), old);
+  CHECK(co_await transaction.commit());
+}
+
+Task<> finish_upgrade(Stage& stage) {
+  co_await stage.env.sleep(1ms * stage.random.between(0, stage.plan.chaos / 1ms));
+  co_await eventually(stage, [&] { return remove_old_host(stage); });
+}
+
+Task<> await_conversion(Stage& stage) {
+  return eventually(stage, [&stage] { return require_conversion(stage); });
 }
 
 Task<> check_copies(Stage& stage) {

@@ -10,6 +10,12 @@ Task<> await_health(Stage& stage);
 Task<> await_reaping(Stage& stage, const Transfers& transfers);
 // Reads all that could have been written to every disk and snapshot, and writes to every disk.
 Task<> read_everything(Stage& stage, Operator& people);
+// Registers a host of 0.7.0 that never runs, so that everything is stored plain.
+Task<> hold_back_upgrade(Stage& stage);
+// Removes that host, at some time during the chaos.
+Task<> finish_upgrade(Stage& stage);
+// No node has anything plain left.
+Task<> await_conversion(Stage& stage);
 // `millpond check` finds nothing that it cannot mend.
 Task<> check_copies(Stage& stage);
 // Removes every snapshot and disk. The pool and the metadata store must return to empty.

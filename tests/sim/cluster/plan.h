@@ -36,8 +36,9 @@ struct Plan {
   bool pool_may_fill;
   bool open_by_name = true;
 
-  bool drill;      // one timed fault, instead of all that follows
-  Duration chaos;  // how long faults and clients run
+  bool upgrades = false;  // hosts begin to pack only during the chaos
+  bool drill;             // one timed fault, instead of all that follows
+  Duration chaos;         // how long faults and clients run
   int fault_streams;
   Duration fault_gap;
   Duration longest_fault;

@@ -31,6 +31,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(transfers.run());
   actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
+  if (stage.plan.upgrades) actors.push_back(finish_upgrade(stage));
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
@@ -38,6 +39,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
 Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase) {
   const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
   begin("start");
+  if (stage.plan.upgrades) co_await hold_back_upgrade(stage);
   co_await await_health(stage);
   if (stage.plan.drill) {
     begin("drill");
@@ -57,6 +59,11 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
   co_await await_health(stage);
   begin("reaping");
   co_await await_reaping(stage, transfers);
+  if (stage.plan.upgrades && !stage.plan.pool_may_fill) {
+    begin("conversion");
+    co_await await_conversion(stage);
+    co_await read_everything(stage, people);
+  }
   begin("check");
   co_await check_copies(stage);
   if (stage.random.chance(0.1)) {
@@ -75,7 +82,8 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
 
 Verdict run_scenario(uint64_t seed) {
   World world(seed);
-  const Plan plan = Plan::draw(world.random());
+  Plan plan = Plan::draw(world.random());
+  plan.upgrades = seed % 5 == 4 && !plan.drill;
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
   stage.cluster.durable_writes();
