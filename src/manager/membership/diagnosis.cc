@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "protocol/pool/space.h"
 #include "runtime/base/median.h"
@@ -16,6 +17,11 @@ constexpr int kSlowDriveFactor = 8;
 // A drive looks quicker merely because hosts spare it.
 constexpr int kQuickerToClearBy = 2;
 constexpr Duration kDoubtLasts = 1min;
+constexpr Duration kSpeedTakenOver = 2s;
+constexpr double kBestSpeedRememberedSeconds = 120;
+constexpr double kQuickPartOfBest = 0.4;
+// A pool's times are medians, which trail its queue by this much.
+constexpr Duration kTimesTrailBy = 4s;
 struct Measure {
   const char* what;
   Duration least;
@@ -108,6 +114,17 @@ void judge_drives(Diagnosis& diagnosis, const pb::LogReport& log, const pb::Pool
   }
 }
 
+// Such a pool's writes take long only because it has been given more than the others. Hosts that
+// left it would send everything again, to pools that are just as busy.
+void find_quick_pools(Diagnoses& diagnoses) {
+  double best = 0;
+  for (const auto& [node, diagnosis] : diagnoses) best = std::max(best, diagnosis.pool_speed.best);
+  for (auto& [node, diagnosis] : diagnoses) {
+    PoolSpeed& speed = diagnosis.pool_speed;
+    if (speed.last > kQuickPartOfBest * best) speed.quick_until = speed.noted_at + kTimesTrailBy;
+  }
+}
+
 void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnoses& diagnoses) {
   for (size_t i = 0; i < kMeasures.size(); ++i) {
     std::vector<Duration> all;
@@ -123,6 +140,8 @@ void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnos
       if (own[i] * (was_slow ? kQuickerToClearBy : 1) <
           std::max(kMeasures[i].least, kSlowDriveFactor * usual))
         continue;
+      const bool has_queue = i > 0 && own.back() >= kMeasures.back().least;
+      if (has_queue && !was_slow && now < diagnosis.pool_speed.quick_until) continue;
       diagnosis.doubted_until = now + kDoubtLasts;
       find(diagnosis, pb::SLOW_DRIVE,
            fmt::format("{} takes {:.0f} ms, against {:.1f} ms on other nodes", kMeasures[i].what,
@@ -132,6 +151,17 @@ void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnos
 }
 
 }  // namespace
+
+void PoolSpeed::note(Time at, uint64_t written_bytes) {
+  if (noted_at != kNever && written_bytes >= written) {
+    if (at < noted_at + kSpeedTakenOver) return;
+    const double seconds = in_seconds(at - noted_at);
+    last = static_cast<double>(written_bytes - written) / seconds;
+    best = std::max(last, best * std::exp(-seconds / kBestSpeedRememberedSeconds));
+  }
+  noted_at = at;
+  written = written_bytes;
+}
 
 Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
                    const Diagnoses& before, Time now) {
@@ -154,9 +184,14 @@ Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
                                                 pool->report.drive().segment_microseconds() * 1us};
     Diagnosis& diagnosis = running[node.id()];
     diagnosis.drive_write = std::max(own[0], own[1]);
-    if (before.contains(node.id())) diagnosis.doubted_until = before.at(node.id()).doubted_until;
+    if (const auto earlier = before.find(node.id()); earlier != before.end()) {
+      diagnosis.doubted_until = earlier->second.doubted_until;
+      diagnosis.pool_speed = earlier->second.pool_speed;
+    }
+    diagnosis.pool_speed.note(pool->last, pool->report.device_written_bytes());
     judge_drives(diagnosis, log->report, pool->report);
   }
+  find_quick_pools(running);
   compare_drives(times, now, running);
 
   std::map<NodeId, Testimony> testimonies;

@@ -12,6 +12,17 @@
 
 namespace millpond::manager {
 
+// How fast a pool writes, in bytes a second.
+struct PoolSpeed {
+  void note(Time at, uint64_t written_bytes);
+
+  Time noted_at = kNever;
+  uint64_t written = 0;
+  double last = 0;
+  double best = 0;                 // of late
+  Time quick_until = Time::min();  // its speed has just been of the order of the best
+};
+
 struct Diagnosis {
   pb::Ailment ailment = pb::SOUND;
   std::string evidence;                // for an operator
@@ -20,6 +31,7 @@ struct Diagnosis {
   Duration drive_write{};              // of its slower drive
   bool file_system_full = false;
   Time doubted_until = Time::min();  // a drive was slow, and less will do to find it so again
+  PoolSpeed pool_speed;
 };
 
 using Diagnoses = std::map<NodeId, Diagnosis>;
