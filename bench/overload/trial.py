@@ -127,8 +127,8 @@ class Trial:
         return sum(node["pool_device_written_bytes"] for node in nodes)
 
     def run(self, settling: Callable[[], None] | None = None,
-            measuring: Callable[[], None] | None = None) -> None:
-        start = now() + 2 + sum(group.count for group in self.groups) / 1000
+            measuring: Callable[[], None] | None = None, start: float = 0) -> None:
+        start = start or now() + 2 + sum(group.count for group in self.groups) / 1000
         for group in self.groups:
             group.results.clear()
         running = [(group, self.launch(group, group.uris[at:at + DISKS_PER_PROCESS], start))
