@@ -75,6 +75,7 @@ class Service::State {
   Fences fences_;
   Sessions sessions_;
   admission::Governor governor_;
+  admission::LagMeter lag_{env_};
   Debt debt_;
   Fetcher fetcher_;
   Peers peers_;
@@ -206,10 +207,13 @@ admission::Grant Service::State::grant(Time now) {
     const double credits_per_byte = static_cast<double>(space.live_credits() + kMiB) /
                                     static_cast<double>(space.live_bytes() + kMiB);
     const double room = static_cast<double>(space.room_for_records()) * credits_per_byte;
-    governor_.update(now, {.fill = space.fill(),
-                           .room_bytes = static_cast<uint64_t>(room),
-                           .live_credits = space.live_credits(),
-                           .weight = sessions_.weight(now)});
+    governor_.update(
+        now, {.fill = space.fill(),
+              .room_bytes = static_cast<uint64_t>(room),
+              .live_credits = space.live_credits(),
+              .weight = sessions_.weight(now),
+              .lag = lag_.take(governor_.wants_lag()),
+              .queued_credits = static_cast<double>(writer_.queued_bytes()) * credits_per_byte});
   }
   return governor_.grant();
 }

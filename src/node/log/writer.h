@@ -67,6 +67,8 @@ class Writer {
   void note_plain(ChunkId chunk) { plain_chunks_.insert(chunk); }
   std::optional<ChunkId> next_free() const;
   // Empty while the device works.
+  // Of the appends that are in no batch yet.
+  uint64_t queued_bytes() const { return queued_bytes_; }
   const std::string& failure() const { return failure_; }
 
   // Whether unknown records are missing. Every batch carries this, so that it outlives the damage.

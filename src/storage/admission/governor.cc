@@ -88,6 +88,7 @@ Governor::Governor(Time now) : samples_{{.time = now}}, tally_began_(now) {}
 
 void Governor::note_stored(DiskId disk, uint64_t credits) {
   stored_ += static_cast<double>(credits);
+  ++records_;
   most_in_tally_ = std::max(most_in_tally_, tally_[disk] += credits);
 }
 
@@ -158,6 +159,7 @@ double Governor::busiest_disk_speed(Time now) {
   if (now >= tally_began_ + kTally) {
     most_in_last_tally_ = static_cast<double>(std::exchange(most_in_tally_, 0)) /
                           in_seconds(now - std::exchange(tally_began_, now));
+    writers_ = tally_.size();
     tally_.clear();
   }
   return std::max(most_in_last_tally_, static_cast<double>(most_in_tally_) / in_seconds(kTally));
@@ -176,6 +178,12 @@ void Governor::update(Time now, const LogState& log) {
   const double intake = (stored_ - samples_.back().stored) / elapsed;
   samples_.push_back({now, stored_, stored_ - static_cast<double>(log.live_credits)});
   const double busiest = busiest_ = busiest_disk_speed(now);
+  brake_.update(elapsed, {.lag = log.lag,
+                          .queued_credits = log.queued_credits,
+                          .credits = intake,
+                          .records = std::exchange(records_, 0) / elapsed,
+                          .writers = std::max<uint64_t>(writers_, tally_.size()),
+                          .is_waited_for = now <= waited_at_ + kWaitingRemembered});
   const double room = static_cast<double>(log.room_bytes);
   const double released = release_speed(log);
   const double corrected =
@@ -187,6 +195,7 @@ void Governor::update(Time now, const LogState& log) {
   // The bounds keep the loop from winding up where the share has no effect: while disks spend their
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
+  most_saved_ = std::min(kPartSaved * room / weight, kMostSaved);
   const double least = std::max(1 / weight, least_fraction(log, best_release_));
   const double usual_most = std::max(2 * busiest / target, 2 * least);
   const double most = log.fill < kSetPoint ? most_fraction(now, usual_most, elapsed) : usual_most;
@@ -213,10 +222,19 @@ void Governor::update(Time now, const LogState& log) {
   fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 
-  const double share = std::max(fraction_ * target, kLeastShare);
-  const double saved = std::min(kPartSaved * room / weight, kMostSaved);
-  grant_ = {.share = static_cast<uint64_t>(share),
-            .burst = static_cast<uint64_t>(std::max(saved, share * kLeastSavedSeconds))};
+  grant_ = grant_of(fraction_ * target);
+}
+
+Grant Governor::grant_of(double share) const {
+  share = std::max(share, kLeastShare);
+  return {.share = static_cast<uint64_t>(share),
+          .burst = static_cast<uint64_t>(std::max(most_saved_, share * kLeastSavedSeconds))};
+}
+
+Grant Governor::grant() const {
+  const double share = brake_.share();
+  const bool is_lower = grant_.share == 0 || share < static_cast<double>(grant_.share);
+  return share != 0 && is_lower ? grant_of(share) : grant_;
 }
 
 }  // namespace millpond::admission

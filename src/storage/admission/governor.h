@@ -12,6 +12,7 @@
 
 #include "runtime/base/ids.h"
 #include "storage/admission/cost.h"
+#include "storage/admission/lag.h"
 
 namespace millpond::admission {
 
@@ -20,6 +21,8 @@ struct LogState {
   uint64_t room_bytes = 0;    // in credits, as guests wrote them
   uint64_t live_credits = 0;  // of the records that it holds
   uint64_t weight = 0;        // of all the disks that may append
+  Duration lag{};             // of its thread
+  double queued_credits = 0;  // of the records that wait to be written
 };
 
 class Governor {
@@ -35,7 +38,8 @@ class Governor {
   // Whether update() has anything to do.
   bool is_due(Time now) const;
   void update(Time now, const LogState& log);
-  Grant grant() const { return grant_; }
+  Grant grant() const;
+  bool wants_lag() const { return brake_.is_busy(); }
   // Whether a disk has come near its share lately. A grant lasts until the log has drained.
   bool holds_back() const {
     return grant_.share != 0 && 2 * busiest_ >= static_cast<double>(grant_.share);
@@ -53,6 +57,7 @@ class Governor {
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double most_fraction(Time now, double usual_most, double elapsed) const;
   double busiest_disk_speed(Time now);
+  Grant grant_of(double share) const;
 
   double stored_ = 0;
   std::deque<Sample> samples_;  // oldest first
@@ -75,6 +80,11 @@ class Governor {
   double error_ = 0;      // of the intake, as a part of the target
   double fraction_ = 0;   // the share, as a part of the target; zero while no grant is in force
   Grant grant_;
+
+  LagBrake brake_;
+  double records_ = 0;    // since the last update
+  uint64_t writers_ = 0;  // in the last tally
+  double most_saved_ = 0;
 };
 
 }  // namespace millpond::admission
