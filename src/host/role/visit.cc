@@ -13,6 +13,7 @@ constexpr Duration kLookAgainAfter = 1s;
 constexpr Duration kLeastPause = 5ms;
 constexpr Duration kMostPause = 200ms;
 constexpr Duration kConfirmationPatience = 10s;
+constexpr Duration kSourceRemembered = 3 * kLookAgainAfter;
 
 }  // namespace
 
@@ -112,6 +113,10 @@ Task<> Visit::await_confirmation() {
   if (!use_->attachment().unconfirmed()) co_return;
   if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience)))
     co_return;
+  // Only a source that runs can be copying the disk. The guest must not get an error, and resends.
+  if (network_.env().now() > source_seen_at_ + kSourceRemembered) {
+    throw Error(Code::kBusy, "the migration has not been confirmed: see that millpond-libvirt runs");
+  }
   probe("host.unconfirmed_write_refused");
   throw Error(Code::kDenied,
               "the VM has not finished migrating here, so it may not write this disk. Do not copy "
@@ -165,6 +170,7 @@ Task<> Visit::follow_record() {
     const pb::Disk& disk = (*found)->record;
     const pb::Attachment* own = meta::find_attachment(disk, use_->attachment().client());
     if (own == nullptr || !meta::is_in_use(disk, *own)) co_return;
+    if (meta::has_source(disk, *own)) source_seen_at_ = env.now();
     if (meta::is_active(disk, *own)) {
       use_->confirmed.set();
     } else if (own->unconfirmed() || meta::has_source(disk, *own)) {

@@ -63,6 +63,7 @@ class Visit : public nbd::Export {
   Promise<> arrived_;
   std::unique_ptr<nbd::Export> client_;  // set before `arrived_`
   Promise<> gone_;
+  Time source_seen_at_ = Time::min();
 };
 
 // The owner's side.

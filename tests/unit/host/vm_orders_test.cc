@@ -183,6 +183,19 @@ TEST_P(VmOrders, AConfirmedWriteWaitsOutAnOutageOfTheMetadata) {
   EXPECT_TRUE(moved.disk->succeeds(write));
 }
 
+TEST_P(VmOrders, AMovedVmGetsNoErrorWhileItsConfirmationIsLate) {
+  Vm source = boot(0);
+  Vm moved = migrate_in(1, source);
+  source = {};
+  EXPECT_FALSE(moved.disk->succeeds(moved.disk->send_write(0, 4)));
+  EXPECT_FALSE(moved.disk->is_open());
+  world.run_for(5s);
+  moved.disk = open(1, "d", moved.process->name());
+  const Client::Ticket again = moved.disk->send_write(0, 4);
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  EXPECT_TRUE(moved.disk->succeeds(again));
+}
+
 TEST_P(VmOrders, NoToolWritesBetweenASourceAndItsDestination) {
   Vm source = boot(0);
   const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
