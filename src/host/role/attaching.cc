@@ -132,7 +132,14 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   co_return attached;
 }
 
-Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
+// libvirt starts a VM only once its hook has the answer. If one has started meanwhile, this order
+// is an earlier hook's, and could give that VM back a disk that has been taken from it since.
+void Attaching::check_in_time(const pb::VmOrder& order, uint32_t pid) const {
+  if (const uint32_t now = pid_of(order); now == 0 || now == pid) return;
+  throw Error(Code::kBusy, "another run of this VM has started meanwhile");
+}
+
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   check_order(order);
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
@@ -140,6 +147,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
     const LayerId layer =
         (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
+    check_in_time(order, pid);
     co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), layer);
     pb::VmAttached attached;
     attached.set_snapshot_layer(layer);
@@ -149,11 +157,11 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order) {
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
-  co_return co_await try_attach_vm(order, attachment);
+  co_return co_await try_attach_vm(order, attachment, pid);
 }
 
 Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
-                                              const pb::Attachment& attachment) {
+                                              const pb::Attachment& attachment, uint32_t pid) {
   const std::string host = context_.host;
   pb::Disk disk = co_await read_disk(context_.meta, order.name());
   const Places::Hold hold = disks_.hold(disk.id());
@@ -169,7 +177,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
   if (const auto sources = hosts_in_the_way(disk, host, true);
       order.migrating() && !sources.empty()) {
     attached.set_source(*sources.begin());
-    co_await make_next(std::move(disk), order, attachment);
+    co_await make_next(std::move(disk), order, attachment, pid);
     attached.set_is_next(true);
     co_return attached;
   }
@@ -185,6 +193,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
     if (meta::find_attachment(record, attachment.client()) != nullptr) return;
     const meta::LastRecord last = disks_.last_record(record);
     check_still_named(record, order);
+    check_in_time(order, pid);
     clear_the_way(record, host, false, silent, last);
     check_room_for(record, attachment, last);
     check_fits(record, order, meta::stopped_vms(record, last));
@@ -200,7 +209,8 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
 }
 
 // An earlier destination that is still there may be running already.
-Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment) {
+Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
+                            uint32_t pid) {
   const std::string host = context_.host;
   Silent silent;
   if (const pb::Attachment* next = meta::find_next(disk)) {
@@ -208,7 +218,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
     silent = co_await ask_about_clients(network_, uplink_, disk, {next->client().host()}, {});
   }
   attachment.set_unconfirmed(!order.read_only());
-  const auto begin = [=, id = meta::new_id(context_.env)](pb::Disk& record) {
+  const auto begin = [=, this, id = meta::new_id(context_.env)](pb::Disk& record) {
     if (meta::find_attachment(record, attachment.client()) != nullptr) return;
     const pb::Attachment* next = meta::find_next(record);
     if (hosts_in_the_way(record, host, true).empty() ||
@@ -216,6 +226,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
       throw Error(Code::kStale, "the disk's attachments have changed");
     }
     check_still_named(record, order);
+    check_in_time(order, pid);
     check_fits(record, order, /*stopped=*/{});
     erase_unused(record, host, order);
     meta::begin_migration(record, id, attachment);

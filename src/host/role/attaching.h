@@ -14,15 +14,22 @@ class Attaching {
 
   // See protocol/control/host_methods.h. The first is for an order that has a `seen_term`.
   Task<pb::Attached> attach(pb::AttachOrder order);
-  Task<pb::VmAttached> attach_vm(pb::VmOrder order);
+  // `pid` is what pid_of() gave as the order came.
+  Task<pb::VmAttached> attach_vm(pb::VmOrder order, uint32_t pid);
+  uint32_t pid_of(const pb::VmOrder& order) const {
+    return context_.env.read_pid_file(order.pid_file());
+  }
   Task<> confirm_vm(pb::VmOrder order);
   Task<> void_stamps(pb::VmOrder order);
   Task<> release_vm(pb::VmOrder order);
 
  private:
   Task<pb::Disk> bring(pb::AttachOrder order, OwnedDisks::Edit edit);
-  Task<pb::VmAttached> try_attach_vm(const pb::VmOrder& order, const pb::Attachment& attachment);
-  Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment);
+  Task<pb::VmAttached> try_attach_vm(const pb::VmOrder& order, const pb::Attachment& attachment,
+                                     uint32_t pid);
+  Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
+                   uint32_t pid);
+  void check_in_time(const pb::VmOrder& order, uint32_t pid) const;
 
   rpc::Network& network_;
   cluster::Uplink& uplink_;

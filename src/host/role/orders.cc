@@ -49,7 +49,8 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kVoidStamps, &Orders::void_stamps);
   handle(control::kReleaseVm, &Orders::release_vm);
   router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
-    return despite_lost_races([this, order] { return attaching_.attach_vm(order); });
+    const uint32_t pid = attaching_.pid_of(order);
+    return despite_lost_races([this, order, pid] { return attaching_.attach_vm(order, pid); });
   });
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);

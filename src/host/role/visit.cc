@@ -115,7 +115,8 @@ Task<> Visit::await_confirmation() {
     co_return;
   // Only a source that runs can be copying the disk. The guest must not get an error, and resends.
   if (network_.env().now() > source_seen_at_ + kSourceRemembered) {
-    throw Error(Code::kBusy, "the migration has not been confirmed: see that millpond-libvirt runs");
+    throw Error(Code::kBusy,
+                "the migration has not been confirmed: see that millpond-libvirt runs");
   }
   probe("host.unconfirmed_write_refused");
   throw Error(Code::kDenied,

@@ -111,6 +111,18 @@ TEST_P(VmOrders, ASecondStartIsRefusedAndItsReleaseHarmsNobody) {
   running.disk->write(0, 3);
 }
 
+TEST_P(VmOrders, AnOrderThatOutlivesItsHookLetsNoLaterRunIn) {
+  cluster.store().latency = {100ms, 100ms};
+  for (const char* name : {"d", "d@s"}) {
+    const pb::VmOrder order = order_for(0, name);
+    const ProcessName& later = newcomer();
+    TaskGroup libvirt(stage.env);
+    libvirt.spawn(after(100ms, [&] { wires.pid_files[order.pid_file()] = later.pid; }));
+    EXPECT_FALSE(tell(0, control::kAttachVm, order));
+    EXPECT_FALSE(try_open(0, name, later));
+  }
+}
+
 TEST_P(VmOrders, VmsThatOnlyReadShareADisk) {
   std::vector<Vm> readers;
   for (const char* pid_file : {"/run/a.pid", "/run/b.pid"}) {
