@@ -270,9 +270,9 @@ double worst_swing(const Trial& trial, std::string_view habit, Duration from, Du
 void drill_overload(Score& score, double load, bool compresses = false) {
   constexpr int kNodes = 4;
   Habit hogs = asking("hog", 60, load, kNodes);
-  hogs.compresses = compresses;
-  Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes),
-              {hogs, asking("light", 30, 0.1, kNodes, 10)});
+  Habit light = asking("light", 30, 0.1, kNodes, 10);
+  hogs.compresses = light.compresses = compresses;
+  Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes), {hogs, light});
   for (size_t i = 0; compresses && i < kNodes; ++i) trial.node(i).pool().write_speed /= 4;
   trial.run_until(100s);
   score.at_least(
