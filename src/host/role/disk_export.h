@@ -50,6 +50,7 @@ class DiskExport : public nbd::Export {
   }
 
   const Clients::Use& use() const { return *use_; }
+  bool is_of(const OwnedDisk& owned) const { return owned_.get() == &owned; }
   bool writes() const { return writes_; }
 
  protected:

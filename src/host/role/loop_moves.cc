@@ -72,9 +72,14 @@ Task<> Loop::move(DiskId disk, size_t to, Duration patience) {
   co_await with_timeout(env, patience, pause_all(env, connections));
 
   const std::optional<size_t> present = clients.count_if_all_connected(disk, connections.size());
+  // A connection of an earlier tenure, which has given way to a migration, must not join this one.
+  const auto is_its_own = [&](const auto& connection) {
+    const DiskExport* served = disk_export_of(connection);
+    return served != nullptr && served->is_of(*owned);
+  };
   // The tenure, each client and this call have a hold. Any other is of work that cannot come along.
   if (!owned->serving() || !owned->disk->is_ready_to_move(filling) ||
-      owned->choosing_writer.held() > 0 || !std::ranges::all_of(connections, disk_export_of) ||
+      owned->choosing_writer.held() > 0 || !std::ranges::all_of(connections, is_its_own) ||
       !present || !hold.begin_move(to, 2 + *present)) {
     throw cannot_move();
   }
