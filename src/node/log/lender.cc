@@ -64,7 +64,9 @@ std::optional<Lender::Loan> Lender::lend(DiskId disk, std::span<const Wanted> wa
 
 Lender::Demand Lender::demand() const {
   return {.stored_bytes = space_.added_bytes(),
+          .whole_bytes = space_.whole_bytes(),
           .filled_bytes = space_.filled_bytes(),
+          .slack_bytes = space_.slack_bytes(),
           .headroom_bytes = space_.headroom_bytes(),
           .needs_room = space_.needs_room(),
           .is_overlent = space_.is_overlent(),

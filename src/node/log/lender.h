@@ -31,7 +31,9 @@ class Lender {
   struct Demand {
     uint64_t stored_bytes = 0;  // how much the log has ever taken
     // For these see Space.
+    uint64_t whole_bytes = 0;
     uint64_t filled_bytes = 0;
+    uint64_t slack_bytes = 0;
     uint64_t headroom_bytes = 0;
     bool needs_room = false;
     bool is_overlent = false;

@@ -49,6 +49,8 @@ class Space {
   uint64_t capacity_bytes() const { return uint64_t{layout_.chunk_bytes} * obtainable_; }
   // What ordinary appends can fill, not counting the head.
   uint64_t ordinary_bytes() const;
+  // The same with the pinned chunks.
+  uint64_t whole_bytes() const { return uint64_t{layout_.chunk_bytes} * ordinary_chunks(); }
   // What takeovers can append to a log that is otherwise full.
   uint64_t recovery_bytes() const {
     return uint64_t{layout_.chunk_bytes} * (reserve(Claim::kFront) - reserve(Claim::kRecovery));
@@ -85,7 +87,10 @@ class Space {
   void note_settling(bool keeps_up) { settling_keeps_up_ = keeps_up; }
   // Lending will soon stop, unless settling keeps up.
   bool needs_room() const;
-  // What the log can take before lending stops even so.
+  // What the log can take before that, and before it stops even so.
+  uint64_t slack_bytes() const {
+    return lendable_bytes() - std::min(lendable_bytes(), used_bytes());
+  }
   uint64_t headroom_bytes() const;
   // More is pinned than it would lend without settling.
   bool is_overlent() const;
@@ -106,7 +111,6 @@ class Space {
  private:
   uint32_t reserve(Claim claim) const;
   uint32_t ordinary_chunks() const;
-  uint64_t whole_bytes() const { return uint64_t{layout_.chunk_bytes} * ordinary_chunks(); }
   uint64_t lendable_bytes() const { return whole_bytes() * 2 / 3; }
   uint64_t used_bytes() const { return uint64_t{layout_.chunk_bytes} * in_use_.size(); }
   uint32_t free_chunks() const { return obtainable_ - static_cast<uint32_t>(in_use_.size()); }

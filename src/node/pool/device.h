@@ -41,6 +41,7 @@ class Device {
   Task<> rewrite_blocks(uint64_t first, Bytes bytes);
   Task<> sync() { return file_.sync(); }
   Duration sync_interval(bool is_awaited) { return throttle_.sync_interval(is_awaited); }
+  void expect_settling(uint64_t speed) { throttle_.expect_settling(speed); }
   bool log_is_busy() { return throttle_.log_is_busy(); }
 
   uint64_t bytes_written() const { return bytes_written_; }

@@ -5,24 +5,25 @@
 
 #include <algorithm>
 
+#include "node/pool/pacer.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::poolstore {
 namespace {
 
-// In bytes a second: about what one host's desktops write as they boot.
-constexpr double kMostQuietIntake = 4 * kMiB;
 // Much of what is garbage at once has been erased by the first. The second outlasts a storm.
 constexpr Duration kLeastAge = 3s;
 constexpr Duration kLongestWait = 15min;
-constexpr Duration kWaitingRemembered = 2s;
 constexpr Duration kRound = 250ms;
+constexpr Duration kLookEvery = 50ms;
 constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kLongestRelease = 2s;
-constexpr uint64_t kQuietWindowBytes = 32 * kMiB;
-constexpr uint64_t kBusyWindowBytes = 2 * kMiB;
+constexpr uint64_t kWindowBytes = 32 * kMiB;
+// Segments that are being read. Guests' writes may have to wait behind their requests.
+constexpr uint64_t kReadIfQuiet = 64;
+constexpr uint64_t kReadIfBusy = 2;
 
 // A start brings back every record above the floor that the log last stored. If the metadata is
 // restored meanwhile, those of disks that it lacks are kept, and would fill the log.
@@ -33,28 +34,32 @@ Task<> await_release(Env& env, Remote<logstore::Lender> lender) {
 
 }  // namespace
 
-Task<bool> Settler::log_is_quiet() {
-  if (finishing_) co_return true;
-  const auto look = [](logstore::Lender& log) {
-    return std::pair(log.demand().stored_bytes, log.demand().waits.credits_short_at);
+Task<> Settler::look() {
+  looked_at_ = env_.now();
+  const auto exchange = [keeps_up = policy_.keeps_up() &&
+                                    store_.failure().empty()](logstore::Lender& log) {
+    log.note_settling(keeps_up);
+    return log.demand();
   };
-  const auto seen = co_await attempt(lender_.call(env_, look));
-  if (!seen) co_return false;
-  const auto [stored, waited_at] = *seen;
-  const bool takes_little = intake_.sample(env_.now(), stored) < kMostQuietIntake;
-  if (std::exchange(last_stored_, stored) != stored) last_stored_at_ = env_.now();
-  // A log may take little only because its guests are held back. If it takes nothing at all, what
-  // is pinned may be the only room that they can get.
-  const Time busy_at = std::min(waited_at, last_stored_at_);
-  co_return takes_little && (busy_at + kWaitingRemembered < env_.now());
+  if (const auto demand = co_await attempt(lender_.call(env_, exchange))) {
+    policy_.update(env_.now(), *demand, {store_.unsettled_bytes(), settled_});
+    store_.expect_settling(policy_.speed());
+  }
 }
 
-std::vector<Name> Settler::due(bool quiet) {
+Duration Settler::least_age() const {
+  if (finishing_) return 0s;
+  if (policy_.mode() == Mode::kWaiting) return kLongestWait;
+  return policy_.mode() == Mode::kQuiet && !policy_.is_urgent() ? kLeastAge : 0s;
+}
+
+std::vector<Name> Settler::due() {
   const Time now = env_.now();
   std::erase_if(put_off_, [&](const auto& entry) { return entry.second <= now; });
+  const Duration wait = least_age();
   std::vector<std::pair<Time, Name>> by_age;
   for (const auto& [name, segment] : store_.unsettled()) {
-    const bool is_ripe = finishing_ || now - segment.since >= (quiet ? kLeastAge : kLongestWait);
+    const bool is_ripe = now - segment.since >= wait;
     // One with a flaw is the mender's, but it may be whole, and a stop cannot wait to hear.
     if (is_ripe && !put_off_.contains(name) && (finishing_ || !store_.flaws().contains(name))) {
       by_age.emplace_back(segment.since, name);
@@ -68,16 +73,18 @@ std::vector<Name> Settler::due(bool quiet) {
 }
 
 // The store makes the copy durable, then its entry, and only then lets the pins go.
-Task<> Settler::settle(Name name) {
+Task<> Settler::settle(Name name, Semaphore::Permit reading) {
   put_off_[name] = env_.now() + kRetryAfter;
   std::optional<pool::SealedBlocks> blocks =
       co_await store_.read(name.address(), store_.blocks_in(name));
+  reading = {};
   if (!blocks || !store_.unsettled().contains(name)) co_return;
   if (!is_complete(*blocks)) {
     probe("poolstore.settling_found_damage");
     if (finishing_) found_bad_.insert(name);
     co_return suspect_(name);
   }
+  const uint64_t bytes = store_.describe(name).bytes();
   ++storing_;
   const absl::Cleanup stored = [this] { --storing_; };
   co_await store_.put({.name = name,
@@ -85,7 +92,8 @@ Task<> Settler::settle(Name name) {
                        .blocks = std::move(*blocks),
                        .replace = true,
                        .is_upkeep = true});
-  ++settled_;
+  settled_ += bytes;
+  put_off_.erase(name);
   probe("poolstore.settled");
 }
 
@@ -118,22 +126,31 @@ Task<> Settler::finish() {
 }
 
 Task<> Settler::run() {
+  Semaphore window(kWindowBytes);
+  Semaphore readers(kReadIfQuiet);
+  Pacer pacer(env_, 5ms);
+  Result<> ignored;
+  TaskGroup copies(env_);
+  const auto state = [this] { return std::pair(policy_.mode(), finishing_); };
   while (true) {
-    co_await env_.sleep(kRound);
-    if (store_.unsettled().empty() || !store_.failure().empty()) continue;
-    const bool quiet = co_await log_is_quiet();
-    Semaphore window(quiet ? kQuietWindowBytes : kBusyWindowBytes);
-    Result<> ignored;
-    TaskGroup copies(env_);
-    Time looked = env_.now();
-    for (const Name& name : due(quiet)) {
-      Semaphore::Permit room = co_await window.acquire(store_.blocks_in(name) * kBlockBytes);
-      copies.spawn(holding(std::move(room), settle(name), ignored));
-      if (env_.now() < looked + kRound / 4) continue;
-      looked = env_.now();
-      if (co_await log_is_quiet() != quiet) break;
+    const bool is_idle = store_.unsettled().empty() && policy_.mode() != Mode::kPressed;
+    co_await env_.sleep_until(is_idle ? env_.now() + kRound : looked_at_ + kLookEvery);
+    if (is_idle) continue;
+    co_await look();
+    if (!store_.failure().empty()) continue;
+    const auto listed_in = state();
+    for (const Name& name : due()) {
+      if (!store_.unsettled().contains(name)) continue;
+      const uint64_t bytes = store_.describe(name).bytes();
+      const bool is_free = finishing_ || policy_.mode() == Mode::kQuiet;
+      co_await pacer.pass(bytes, is_free ? 0 : policy_.speed());
+      Semaphore::Permit room = co_await window.acquire(bytes);
+      Semaphore::Permit reading =
+          co_await readers.acquire(is_free ? 1 : kReadIfQuiet / kReadIfBusy);
+      copies.spawn(holding(std::move(room), settle(name, std::move(reading)), ignored));
+      if (env_.now() >= looked_at_ + kLookEvery) co_await look();
+      if (state() != listed_in) break;
     }
-    co_await copies.join();
   }
 }
 

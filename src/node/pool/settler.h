@@ -1,17 +1,13 @@
 // Copies scattered segments out of the log and into the pool, oldest first, on the pool's thread.
-// It needs no host, network or metadata.
-//
-// A storm is not the time for it. It works while the log is quiet, and otherwise only on segments
-// that have outlasted any storm. A log that fills meanwhile stops lending, and hosts send values.
-// journal/destage-by-reference.md has the alternatives.
+// It needs no host, network or metadata. A SettlingPolicy says when, and how fast.
 #pragma once
 
 #include <functional>
 #include <set>
 
+#include "node/pool/settling_policy.h"
 #include "node/pool/store.h"
 #include "runtime/io/remote.h"
-#include "storage/admission/flow.h"
 
 namespace millpond::poolstore {
 
@@ -24,9 +20,7 @@ class Settler {
         store_(store),
         lender_(std::move(lender)),
         suspect_(std::move(suspect)),
-        intake_(env.now()) {}
-  uint64_t last_stored_ = 0;  // by the log
-  Time last_stored_at_{};
+        policy_(env.now()) {}
 
   // Until cancelled.
   Task<> run();
@@ -35,18 +29,23 @@ class Settler {
   Task<> finish();
 
  private:
-  Task<bool> log_is_quiet();
-  std::vector<Name> due(bool quiet);
-  Task<> settle(Name name);
+  using Mode = SettlingPolicy::Mode;
+
+  // Tells the log whether settling keeps up, and the policy what the log needs.
+  Task<> look();
+  Duration least_age() const;
+  std::vector<Name> due();
+  Task<> settle(Name name, Semaphore::Permit reading);
 
   Env& env_;
   Store& store_;
   Remote<logstore::Lender> lender_;
   std::function<void(const Name&)> suspect_;
-  admission::Flow intake_;
+  SettlingPolicy policy_;
+  Time looked_at_;
   std::map<Name, Time> put_off_;  // until then, after a failure
   std::set<Name> found_bad_;      // since `finish` began
-  uint64_t settled_ = 0;
+  uint64_t settled_ = 0;          // bytes
   int storing_ = 0;
   bool finishing_ = false;
 };

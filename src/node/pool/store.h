@@ -97,6 +97,8 @@ class Store {
   uint64_t unsettled_bytes() const { return reserved_blocks_ * kBlockBytes; }
   // Of all of them.
   Pins pins() const;
+  // See Throttle.
+  void expect_settling(uint64_t speed) { device_.expect_settling(speed); }
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
 

@@ -23,8 +23,10 @@ uint64_t Throttle::even_speed() {
   const double log = log_flow_.sample(now, pace_.small_records.total());
   const double pool = pool_flow_.sample(now, expected_);
   if (log < kBusyLogBytesPerSecond) return 0;
+  // Settling is even already, and must be able to make up for a delay.
+  const double settling = 1.5 * static_cast<double>(settling_);
   // The log's speed is known before the first destage, and the pool's is right after a while.
-  return static_cast<uint64_t>(std::max({log, pool, kLeastBytesPerSecond}) +
+  return static_cast<uint64_t>(std::max({log, pool, settling, kLeastBytesPerSecond}) +
                                static_cast<double>(expected_ - passed_) / kBacklogSeconds);
 }
 

@@ -22,6 +22,8 @@ class Throttle {
 
   // These bytes will be passed.
   void expect(uint64_t bytes) { expected_ += bytes; }
+  // Settling has set itself this speed, or none.
+  void expect_settling(uint64_t bytes_per_second) { settling_ = bytes_per_second; }
   Task<> pass(uint64_t bytes);
   // From the start of one sync to the start of the next, which a guest may be waiting for.
   Duration sync_interval(bool is_awaited);
@@ -35,6 +37,7 @@ class Throttle {
   Pace pace_;
   uint64_t expected_ = 0;  // both since the start
   uint64_t passed_ = 0;
+  uint64_t settling_ = 0;
   admission::Flow log_flow_;
   admission::Flow pool_flow_;
   Pacer limiter_;

@@ -9,7 +9,8 @@ if(MILLPOND_SANITIZE)
 else()
   add_test(NAME simulator COMMAND millpond_sim run 400)
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
-                tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power)
+                tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
+                wrap-narrow-links wrap-slow-drives)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # These meet or miss the one target that is named with any change to the order of events.

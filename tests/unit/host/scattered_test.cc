@@ -1,7 +1,6 @@
 // Destage by reference: a clone's blocks stay in the logs, and are there whatever befalls them.
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -118,7 +117,7 @@ TEST_P(ScatteredInALargerLog, AQuietLogSettlesInTimeToGoOnLending) {
     world.run_for(35ms);
   }
   EXPECT_GT(scattered(), 0U);
-  expect_to_fail("hosts need not send their blocks again", refused() == 0);
+  EXPECT_EQ(refused(), 0U);
 }
 
 TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
