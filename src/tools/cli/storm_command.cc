@@ -90,6 +90,10 @@ void add_storm_options(CLI::App& command, bench::Options& options) {
       ->check(CLI::Range(0U, 1000U));
   command.add_flag("--settle", options.settle,
                    "Wait for the servers to be at rest, before and after");
+  command.add_flag("--compressible", options.compressible,
+                   "Data compresses as that of the recorded boots");
+  command.add_flag("--full-copies", options.full_copies,
+                   "Desktops are not clones: each is written its own image");
   command.add_flag("--held-out", options.held_out,
                    "Replay the recordings that are kept out of tuning");
   command.add_flag("--keep-images", options.keep_images, "Leave the images, for a later morning");

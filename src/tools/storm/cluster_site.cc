@@ -115,7 +115,7 @@ class ClusterSite final : public Site, public DiskMaker {
     for (const pb::NodeStatus& node : status.nodes()) {
       if (!node.up()) continue;
       nodes.push_back({node.name(), node.log().capacity_bytes(), node.log_device_written_bytes(),
-                       node.pool_device_written_bytes()});
+                       node.pool_device_written_bytes(), node.pool().used_bytes()});
     }
     co_return nodes;
   }

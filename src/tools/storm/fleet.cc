@@ -98,6 +98,9 @@ Task<> Fleet::prepare() {
     }
     progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
     co_await clone_desktops();
+    if (options.full_copies) {
+      co_await for_each(desktops_.size(), std::bind_front(&Fleet::copy_image, this));
+    }
     if (options.booted_before) {
       progress_("reading each image as a boot would");
       co_await for_each(witnesses_.size(), std::bind_front(&Fleet::rehearse, this));
@@ -126,11 +129,12 @@ void Fleet::design_images(uint64_t size) {
                 human_size(kRecordedDiskBytes), human_size(size));
   }
   size = round_down(size, kBlockBytes);
+  const Texture texture = options.compressible ? Texture::kImage : Texture::kNoise;
   for (uint32_t i = 0; i < plan_.images; ++i) {
     const uint64_t seed = derive(derive(plan_.seed, 2), i);
     const Image image = options.recorded()
                             ? Image(seed, size, system_of(i), longest_replay(options))
-                            : Image(seed, size, image_data_bytes(options), options.mix());
+                            : Image(seed, size, image_data_bytes(options), options.mix(), texture);
     images_.push_back(options.patched ? image.patched() : image);
   }
 }
@@ -160,6 +164,20 @@ Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
   co_await write_image(env, drive, image, image.extents());
 }
 
+Task<> Fleet::copy_image(Env& env, Site& site, size_t seat) {
+  const Image& image = images_[plan_.seats[seat].image];
+  return fill(env, site, desktops_[seat].name(), image, image.extents());
+}
+
+Task<> Fleet::fill(Env& env, Site& site, std::string name, const Image& image,
+                   std::vector<Range> extents) {
+  {
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
+    co_await write_image(env, drive, image, extents);
+  }
+  co_await site.detach({name});
+}
+
 Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
   if (!plan_.makes(image)) co_return;
   co_await site.maker()->create(plan_.image_name(image), images_[image].size());
@@ -168,12 +186,7 @@ Task<> Fleet::make_image(Env& env, Site& site, uint32_t image) {
 
 // Writes those extents to the image's disk, and takes the golden snapshot.
 Task<> Fleet::publish(Env& env, Site& site, uint32_t image, std::vector<Range> extents) {
-  const std::string name = plan_.image_name(image);
-  {
-    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
-    co_await write_image(env, drive, images_[image], extents);
-  }
-  co_await site.detach({name});
+  co_await fill(env, site, plan_.image_name(image), images_[image], std::move(extents));
   co_await site.maker()->snapshot(plan_.golden_snapshot(image));
 }
 
@@ -211,6 +224,14 @@ Task<> Fleet::clone_desktops() {
 Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
   if (count == 0) co_return {};
   const std::string stem = fmt::format("{}desk{}", plan_.prefix(), image);
+  if (plan_.options.full_copies) {
+    Site::Names blank;
+    while (blank.size() < count) {
+      blank.push_back(fmt::format("{}-{}", stem, blank.size()));
+      co_await site_.maker()->create(blank.back(), images_[image].size());
+    }
+    co_return blank;
+  }
   while (true) {
     Result<Site::Names> names =
         co_await attempt(site_.maker()->clone(plan_.golden_snapshot(image), stem, count));

@@ -47,6 +47,9 @@ class Fleet {
 
   void design_images(uint64_t size);
   Task<> adopt(Site::Names disks);
+  Task<> copy_image(Env& env, Site& site, size_t seat);
+  Task<> fill(Env& env, Site& site, std::string name, const Image& image,
+              std::vector<Range> extents);
   Task<> overwrite(Env& env, Site& site, size_t seat);
   Task<> make_image(Env& env, Site& site, uint32_t image);
   Task<> patch_image(Env& env, Site& site, uint32_t image);

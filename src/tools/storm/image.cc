@@ -11,8 +11,8 @@ constexpr size_t kPatchEvery = 10;
 
 }  // namespace
 
-Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix)
-    : seed_(seed), size_(size) {
+Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix, Texture texture)
+    : seed_(seed), size_(size), texture_(texture) {
   const uint64_t count = std::min(ceil_div(data_bytes, kExtentBytes), size / kExtentBytes);
   CHECK(count > 0);
   const uint64_t stride = round_down(size / count, kBlockBytes);

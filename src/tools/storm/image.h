@@ -15,7 +15,8 @@ class Image {
   static constexpr uint32_t kExtentBytes = kMiB;
 
   // The data is in whole extents, scattered over the disk. The rest is a hole.
-  Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix = kSyntheticMix);
+  Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix = kSyntheticMix,
+        Texture texture = Texture::kNoise);
   // The data is around what the system's recordings read in that much of their time.
   Image(uint64_t seed, uint64_t size, const System& system, Duration time);
 
@@ -46,7 +47,7 @@ class Image {
 
   uint64_t seed_;
   uint64_t size_;
-  Texture texture_ = Texture::kNoise;
+  Texture texture_;
   bool patched_ = false;
   std::vector<Range> extents_;
   std::vector<Range> boot_reads_;

@@ -80,8 +80,17 @@ void Meter::sample_devices(const std::vector<NodeCounters>& nodes) {
     NodeCounters& last = last_seen_.try_emplace(node.name, node).first->second;
     written_.log_bytes += growth(last.log_written_bytes, node.log_written_bytes);
     written_.pool_bytes += growth(last.pool_written_bytes, node.pool_written_bytes);
+    written_.kept_bytes += static_cast<int64_t>(node.pool_used_bytes - last.pool_used_bytes);
     last = node;
   }
+}
+
+Totals Meter::totals() const {
+  Totals totals{.devices = device_writes()};
+  for (const auto& [process, usage] : usage_) {
+    if (usage.role == "host") totals.sent_bytes += usage.sent_bytes;
+  }
+  return totals;
 }
 
 DeviceWrites Meter::device_writes() const {

@@ -21,6 +21,7 @@ class Meter {
 
   const std::map<std::string, Usage>& usage() const { return usage_; }
   DeviceWrites device_writes() const;
+  Totals totals() const;
 
  private:
   bool begun_ = false;

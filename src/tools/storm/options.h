@@ -27,7 +27,9 @@ struct Options {
   double seconds = 30;
   bool closed_loop = false;
   bool booted_before = false;
-  bool settle = false;  // wait for the servers to be at rest, before the storm and after it
+  bool compressible = false;  // as the recorded workload always is
+  bool full_copies = false;   // desktops are disks of their own, and not clones
+  bool settle = false;        // wait for the servers to be at rest, before the storm and after it
   std::optional<uint64_t> seed;
 
   double speed = 4;       // of the average desktop, as a multiple of its recording's

@@ -62,6 +62,8 @@ Report& Report::operator+=(const Report& shard) {
   if (shard.worst_disk.p99_ms > worst_disk.p99_ms) worst_disk = shard.worst_disk;
   timeline.resize(std::max(timeline.size(), shard.timeline.size()));
   for (size_t i = 0; i < shard.timeline.size(); ++i) timeline[i] += shard.timeline[i];
+  // Shards may share hosts, and only the first follows the devices.
+  minutes.clear();
   settle_seconds = std::max(settle_seconds, shard.settle_seconds);
   clones += shard.clones;
   clone_seconds = std::max(clone_seconds, shard.clone_seconds);
@@ -96,6 +98,7 @@ Summary::Summary(const Report& report) {
   longest_stall_ms =
       in_ms(std::max(report.tally.latencies.writes.max(), report.tally.latencies.reads.max()));
   write_amplification = ratio(devices.log_bytes + devices.pool_bytes, report.tally.written_bytes);
+  kept_per_written = ratio(devices.kept_bytes, report.tally.written_bytes);
   log_wraps = ratio(devices.log_bytes, devices.log_capacity_bytes);
 
   std::map<std::string, RoleUsage> roles = usage_by_role(report);

@@ -60,6 +60,13 @@ struct DeviceWrites {
   uint64_t log_bytes = 0;
   uint64_t pool_bytes = 0;
   uint64_t log_capacity_bytes = 0;
+  int64_t kept_bytes = 0;  // by which the pools grew
+};
+
+// From the start of the storm to the end of one of its minutes.
+struct Totals {
+  uint64_t sent_bytes = 0;  // by hosts
+  DeviceWrites devices;
 };
 
 struct Report {
@@ -82,6 +89,7 @@ struct Report {
   Latencies undisturbed;            // of the desktops that kept their connection
   WorstDisk worst_disk;
   std::vector<Latencies> timeline;
+  std::vector<Totals> minutes;
   double settle_seconds = 0;  // from the last answer until the servers were at rest, if measured
   uint64_t clones = 0;
   double clone_seconds = 0;
@@ -115,6 +123,7 @@ struct Summary {
   double longest_stall_ms = 0;
   double write_amplification = 0;  // bytes to all devices, for each byte that a desktop wrote
   double log_wraps = 0;
+  double kept_per_written = 0;  // by which the pools grew, in raw bytes
 
   // The rest is by the kernel's counts while the desktops booted. "Hosts" are the client itself,
   // for storage that has none.

@@ -26,15 +26,16 @@ MILLPOND_JSON(Tally, latencies, written_bytes, read_bytes, image_read_bytes, nev
 MILLPOND_JSON(WorstDisk, name, p99_ms, max_ms)
 MILLPOND_JSON(Usage, role, cpu_seconds, peak_memory_bytes, sent_bytes, received_bytes,
               device_read_bytes, device_written_bytes)
-MILLPOND_JSON(DeviceWrites, log_bytes, pool_bytes, log_capacity_bytes)
+MILLPOND_JSON(DeviceWrites, log_bytes, pool_bytes, log_capacity_bytes, kept_bytes)
+MILLPOND_JSON(Totals, sent_bytes, devices)
 MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, held_out, morning, patched,
               aged_bytes, images, desktops, hosts, warm_hosts, seconds, tally, needed_image_bytes,
               undisturbed, worst_disk, settle_seconds, clones, clone_seconds, devices, processes,
-              timeline)
+              minutes, timeline)
 MILLPOND_WRITES_JSON(RoleUsage, processes, cores, cpu_us_per_request, peak_memory_bytes, sent_bytes,
                      received_bytes, device_read_bytes, device_written_bytes)
 MILLPOND_WRITES_JSON(Summary, writes_per_second, reads_per_second, longest_stall_ms,
-                     write_amplification, log_wraps, fetched_bytes, fetched_share,
+                     write_amplification, log_wraps, kept_per_written, fetched_bytes, fetched_share,
                      fetched_per_needed, sent_per_written, network_per_guest_byte,
                      device_writes_per_written, device_reads_per_read)
 

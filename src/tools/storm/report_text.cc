@@ -46,6 +46,35 @@ std::string latency_table(const Report& report) {
          row("the client's own lag", tally.lag);
 }
 
+std::string minute_table(const Report& report) {
+  constexpr size_t kSeconds = 60;
+  if (report.timeline.size() < kSeconds) return {};
+  std::string text = fmt::format("\n{:<8}{:>10}{:>11}{:>11}{:>10}{:>10}{:>10}{:>11}{:>10}\n",
+                                 "Minute", "writes", "write p50", "write p99", "read p50",
+                                 "read p99", "MiB sent", "to drives", "kept");
+  Totals before;
+  for (size_t minute = 0; minute < report.timeline.size() / kSeconds; ++minute) {
+    Latencies sum;
+    for (size_t i = 0; i < kSeconds; ++i) sum += report.timeline[minute * kSeconds + i];
+    text += fmt::format("{:<8}{:>10}{:>11.2f}{:>11.2f}{:>10.2f}{:>10.2f}", minute + 1,
+                        sum.writes.count(), in_ms(sum.writes.quantile(0.5)),
+                        in_ms(sum.writes.quantile(0.99)), in_ms(sum.reads.quantile(0.5)),
+                        in_ms(sum.reads.quantile(0.99)));
+    if (minute < report.minutes.size()) {
+      const Totals& now = report.minutes[minute];
+      const auto written = [](const Totals& at) {
+        return at.devices.log_bytes + at.devices.pool_bytes;
+      };
+      text += fmt::format("{:>10}{:>11}{:>10}", (now.sent_bytes - before.sent_bytes) / kMiB,
+                          (written(now) - written(before)) / kMiB,
+                          (now.devices.kept_bytes - before.devices.kept_bytes) / int64_t{kMiB});
+      before = now;
+    }
+    text += "\n";
+  }
+  return text;
+}
+
 std::string usage_table(const Report& report) {
   std::string text = fmt::format("{:<22}{:>10}{:>10}{:>20}{:>10}\n", "Role", "processes", "cores",
                                  "CPU us a request", "memory");
@@ -83,6 +112,8 @@ std::string figures(const Report& report) {
     text += line("Write amplification", "{:.2f}, all copies: {} became {} of log and {} of pool",
                  summary.write_amplification, human_size(tally.written_bytes),
                  human_size(report.devices.log_bytes), human_size(report.devices.pool_bytes));
+    text +=
+        line("Kept in the pools", "{:.2f} raw bytes for each written", summary.kept_per_written);
     text += line("Log wraps", "{:.1f}", summary.log_wraps);
   }
   return text;
@@ -124,8 +155,9 @@ std::string verdict(const Report& report) {
 }  // namespace
 
 std::string to_text(const Report& report) {
-  return fmt::format("{}\n{}\n{}\n{}{}{}", heading(report), latency_table(report),
-                     usage_table(report), figures(report), traffic(report), verdict(report));
+  return fmt::format("{}\n{}\n{}\n{}{}{}", heading(report),
+                     latency_table(report) + minute_table(report), usage_table(report),
+                     figures(report), traffic(report), verdict(report));
 }
 
 }  // namespace millpond::bench

@@ -44,6 +44,7 @@ struct NodeCounters {
   uint64_t log_capacity_bytes = 0;
   uint64_t log_written_bytes = 0;
   uint64_t pool_written_bytes = 0;
+  uint64_t pool_used_bytes = 0;
 };
 
 // Disks are named DISK, and snapshots DISK@SNAPSHOT.

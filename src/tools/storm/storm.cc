@@ -99,6 +99,10 @@ Task<> Storm::boot() {
   co_await run_all(env_, std::move(parts));
   report_.seconds = in_seconds(env_.now() - start_.load());
   sample_processes();
+  // The last answer may come just before the last minute is over.
+  if (std::ssize(report_.minutes) < std::lround(report_.seconds) / 60) {
+    report_.minutes.push_back(meter_.totals());
+  }
   watchers_.cancel();
   watchers_.spawn(watch_devices());
   co_await errands_.join();
@@ -191,6 +195,7 @@ Task<> Storm::show_progress(Time start) {
                           second + 1, done.writes.count(), in_ms(done.writes.quantile(0.99)),
                           done.reads.count(), in_ms(done.reads.quantile(0.99))));
     sample_processes();
+    if ((second + 1) % 60 == 0) report_.minutes.push_back(meter_.totals());
   }
 }
 

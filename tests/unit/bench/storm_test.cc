@@ -217,6 +217,18 @@ TEST_F(StormTest, HonestStoragePassesAndIsLeftEmpty) {
   EXPECT_TRUE(storage.disks.empty());
 }
 
+TEST_F(StormTest, FullCopiesOfCompressibleImagesAreReportedByTheMinute) {
+  options.desktops = 2;
+  options.seconds = 120;
+  options.image_size = 8 * kMiB;
+  options.compressible = options.full_copies = true;
+  const Report report = parse_report(to_json_text(run()));
+  EXPECT_TRUE(report.right()) << to_text(report);
+  EXPECT_EQ(report.minutes.size(), 2);
+  EXPECT_THAT(to_text(report), testing::ContainsRegex("Minute.*\n1 .*\n2 "));
+  EXPECT_TRUE(storage.disks.empty());
+}
+
 TEST_F(StormTest, ImagesThatBootedBeforeAreReadOnceMoreAndNotTimed) {
   const Tally cold = run().tally;
   options.booted_before = true;
