@@ -58,12 +58,14 @@ void mark_needless_members(pb::Disk& disk) {
   }
 }
 
-// Only a clone's data stays where it was logged. Any other disk may become an image, which all
-// hosts read, and so is spread over all nodes: only the copies that happen to fall on its logs are
-// named.
+// Data stays where it was logged. But large writes to a disk that is no clone are likely to be an
+// image's, which all hosts may read before the cleaner has had time to spread it.
 pool::Origin origin_of(Batch& batch, const Tail& tail, const pb::Disk& disk) {
-  pool::Origin origin{
-      .disk = disk.id(), .records = std::move(batch.records), .stays = !disk.origin().empty()};
+  constexpr size_t kLargeWriteBlocks = 16;
+  const bool is_bulk = batch.blocks.size() >= kLargeWriteBlocks * batch.records.size();
+  pool::Origin origin{.disk = disk.id(),
+                      .records = std::move(batch.records),
+                      .stays = !disk.origin().empty() || !is_bulk};
   for (const pool::Block& block : batch.blocks) {
     if (!block.source) continue;
     note_holders(origin, block.source->record, tail, disk);

@@ -415,7 +415,8 @@ bool Collector::add_misplaced(const Census& census, std::vector<Holding>& work) 
   const bool converts_image = converts_ && std::ranges::any_of(unconverted_, [this](LayerId id) {
                                 return images_.is_of_image(id);
                               });
-  const uint64_t allowance = images_.allowance(!due.empty() || converts_image);
+  ImageLayout::Excess& excess = images_.excess(due);
+  const uint64_t allowance = images_.allowance(!due.empty() || !excess.empty() || converts_image);
   uint64_t left = std::min({allowance, surplus_.room, kMostMisplacedBytes});
   uint64_t left_for_images = surplus_.for_images.at_once;
   for (const LayerId id : due) {
@@ -437,7 +438,35 @@ bool Collector::add_misplaced(const Census& census, std::vector<Holding>& work) 
     probe(images_.is_of_image(id) ? "cleaner.image_moved_in" : "cleaner.former_image_moved_out");
     work.push_back(std::move(victims));
   }
+  add_excess(census, excess, left, work);
   return allowance > 0;
+}
+
+void Collector::add_excess(const Census& census, ImageLayout::Excess& excess, uint64_t left,
+                           std::vector<Holding>& work) {
+  for (auto& [id, groups] : excess) {
+    const Census::Layer* layer = census.find(id);
+    if (left == 0 || is_behind()) break;
+    if (layer == nullptr || !accounts_.contains(id)) continue;
+    if (std::ranges::count(work, id, &Holding::layer) > 0 || !may_order(*layer)) continue;
+    Holding victims{.layer = id};
+    const Holding all = accounts_.at(id).holding(*layer, tools_.meta.env.now());
+    bool has_more = false;
+    for (const Candidate& each : all.segments) {
+      const auto group = groups.find(each.segment.group);
+      if (group == groups.end() || group->second == 0) continue;
+      const uint64_t bytes = each.most_size() * kBlockBytes;
+      has_more = bytes > left;
+      if (has_more) break;
+      left -= bytes;
+      group->second -= std::min(group->second, each.segment.bytes());
+      victims.segments.push_back(each);
+    }
+    if (!has_more) groups.clear();
+    if (victims.segments.empty()) continue;
+    probe("cleaner.image_spread");
+    work.push_back(std::move(victims));
+  }
 }
 
 // Blocks that do not compress grow by a hundredth, which comes out of the guests' room.

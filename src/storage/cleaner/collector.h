@@ -61,6 +61,8 @@ class Collector {
   bool may_order(const Census::Layer& layer) const;
   Task<> add_surplus(const Census& census, Goal goal, std::vector<Holding>& work);
   bool add_misplaced(const Census& census, std::vector<Holding>& work);
+  void add_excess(const Census& census, ImageLayout::Excess& excess, uint64_t left,
+                  std::vector<Holding>& work);
   void add_unconverted(const Round& round, bool images_may_move, std::vector<Holding>& work);
   Task<> clean(Round& round, Holding victims);
   void rest(LayerId layer, const Error& error, Time began);

@@ -1,5 +1,7 @@
 #include "storage/cleaner/image_layout.h"
 
+#include <set>
+
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/image_groups.h"
 #include "protocol/pool/protocol.h"
@@ -13,6 +15,9 @@ constexpr double kQuietLogRate = 2 * kMiB;
 constexpr Duration kLongestWaitForQuiet = 15min;
 constexpr uint64_t kBusyMoveBytes = 16 * kMiB;
 constexpr Duration kBusyMoveInterval = 2s;
+
+// Less than this is no burden to any node.
+constexpr uint64_t kLeastExcessBytes = 8 * kMiB;
 
 uint32_t readable_copies(const cluster::Directory& directory, const pb::Group& group) {
   return std::ranges::count_if(group.nodes(), [&](NodeId id) {
@@ -82,6 +87,43 @@ std::vector<LayerId> ImageLayout::due(const RoomForImages& room) const {
     layers.push_back(layer);
   }
   return layers;
+}
+
+std::map<GroupId, uint64_t> ImageLayout::excess_of(const Tally& tally) const {
+  std::map<std::set<NodeId>, std::map<GroupId, uint64_t>> by_nodes;
+  uint64_t total = 0;
+  for (const auto& [group, bytes] : tally.bytes) {
+    total += bytes;
+    const pb::GroupView* listed = directory_.group(group);
+    if (listed == nullptr || listed->group().for_images()) continue;
+    const auto& nodes = listed->group().nodes();
+    by_nodes[{nodes.begin(), nodes.end()}][group] = bytes;
+  }
+  std::map<GroupId, uint64_t> excess;
+  for (const auto& [nodes, groups] : by_nodes) {
+    uint64_t held = 0;
+    for (const auto& [group, bytes] : groups) held += bytes;
+    // All of it moves, since those nodes get their share of what does.
+    const uint64_t share = total * nodes.size() / std::max(directory_.view().nodes_size(), 1);
+    if (held > share + kLeastExcessBytes) excess.insert(groups.begin(), groups.end());
+  }
+  return excess;
+}
+
+ImageLayout::Excess& ImageLayout::excess(const std::vector<LayerId>& due) {
+  for (const auto& [layer, tally] : tallies_) {
+    const bool is_ready = tally.is_mine && tally.unlisted == 0 && is_of_image(layer);
+    if (is_ready && std::ranges::count(due, layer) == 0 && weighed_.insert(layer).second) {
+      excess_[layer] = excess_of(tally);
+    }
+  }
+  erase_if(weighed_, [&](LayerId layer) {
+    return !is_of_image(layer) || std::ranges::count(due, layer) > 0;
+  });
+  std::erase_if(excess_, [this](const auto& entry) {
+    return entry.second.empty() || !weighed_.contains(entry.first);
+  });
+  return excess_;
 }
 
 void ImageLayout::watch_guests() {

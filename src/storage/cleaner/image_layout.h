@@ -40,6 +40,11 @@ class ImageLayout {
 
   // This manager's layers that have segments to move, and room for them all.
   std::vector<LayerId> due(const RoomForImages& room) const;
+  // Of this manager's other layers of images, the bytes that should leave each group so that no
+  // set of nodes has far more than its share. The caller takes off what it moves. A layer is
+  // weighed once, so this ends wherever its segments land.
+  using Excess = std::map<LayerId, std::map<GroupId, uint64_t>>;
+  Excess& excess(const std::vector<LayerId>& due);
   // How many bytes may move now. To be asked in every round.
   uint64_t allowance(bool any_is_due);
   bool is_misplaced(LayerId layer, GroupId group) const;
@@ -56,6 +61,7 @@ class ImageLayout {
     bool is_mine = false;
   };
 
+  std::map<GroupId, uint64_t> excess_of(const Tally& tally) const;
   void watch_guests();
 
   Env& env_;
@@ -65,6 +71,8 @@ class ImageLayout {
   std::map<LayerId, std::vector<LayerId>> chains_;
   LayerSet layers_;  // of those
   std::map<LayerId, Tally> tallies_;
+  LayerSet weighed_;
+  Excess excess_;
   uint64_t logged_bytes_ = 0;
   Time watched_at_ = env_.now();
   Time quiet_since_ = env_.now();

@@ -32,6 +32,7 @@ class ClonePool {
     int drives = 1;
     int racks = 0;
     uint64_t image_bytes = 0;
+    uint64_t log_bytes = 8 * kMiB;
   };
   static constexpr uint64_t kImageStart = kGiB / 2 / kPieceBytes;
 
@@ -137,7 +138,7 @@ class ClonePool {
     made.racks = shape.racks;
     made.hosts = shape.hosts;
     made.managers = 1;
-    made.log_bytes = 8 * kMiB;
+    made.log_bytes = shape.log_bytes;
     made.pool_bytes = shape.pool_bytes;
     made.cache_bytes = kMiB;
     made.host_bytes = 16 * kMiB;
