@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kDriveWaitsKept = 40;
 constexpr Duration kLeastLinkQueue = 10ms;
+constexpr Duration kFullRemembered = 5s;
 constexpr Duration kPollLasts = 500ms;
 
 }  // namespace
@@ -22,7 +23,9 @@ void Bottleneck::end_drive_wait(Time now) {
 void Bottleneck::note_host_queue(Time now, Duration queued) {
   const Duration for_drive =
       std::max(std::ranges::max(drive_waits_), now - std::min(now, waiting_since_));
-  link_votes_ += queued > std::max(kLeastLinkQueue, 2 * for_drive) ? 1 : -1;
+  // A full log refuses records, and to their host that looks like a queue.
+  const bool was_full = now < reading_.credits_short_at + kFullRemembered;
+  link_votes_ += !was_full && queued > std::max(kLeastLinkQueue, 2 * for_drive) ? 1 : -1;
   poll_began_ = std::min(poll_began_, now);
   if (now < poll_began_ + kPollLasts) return;
   if (std::exchange(link_votes_, 0) > 0) reading_.links_short_at = now;

@@ -23,6 +23,7 @@ constexpr double kSecondsUnderWay = 0.3;
 constexpr double kTrialSeconds = 0.6;
 constexpr double kPartOwed = 0.75;  // of the speed; the rest makes up for delays
 // Each change of mind costs guests a slow second or two, so it is seldom.
+constexpr Duration kOverloadRemembered = 5s;
 constexpr Duration kDriveSparedFor = 2min;
 constexpr Duration kLinksSparedFor = 10min;
 // As multiples of the speed at which the log fills.
@@ -74,7 +75,7 @@ SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender:
   const bool needs_room =
       log.needs_room || static_cast<double>(log.slack_bytes) < filling * kTrialSeconds;
   // Guests wait for credits when the pools have no time even for destage.
-  const bool is_overloaded = now < log.waits.credits_short_at + kWaitingRemembered;
+  const bool is_overloaded = now < log.waits.credits_short_at + kOverloadRemembered;
   const bool may_press =
       (now >= spared_until_ && !is_overloaded) || now < log.waits.links_short_at + kLinksSparedFor;
   // Once begun it goes on through the storm, since it is gentlest when it is steady.
