@@ -51,7 +51,7 @@ The design said: when the drive has time to spare, or the log is filling. The se
 among those of 1,800 others, so settling is random reads of about 5 KB, and then the same write that a destage by value
 makes. A full log that settles does more work than one that never lent. So a log that is filling stops lending, hosts
 send values, and the cluster does what it did before. Settling waits until the log takes under 4 MiB/s, or the segment is
-15 minutes old. This was decided by that arithmetic; settling under pressure was not built.
+15 minutes old. This was decided by that arithmetic; settling under pressure was [built later](settling-under-pressure.md).
 
 Reading the log in order would not help. The oldest 64 MiB of segments cover a few percent of a stretch of gigabytes.
 

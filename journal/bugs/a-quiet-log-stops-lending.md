@@ -1,6 +1,6 @@
 # A quiet log stops lending, and its link overflows
 
-**Open.**
+**Fixed** by [settling under pressure](../settling-under-pressure.md): a quiet log that is five eighths full does not wait for 3 s.
 
 **Found by** running the drill `narrow-nodes-killed` on 40 seeds. On four a log refused to lend. On one of those, light disks' writes had a p99 of 1.4 s, against 0.5.
 
@@ -17,4 +17,4 @@ inherited a dead node's host can reach two thirds meanwhile. Its hosts then send
 
 I took them out. Settling sooner would have to know that the pool has time to spare.
 
-**Test.** `ScatteredInALargerLog.AQuietLogSettlesInTimeToGoOnLending` is expected to fail.
+**Test.** `ScatteredInALargerLog.AQuietLogSettlesInTimeToGoOnLending`.

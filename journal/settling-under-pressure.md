@@ -1,0 +1,48 @@
+# Settling under pressure
+
+## The problem
+
+A log that was two thirds full refused references, so hosts sent 4.0 bytes for each one written. [The first design](destage-by-reference.md#when-to-settle)
+chose that by counting the drive's work. At the site it was links that ran out.
+
+## Both ways, on capped links and drives
+
+In the simulator, one seed each, before blocks were packed: 48 disks write 4 KiB for 40 s to three logs of 128 MiB. Caps are multiples of what guests ask of a
+log. A log and its pool share one queue, in which a request costs 4 KiB more unless stated. Cells are writes served, bytes sent for each written, and p50 / p99 in ms.
+
+| Link, drive | Never settle | Always settle | Choose (first version) |
+|---|---|---|---|
+| Both ample | 100%, 3.8, 0.7 / 1.2 | 100%, 2.1, 0.7 / 1.2 | 100%, 2.1, 0.7 / 1.2 |
+| 1.4, ample | **71%**, 3.8, 4,100 / 12,000 | 100%, 2.3, 2.2 / 410 | 100%, 2.3, 2.2 / 410 |
+| Ample, 10 | 100%, 3.9, 1.0 / 5.8 | 100%, 2.1, 1.9 / 11 | 100%, 3.4, 1.0 / 8.9 |
+| Ample, 5 | 100%, 4.0, 1.7 / 22 | 100%, 2.7, **13** / 43 | 100%, 4.0, 3.2 / 27 |
+| Ample, 16 with 32 KiB a request | 99%, 3.8, 1.2 / 5.9 | 100%, 2.6, **8.4** / 20 | 100%, 3.9, 1.2 / 11 |
+| Ample, 2 with free requests | 91%, 3.8 | **80%**, 3.0 | 86%, 3.7 |
+| 1.4, 5 | **75%**, 3.5, 4,200 / 12,000 | 100%, 2.3, 70 / 3,000 | 100%, 2.3, 33 / 2,400 |
+
+Neither wins everywhere, so the node measures. It times its log's queue, and hosts say in their renewals how long they queue in all. The rest is the links'.
+The trial costs a slow drive a second or two, which shows in the last column. The `wrap` drills keep four of these rows.
+
+## What went wrong on the way
+
+| Version | Result | Cure |
+|---|---|---|
+| Pinned chunks left out of the log's room, as before | Nearly all are pinned while lending, so guests were held back for 0.3 s at a time | They count as room while settling keeps up |
+| Paced by the bytes of records | Padding made the log fill 1.7 times as fast: 2.46 sent | Paced by chunks opened |
+| Lend to seven eighths at once, and give up when that is reached | With a slow pool the log was left an eighth of itself. `killed` stalled for 3 s | The speed must be proved first, and arrears end it early |
+| The pool's smoothing left alone | 3.9 sent on real processes, with a p99 of 1 s. By reading, it held settling to the log's own speed | The settler states its speed. With the cure above, 2.2 |
+| Any queue that is not the drive's is a link's | `crowd` swung by 200%. Inferred: a full log's refusals look like a queue | Not believed within 5 s of a wait for credits |
+
+Logs under 32 MiB are never pressed. On one of 16 MiB, a host that was cut off from the managers filled it in under the 5 s after which it must yield, and
+no pins were left to give the others room. A larger log that one host can fill in 5 s has the same weakness, whenever it has no pins.
+
+## Not built
+
+**Reading in the log's order, or from memory.** Settling made about 64,000 reads for 80,000 blocks, and read 1.4 bytes for each. A real log's segments each span half a minute
+of it, some gigabytes, so a batch that fits in memory covers a percent or two of its span. Either would help only a benchmark's small logs.
+
+## Disks that are not clones
+
+Their small writes now stay on their logs' nodes too: 2.2 sent against 3.4, with 180 full copies on six nodes. Three things spread them later. Hosts leave a
+node that is 5% fuller than the rest, repair moves groups, and the cleaner writes an image again. Batches whose writes average 64 KiB or more are still spread at once,
+since an image is often booted before the cleaner has had a quiet time. So those are still sent twice, unless they go straight to the pool.
