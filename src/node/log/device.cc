@@ -130,7 +130,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
     superblock = new_superblock(env, size, node);
   }
   check_usable(superblock, path, size, node);
-  // Version 2 is the same without pointers, and 1 without packed records too. Their programs would
+  // Version 2 is the same without pointers, and 1 without LZ4 records too. Their programs would
   // misread those.
   superblock.version = std::max(superblock.version, Superblock::kVersionWithoutPieces);
   superblock.own_checksum = superblock.expected_checksum();

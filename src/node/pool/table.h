@@ -24,7 +24,7 @@ struct Place {
   // Of the log. Its first holds no data, and so stands for "among the segment's own blocks", or for
   // a second piece that there is not.
   uint32_t sector = 0;
-  // Unless this is zero, a packed record starts at that sector, and the piece is within its data.
+  // Unless this is zero, an LZ4 record starts at that sector, and the piece is within its data.
   uint16_t packed_sectors : 10 = 0;
   // Of the block, which the piece does not cover.
   uint16_t sectors_before : 3 = 0;

@@ -21,7 +21,7 @@ uint64_t fill_limit(uint64_t capacity_bytes, Purpose purpose);
 // reserve, and one that writes only pages of the map (kPage) a little more.
 uint64_t overfill_limit(uint64_t capacity_bytes, Purpose purpose);
 uint64_t repair_limit(uint64_t capacity_bytes, uint64_t owed_bytes);
-// What a node's log may yet add to the pool. Packed records take more there than in the log.
+// What a node's log may yet add to the pool. Some records take more there than in the log.
 inline uint64_t owed_by(const pb::NodeView& node) {
   return std::max(node.log_used_bytes(), node.log_debt_bytes());
 }
