@@ -52,7 +52,8 @@ the loser's copies would have to be replaced. Committing the digest first decide
 replaces one. A second commit says that the nodes have it.
 
 Before the first commit a manager asks the nodes, since restored metadata may be older than the keystore. Otherwise a wrong master key
-would be taken for the cluster's, and give other keys under the same names.
+would be taken for the cluster's, and give other keys under the same names. At first a node counted as absent once one call to it had failed. A simulated
+power cut then had two blank nodes answer before the only holder was listening, so every node now has 3 s.
 
 ## Found on the way
 

@@ -23,7 +23,7 @@ void KeystoreCopies::offer(const std::string& keystore) {
     if (node.level() < cluster::kRacksLevel) continue;
     copies_.insert(earlier.extract(node.boot()));
     std::shared_ptr<Copy>& copy = copies_[node.boot()];
-    if (!copy) copy = std::make_shared<Copy>();
+    if (!copy) copy = std::make_shared<Copy>(Copy{.listed = now});
     if (copy->keystore && !copy->keystore->empty()) continue;
     if (copy->is_awaited || now < copy->next_try) continue;
     if (keystore.empty() && now < copy->answered + kAskInterval) continue;
@@ -73,7 +73,7 @@ std::optional<std::string> KeystoreCopies::commonest() const {
   if (!are_enough([](const std::string& /*held*/) { return true; })) return std::nullopt;
   std::map<std::string, int> votes{{"", 0}};
   for (const auto& [boot, copy] : copies_) {
-    if (!copy->keystore && copy->is_awaited && copy->backoff.is_fresh()) return std::nullopt;
+    if (!copy->keystore && network_.env().now() < copy->listed + kReconnection) return std::nullopt;
     if (copy->keystore && !copy->keystore->empty()) ++votes[*copy->keystore];
   }
   return std::ranges::max_element(votes, {}, [](const auto& each) { return each.second; })->first;

@@ -27,7 +27,8 @@ class KeystoreCopies {
   // empty, they are only asked what they have.
   void offer(const std::string& keystore);
 
-  // The one that most nodes have, or an empty one. Nothing until enough nodes have said.
+  // The one that most nodes have, or an empty one. Nothing until enough nodes have said, and the
+  // others have had some seconds to.
   std::optional<std::string> commonest() const;
   // Empty if no node is known to have it.
   std::string find(const pb::KeystoreRecord& record) const;
@@ -37,6 +38,7 @@ class KeystoreCopies {
 
  private:
   struct Copy {
+    Time listed;
     std::optional<std::string> keystore;  // once the node has answered
     bool is_awaited = false;
     Backoff backoff{50ms, 1s};

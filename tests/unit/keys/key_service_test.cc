@@ -259,7 +259,8 @@ TEST_P(KeyServiceTest, OneNodeAndTheMasterKeyGiveTheKeysOfOtherTenants) {
   ASSERT_TRUE(call(nodes[2]->drives[0].pool_address, kOfferKeystore, wider));
   cut_power();
   give_managers(master);
-  start(cluster.members());
+  start({managers[0], managers[1], managers[2], nodes[0], nodes[1]}, 1500ms);
+  start({nodes[2]});
   EXPECT_EQ(ask(0, 7)->secret(), derive_key(Secret{7}, stored({.owner = 5})).secret());
   EXPECT_THAT(ask(0, 8)->refusal(), HasSubstr("no key for that tenant"));
 }
