@@ -91,6 +91,22 @@ The p99 was 7 to 8 ms against the floor's 0.9, with half of the ten cores idle. 
 I take it that Linux stops searching for an idle core when the cores that share a cache are busy as a whole, as the other 22 were. Time slices of 0.2 ms
 for all servers made it worse: 11.4 and 10.1 ms, with 7.9 between them. So no p99 from this machine says anything of a quiet one.
 
+## Where it ended
+
+0.7.0 against the build of 8e75aafb's changes, whose hosts pack, on one loop. One run each, of 1 GiB.
+
+| | 0.7.0 | With packing | A bare file |
+|---|---|---|---|
+| On disk: one write at a time, median µs | 498 | 301 | 151 |
+| On disk: sequential writes, MiB/s | 511 | 554 | 1,388, so 694 for two copies |
+| On disk: sequential reads | 2,120 | 1,321 | 1,573 |
+| On disk: import; export | 632; 580 | 595; 699 | |
+| In memory: 4 KiB writes at depth 128 | 60,500 | 42,100 | |
+| The host's µs for each | 21.6 | 30.5 | |
+
+Two storms of 240 desktops side by side cost hosts 45.5 and 53.8 µs a request, and nodes 38.7 and 40.1. The cipher has 8% of the hosts' time. So packing costs small
+requests more than all of the above gains them.
+
 ## Not built
 
 - **A segment under one sync.** It would save about one of a straight write's three waits for the device. It changes what a start must verify.
