@@ -6,6 +6,7 @@ endif()
 project(millpond VERSION 0.8.0 LANGUAGES CXX)
 
 option(MILLPOND_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
+option(MILLPOND_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
 
 set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -23,6 +24,11 @@ add_link_options(-fuse-ld=lld-19)
 if(MILLPOND_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
+elseif(MILLPOND_SANITIZE_THREADS)
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
+endif()
+if(MILLPOND_SANITIZE OR MILLPOND_SANITIZE_THREADS)
   # Most of a file's cost is its headers, so this build and clang-tidy take files eight at a time.
   # The files of a folder must therefore not share a name, even in unnamed namespaces.
   set(CMAKE_UNITY_BUILD ON)

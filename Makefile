@@ -9,7 +9,7 @@ PYTEST := /usr/bin/python3 -m pytest -q --durations 30 --durations-min 5
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
 
 .PHONY: all run test sanitize lint format package guest clean everything releases
-.PHONY: test-unit test-cluster test-promises sanitized-programs
+.PHONY: test-unit test-cluster test-promises sanitized-programs races racing-host
 .NOTPARALLEL:
 
 all: build/build.ninja ## the program, at build/millpond, and its manual
@@ -41,6 +41,10 @@ sanitize: sanitized-programs ## unit tests and the simulator under ASan and UBSa
 	@scripts/install-packages run sanitize
 	$(CTEST) --test-dir build-asan
 
+races: racing-host all ## a host with several loops under ThreadSanitizer
+	@scripts/install-packages run sanitize test
+	$(PYTEST) tests/races
+
 lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck and the tree's structure
 	@scripts/install-packages lint
 	ninja -C build-asan -j $(JOBS) protos
@@ -59,13 +63,16 @@ guest: all ## boot real Debian guests from clones
 	tests/guest/run
 
 clean:
-	rm -rf build build-asan
+	rm -rf build build-asan build-tsan
 
 everything: build/build.ninja
 	ninja -C build -j $(JOBS)
 
 sanitized-programs: build-asan/build.ninja
 	ninja -C build-asan -j $(JOBS)
+
+racing-host: build-tsan/build.ninja
+	ninja -C build-tsan -j $(JOBS) restless_host
 
 releases: build/build.ninja
 	scripts/build-release -j $(JOBS)
@@ -77,3 +84,7 @@ build/build.ninja: scripts/install-packages
 build-asan/build.ninja: scripts/install-packages
 	@scripts/install-packages build
 	cmake -G Ninja -B build-asan -DMILLPOND_SANITIZE=ON
+
+build-tsan/build.ninja: scripts/install-packages
+	@scripts/install-packages build
+	cmake -G Ninja -B build-tsan -DMILLPOND_SANITIZE_THREADS=ON

@@ -83,6 +83,30 @@ TEST_P(SeveralLoops, ADiskMovesUnderItsClientInOneTerm) {
   for (uint64_t block = 0; block < 1000; ++block) ASSERT_EQ(reader->read(block), 1 + block % 200);
 }
 
+TEST_P(SeveralLoops, TheMarksOfEveryLoopReachTheMetadata) {
+  client->write(5, 7);
+  ASSERT_TRUE(moves_to(1));
+  EXPECT_EQ(client->read(5), 7);
+  world.run_for(1s);
+  client->write(6, 8);
+  world.run_for(1s);
+  EXPECT_EQ(cluster.store().records(meta::marks()).at(0).marks(0).acknowledged(),
+            record().destaged() + 1);
+}
+
+TEST_P(SeveralLoops, AMigrationsSourceStaysRefusedWhenItsDiskComesBackAndMoves) {
+  const auto destination = open(1, name_of_next(1), newcomer());
+  destination->write(0, 3);
+  destination->say_goodbye();
+  attach(0);
+  wanted = 1;
+  world.run_for(1s);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+  client->say_goodbye();
+  ASSERT_TRUE(moves_to(2));
+  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
+}
+
 TEST_P(SeveralLoops, AStreamNamesNoSegmentTwice) {
   for (int round = 0; round < 8; ++round) {
     world.run_for(700ms);

@@ -1,0 +1,3 @@
+add_executable(restless_host restless_host.cc)
+set_target_properties(restless_host PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_link_libraries(restless_host PRIVATE host_role runtime_tls)
