@@ -46,3 +46,9 @@ of it, some gigabytes, so a batch that fits in memory covers a percent or two of
 Their small writes now stay on their logs' nodes too: 2.2 sent against 3.4, with 180 full copies on six nodes. Three things spread them later. Hosts leave a
 node that is 5% fuller than the rest, repair moves groups, and the cleaner writes an image again. Batches whose writes average 64 KiB or more are still spread at once,
 since an image is often booted before the cleaner has had a quiet time. So those are still sent twice, unless they go straight to the pool.
+
+## Latency with logs that wrap
+
+With 300 desktops for 10 s, in memory, on ten cores of a shared machine, the p99 of writes was 5.1 ms with logs that wrap and 7.5 with logs that hold the storm. A second pair,
+on a less optimised build, gave 2.9 and 4.0. Hosts sent 2.2 and 2.3, against 2.1. Wrapping should not be the quicker, and the lag of the client moved likewise, so this shows only that there is no cliff.
+Nodes used 59 to 60 µs a request, against 52 to 54. The slow moments were not profiled.
