@@ -49,3 +49,8 @@ A pool with such a queue is now not named while it writes at least 40% as fast a
 a model's worst second rose past its limit, to 26%. It was not kept.
 
 `narrow-uplinks` met all its targets on 100 seeds, with 95.5% of the link against 95%.
+
+### With packed blocks
+
+Those seeds ran before pools stored packed blocks. The drill now has slower pools, and its first rush cuts the share to nothing for 1 to 4 s. Light disks' p99 was 77 to 3,185 ms on four seeds of four.
+With the second rate, at seven tenths, it was 1.1 to 3.8 ms on six of six. That model test then fails on 1 seed of 24, as it does without the rate, but the one is the seed that it runs.
