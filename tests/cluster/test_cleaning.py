@@ -219,12 +219,12 @@ def test_a_full_pool_is_cleaned_and_takes_writes_again(
     disk = Disk.filled(cluster, "a", 48 * MIB)
     cluster.create("hog", "1G")
     hog = cluster.open("hog")
-    written = 0
+    data, written = random.Random(1).randbytes(MIB), 0
 
     def write_more() -> bool:
         nonlocal written
         try:
-            hog.pwrite(b"\1" * MIB, written)
+            hog.pwrite(data, written)
         except nbd.Error as error:
             assert error.errnum == errno.ENOSPC
             return False
@@ -239,7 +239,7 @@ def test_a_full_pool_is_cleaned_and_takes_writes_again(
     full = written
     wait_until(lambda: write_more() and written >= full + 16 * MIB, "room for more writes")
     disk.verify()
-    assert_same(hog.pread(MIB, written - MIB), b"\1" * MIB)
+    assert_same(hog.pread(MIB, written - MIB), data)
 
 
 def test_a_returning_node_loses_what_was_deleted_meanwhile(cluster: Cluster) -> None:

@@ -1,6 +1,7 @@
 """Metrics and alerts through a real Prometheus, `millpond top`, and quiet logs."""
 
 import json
+import os
 import re
 import socket
 import subprocess
@@ -72,7 +73,7 @@ def test_metrics_alone_tell_of_a_failure_and_its_repair(
     cluster, prometheus = watched
     for index in range(16):
         cluster.create(f"d{index}")
-        cluster.write(f"d{index}", 0, b"x" * (4 * MIB))
+        cluster.write(f"d{index}", 0, os.urandom(4 * MIB))
         cluster.cli("disk", "detach", f"d{index}")
     prometheus.wait_for(f"sum(up) == {len(prometheus.targets)}")
     prometheus.wait_for(f"sum(millpond_write_bytes_total) == {64 * MIB}")

@@ -89,11 +89,14 @@ class AbsentPatches : public Site {
     detach_clone();
     world.run_for(1min);
     const Bytes patch = as_stored(0, Bytes::copy(std::string(1024, 7)), "c");
+    int copies = 0;
     for (sim::Member* node : nodes()) {
       const size_t at = node->pool().peek(0, 16 * kMiB).text().find(patch.text());
       if (at != std::string::npos) node->pool().flip_bit(at);
+      copies += at != std::string::npos ? 1 : 0;
       restart(*node);
     }
+    ASSERT_GT(copies, 0);
     reopen();
   }
 

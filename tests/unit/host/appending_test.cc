@@ -22,10 +22,11 @@ TEST_P(Appending, AWriteWaitsForItsSecondCopy) {
 TEST_P(Appending, AWriteWaitsForTheOneBeforeIt) {
   // A long write that must wait for the log's next chunk is passed by a short one that fits.
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
-  for (uint8_t value = 1; value <= 4; ++value) {
+  // Where a chunk ends depends on the format, so it tries many lengths.
+  for (uint8_t value = 1; value <= 24; ++value) {
     client->send_write(0, value);
     world.run_for(1ms);
-    const Client::Ticket earlier = client->send_write(2, value, 50);
+    const Client::Ticket earlier = client->send_write(2, value, 40 + value);
     world.run_for(2ms);  // for it to be packed, and numbered
     client->write(1, value);
     EXPECT_EQ(client->read(1), value);

@@ -1,4 +1,5 @@
 // What a host does with the buffers that it has received: which it keeps, and when it checks them.
+#include "protocol/log/record.h"
 #include "protocol/packing/piece.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
@@ -93,6 +94,29 @@ TEST_P(HostBuffers, ABitThatFlipsDuringADestageIsNeitherServedNorStored) {
   EXPECT_TRUE(open(1, "d@t")->read_bytes(5) == right);
 }
 
+// A reply is sent straight from the cache's memory.
+TEST_P(HostBuffers, ABitThatFlipsInTheCacheIsNeitherServedNorStored) {
+  client->write(5, 1);
+  const Bytes right = kept.back();
+  snapshot("d@s");
+  world.run_for(1s);
+  Bytes cached;
+  host(0).on_sent = [&](const Bytes& bytes) {
+    if (bytes.size() == kBlockBytes) cached = bytes;
+  };
+  const ProbeCount spoiled("pool.cached_block_spoiled");
+  for (int flips = 0; flips < 3; ++flips) {
+    ASSERT_TRUE(client->read_bytes(5) == right);
+    flip_bit(cached);
+  }
+  host(0).on_sent = nullptr;
+
+  client->write_bytes(5 * kBlockBytes, right.slice(0, kSectorBytes));
+  snapshot("d@t");
+  EXPECT_TRUE(open(1, "d@t")->read_bytes(5) == right);
+  EXPECT_GE(spoiled(), 2);
+}
+
 TEST_P(HostBuffers, ABitThatFlipsWhileAReadWaitsForThePoolIsNotServed) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
   snapshot("d@s");
@@ -127,7 +151,11 @@ TEST_P(HostBuffers, ABitThatFlipsBeforeTheSecondCopyClosesOnlyItsOwnDisk) {
 }
 
 TEST_P(HostBuffers, AReplyThatIsNotTakenDoesNotKeepTheWriteThatItCameFrom) {
+  host(0).on_sent = [this](const Bytes& bytes) {
+    if (packed.empty() && bytes.size() >= log::kMaxRecordBytes) packed = bytes;
+  };
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
+  ASSERT_TRUE(packed.is_shared()) << "the tail keeps it";
   const Bytes buffer = kept.back();
   kept.clear();
   client->send_read(512, 2 * wires.window);
@@ -136,6 +164,7 @@ TEST_P(HostBuffers, AReplyThatIsNotTakenDoesNotKeepTheWriteThatItCameFrom) {
   ASSERT_TRUE(eventually([&] { return record().destaged() > 0; }, 3min));
   world.run_for(1s);
   EXPECT_FALSE(buffer.is_shared());
+  EXPECT_FALSE(packed.is_shared());
   stage.process.resume();
   EXPECT_TRUE(client->succeeds(read));
 }

@@ -35,10 +35,13 @@ class UnreadableBases : public Site {
   }
   // In every copy of the block.
   void toggle_damage() {
+    int copies = 0;
     for (sim::Member* node : nodes()) {
       const size_t at = node->pool().peek(0, 16 * kMiB).text().find(stored.text().substr(0, 64));
       if (at != std::string::npos) node->pool().flip_bit(at + 99);
+      copies += at != std::string::npos ? 1 : 0;
     }
+    ASSERT_GE(copies, 2);
   }
   // Whether it is all destaged within a few minutes.
   bool destages() {
