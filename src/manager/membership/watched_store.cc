@@ -244,6 +244,8 @@ Task<> WatchedStore::record_start(Found found) {
   if (found.cluster.revision == 0) {
     cluster.set_id(meta::new_id(env_));
     cluster.set_copies(copies_);
+    // A new cluster has no older programs to wait for: it encrypts from its first write.
+    cluster.mutable_keystore();
   }
   if (found.cluster.revision == 0 || leapt) {
     cluster.set_deletion_stopped(leapt);

@@ -146,6 +146,18 @@ TEST_P(KeyServiceTest, OneManagerGivesKeysAtOnceWithNoNodeAndKeepsTheLevel) {
   EXPECT_GE(call(address_of(1), cluster::kPulse, pulse)->view().level(), cluster::kRacksLevel);
 }
 
+TEST_P(KeyServiceTest, ANewClusterEncryptsThoughAManagerHasNeverRun) {
+  managers[2]->process.kill();
+  world.run_for(5s);
+  pb::Pulse pulse;
+  pulse.set_want_view(true);
+  for (const size_t manager : {0, 1}) {
+    EXPECT_GE(call(address_of(manager), cluster::kPulse, pulse)->view().level(),
+              cluster::kRacksLevel);
+  }
+  EXPECT_EQ(holders(), 4);
+}
+
 TEST_P(KeyServiceTest, NodesThatAreWipedOrAddedGetIt) {
   world.run_for(5s);
   cut_power();

@@ -77,6 +77,13 @@ class OldReleases : public testing::Test {
     world.run_for(1s);
     return reply ? "" : reply.error().what();
   }
+  void start_manager_of_an_older_cluster() {
+    start_manager();
+    pb::Cluster record = store.records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).front();
+    record.clear_keystore();
+    ASSERT_EQ(put(meta::cluster_key(), record), "");
+    world.run_for(15s);
+  }
   std::string register_host(const std::string& name, SessionId session, uint32_t level) {
     pb::Host host;
     host.set_name(name);
@@ -126,7 +133,7 @@ class OldReleases : public testing::Test {
 
 TEST_F(OldReleases, OfALowLevelCannotRegister) {
   managers.emplace_back("absent:1");  // which keeps the cluster's level down
-  start_manager();
+  start_manager_of_an_older_cluster();
   EXPECT_EQ(register_host("kept", 1, cluster::kOldestLevel), "");
   EXPECT_THAT(register_host("h", 2, cluster::kOldestLevel - 1), HasSubstr(kStep));
   EXPECT_THAT(register_node("n", 0), HasSubstr(kStep));
@@ -135,7 +142,7 @@ TEST_F(OldReleases, OfALowLevelCannotRegister) {
 
 TEST_F(OldReleases, KeepTheLevelDownWhileAHostIsOnRecord) {
   managers.emplace_back("m1:1");
-  start_manager();
+  start_manager_of_an_older_cluster();
   ASSERT_EQ(register_host("h", 1, cluster::kOldestLevel), "");
   world.process("m1").spawn(run_manager("m1"));
   world.run_for(15s);
@@ -154,7 +161,7 @@ TEST_F(OldReleases, CannotLowerTheLevelOfAnUpgradedCluster) {
 
 TEST_F(OldReleases, AreToldFromTheLastOneThoughTheyStateItsLevel) {
   managers.emplace_back("absent:1");  // which keeps the cluster's level down
-  start_manager();
+  start_manager_of_an_older_cluster();
   start_server("old", control::kRefresh.id, kAs050);
   start_server("recent", control::kRefresh.id, kAs060);
   start_server("node", log::kRenew.id, kAs050);
