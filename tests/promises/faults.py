@@ -23,7 +23,7 @@ from .dev import DevPond
 from .hog import Hog
 from .network import Network
 from .record import AWAY, DONE, DRAINED, HOG, IMPORTING, SLOW, STORMS, UPGRADE, Fault
-from .sightings import note_caches, note_state
+from .sightings import note_caches, note_packed_caches, note_state
 from .site import Site
 
 Harm = contextlib.AbstractContextManager[None]
@@ -67,6 +67,7 @@ class Faults:
                 kind = deck.pop()
                 if not (self._pond.outdated and kind in AFTER_UPGRADES):
                     getattr(self, f"_{kind}")()
+                note_packed_caches(self._pond)
                 self._upgrade(self._rng.randint(0, 3) if self._pond.outdated else 0)
                 time.sleep(self._rng.uniform(0.5, 3))
             self._upgrade(len(self._pond.outdated))

@@ -27,7 +27,7 @@ from .link import can_vanish
 from .network import Network
 from .pond import Pond
 from .record import CALM, DONE, HOG, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
-from .sightings import CACHE_BYTES, is_settled, note_caches, note_logs
+from .sightings import CACHE_BYTES, is_settled, note_caches, note_logs, note_packed_caches
 from .site import Site
 from .sleeper import Sleeper
 from .storm import BOOT, BYTES_A_DESKTOP, Storms
@@ -90,6 +90,7 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
         pond.demand_alive(pond.names())
         note_caches(pond, pond.names())
         pond.down()
+        note_packed_caches(pond)
         note_logs(pond)
 
 

@@ -4,6 +4,7 @@ import contextlib
 import re
 import urllib.request
 
+from .cache_file import master_key, packed_sectors
 from .dev import DevPond
 from .record import Cached, Sighting
 from .stamp import stamps_in
@@ -33,11 +34,16 @@ def note_caches(pond: DevPond, names: list[str]) -> None:
     """Of hosts that are about to stop, and to forget what they have read."""
     hosts = [name for name in names if name.startswith("host")]
     for host in hosts:
-        if (path := pond.files(host) / "cache").exists():
-            with path.open("rb") as file:
-                pond.recorder.add(Cached(host, stamps_in(file.read(CACHE_BYTES))))
+        pond.recorder.add(Cached(host, stamps_in(_cache_file(pond, host))))
     read = sum(_metric(pond, "host", host, FILE_READS) for host in hosts)
     pond.recorder.add(Sighting("bytes that guests read from hosts' cache files", read))
+
+
+def note_packed_caches(pond: DevPond) -> None:
+    """What hosts' cache files hold encrypted. It takes too long to be a part of a timed fault."""
+    key = master_key(pond.folder)
+    for host in pond.names("host"):
+        pond.recorder.add(Cached(host, stamps_in(packed_sectors(key, _cache_file(pond, host)))))
 
 
 def is_settled(pond: DevPond) -> bool:
@@ -53,6 +59,12 @@ def note_logs(pond: DevPond) -> None:
         with path.open("rb") as file:
             pointers = len(POINTER.findall(file.read(LOG_SAMPLE)))
         pond.recorder.add(Sighting("pointers to large writes, in logs at the end", pointers))
+
+
+def _cache_file(pond: DevPond, host: str) -> bytes:
+    with contextlib.suppress(FileNotFoundError), open(pond.files(host) / "cache", "rb") as file:
+        return file.read(CACHE_BYTES)
+    return b""
 
 
 def _metric(pond: DevPond, role: str, name: str, metric: str, unknown: int = 0) -> int:
