@@ -48,9 +48,14 @@ Task<> Crowd::make_image() {
   co_await stage_.admin.call(admin::kCreateDisk, disk);
   NbdClient client = co_await NbdClient::open(stage_.env, Cluster::socket_of(Cluster::host_name(0)),
                                               "image", false);
+  // The image does not compress, so a read takes its full size of caches and links.
+  Bytes noise = Bytes::allocate(kMiB);
+  for (uint64_t at = 0; at < noise.size(); at += kVariedBytes) {
+    std::memcpy(noise.mutable_data() + at, data_.data(), kVariedBytes);
+  }
   for (uint64_t offset = 0; offset < kImageDataBytes; offset += kMiB) {
     client.send({.command = nbd::kCmdWrite, .cookie = offset, .offset = offset, .length = kMiB},
-                data_);
+                noise);
     CHECK((co_await client.receive()).error == 0);
   }
   pb::SnapshotRequest snapshot;
