@@ -23,9 +23,11 @@ def cluster_of(program: Path, *layout: object) -> Iterator[Cluster]:
 
 def storm(given: argparse.Namespace, hosts: int) -> float:
     extent = ["--workload=recorded", f"--desktops={given.desktops}", f"--images={given.images}"]
-    extent += [f"--seconds={given.seconds}", f"--desktops-per-host={given.desktops // hosts}"]
+    extent += [f"--seconds={given.seconds}"]
     sizing = [given.program, "bench", "size", *extent, "--log-wraps=1"]
     layout = subprocess.check_output(sizing, text=True).split()
+    layout[layout.index("--hosts") + 1] = str(hosts + 1)
+    extent += [f"--desktops-per-host={given.desktops // hosts}"]
     with cluster_of(given.program, *layout) as cluster:
         quiet = ["--seed=1", "--clones=0", "--snapshots=0", "--booted-before"]
         report = cluster.json("bench", "storm", *extent, *quiet)
