@@ -27,7 +27,7 @@ class Loops {
   Task<ResultOf<Work>> on_loop_of(DiskId disk, Work work);
   // On every loop that has started. One that takes too long gives kUnavailable.
   template <class Work>
-  Task<std::vector<Result<ResultOf<Work>>>> on_each(Work work, Duration patience);
+  Task<std::vector<Result<ResultOf<Work>>>> on_each(const Work& work, Duration patience);
   // While it is held, no disk is between two loops.
   Task<Semaphore::Permit> stop_moves() { return moving_.acquire(); }
 
@@ -112,7 +112,8 @@ Task<Loops::ResultOf<Work>> Loops::on_loop_of(DiskId disk, Work work) {
 }
 
 template <class Work>
-Task<std::vector<Result<Loops::ResultOf<Work>>>> Loops::on_each(Work work, Duration patience) {
+Task<std::vector<Result<Loops::ResultOf<Work>>>> Loops::on_each(const Work& work,
+                                                                Duration patience) {
   using enum Member::State;
   std::vector<Task<Result<ResultOf<Work>>>> calls;
   for (size_t loop = 0; loop < members_.size(); ++loop) {
