@@ -51,6 +51,6 @@ tried: each pair must be a group, so the managers would have to deal them.
 
 - [A migration's source joined a later tenure](bugs/a-migrations-source-wrote-after-its-disk-changed-loops.md).
 - A loop that woke for a takeover, just after a rack had failed, took a second longer than the first loop did, and a drill missed its
-  3 s. It had to find out for itself which logs were silent. It now begins with the first loop's set.
+  3 s. It had to find out for itself which logs were silent. It now stops waiting for one that the managers call down.
 
 ThreadSanitizer found nothing in `make races`.

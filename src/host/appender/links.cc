@@ -248,7 +248,7 @@ void Links::choose() {
       member.set_node(node.id());
       member.set_boot(link.boot());
       member.set_log(link.log_id());
-    } else if (link.untried()) {
+    } else if (link.untried() && view->up()) {
       settled = false;
     } else {
       continue;
