@@ -157,7 +157,15 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
-  co_return co_await try_attach_vm(order, attachment, pid);
+  Result<pb::VmAttached> attached = co_await attempt(try_attach_vm(order, attachment, pid));
+  if (!attached && attached.error().code() == Code::kBusy && order.migrating()) {
+    // The source may have been between two connections, so that the disk seemed free.
+    const pb::Disk disk = co_await read_disk(context_.meta, order.name());
+    if (meta::find_next(disk) == nullptr && !hosts_in_the_way(disk, context_.host, true).empty()) {
+      throw Error(Code::kStale, "the migration's source has come back");
+    }
+  }
+  co_return unwrap(std::move(attached));
 }
 
 Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
