@@ -8,6 +8,7 @@
 
 #include "host/appender/appetite.h"
 #include "host/appender/node_link.h"
+#include "protocol/cluster/methods.h"
 
 namespace millpond::appender {
 
@@ -70,9 +71,14 @@ class Links {
   // The link stays up for as long as somebody holds it.
   std::shared_ptr<NodeLink> to(NodeId node);
   // For calls that must not delay renewals, which use lane zero.
-  enum class Lane : uint8_t { kSurvey = 1, kFetch };
+  enum class Lane : uint8_t { kSurvey = 1, kFetch, kQuiet = cluster::kQuietLane };
   rpc::Caller& log_of(NodeId node, Lane lane) const {
     return shared_.network.peer(log_address(directory(), node), static_cast<int>(lane));
+  }
+  // Another host's log is surveyed on the connection that every host keeps to every node. After the
+  // loss of a rack there would be two handshakes for each disk.
+  rpc::Caller& log_to_survey(NodeId node) const {
+    return log_of(node, links_.contains(node) ? Lane::kSurvey : Lane::kQuiet);
   }
   // Whether a call to this node's log is likely to be answered promptly.
   bool responsive(NodeId node) const;

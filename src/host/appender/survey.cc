@@ -24,8 +24,8 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     probe("survey.node_gone");
     co_return Testimony{.gone = true};
   }
-  const pb::SurveyReply reply = co_await inquiry.links.log_of(node, Links::Lane::kSurvey)
-                                    .call(log::kSurvey, inquiry.request, kSurveyTimeout);
+  const pb::SurveyReply reply = co_await inquiry.links.log_to_survey(node).call(
+      log::kSurvey, inquiry.request, kSurveyTimeout);
   if (reply.node() != node) throw Error(Code::kUnavailable, "another node answered");
   inquiry.bytes_read += reply.headers().size();
   Testimony testimony{.boot = reply.boot(),

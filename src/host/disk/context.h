@@ -14,6 +14,7 @@
 #include "host/cache/host_cache.h"
 #include "host/disk/budget.h"
 #include "host/disk/meter.h"
+#include "host/disk/recovery_turns.h"
 #include "host/disk/slow_requests.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/pool_guard.h"
@@ -110,6 +111,7 @@ struct Context {
   cache::CacheLink cache;
   TailMemory& tails;
   MetadataCalls metadata_calls;
+  RecoveryTurns recovery{env, directory};
   // All in bytes. No disk may hold any of them across a wait that has no end.
   Semaphore destaging;
   Semaphore cleaning;

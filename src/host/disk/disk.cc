@@ -10,10 +10,29 @@
 #include "storage/pool/writer.h"
 
 namespace millpond::disk {
+namespace {
+
+// Records that have lost a copy wait no longer for their destage to begin, whatever else is to do.
+constexpr Duration kLongestSpread = 20s;
+
+// Whether a takeover would find every record, and so has no need of this host's memory.
+bool has_witnesses(const appender::Links& links, const pb::Disk& disk) {
+  const auto is_lost = [&](const pb::Member& member) {
+    const pb::NodeView* view = links.directory().node(member.node());
+    return view == nullptr || view->node().boot() != member.boot() ||
+           !links.responsive(member.node());
+  };
+  return std::ranges::all_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    return std::ranges::count_if(epoch.members(), is_lost) < links.copies();
+  });
+}
+
+}  // namespace
 
 Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
+      claimed_(std::move(claim.reader)),
       turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
       tenure_(
           context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
@@ -37,7 +56,8 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
   co_await obtain_key(recovered);
-  co_await stack_.reload(nullptr);
+  co_await stack_.open(std::move(*claimed_));
+  claimed_.reset();
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
     stopwatch.end_phase("chain");
@@ -57,7 +77,7 @@ void Disk::begin_serving() {
                                  .spoiled = std::bind_front(&Tenure::end, &tenure_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); }});
   // Recovered records may have lost a copy along with their host.
-  destager_.hurry();
+  tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
 }
 
@@ -236,7 +256,11 @@ Task<> Disk::amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> chan
   }
 }
 
-Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
+Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host) {
+  Env& env = context_.env;
+  // A takeover costs a lease. One that loses its claim to a commit of the destage asks again.
+  const Time slow_at =
+      env.now() + (env.now() < found_slow_to_leave_ + log::kLease ? 0s : log::kLease);
   leaving_ = true;
   const absl::Cleanup stay = [this] { leaving_ = tenure_.has_ended(); };
   const auto settled = [this] {
@@ -265,8 +289,13 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals) {
         throw Error(Code::kNoSpace, "disk {} stays on {}, since its log cannot be destaged: {}",
                     record().name(), context_.host, obstacle->what());
       }
+      if (for_host && env.now() >= slow_at && has_witnesses(context_.links, record())) {
+        probe("disk.left_with_its_tail");
+        found_slow_to_leave_ = env.now();
+        throw Error(Code::kNoSpace, "disk {} is slow to destage", record().name());
+      }
       destager_.hurry();
-      co_await progress_.wait_until(context_.env.now() + 500ms);
+      co_await progress_.wait_until(env.now() + 500ms);
     }
     const Tenure::Lock lock = co_await tenure_.lock();
     // A snapshot may have slipped in.
@@ -298,8 +327,35 @@ Task<> Disk::keep_epoch_current() {
   }
 }
 
+// Whether too few of its epoch's members are left to take a write.
+bool Disk::lacks_logs() const {
+  const auto is_left = [this](const pb::Member& member) {
+    return std::ranges::count(context_.links.log_set(), member.boot(), &pb::Member::boot) != 0;
+  };
+  return std::ranges::count_if(appender_->epoch().members(), is_left) < context_.links.copies();
+}
+
+// A disk whose client waits, or would have to, needs no turn.
+Task<RecoveryTurns::Turn> Disk::turn_to_replace_epoch() {
+  constexpr Duration kNoticeableWait = 50ms;
+  pb::Disk moved = record();
+  *moved.add_epochs()->mutable_members() = context_.links.log_set();
+  const bool is_whole = keeps_copies(tail_, moved, context_.links.copies());
+  Time looked = context_.env.now();
+  Seq numbered = appender_->numbered();
+  const auto cannot_wait = [&] {
+    if (lacks_logs() || !context_.links.outdated(appender_->epoch().members())) return true;
+    if (context_.env.now() < looked + kNoticeableWait) return false;
+    looked = context_.env.now();
+    return appender_->acknowledged() < std::exchange(numbered, appender_->numbered());
+  };
+  using Need = RecoveryTurns::Need;
+  co_return co_await context_.recovery.take(is_whole ? Need::kOther : Need::kLostCopy, cannot_wait);
+}
+
 // Between the two commits both epochs are open, so a takeover would search both.
 Task<> Disk::replace_epoch() {
+  const RecoveryTurns::Turn turn = co_await turn_to_replace_epoch();
   const Tenure::Lock lock = co_await tenure_.lock();
   if (!appender_->wants_new_epoch()) co_return;
   probe("disk.epoch_replaced");
@@ -309,7 +365,8 @@ Task<> Disk::replace_epoch() {
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     *disk.add_epochs() = next;
   };
-  co_await tenure_.commit(lock, meta::Urgency::kNormal, begin);
+  const meta::Urgency urgency = lacks_logs() ? meta::Urgency::kUrgent : meta::Urgency::kNormal;
+  co_await tenure_.commit(lock, urgency, begin);
   tenure_.check();
 
   appender_->use_epoch(next);
@@ -328,7 +385,6 @@ Task<> Disk::replace_epoch() {
 // turns, and one whose turn finds the host's writes queueing draws another.
 Task<> Disk::restore_copies(Seq through) {
   constexpr double kBytesASecond = 512 * kKiB;
-  constexpr Duration kLongestSpread = 20s;
   Env& env = context_.env;
   const Duration spread = std::min(
       from_seconds(static_cast<double>(context_.tails.used) / kBytesASecond), kLongestSpread);
@@ -342,7 +398,15 @@ Task<> Disk::restore_copies(Seq through) {
     if (env.now() >= turn && context_.links.has_queue())
       turn = draw(std::max(latest - env.now(), 0ns));
   }
+  co_await destage_in_turn(through, latest);
+}
+
+Task<> Disk::destage_in_turn(Seq through, Time latest) {
+  const auto is_over = [&] { return tail_.destaged() >= through || tenure_.has_ended(); };
+  const RecoveryTurns::Turn turn = co_await context_.recovery.take(
+      RecoveryTurns::Need::kLostCopy, [&] { return is_over() || context_.env.now() >= latest; });
   if (tail_.destaged() < through) destager_.hurry();
+  while (!is_over()) co_await progress_.wait();
 }
 
 }  // namespace millpond::disk

@@ -73,8 +73,10 @@ class Disk {
   // Destages everything and gives up ownership. From now on writes that have no number yet are
   // refused, and the caller must start no read: another host may be writing before this returns.
   // If `era` is over by then, or the request withdrawn, it throws kStale and the disk serves on.
-  // So it does, with kNoSpace, if destage keeps failing.
-  Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt);
+  // So it does, with kNoSpace, if destage keeps failing. If it is `for_host`, a slow destage is
+  // enough for that: the other host then takes the disk over, with its tail.
+  Task<> detach(meta::Era era = std::nullopt, meta::Withdrawals withdrawals = std::nullopt,
+                bool for_host = false);
   // Destages the pointers that are in its log or on their way there. Throws kBusy if that is slow.
   Task<> map_pointers();
   // Gives cuts a moment to be destaged.
@@ -121,12 +123,17 @@ class Disk {
   void on_acknowledged(log::Record record, appender::Holders holders);
   void on_end();
   Task<> keep_epoch_current();
+  bool lacks_logs() const;
+  Task<RecoveryTurns::Turn> turn_to_replace_epoch();
   Task<> replace_epoch();
+  Task<> destage_in_turn(Seq through, Time latest);
   Task<> restore_copies(Seq through);
 
   Context& context_;
   const bool needs_recovery_;
+  std::optional<meta::Reader> claimed_;  // until it is open
   bool leaving_ = false;
+  Time found_slow_to_leave_ = Time::min();
   bool paused_ = false;
   admission::Turnstile turnstile_;
   Tenure tenure_;

@@ -13,6 +13,12 @@ namespace {
 // The views of a deep chain take long to build, and until then guests can read through the old one.
 constexpr Duration kMostPreparation = 500ms;
 
+Task<meta::Reader> take_reader(std::optional<meta::Reader>& from) {
+  meta::Reader reader = std::move(*from);
+  from.reset();
+  co_return reader;
+}
+
 }  // namespace
 
 Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers)
@@ -37,6 +43,11 @@ LayerId Stack::below_detour() const {
   return below;
 }
 
+// The claim expected the filling layer as that reader saw it, so the chain there fits our map too.
+Task<> Stack::open(meta::Reader claimed) {
+  co_await load(co_await tenure_.lock(), 0ns, std::move(claimed));
+}
+
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
   const Tenure::Lock lock = co_await tenure_.lock();
   if (!stale || view_->loads == stale->loads) co_await load(lock, 0ns);
@@ -50,9 +61,10 @@ Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
 
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
 // whatever the cleaner has dropped from it as hidden is hidden by the map that we hold.
-Task<> Stack::load(const Tenure::Lock& lock, Duration preparation) {
-  map::Chain chain = co_await load_chain(context_, filling().record.parent(),
-                                         [&] { return tenure_.refresh(lock); });
+Task<> Stack::load(const Tenure::Lock& lock, Duration preparation,
+                   std::optional<meta::Reader> first) {
+  const auto begin_reading = [&] { return first ? take_reader(first) : tenure_.refresh(lock); };
+  map::Chain chain = co_await load_chain(context_, filling().record.parent(), begin_reading);
   std::vector<packing::KeyName> names;
   keys::collect(filling().record, names);
   co_await obtain_keys(context_, std::move(names));

@@ -29,10 +29,12 @@ class Stack {
   LayerId below_detour() const;
   pool::SegmentId& next_segment() { return next_segment_; }
 
-  // Everything that has been destaged. Null until the first reload.
+  // Everything that has been destaged. Null until it is open.
   const std::shared_ptr<const LayerView>& view() const { return view_; }
   void set_view(map::LayerMap top, map::Chain below);
 
+  // Loads the chain for the first time. `claimed` has read the layers that this was made with.
+  Task<> open(meta::Reader claimed);
   // Loads the chain again, unless that has been done since `stale` was the view.
   Task<> reload(std::shared_ptr<const LayerView> stale);
   // Loads it again if it has an earlier version of any of these frozen layers.
@@ -53,7 +55,8 @@ class Stack {
   void finish(const VersionedLayer& layer);
 
  private:
-  Task<> load(const Tenure::Lock& lock, Duration preparation);
+  Task<> load(const Tenure::Lock& lock, Duration preparation,
+              std::optional<meta::Reader> first = std::nullopt);
   void start_filling();
 
   Context& context_;

@@ -172,7 +172,7 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
                                  meta::Versioned<pb::Disk> seen, meta::Era era,
                                  const std::function<void(pb::Disk&)>& edit) {
-  Claim claim{.disk = std::move(seen)};
+  Claim claim{.disk = std::move(seen), .reader = reader};
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
   claim.needs_recovery = !disk.epochs().empty();

@@ -13,6 +13,7 @@ struct Claim {
   meta::Versioned<pb::Disk> disk;
   std::deque<VersionedLayer> layers;  // those of its cuts, then the writable one
   bool needs_recovery = false;        // else it has an open epoch of its own already
+  std::optional<meta::Reader> reader = std::nullopt;  // which has read those records
 };
 
 // Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit

@@ -8,7 +8,7 @@
 namespace millpond::host {
 namespace {
 
-// The owner destages its whole tail before it answers.
+// The owner may destage its whole tail before it answers.
 constexpr Duration kDetachTimeout = 30s;
 // Longer than it takes for a dead host to count as silent: 5 s, if its log nodes died with it.
 constexpr Duration kUnreachableFor = 7s;

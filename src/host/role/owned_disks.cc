@@ -203,7 +203,7 @@ Task<> OwnedDisks::give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder or
   }
   probe("host.gave_way");
   owned->enter(OwnedDisk::State::kYielding);
-  const Result<> done = co_await attempt(owned->disk->detach());
+  const Result<> done = co_await attempt(owned->disk->detach({}, {}, /*for_host=*/true));
   if (!owned->disk->has_ended()) abandon(*owned->disk);
   unwrap(done);
 }
@@ -229,7 +229,8 @@ Task<> OwnedDisks::detach(pb::DetachOrder order) {
   }
   co_await close_connections(owned, order);
   if (order.discard()) co_return abandon(disk);
-  const Result<> done = co_await attempt(disk.detach(meta::era_of(order), withdrawals_of(order)));
+  const Result<> done = co_await attempt(
+      disk.detach(meta::era_of(order), withdrawals_of(order), order.has_withdrawals()));
   if (!disk.has_ended()) {
     probe("host.detach_called_off");
     owned->enter(OwnedDisk::State::kServing);
@@ -481,6 +482,7 @@ Task<disk::Claim> OwnedDisks::acquire(pb::AttachOrder order, Wish wish) {
     Result<std::optional<disk::Claim>> claim =
         co_await attempt(try_to_acquire(order, asking, wish.edit));
     if (claim && *claim) co_return std::move(**claim);
+    order.clear_records();
     if (!claim && claim.error().code() != Code::kUndecided) {
       if (std::exchange(asking.unanswered, 0) > 0) {
         if (!co_await meta::withdraw_requests(context_.meta, order.disk())) continue;
@@ -496,7 +498,7 @@ Task<disk::Claim> OwnedDisks::acquire(pb::AttachOrder order, Wish wish) {
 Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrder& order,
                                                             Asking& asking, const Edit& edit) {
   co_await context_.links.wait_for_log_set();
-  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  auto reader = meta::Reader::knowing(context_.meta, meta::Urgency::kUrgent, order.records());
   auto seen = co_await reader.get(meta::disks() / order.disk());
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
   const pb::Disk& disk = seen->record;
