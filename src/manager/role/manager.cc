@@ -310,6 +310,7 @@ void Manager::add_routes() {
   on(admin::kExcuseNode, excuse_node);
   on(admin::kReplaceLog, replace_log);
   on(admin::kRemoveNode, remove_node);
+  on(admin::kDrainHost, drain_host);
   on(admin::kRemoveHost, remove_host);
   on(admin::kStatus, &Manager::status);
 }

@@ -141,6 +141,7 @@ Task<> Uplink::register_host(pb::Host host) {
   for (;;) {
     meta::Reader reader(meta(), meta::Urgency::kUrgent);
     const auto old = (co_await reader.get(key)).value_or(meta::Versioned<pb::Host>{});
+    host.set_draining(old.record.draining());
     pb::Totals& totals = *host.mutable_earlier() = old.record.earlier();
     if (old.revision != 0 && old.record.session() != host.session()) {
       pb::IncumbentQuery query;

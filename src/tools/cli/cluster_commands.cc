@@ -211,11 +211,23 @@ void add_node_commands(CLI::App& app, Context& context) {
 
 void add_host_commands(CLI::App& app, Context& context) {
   CLI::App& family =
-      add_command(app, "host", "List or remove hosts; alone, run one in the foreground",
+      add_command(app, "host", "List, drain or remove hosts; alone, run one in the foreground",
                   {"host ls", "host --name a"});
   family.require_subcommand(0, 1);
   add_listing(family, context, "hosts", print_hosts);
   auto& request = context.make<pb::MemberRequest>();
+  CLI::App& drain =
+      add_command(family, "drain", "Detach a host's unused disks, and choose it for no more",
+                  {"host drain host7", "host drain host7 --cancel"});
+  add_operand(drain, "NAME", *request.mutable_name(), "The host");
+  drain.add_flag_callback("--cancel", [&] { request.set_cancel(true); }, "Put it back in service");
+  add_json(drain, context);
+  drain.callback([&] {
+    const pb::Outcomes outcomes = context.call(admin::kDrainHost, request, "Destaging");
+    context.note_effect();  // the host is marked, whatever became of its disks
+    context.report_failures(outcomes);
+    print_outcomes(outcomes, context.json);
+  });
   CLI::App& remove = add_command(family, "remove", "Forget a host that is down and owns no disks",
                                  {"host remove host7"});
   add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The host");

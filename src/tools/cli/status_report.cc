@@ -181,8 +181,9 @@ void print_nodes(const pb::ClusterStatus& status) {
 void print_hosts(const pb::ClusterStatus& status) {
   Table table({"NAME", "STATE", ">DISKS", ">MAPS", ">HITS", ">WARM IMAGES", "ADDRESS", "SOCKET"});
   for (const pb::HostStatus& host : status.hosts()) {
-    table.add({host.name(), host.up() ? "up" : "down", std::to_string(host.disks()),
-               human_size(host.map_bytes()),
+    std::string state = host.up() ? "up" : "down";
+    if (host.draining()) state += host.disks() == 0 ? ", drained" : ", draining";
+    table.add({host.name(), state, std::to_string(host.disks()), human_size(host.map_bytes()),
                hits_text(host.cache().read_bytes(), host.cache().node_read_bytes()),
                std::to_string(host.cache().warm_size()), host.address(), host.socket()});
   }
@@ -212,6 +213,7 @@ Json status_json(const pb::ClusterStatus& status) {
   for (const pb::HostStatus& host : status.hosts()) {
     json["hosts"].push_back({{"name", host.name()},
                              {"up", host.up()},
+                             {"draining", host.draining()},
                              {"socket", host.socket()},
                              {"disks", host.disks()},
                              {"map_bytes", host.map_bytes()},

@@ -253,6 +253,25 @@ TEST_F(Failover, GivesNoDiskToAHostThatDiedAMomentLater) {
   EXPECT_EQ(orders(), 30U);
 }
 
+TEST_F(Failover, PassesOverAHostThatIsDrainedEvenAfterItsRestart) {
+  for (const char* host : {"h1", "h2"}) ask(admin::kDrainHost, about<pb::MemberRequest>(host));
+  auto cancel = about<pb::MemberRequest>("h2");
+  cancel.set_cancel(true);
+  ask(admin::kDrainHost, cancel);
+  process("h1").kill();
+  start_host("h1", "h1");
+  world.run_for(5s);
+  process("h0").cut_power();
+  EXPECT_TRUE(moves_within(2s));
+  EXPECT_EQ(owned("h1"), 0);
+  EXPECT_NEAR(owned("h2"), 15, 2);
+
+  world.run_for(20s);
+  for (const char* host : {"h2", "h3"}) process(host).cut_power();
+  world.run_for(3s);
+  EXPECT_EQ(owned("h1"), 30);
+}
+
 TEST_F(Failover, IsNotHeldUpByANodeAndAManagerThatFreezeAtTheSameMoment) {
   for (const char* name : {"h0", "n1", "m0"}) process(name).pause();
   EXPECT_TRUE(moves_within(2s));
