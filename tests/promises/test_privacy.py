@@ -1,7 +1,14 @@
 """The checker finds a desktop's own write in a host's cache file."""
 
+from pathlib import Path
+
+from .demands import demand_health
+from .dev import DevPond
 from .findings import Promise
-from .record import Cached
+from .guest import sweep
+from .pond import PROGRAM
+from .record import DONE, Cached, Recorder, Request, load
+from .sightings import CACHE_BYTES, note_packed_caches
 from .stamp import ZERO, payload, stamps_in
 from .story import Story, both
 
@@ -25,3 +32,25 @@ def test_a_snapshot_of_a_clone_is_cached(planted: bool) -> None:
     story.snapshot("b@own", 1)
     story.events.append(Cached("host0", [1]))
     story.expect(Promise.PRIVATE, planted)
+
+
+def test_every_write_in_a_real_cache_file_is_seen(tmp_path: Path) -> None:
+    record = tmp_path / "record.jsonl"
+    pond = DevPond(PROGRAM, tmp_path / "pond", Recorder(record), marked=False, volatile=False)
+    try:
+        pond.make(3, f"--hosts 2 --log-size 16M --host-cache {CACHE_BYTES}".split())
+        pond.start(pond.names())
+        demand_health(pond)
+        assert pond.command("disk", "create", "a", "--size", "4M").outcome == DONE
+        assert sweep(pond, "a", "host0", "write", lambda: False) == DONE
+        assert pond.command("snapshot", "create", "a@image").outcome == DONE
+        assert pond.command("image", "warm", "a@image").outcome == DONE
+    finally:
+        pond.down()
+    note_packed_caches(pond)
+
+    events = load(record)
+    written = {event.stamp for event in events if isinstance(event, Request)} - {ZERO}
+    seen = [written & set(event.stamps) for event in events if isinstance(event, Cached)]
+    assert len(written) == 4
+    assert seen == [written, written]
