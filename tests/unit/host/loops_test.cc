@@ -95,6 +95,7 @@ TEST_P(SeveralLoops, TheMarksOfEveryLoopReachTheMetadata) {
 }
 
 TEST_P(SeveralLoops, AMigrationsSourceStaysRefusedWhenItsDiskComesBackAndMoves) {
+  client->write(0, 1);
   const auto destination = open(1, name_of_next(1), newcomer());
   destination->write(0, 3);
   destination->say_goodbye();
@@ -108,6 +109,7 @@ TEST_P(SeveralLoops, AMigrationsSourceStaysRefusedWhenItsDiskComesBackAndMoves) 
 }
 
 TEST_P(SeveralLoops, AStreamNamesNoSegmentTwice) {
+  const ProbeCount segments("straight.pointer");
   for (int round = 0; round < 8; ++round) {
     world.run_for(700ms);
     fill(9, 0, kDiskBlocks);
@@ -118,6 +120,15 @@ TEST_P(SeveralLoops, AStreamNamesNoSegmentTwice) {
   for (int round = 0; round < 8; ++round) fill(8, 0, kDiskBlocks / 2);
   EXPECT_GT(pointers(), 0);
   EXPECT_EQ(failures(), 0);
+  EXPECT_GT(segments(), pointers());
+  // That destages all, so the floor is the next name.
+  ASSERT_TRUE(moves_to(2));
+  fill(8, 0, 64);
+  ASSERT_TRUE(moves_to(1));
+  world.run_for(1s);
+  const std::vector<pb::Layer> layers = cluster.store().records(meta::layers());
+  EXPECT_GE(std::ranges::find(layers, record().layer(), &pb::Layer::id)->straight_floor(),
+            segments());
   const auto reader = reopen_elsewhere();
   for (uint64_t block = 0; block < kDiskBlocks; block += 64)
     ASSERT_EQ(reader->read(block), block < kDiskBlocks / 2 ? 8 : 9);
