@@ -60,7 +60,8 @@ Disk::Disk(Context& context, Transit transit, const Expected& expected)
   straight_.go_on_from(std::move(transit.straight));
   meter_.go_on_from(transit.figures);
   tasks_.spawn(destager_.run());
-  // That destages the tail. A log would ask for it only where it came from.
+  // A log would ask for these records only where they came from.
+  destager_.hurry();
   begin_serving();
   appender_->settled() = transit.settled;
 }
