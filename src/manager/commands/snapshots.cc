@@ -89,6 +89,11 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t m
   co_return (co_await transaction.commit()).has_value();
 }
 
+Task<bool> try_count(Context& context, LayerId layer, Time since, int& clones) {
+  clones = co_await context.count_clones(layer, since);
+  co_return true;
+}
+
 Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks,
                   Time began, pb::Outcome& outcome) {
   if (made_by != 0 && target.snapshot.intent() != made_by) {
@@ -96,7 +101,8 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
                 target.path);
   }
   int clones = 0;
-  if (made_by == 0) clones = co_await context.count_clones(target.snapshot.layer(), began);
+  const auto count = [&] { return try_count(context, target.snapshot.layer(), began, clones); };
+  if (made_by == 0) co_await converge(context, count);
   co_await converge(context,
                     [&] { return try_remove(context, target.snapshot, made_by, clones > 0); });
   disks.insert(target.snapshot.disk());
