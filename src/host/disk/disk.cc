@@ -227,7 +227,7 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
     throw Error(Code::kStale, "the metadata changed during cleaning");
   }
   co_await stack_.replace(lock, {std::move(next.layer), *revision});
-  context_.totals.cleaned_bytes += next.cleaned.written_blocks() * kBlockBytes;
+  context_.totals.cleaned_bytes += next.cleaned.written_bytes();
   co_return std::move(next.cleaned);
 }
 
