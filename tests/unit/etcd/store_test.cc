@@ -296,16 +296,19 @@ Task<> freeze_the_leader(Env& env) {
 }
 TEST(Store, DoesNotWaitOutACommitThatWentToADeadLeader) { os::run(freeze_the_leader); }
 
-Task<> commit_many(Env& env, meta::Store& store, int count, Revision expected, bool urgent,
+Task<> commit_one(meta::Store& store, pb::CommitRequest request, int& answered) {
+  if (co_await attempt(store.commit(request))) ++answered;
+}
+
+Task<> commit_many(Env& env, meta::Store& store, int count, int64_t expected, bool urgent,
                    int& answered) {
-  const auto one = [&](int number) -> Task<> {
-    pb::CommitRequest request = change(fmt::format("{}/{}", urgent, number), expected, "");
-    request.set_urgent(urgent);
-    if (co_await attempt(store.commit(request))) ++answered;
-  };
   std::vector<Task<>> commits;
   commits.reserve(count);
-  for (int i = 0; i < count; ++i) commits.push_back(one(i));
+  for (int i = 0; i < count; ++i) {
+    pb::CommitRequest request = change(fmt::format("{}/{}", urgent, i), expected, "");
+    request.set_urgent(urgent);
+    commits.push_back(commit_one(store, request, answered));
+  }
   co_await run_all(env, std::move(commits));
 }
 
