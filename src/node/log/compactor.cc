@@ -29,15 +29,21 @@ uint64_t Compactor::most_worth_copying() const {
          log::kMaxDataBytes;
 }
 
-Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {
+Task<std::vector<Listing>> Compactor::live_in(ChunkId chunk) {
+  const Generation generation = space_.chunk(chunk).generation;
   std::optional<std::vector<Listing>> listings = co_await device_.read_summary(chunk, generation);
-  if (space_.chunk(chunk).generation != generation) co_return;
+  if (space_.chunk(chunk).generation != generation) co_return std::vector<Listing>();
   if (!listings) {
     listings = index_.between(device_.layout().start_of(chunk), device_.layout().end_of(chunk));
   }
-  for (auto next = listings->begin(); next != listings->end();) {
+  std::erase_if(*listings, [this](const Listing& listing) { return !index_.holds(listing); });
+  co_return std::move(*listings);
+}
+
+Task<> Compactor::copy_forward(std::vector<Listing> listings) {
+  for (auto next = listings.begin(); next != listings.end();) {
     std::vector<Listing> step;
-    for (uint64_t bytes = 0; next != listings->end() && bytes < kStepBytes; ++next) {
+    for (uint64_t bytes = 0; next != listings.end() && bytes < kStepBytes; ++next) {
       if (!index_.holds(*next)) continue;
       step.push_back(*next);
       bytes += next->stored_bytes();
@@ -51,6 +57,11 @@ Task<> Compactor::evacuate(ChunkId chunk, Generation generation) {
     }
     co_await writer_.settle();
   }
+}
+
+Task<> Compactor::evacuate_unless_plain(ChunkId chunk) {
+  std::vector<Listing> live = co_await live_in(chunk);
+  if (!any_plain(live)) co_await copy_forward(std::move(live));
 }
 
 Task<> Compactor::run() {
@@ -72,7 +83,7 @@ Task<> Compactor::run() {
       continue;
     }
     const Generation generation = space_.chunk(*victim).generation;
-    co_await evacuate(*victim, generation);
+    co_await copy_forward(co_await live_in(*victim));
     if (space_.chunk(*victim).generation == generation && space_.chunk(*victim).live_bytes > 0) {
       probe("log.copy_failed");
       if (failed.empty()) retry_at = env_.now() + kRetryAfter;

@@ -15,10 +15,13 @@ class Compactor {
 
   // Until cancelled.
   Task<> run();
+  // Of a closed chunk. A plain record would only leave its bytes in one more.
+  Task<> evacuate_unless_plain(ChunkId chunk);
 
  private:
   uint64_t most_worth_copying() const;
-  Task<> evacuate(ChunkId chunk, Generation generation);
+  Task<std::vector<Listing>> live_in(ChunkId chunk);
+  Task<> copy_forward(std::vector<Listing> listings);
 
   Env& env_;
   Device& device_;

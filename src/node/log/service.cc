@@ -110,7 +110,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
       suspects_(env_, writer_, options_.node, options_.boot),
-      wiper_(env_, storage_->device, storage_->space, writer_),
+      wiper_(env_, storage_->device, storage_->space, writer_, compactor_),
       lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));

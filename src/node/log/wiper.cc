@@ -21,6 +21,20 @@ Task<bool> Wiper::may_be_plain(ChunkId chunk) {
   co_return !listings || any_plain(*listings);
 }
 
+// A quiet disk's records may stay for long, and with them the plain ones that lay beside them.
+Task<> Wiper::free_next_chunk() {
+  const auto& plain = writer_.plain_chunks();
+  const auto found =
+      std::find_if(plain.lower_bound(next_to_free_), plain.end(), [this](ChunkId id) {
+        const Space::Chunk& chunk = space_.chunk(id);
+        return !chunk.held && chunk.pins == 0 && chunk.live_bytes > 0;
+      });
+  next_to_free_ = found == plain.end() ? 0 : *found + 1;
+  if (found != plain.end() && writer_.failure().empty() && space_.allows(Claim::kOrdinary, 1)) {
+    co_await compactor_.evacuate_unless_plain(*found);
+  }
+}
+
 Task<> Wiper::run() {
   for (; unexamined_ > 0; --unexamined_) {
     const Time began = env_.now();
@@ -34,7 +48,9 @@ Task<> Wiper::run() {
     const uint64_t added = space_.added_bytes();
     co_await env_.sleep(std::exchange(rest, kIdleBeforeWiping));
     const Writer::Landed head = writer_.landed();
-    if (space_.added_bytes() != added || !(is_plain(head.chunk) || is_plain(writer_.next_free()))) {
+    if (space_.added_bytes() != added) continue;
+    if (!is_plain(head.chunk) && !is_plain(writer_.next_free())) {
+      co_await free_next_chunk();
       continue;
     }
     probe("log.chunk_wiped");

@@ -67,6 +67,23 @@ TEST(Wiping, LeavesNoPlainRecordButThoseThatStillCount) {
   EXPECT_FALSE(rig.report().unwiped() || rig.report().damaged());
 }
 
+TEST(Wiping, DoesNotWaitForAQuietDisksPackedRecord) {
+  Rig rig;
+  rig.start();
+  rig.append({.seq = 1});
+  const log::Record quiet = make_pieces({.disk = 2}, kBlockBytes, 100);
+  rig.append_record(quiet);
+  rig.put_disk(2);
+  rig.release(1, 1);
+  rig.start_wiping();
+  rig.world.run_for(3s);
+  EXPECT_FALSE(rig.report().unwiped());
+  const Bytes all = rig.drive().peek(0, rig.options.size_if_new);
+  EXPECT_FALSE(all.text().contains(make_record({.seq = 1}, kSectorBytes).data.text()));
+  rig.restart();
+  EXPECT_EQ(rig.fetch_one({.disk = 2}).data.slice(0, quiet.data.size()), quiet.data);
+}
+
 TEST(Pieces, OweThePoolTheirOwnSizeAndAWholeBlockForEachPartOfOne) {
   Rig rig;
   rig.start();
