@@ -1,6 +1,6 @@
 # Are the tests as strict as before packing?
 
-A model that wrote none of the changes read the tests, drills and judges that were changed since af31295. It also searched the unchanged ones for data that now compresses,
+A model that wrote none of the changes read the tests, drills and judges that were changed from af31295 to 938e115d. It also searched the unchanged ones for data that now compresses,
 and for searches of drives that can no longer find anything. Where reading left a doubt, it broke the product and ran the test.
 
 ## The simulator's judge of durability
@@ -43,8 +43,13 @@ It now knows a write by its pieces' MACs, and counts racks. As before, some part
 | The expected failure about etcd's elections is gone | `Store.DoesNotWaitOutACommitThatWentToADeadLeader` tests the harm itself |
 | A reset after `snapshot rm` succeeds; a second `node away` needs `--force` | The product changed on purpose. The reset's tests still rule out a namesake |
 
+## Weak, and not yet restored
+
+`Scattered.TheirChunksOutlastWrapsAndRestarts`, unchanged, passes with `reference-pins-rebuilt` broken. Why, and since when, is not known.
+Under that break the pools should find their segments hollow, so `EXPECT_EQ(hollow(), 0)` should catch it. That has not been run.
+
 ## Not checked
 
-Of the listed rules' breaks only `ack-two-copies`, `ack-in-order`, `cache-checked`, `patch-lost` and those five were run, and two of the nine were missed.
+Of the 150 listed breaks that name a test of hosts, 20 were run, and 3 of them were missed. None was run at af31295, so one may have been missed before.
 CI checks only that each break still applies. So `tests/rules/break-rules` should be run whole on a quiet machine: more may have gone blind.
 Two of three writes of the hog in `tests/promises` compress, and whether it still fills the pool in its time was not tried.

@@ -32,7 +32,7 @@ So it is as safe against what the rule feared, and slightly less secret than fre
 |---|---|
 | Four nodes, all processes killed, `master.key` removed, bytes spoiled in one pool | `check`, which scrubs, mended them, and a second found nothing. A lost node was rebuilt in 3.4 s |
 | The same: export, import, attach, snapshot, detach, `qemu-io`, `qemu-img info` | Each failed within 0.1 s, naming the key, the file and `key restore`. `nbdinfo` failed at once, but printed only "No such file or directory". Resize, reset, clone, remove and `image warm` worked |
-| Then `key restore` | The snapshot read whole with two of the four nodes down, and a write that had been only in the logs was there |
+| Then `key restore` | The snapshot read whole, on a host that had warmed it without the key, and a write that had been only in the logs was there |
 | A clone of a clone of a clone of an import, two ancestors removed, opened on a cold host; the manager and etcd killed | All 48 MiB read right, a write succeeded, and no file had the text |
 | A new cluster without `master_key_file`, one manager never started | **Plain text in two pools.** [Mended](bugs/a-new-cluster-stored-plain-blocks.md) |
 | An upgrade from 0.6.0 that ends while the master key is unreadable, with a disk open | That disk went on writing plain. Health was `unavailable`, naming the key. With the key back, the text left every file unaided |
