@@ -10,6 +10,7 @@
 #include <list>
 
 #include "protocol/cluster/directory.h"
+#include "runtime/io/env.h"
 
 namespace millpond::disk {
 
