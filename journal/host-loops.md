@@ -47,6 +47,9 @@ Eight disks at depth 16 got 92,000 writes a second, and the target of 250,000 is
 40 µs for a write in fio, the host and two nodes together. All loops also use the host's one pair of logs. Sets of their own were not
 tried: each pair must be a group, so the managers would have to deal them.
 
+A loop is judged by its own time on a core. With a load of 70 on 32 cores, none got half a core, so the eight disks stayed on two
+loops, and made 29,000 writes a second.
+
 ## What went wrong
 
 - [A migration's source joined a later tenure](bugs/a-migrations-source-wrote-after-its-disk-changed-loops.md).
