@@ -48,6 +48,8 @@ its memory may be the last copy. Handing leases back would save that second. It 
 
 ## Not done
 
+- **The full size.** A second try, with all the changes, began at a load of 66 on 32 cores. Seven of its 440 nodes and hosts had not registered after 130 s, the load reached 400, and 7,500 times
+  a process found that no manager answered within 0.5 s. The first try had started at a like load, so the start may have become dearer in between. I did not find out.
 - **The 3 s, for a desktop.** `disk attach` and the first opening made about eleven reads a disk in an early run, one after another, and now take as long as the takeover. They are the next thing to batch.
 - **A thread for heartbeats.** Managers answer them on their one thread. In the collapse, on an overloaded machine, hosts said 91 times that no manager answered. No run on cores of its own that I traced had that.
 - **One order for many disks.** A dead host's disks go to as many takers, so there is little to merge. One host with 2,048 stuck takeovers still takes no further order from that manager.
