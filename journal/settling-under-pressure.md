@@ -52,3 +52,42 @@ since an image is often booted before the cleaner has had a quiet time. So those
 With 300 desktops for 10 s, in memory, on ten cores of a shared machine, the p99 of writes was 5.1 ms with logs that wrap and 7.5 with logs that hold the storm. A second pair,
 on a less optimised build, gave 2.9 and 4.0. Hosts sent 2.2 and 2.3, against 2.1. Wrapping should not be the quicker, and the lag of the client moved likewise, so this shows only that there is no cliff.
 Nodes used 59 to 60 µs a request, against 52 to 54. The slow moments were not profiled.
+
+## Logs that wrap, on too few cores
+
+With 1,200 desktops and four wraps, on 32 cores of which a hypervisor was taking some away, the p99 of writes was 108, 13,369 and 4,391 ms, against 5.1, 7,078 and 17
+for 0.6.0. More was taken from the new program each time. A model looked for a cliff with `bench/storms synthetic:N:--log-wraps=4`, in memory, on ten cores.
+Other work ran on those too (the machine's load was 50 to 270), so **no latency below is that of a quiet machine**. Each cell is one run:
+p50 / p99 of writes in ms, then µs a request on hosts and on nodes. "Never pressed" is the new program with settling under pressure taken out.
+
+| Desktops | New | 0.6.0 | Never pressed |
+|---|---|---|---|
+| 420, profiled | 4.4 / 24, 79, 63 | 3.7 / 28, 72, 56 | |
+| 600 | 12 / 219, 67, 56 | 10 / 74, 70, 47 | 12 / 58, 78, 48 |
+| 600, profiled | 18 / 112, 74, 52 | | 56 / 1,819, 90, 54 |
+| Two clusters at once, 270 each | 30 / 307, 64, 51 | | 56 / 1,294, 77, 54 |
+| The same, 300 each | 30 / 242, 71, 58 | 28 / 176, 68, 52 | |
+| The same, 360 each | 166 / 2,589, 58, 45 | 336 / 6,291, 78, 58 | |
+| Again | 223 / 3,342, 61, 47 | 496 / 6,160, 77, 57 | |
+
+Two clusters at once suffer the same neighbours, though their storms do not begin in the same instant. Both programs reach seconds when the cores run out, and
+neither is always the worse. So no cliff of the new program's own was found, nor is one ruled out. Short of that point, at 420 desktops, hosts and nodes together
+use 11% more CPU, which should bring it that much nearer. By the profile:
+
+| What is new | µs a request |
+|---|---|
+| The cipher, on a host's loops and their helpers | 4.9 |
+| A host's background threads, where the destage unpacks small blocks for the cache | 1.5, of which the cipher 0.9 |
+| Checksumming a record twice in the destage | Nothing seen: 53 samples of checksums on those threads in either program |
+| Nodes: 2.5 in the kernel's I/O threads, where settling reads the log back, and about 1 each on the log's, the pool's and the shard's thread | 5 (7 by the benchmark's count) |
+
+Three guesses, and no change:
+
+- **Unpacking for the cache.** A build that offered the cache no whole blocks, run beside the ordinary one, used 62 µs against 63, with a p99 of 135 ms against 147.
+  It fetched 99% of images' reads against 93%, and its nodes used 55 µs against 50. That is no gain.
+- **Settling takes the logs' time.** Without it hosts send 3.9 bytes for each written instead of 2.3, and use 11 to 16 µs more. Nodes save 8 at best.
+- **Credits brake, since settling frees the log too late.** Waits for credits were not counted. But the p99 of reads, which need none, was within a fifth of that
+  of writes in every run, and hosts sent 2.3 in every run of the new program, so nodes went on lending. That points to the cores.
+
+What could still be saved is in the cipher, which decrypts each write at once to check it. That guards the data, and stays.
+The comparison at 1,200 desktops is still to be made on a machine that keeps its cores.
