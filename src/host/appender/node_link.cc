@@ -149,7 +149,8 @@ Task<> NodeLink::renew() {
   accepting_ = reply.accepting();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
-  const admission::Grant grant{.share = reply.share(), .burst = reply.burst()};
+  const admission::Grant grant{
+      .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
 
   const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {

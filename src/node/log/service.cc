@@ -252,6 +252,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const admission::Grant granted = grant(now);
   reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
+  reply.set_light_rate(yields ? 0 : granted.light_rate);
   for (const pb::Tenure& tenure : request.disks()) {
     if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
   }

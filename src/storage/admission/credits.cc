@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kShortestWait = 1ms;
 // When a shortage begins, a light disk cannot yet be told from one that would spend all at once.
 constexpr double kOpeningPart = 0.25;
+constexpr Duration kHeavyAfterWait = 5s;
 
 }  // namespace
 
@@ -29,8 +30,8 @@ void Credits::set_grant(NodeId node, Grant grant) {
   for (const auto& [from, granted] : grants_) {
     if (lowest.share == 0 || granted.share < lowest.share) lowest = granted;
   }
-  if (lowest == lowest_) return;
   const Time now = env_.now();
+  if (lowest == lowest_) return;
   earned_ = lowest_.share == 0 ? 0 : earned(now);
   earned_at_ = now;
   if (lowest_.share == 0) ++shortage_;
@@ -56,10 +57,21 @@ void Account::collect(double waiting_for) {
   const double earned = credits_.earned(credits_.env_.now());
   if (std::exchange(shortage_, credits_.shortage_) != credits_.shortage_) {
     balance_ = burst * kOpeningPart;
+    light_balance_ = balance_;
+    light_spent_at_ = credits_.env_.now();
   } else {
     balance_ = std::min(balance_ + (earned - collected_) * weight_, burst + waiting_for);
   }
   collected_ = earned;
+}
+
+bool Account::spend_as_light(double price) {
+  const Time now = credits_.env_.now();
+  const double burst = static_cast<double>(credits_.lowest_.burst) * weight_;
+  const double earned = static_cast<double>(credits_.lowest_.light_rate) * weight_ *
+                        in_seconds(now - std::exchange(light_spent_at_, now));
+  light_balance_ = std::max(std::min(light_balance_ + earned, burst) - price, 0.0);
+  return light_balance_ > 0 && credits_.lowest_.light_rate != 0 && now >= heavy_until_;
 }
 
 Task<> Account::spend(uint64_t credits) {
@@ -67,6 +79,11 @@ Task<> Account::spend(uint64_t credits) {
   Env& env = credits_.env_;
   const auto price = static_cast<double>(credits);
   collect(0);
+  if (spend_as_light(price) && balance_ < price) {
+    probe("admission.passed_as_light");
+    balance_ = std::min(balance_, 0.0);
+    co_return;
+  }
   if (balance_ < price) {
     // A write goes when a random part of it is paid for, and owes the rest. Otherwise disks that
     // were stopped together would go on writing together, in waves.
@@ -78,6 +95,7 @@ Task<> Account::spend(uint64_t credits) {
       co_await credits_.changed_.wait_until(
           env.now() + std::max(std::chrono::ceil<Duration>(wait), kShortestWait));
       collect(price);
+      heavy_until_ = env.now() + kHeavyAfterWait;
     }
   }
   balance_ -= price;

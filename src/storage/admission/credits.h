@@ -3,6 +3,9 @@
 // Every account earns the lowest share that any of the host's logs grants, times its weight. So
 // disks that want more get the same, whatever their depth, their request size or their host, and
 // one that wants less always has some saved and never waits.
+//
+// A second balance earns the light rate, and pays for every write too. A disk that has not had to
+// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
 #pragma once
 
 #include <map>
@@ -61,6 +64,7 @@ class Account {
 
  private:
   void collect(double waiting_for);
+  bool spend_as_light(double price);
 
   Credits& credits_;
   uint32_t weight_ = 1;
@@ -68,6 +72,9 @@ class Account {
   uint64_t shortage_ = 0;
   double collected_ = 0;  // Credits::earned, when last added to the balance
   double balance_ = 0;
+  double light_balance_ = 0;
+  Time light_spent_at_;
+  Time heavy_until_ = Time::min();
   Semaphore queue_;
 };
 

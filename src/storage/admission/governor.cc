@@ -53,6 +53,9 @@ constexpr double kErrorSmoothingSeconds = 0.4;
 constexpr double kPartSaved = 0.2;
 constexpr double kMostSaved = 4 * kMiB;
 constexpr double kLeastSavedSeconds = 0.1;
+// If all disks were light, they would take this part of what the log usually releases.
+constexpr double kLightPart = 0.7;
+constexpr double kUsualReleaseSeconds = 10;
 constexpr double kLeastShare = 64;
 constexpr double kTinyBelow = 16 * kMiB;
 
@@ -214,7 +217,9 @@ void Governor::update(Time now, const LogState& log) {
     probe("admission.throttling_began");
     fraction_ = std::min(busiest / target, 1.0);
     error_ = 0;
+    usual_release_ = released;
   }
+  usual_release_ += (released - usual_release_) * std::min(elapsed / kUsualReleaseSeconds, 1.0);
   error_ += (std::max(1 - intake / target, -4.0) - error_) *
             std::min(elapsed / kErrorSmoothingSeconds, 1.0);
   const double large = error_ - std::clamp(error_, -kSmallError, kSmallError);
@@ -222,19 +227,20 @@ void Governor::update(Time now, const LogState& log) {
   fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 
-  grant_ = grant_of(fraction_ * target);
+  grant_ = grant_of(fraction_ * target, kLightPart * usual_release_ / weight);
 }
 
-Grant Governor::grant_of(double share) const {
+Grant Governor::grant_of(double share, double light_rate) const {
   share = std::max(share, kLeastShare);
   return {.share = static_cast<uint64_t>(share),
-          .burst = static_cast<uint64_t>(std::max(most_saved_, share * kLeastSavedSeconds))};
+          .burst = static_cast<uint64_t>(std::max(most_saved_, share * kLeastSavedSeconds)),
+          .light_rate = static_cast<uint64_t>(light_rate)};
 }
 
 Grant Governor::grant() const {
   const double share = brake_.share();
   const bool is_lower = grant_.share == 0 || share < static_cast<double>(grant_.share);
-  return share != 0 && is_lower ? grant_of(share) : grant_;
+  return share != 0 && is_lower ? grant_of(share, 0) : grant_;
 }
 
 }  // namespace millpond::admission

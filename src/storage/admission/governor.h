@@ -3,6 +3,7 @@
 // Two loops. The outer one sets a target for the log's intake: the speed at which records have
 // been released, corrected gently to hold the log at a set fill. The inner one moves the share of
 // each disk until the intake meets that target, so whatever light disks leave goes to the others.
+// A log that is nearly full cuts the share to nothing, so light disks have a rate of their own.
 // It has no timer: it works when it is asked for a grant.
 #pragma once
 
@@ -57,7 +58,7 @@ class Governor {
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double most_fraction(Time now, double usual_most, double elapsed) const;
   double busiest_disk_speed(Time now);
-  Grant grant_of(double share) const;
+  Grant grant_of(double share, double light_rate) const;
 
   double stored_ = 0;
   std::deque<Sample> samples_;  // oldest first
@@ -73,6 +74,7 @@ class Governor {
   Time blamed_at_ = Time::min();
   double strained_release_ = 0;  // its speed when the pool was last behind
   double best_release_ = 0;      // and its highest of late
+  double usual_release_ = 0;     // and its average
   double kept_up_seconds_ = 0;
   double usual_intake_ = 0;
   double target_ = 0;     // of the intake

@@ -70,7 +70,7 @@ Task<> Plant::renew(Host& host, SessionId session) {
     request.set_weight(host.credits.weight());
     request.set_waiting(host.credits.are_waited_for());
     const pb::RenewReply reply = co_await host.connection->call(log::kRenew, request, 1min);
-    host.credits.set_grant(1, {reply.share(), reply.burst()});
+    host.credits.set_grant(1, {reply.share(), reply.burst(), reply.light_rate()});
     outcome_.throttled_renewals += reply.share() != 0 ? 1 : 0;
     co_await env_.sleep(200ms);
   }
