@@ -10,7 +10,7 @@ else()
   add_test(NAME simulator COMMAND millpond_sim run 400)
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
-                wrap-narrow-links wrap-slow-drives)
+                wrap-narrow-links wrap-slow-drives overload-packed)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # These meet or miss the one target that is named with any change to the order of events.
@@ -18,6 +18,4 @@ else()
            COMMAND millpond_sim drill slow-pool-10 --may-miss "p99 of reads" --by 3)
   add_test(NAME drill_narrow-nodes-3
            COMMAND millpond_sim drill narrow-nodes-3 --may-miss "Jain's index" --by 0.05)
-  add_test(NAME drill_overload-packed
-           COMMAND millpond_sim drill overload-packed --may-miss "writes a second")
 endif()

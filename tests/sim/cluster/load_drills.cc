@@ -84,9 +84,9 @@ class Trial {
     crowd_.start();
   }
 
-  // The writes that the pools can take in a second.
-  static double capacity(int nodes) {
-    return static_cast<double>(kPoolSpeed) * nodes / 2 / (kWriteBytes * 1.03);
+  // The writes that the pools can take in a second. Tables and maps do not shrink with the data.
+  static double capacity(int nodes, double shrinks_to = 1) {
+    return static_cast<double>(kPoolSpeed) * nodes / 2 / (kWriteBytes * (shrinks_to + 0.03));
   }
 
   Member& node(size_t index) { return *stage.cluster.members(Role::kNode).at(index); }
@@ -275,10 +275,10 @@ void drill_overload(Score& score, double load, bool compresses = false) {
   Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes), {hogs, light});
   for (size_t i = 0; compresses && i < kNodes; ++i) trial.node(i).pool().write_speed /= 4;
   trial.run_until(100s);
-  score.at_least(
-      "writes a second, as a part of what the pools can take",
-      (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) / Trial::capacity(kNodes),
-      0.95);
+  score.at_least("writes a second, as a part of what the pools can take",
+                 (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) /
+                     Trial::capacity(kNodes, compresses ? 0.25 : 1),
+                 0.95);
   score.at_least("Jain's index of the hogs", trial.writes("hog", 40s, 100s).fairness(), 0.98);
   score.at_most("p99 of light disks' writes in ms",
                 in_ms(trial.writes("light", 0s, 100s).percentile(0.99)), 20);
