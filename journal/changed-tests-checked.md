@@ -35,6 +35,7 @@ It now knows a write by its pieces' MACs, and counts racks. As before, some part
 | `cleaning_room_test.cc` fills by pieces' size | The pools are as full as before |
 | The drills' yardsticks count 4,128 bytes a block | That is what is sent: 0.8% more. No bound moved |
 | `overload-packed` has pools a quarter as fast | Its blocks take a quarter of the room |
+| Its yardstick counts 0.25 + 0.03 of a write's size, and not a quarter of 1.03 | Tables and maps do not shrink, so it now allows them the same 983 bytes a write as the other drills. On four seeds every drive was busy for 99.6% of the time or more, and wrote 9,173 to 9,762 bytes a copy. The yardstick was 8,438 and is 9,175. In `overload-3` they write 35,283 against 33,751. The bound is still 95%, and the drill may no longer miss it by 2% |
 | `known_room_faults_test.cc` tries three times to leave writes in the logs | It fails unless that is staged |
 | Searches through `as_stored` and `pieces.py`; `images_test.cc`, `test_image_cache.py` | They assert the find, or its effect. The cache's tests now parse the file |
 | `batch_test.cc`, `borrower_test.cc`, `turnstile_test.cc`, `group_size_test.cc` | The same cases in the new forms, or moved. One case went with the old way by reference |

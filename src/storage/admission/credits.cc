@@ -70,8 +70,9 @@ bool Account::spend_as_light(double price) {
   const double burst = static_cast<double>(credits_.lowest_.burst) * weight_;
   const double earned = static_cast<double>(credits_.lowest_.light_rate) * weight_ *
                         in_seconds(now - std::exchange(light_spent_at_, now));
-  light_balance_ = std::max(std::min(light_balance_ + earned, burst) - price, 0.0);
-  return light_balance_ > 0 && credits_.lowest_.light_rate != 0 && now >= heavy_until_;
+  const double saved = std::min(std::max(light_balance_ + earned, balance_), burst);
+  light_balance_ = std::max(saved - price, 0.0);
+  return light_balance_ > 0 && now >= heavy_until_;
 }
 
 Task<> Account::spend(uint64_t credits) {

@@ -234,7 +234,7 @@ Grant Governor::grant_of(double share, double light_rate) const {
   share = std::max(share, kLeastShare);
   return {.share = static_cast<uint64_t>(share),
           .burst = static_cast<uint64_t>(std::max(most_saved_, share * kLeastSavedSeconds)),
-          .light_rate = static_cast<uint64_t>(light_rate)};
+          .light_rate = light_rate > share ? static_cast<uint64_t>(light_rate) : 0};
 }
 
 Grant Governor::grant() const {
