@@ -46,7 +46,7 @@ though it wrote at full speed. Hosts gave up their segments there and sent them 
 A pool with such a queue is now not named while it writes at least 40% as fast as any has lately. With 80% nothing changed, since the best figure was 14 MiB/s for drives of 8. After that none of the 24 seeds missed or named a pool.
 
 **A second rate for light disks** was built too: nine tenths of the log's usual release, divided among all disks, for any that had not lately waited. It was to carry them over a share that dips to nothing. The drill passed without it, and with it
-a model's worst second rose past its limit, to 26%. It was not kept.
+a model's worst second rose past its limit, to 26%. It was not kept then.
 
 `narrow-uplinks` met all its targets on 100 seeds, with 95.5% of the link against 95%.
 
@@ -54,3 +54,5 @@ a model's worst second rose past its limit, to 26%. It was not kept.
 
 Those seeds ran before pools stored packed blocks. The drill now has slower pools, and its first rush cuts the share to nothing for 1 to 4 s. Light disks' p99 was 77 to 3,185 ms on four seeds of four.
 With the second rate, at seven tenths, it was 1.1 to 3.8 ms on six of six. That model test then fails on 1 seed of 24, as it does without the rate, but the one is the seed that it runs.
+
+The rate is now kept, but granted only while the share is below it, and a disk's second balance is never less than its first. A log whose share never dips therefore works as before, and the model test passes unchanged.

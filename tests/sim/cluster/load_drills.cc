@@ -274,10 +274,10 @@ void drill_overload(Score& score, double load, bool compresses = false) {
   hogs.compresses = light.compresses = compresses;
   Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes), {hogs, light});
   for (size_t i = 0; compresses && i < kNodes; ++i) trial.node(i).pool().write_speed /= 4;
+  const double capacity = compresses ? Trial::capacity(kNodes, 0.25) / 4 : Trial::capacity(kNodes);
   trial.run_until(100s);
   score.at_least("writes a second, as a part of what the pools can take",
-                 (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) /
-                     Trial::capacity(kNodes, compresses ? 0.25 : 1),
+                 (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) / capacity,
                  0.95);
   score.at_least("Jain's index of the hogs", trial.writes("hog", 40s, 100s).fairness(), 0.98);
   score.at_most("p99 of light disks' writes in ms",
