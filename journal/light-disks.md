@@ -56,3 +56,4 @@ Those seeds ran before pools stored packed blocks. The drill now has slower pool
 With the second rate, at seven tenths, it was 1.1 to 3.8 ms on six of six. That model test then fails on 1 seed of 24, as it does without the rate, but the one is the seed that it runs.
 
 The rate is now kept, but granted only while the share is below it, and a disk's second balance is never less than its first. A log whose share never dips therefore works as before, and the model test passes unchanged.
+On seeds 1 to 4 the p99 is 1.1, 1.1, 1,473 and 1.1 ms. Without the rate, in runs that also measured the drives, it was 157, 1.3, 3,679 and 1.4. So seed 3 still misses, as it does the throughput (93.5%). The cause was not found.
