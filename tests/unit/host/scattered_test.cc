@@ -133,6 +133,7 @@ TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
   wrap_logs();
   ASSERT_GE(scattered(), 2);
   ASSERT_EQ(settled(), 0);
+  EXPECT_EQ(hollow(), 0);
   expect_written(2);
 }
 
