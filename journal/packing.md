@@ -84,3 +84,6 @@ Not built: packing on the nodes, for comparison. It would leave keys on every no
 
 At c22335bf, seed 180 ended `degraded`: its pool was so full that no further node might stop, though a rebuild would have fitted. That is what health means, and the judge excuses it only if the rebuild would not fit.
 Later changes moved the seed, and the judge is unchanged.
+
+At 32d10193, seed 1777 had `snapshot rm` fail with "revision 195 is not kept". The count of its clones was the one step that I found with no retry, and it has one now. That is not proved to be the cause:
+the test that I wrote, which compacts at each moment of a removal, passes without the retry too.
