@@ -61,7 +61,8 @@ For the log I first meant to zero free chunks in place. But a start takes a miss
 safely, so an idle log just opens and closes the chunks that were plain. Their summaries say which those are, so nothing new is stored.
 
 One simulated cluster in five now starts plain, upgrades amid its faults, and must end wiped. None of those failed in the first 500 seeds.
-A later one did: on three logs, a quiet disk's 56-byte record of zeros kept in use a chunk whose plain records had long been released. So an idle log now copies such records forward,
+A later one did: on three logs, a quiet disk's 56-byte record of zeros kept in use a chunk whose plain records had long been released.
+The disk's first destage, after 105 s, had left it for the next, up to two minutes later. So an idle log now copies such records forward,
 one chunk at a time. It leaves a chunk that has a live plain record, since the copy would only be one more to wipe.
 
 The new tasks shifted the simulator's schedule, and a test of trims failed. Its writes were meant to be stuck in the logs, and with 1 seed in 12 they all found room. It now writes until some are stuck.
