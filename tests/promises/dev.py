@@ -45,7 +45,8 @@ class DevPond(Pond):
     def make(self, nodes: int, options: list[str]) -> None:
         """Leaves it stopped. The last of the guests' hosts is reached over TLS."""
         self._options = [*options, "--open-by-name", "false"]
-        self._dev("up", *(options if self.release else self._options), "--nodes", str(nodes),
+        has_setting = "--open-by-name" in self._dev("up", "--help", program=self.release)
+        self._dev("up", *(self._options if has_setting else options), "--nodes", str(nodes),
                   program=self.release)
         self._note_ports()
         self.outdated = set(self.names() if self.release else [])
