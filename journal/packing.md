@@ -70,7 +70,8 @@ to unpack it 1.4. For those files it was 15 to 17 and 2.5 to 3.4 with LZ4, and 3
 ## What it costs and gains
 
 [docs/performance.md](../docs/performance.md#packing-and-several-loops) has the runs beside 0.6.0. Data that does not compress pays and gains nothing: hosts take about a fifth more CPU in the synthetic storm.
-Recorded boots gain: in one run of 40 desktops, drives took 1.11 bytes for each one written, and cold hosts fetched 0.63 of the image's bytes that they needed.
+Recorded boots gain on drives and links, and in the p99 of writes. But their hosts take 1.8 times the CPU, and the slowest desktops wait a fifth longer. I had expected a fifth more CPU there too.
+It is not profiled. My guess is that each cold host unpacks every image's whole boot set, on workers.
 
 Not built: packing on the nodes, for comparison. It would leave keys on every node, and pack twice. Nor is TLS spared the pieces, so between machines they are encrypted twice. The cost on capped, encrypted links was not measured.
 
