@@ -1,5 +1,7 @@
 # Managers after an outage
 
+Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 After every process was killed in a storm of 900 desktops, etcd was back within seconds, but managers missed pings for ten more and
@@ -19,7 +21,7 @@ each request in flight has a connection to itself. So there were thousands of ha
 | Keep the last answer for a second | Not built. People stop a machine on the word `ok` |
 | **Askers share the next answer** | `Shuttle` gives each the result of a run that began after it asked. One roll call runs at a time, and four reports, so that a few askers do not wait for each other |
 
-| One run each, on a busy machine | Before | After c3bf53f |
+| One run each, on a busy machine | Before | After draft A |
 |---|---|---|
 | Cores busy in each manager once etcd is back | 0.5 to 0.7 for 4 s, when the watch ended | 0.3 to 0.5 for 2 s, then 0.2 |
 | From etcd's start to the first write | None in 8 s | Under 4 s |

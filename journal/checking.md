@@ -1,5 +1,7 @@
 # The check on real processes
 
+Drafts A to T, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 [checking.md](../docs/checking.md) says how to run it. This page keeps past runs, and what was learnt in extending it.
 
 ## Losing unsynced writes under real processes
@@ -108,7 +110,7 @@ fetched from another host: it warmed after a few clones had booted, when every h
 
 ### Rehearsals
 
-Most ran beside other work, at a load of 20 to 30 on 32 cores, between commits `4ef306c` and `9153a7f`.
+Most ran beside other work, at a load of 20 to 30 on 32 cores, between draft A and draft B.
 
 | Run | Found |
 |---|---|
@@ -117,7 +119,7 @@ Most ran beside other work, at a load of 20 to 30 on 32 cores, between commits `
 | Seed 902, `--timed` | Nothing. The longest wait was 9 ms, with a node's drives slow too. Failovers took 1.5 to 1.7 s, with or without a slow node |
 | Seed 816, a full pool | 1,153 refusals, all with the pool full. Six trims were answered without nodes: see [where the judge was wrong](#where-the-judge-was-wrong) |
 | Seed 906, drills in a storm of 100 | Nothing. The longest wait was 24 ms |
-| Seed 908, two drills in a storm of 900, at `60e516e` on a nearly idle machine | Nothing. With a node cut off the longest wait was 59 ms, and a frozen host's disk served after 1.7 s |
+| Seed 908, two drills in a storm of 900, at draft C on a nearly idle machine | Nothing. With a node cut off the longest wait was 59 ms, and a frozen host's disk served after 1.7 s |
 | Seeds 900 and 907, slow drives; 903 and 904, upgrades from `ca461ac` and `ee50c2d` | Nothing |
 | Seven machines, 205 s, 440 desktops | Nothing, in 1,741,120 requests of storms and 119,139 of guests. There were three losses of power on one or all four nodes' machines, two slow drives, a partition, a pause and a wipe |
 | The same machines, three drills with 100 desktops | **Four requests waited 140 to 143 ms**, against promise 10, 3 s after a node was killed. They were of the host on that node's machine. With a node frozen the longest wait was 92 ms, and with its drive at 20 operations a second, 39 ms |
@@ -191,10 +193,10 @@ was not worth a second kind of build.
 
 | Found by | Fault | Outcome |
 |---|---|---|
-| Seed 3030355, one of 40,000 | **A host crashed** while filling its cache file. Neighbouring patches have tags that do not follow on, so 94 steps made 95 runs. Patches that were fetched in one piece were also stored under wrong tags, and never passed their checksums | Mended in `88b103c` |
-| Seed 3030548 | A migration's destination gave up on a limited disk's owner after 1, 2, 4 and 8 s, and the owner charged every attempt. Each read of 4 MiB took 20 s, not 4 | Mended in `1f36d6a` |
-| Seven machines, 440 desktops | **Eight snapshots failed**, against promise 9. They were sent during a loss of power, which used up their patience. Seven seconds after etcd was back, two managers each missed one ping | Mended in `1163c8d` and `5a04e9d` |
-| Seed 1003 | Nodes with drives of 200 ms were **listed as down** 68 times, against promise 7c. Their threads' stacks showed them asleep in FUSE, inside `io_uring_enter` | Two causes. The file layer let the kernel queue only 12 requests (`6504cbe`), and the loops called a file system that cannot refuse to wait (`b29d071`) |
+| Seed 3030355, one of 40,000 | **A host crashed** while filling its cache file. Neighbouring patches have tags that do not follow on, so 94 steps made 95 runs. Patches that were fetched in one piece were also stored under wrong tags, and never passed their checksums | Mended in draft D |
+| Seed 3030548 | A migration's destination gave up on a limited disk's owner after 1, 2, 4 and 8 s, and the owner charged every attempt. Each read of 4 MiB took 20 s, not 4 | Mended in draft E |
+| Seven machines, 440 desktops | **Eight snapshots failed**, against promise 9. They were sent during a loss of power, which used up their patience. Seven seconds after etcd was back, two managers each missed one ping | Mended in draft F and draft G |
+| Seed 1003 | Nodes with drives of 200 ms were **listed as down** 68 times, against promise 7c. Their threads' stacks showed them asleep in FUSE, inside `io_uring_enter` | Two causes. The file layer let the kernel queue only 12 requests (draft H), and the loops called a file system that cannot refuse to wait (draft I) |
 | Seven machines | A node whose machine was held to 4 MiB/s was listed as down for 1.5 s, in three listings | Not mended: see [what is open](#what-is-open) |
 | Seeds 1002, 1003, 1005 | The final removal of everything failed | The check was wrong: see below |
 
@@ -213,8 +215,8 @@ No host can tell after a restart that a close had arrived but was not yet record
 | The simulator accepted a lack of space from any attach | Looser than the promise. Now the refusal must say that its snapshot is still in a log, and a detach's that its log cannot be destaged |
 | It accepts "not rebuilt yet" from `check` | Within the assumption about room, since `status` must say that no node has any. Beside it was an older and wider excuse: any health passed if the pool might fill. Now `status` must say that room is lacking |
 | Promise 3b's judge | Faults other than a restart had already ceased to excuse a hold. But any client had 77 s to let go, and only attaches were judged. Now one that closed has 3 s, plus any faults, and removals, detaches, resets and rollbacks count. In the two records measured, no refusal came over 1 s after a close, unless the host had restarted |
-| `24a4115` allowed the `narrow-nodes` drills an intake of 1.2, not 1.1, and doubled their logs | Looser, in the commit that made them pass. With both put back, all four passed at `d56e5af`. A few commits later the intake was 1.105 at 80% and 1.102 with a node killed, and Jain's index 0.978 at 1.5 times. Left at 1.2: no promise names 1.1, and hedges alone may add a tenth |
-| `8394edf` lengthened the warm-up of `straight_test` | Sound. With the old one, one of three seeds of the frozen node's test waits over 100 ms. It does so with no node frozen too, so that wait is the warm-up's own overload |
+| Draft J allowed the `narrow-nodes` drills an intake of 1.2, not 1.1, and doubled their logs | Looser, in the commit that made them pass. With both put back, all four passed at draft K. A few commits later the intake was 1.105 at 80% and 1.102 with a node killed, and Jain's index 0.978 at 1.5 times. Left at 1.2: no promise names 1.1, and hedges alone may add a tenth |
+| Draft L lengthened the warm-up of `straight_test` | Sound. With the old one, one of three seeds of the frozen node's test waits over 100 ms. It does so with no node frozen too, so that wait is the warm-up's own overload |
 | After a change of epoch, records are destaged "within seconds", not at once | The design's rule is weaker by up to 20 s for a busy disk. No numbered promise changes, since the next loss must wait for `ok` |
 | `test_dev` asks for a process group, not a session | As strict, with its new test of Ctrl-C and a hang-up |
 | The governor's test of a spare asks that its share rise past the room, not that it be lifted | As strict for a guest, and it gains the case that must not rise |
@@ -224,8 +226,8 @@ No host can tell after a restart that a close had arrived but was not yet record
 
 ### Runs of the frozen code
 
-These are of `398c1a5`, built with -O2. Each seed was run once. It had nodes at a raised priority under `dev up`, which `7494235` took back.
-Seed 1120 ran after that, at `2f81fb7`, with `--seconds 90 --storm 100 --empty`, and found nothing. It is not in the tables.
+These are of draft M, built with -O2. Each seed was run once. It had nodes at a raised priority under `dev up`, which draft N took back.
+Seed 1120 ran after that, at draft O, with `--seconds 90 --storm 100 --empty`, and found nothing. It is not in the tables.
 All eleven seeds happened to draw 2 copies, so only the simulator tried 3.
 
 | Seeds | Seconds of faults | Options |
@@ -281,14 +283,14 @@ The simulator ran 128,000 seeds, 4000000 to 4091999 and 4100000 to 4135999, with
 |---|---|---|
 | 4080611 | **Two clients wrote one disk, against promise 3.** A VM's connection was reset, and its host suspended the hold but missed etcd's reply. The VM came back and was served without the metadata. The later commit of its hold left that suspended, so a newcomer on the same host took it while the VM wrote on | The fix makes that commit resume the hold, and counts the client as a rival until then. With it this seed passes, and so do 12,000 new ones, from 4500000. `Holding.OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter` fails without it. No run above had the fix |
 | 4021029 | `check` could not mend a flipped bit, against promise 8 | Open: see below |
-| 4022610 | A trim was refused in a full pool that had lost a node's drive | The judge was wrong: an export's snapshot kept that block. Mended in `345a964` |
+| 4022610 | A trim was refused in a full pool that had lost a node's drive | The judge was wrong: an export's snapshot kept that block. Mended in draft P |
 
-Before the freeze, 40,000 seeds ran at `ff6b252`, 30,000 at `91287b3` and 4,000 at `e4667e3`. Only the two that are listed above found a fault.
+Before the freeze, 40,000 seeds ran at draft Q, 30,000 at draft R and 4,000 at draft S. Only the two that are listed above found a fault.
 Seven more ran out of time while their processes were paused, and passed when run unpaused.
 
 ### Repeated after the last fix
 
-These are of `096bf07`, built with -O2, by a second checker. Five seeds ran once each, side by side and beside the simulator, with 150 s
+These are of draft T, built with -O2, by a second checker. Five seeds ran once each, side by side and beside the simulator, with 150 s
 of faults: 1201 and 1209 with `--storm 100`, 1213 with `--empty`, 1202 with `--upgrade-from` 0.3.0, and 1204 with no option.
 Seeds 1209 and 1213 had 3 copies. There were 365 faults, 27 of them losses of power. Promises 10 and 11 were not judged.
 
@@ -316,8 +318,8 @@ It had printed no failure, but gave no count, so it is not counted. The 114 `Hol
 
 | Change | Verdict |
 |---|---|
-| `096bf07` gives a returning client its hold back | Sound for promises 3, 3a and 3b: it revives no hold that was taken or let go. Its test does not reach the change to `find_rival`. **It leaves a gap in promise 3c**: see below |
-| `345a964` lets the simulator's judge know of exports' snapshots | Right in kind, but not as strict as promise 5. In a pool that may fill, it excuses every later trim of a part of a block on that disk, even if the snapshot failed or is gone, and whatever the reserve holds. Other snapshots already had that excuse. Trims of whole blocks still have none |
+| Draft T gives a returning client its hold back | Sound for promises 3, 3a and 3b: it revives no hold that was taken or let go. Its test does not reach the change to `find_rival`. **It leaves a gap in promise 3c**: see below |
+| Draft P lets the simulator's judge know of exports' snapshots | Right in kind, but not as strict as promise 5. In a pool that may fill, it excuses every later trim of a part of a block on that disk, even if the snapshot failed or is gone, and whatever the reserve holds. Other snapshots already had that excuse. Trims of whole blocks still have none |
 
 The hold is resumed only if its client is connected, though one that its host has cut off must keep it too. To show that, the fix's test
 was given one more fault: while the manager is paused, the disk's record is rewritten and etcd's history compacted. The suspending commit then ends
@@ -499,7 +501,7 @@ Those virtual machines keep direct writes that were not synced, so only the simu
 ## How long a fault lasted, before the redesign
 
 Each row is one run of `bench storm` on a `dev up` cluster, on a busy 32-core virtual machine, with the
-signal sent mid-storm. Every byte read back right. [performance.md](../docs/performance.md) has a larger storm.
+signal sent mid-storm. Every byte read back right. [performance-0.9.md](performance-0.9.md#the-synthetic-and-unordered-storms) has a larger storm.
 
 | Fault | Desktops | Longest wait of any request | Read from the logs to take over |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # The cleaning policy
 
+Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
+
 The target: at 80% full with skewed overwrites, at most 2 bytes written a copy for each byte destaged,
 and 1.2 times live data once idle. I read "80% full" as live data, which is the harder reading.
 
@@ -55,7 +57,7 @@ than 90/10, or with less live data.**
 ## When to clean
 
 Cleaning early only costs more, so a busy pool lets garbage take most of its spare space. An idle one
-moves every segment that is at most 7/8 live, which bounds the space at 8/7 with no further rule.
+moves every segment that is at most 7/8 live, which bounds the space at 8/7 with no further rule. That proved too costly: see [cleaning for a reason](cleaning-for-a-reason.md).
 
 ## Finding what is live
 
@@ -118,7 +120,7 @@ A trace of the rounds showed guests waiting for room while the cleaner saw no ne
 throttled. It now keeps 2.5 s. That headroom is much of a pool that is overwritten in a minute or two.
 
 No policy was tried after that. By arithmetic, about 14 of the 22% that is spare here cannot hold garbage: the cleaner's reserve 3, the zeroings' 1.7, margins 1, the
-logs' records 2 to 3, headroom 2, and pages and checksums 4. So the gain would have to come from those. The figure could not be taken again at 5ee0be1: with logs of
+logs' records 2 to 3, headroom 2, and pages and checksums 4. So the gain would have to come from those. The figure could not be taken again at draft A: with logs of
 64 MiB the 2,000 clones wrote about 1 MiB/s, and had added 2% of the run after several minutes. A smaller run was as slow at ca461ac. The cleaner was not the cause:
 [the logs' share was stuck](credit-controller.md#shares-that-stayed-low).
 

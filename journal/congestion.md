@@ -1,5 +1,7 @@
 # A full link
 
+Drafts A to C, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 ## The collapse
 
 On four storage machines and four host machines, a storm of 1,200 desktops filled one host machine's link. At b08fe16
@@ -151,7 +153,7 @@ Each figure is from one run.
 `bench/overload/run` also has `crowd`, `mixed`, `limits` and `few`. Their last figures are in
 [credit-controller.md](credit-controller.md#runs-before-these-changes).
 
-### Every target, at 5187d8c
+### Every target, at draft A
 
 The main figures are in [docs/overload.md](../docs/overload.md#on-real-processes). Five virtual machines of unlike speeds each ran some of
 these, once. Storms had `--desktops 300 --settle 12 --seconds 20 --log-mib 2048`. That is well under 80% of what they can carry, which was not found.
@@ -194,7 +196,7 @@ and reads stayed within twice their figure. `crowd --hosts 12 --log-mib 512 --se
 ### Again, with less noise
 
 Those storms could not tell a fault from the machine. So these ran under `chrt -r 1`, with `TMPDIR` in memory, and `--desktops 150 --settle 10 --seconds 12`, on a busy 32-core machine.
-That shows what the product adds, and says nothing of drives or of a cluster at 80%. Each row is one run, between 5c5d1df and e4667e3.
+That shows what the product adds, and says nothing of drives or of a cluster at 80%. Each row is one run, between draft B and draft C.
 
 | Storm; writes, in ms | Median second's p99: before, after | Worst second: before, after | Longest after |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # Managers at ten times the site
 
+Drafts A to G, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 At 400 hosts each manager was half busy, and by reading several costs grew with the product of hosts and nodes. To see them
@@ -74,7 +76,7 @@ that its CPU follows the number of requests, at over a millisecond each, and tha
 |---|---|---|---|
 | ca461ac | 390 to 680 | 0.79 to 1.00 | 0.27 to 0.34 |
 | The same with `GOMAXPROCS=2`. Not kept | 580 to 790 | 0.75 to 0.82 | 0.34 to 0.39 |
-| dd8158c | 170 to 180 | 0.32 to 0.40 | 0.17 to 0.22 |
+| Draft A | 170 to 180 | 0.32 to 0.40 | 0.17 to 0.22 |
 
 That commit has three parts, not measured apart. Hosts ask for the images that changed, and for 64 parts of boots at once. A manager answers both from
 memory, after one update that began after the question. Reads that nobody waits for share a request every 40 ms. The manager knows these reads by
@@ -115,15 +117,15 @@ the command's id. An era's number carries its key in its top bits, so no order t
 
 ## Status and a rack's failover among 120,000 disks
 
-At 9153a7f, on an idle machine, `status` took 0.5 to 2.3 s and a rack 6.1 s. On a busy one the same work fed itself, which made the causes plain. A manager was late, so hosts left it and
+At draft B, on an idle machine, `status` took 0.5 to 2.3 s and a rack 6.1 s. On a busy one the same work fed itself, which made the causes plain. A manager was late, so hosts left it and
 its peers did without its ledger. They then read every record, and were late in turn. Over a third of the time was in `malloc` and `free`, at cache misses.
 
 | 4,000 hosts and 250 nodes; load average 18 to 49 | `status`, s | A rack, s | Attaching all, s |
 |---|---|---|---|
-| 1163c8d, one run, under the profiler | 0.6 to 7.1 | 33 | 106 |
-| de72bcc, likewise | 0.6 to 2.7 | 3.0 | 38 |
-| 7991fc8, likewise | 0.6 to 0.9 | 3.0 | 57 |
-| 1f84ceb, two runs | 0.6 | 2.2, 2.5 | 45, 47 |
+| Draft C, one run, under the profiler | 0.6 to 7.1 | 33 | 106 |
+| Draft D, likewise | 0.6 to 2.7 | 3.0 | 38 |
+| Draft E, likewise | 0.6 to 0.9 | 3.0 | 57 |
+| Draft F, two runs | 0.6 | 2.2, 2.5 | 45, 47 |
 
 The parts of each step were not measured apart:
 
@@ -133,9 +135,9 @@ The parts of each step were not measured apart:
 - **Lateness is forgiven** in proportion to the number of hosts, in heartbeats and in ledgers. Up to 62 hosts a heartbeat's limit is as it was.
 - **Changes of nodes** are encoded once. A manager that was behind saw every node change, and copied them all for each host.
 - **Repair and the chronicle** rest in proportion to the groups. At first repair rested after every round, and a new site's groups were still being made a minute later. Each new group makes every
-  listing begin again, which is the likeliest cause of de72bcc's slow answers.
+  listing begin again, which is the likeliest cause of draft D's slow answers.
 
-A run of 1081dc3 at a load of 80 failed while attaching, because etcd did not answer in time.
+A run of draft G at a load of 80 failed while attaching, because etcd did not answer in time.
 
 Three managers of one cluster can each have another allocator, which cancels the machine's noise, though not their different shares of work. Cores, as means of five samples with 2,000 hosts:
 
@@ -158,3 +160,20 @@ Stand-ins for the site (448 hosts, 32 nodes, 12,000 disks) cost each of three ma
 
 - A pool that is short of room still ranks all of a manager's segments in each round.
 - After a power cut the cleaner, the count of clones and the census may each load the list of disks before any has kept it.
+
+## Every target at 4,000 hosts
+
+`bench/crowd.py --hosts 4000 --nodes 250 --disks 120000 --seconds 8`, at draft F, on one 32-core virtual machine that other work kept at a load of 18 to 28.
+
+| 4,000 hosts, 250 nodes, 120,000 attached disks | Two runs | Target |
+|---|---|---|
+| Cores for each manager, idle | 0.20 to 0.26 | |
+| The same with 2,000 commits a second | 0.46 to 0.56; 0.39 to 0.40 | Half of its one thread: **missed in one run** |
+| Cores for each member of etcd then | 0.45 to 1.03 | Half of its four cores |
+| Memory, MiB | 475 for a manager, up to 1,360 for etcd | |
+| 2,000 clones, s | 0.45, 0.66 | 2 |
+| `status`, three times in each run, s | 0.57 to 0.63 | 1 |
+| 40 hosts die, until their 1,200 disks have new owners, s | 2.2, 2.5 | 5 |
+| Every process is killed, from their start until every disk has its owner again, s | 46, 45 | 60 |
+
+With 1,000 idle hosts and 3 nodes, the three managers take 0.16 to 0.21 of a core in all (three runs).

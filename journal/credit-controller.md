@@ -1,5 +1,7 @@
 # The credit controller
 
+Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
+
 [docs/overload.md](../docs/overload.md) says what it does, and has the present figures.
 
 ## A rate for each disk, not a stock for each host
@@ -225,7 +227,7 @@ The drill `tiny-logs` is that experiment. Its trace, and one look at `status` du
 | **Refusals cut the window** | 100% | 1.9 to 3.5 s |
 | Refused records outside the window are not sent again (not kept) | 100% | 1.9 to 3.7 s |
 
-The rule for unused logs is in 5c5d1df. Naming the lowest grant was a little worse for tiny logs by itself, but it alone cures the clones in bursts.
+The rule for unused logs is in draft A. Naming the lowest grant was a little worse for tiny logs by itself, but it alone cures the clones in bursts.
 
 On real processes, seed 325 of the promises' check has logs of 4 MiB and three copies. Its storm now ended 76 s after the faults, against 96, and
 booted in 37 s. The longest write with no fault fell from 28 s to 14. Those were writes of up to 1 MiB, queued several deep during the boot, when shares were mostly

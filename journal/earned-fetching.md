@@ -1,5 +1,7 @@
 # What a busy host fetches ahead
 
+Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 In the synthetic storm hosts fetched 1.6 to 1.7 times the distinct blocks that their guests read. The unordered storm fell behind at
@@ -68,5 +70,5 @@ hosts fetched 1.13 times their need in place of 1.02.
 A guess is an ordinary read that a guest can join. If it fails, as at a damaged block that the guest never wanted, the guest
 asks for itself.
 
-On the recordings that were kept out of tuning, at ff6b252, hosts fetched 1.15 times their need on a first morning, where fc76a1c fetched 1.02.
+On the recordings that were kept out of tuning, at draft A, hosts fetched 1.15 times their need on a first morning, where fc76a1c fetched 1.02.
 On a patched image they fetched 0.14 again, where it fetched 0.12. So most of the room under the targets of 1.2 and 0.15 is spent.

@@ -50,6 +50,15 @@ tried: each pair must be a group, so the managers would have to deal them.
 A loop is judged by its own time on a core. With a load of 70 on 32 cores, none got half a core, so the eight disks stayed on two
 loops, and made 29,000 writes a second.
 
+## Light disks stay together
+
+In [the first ten-minute storm on many machines](scale-runs.md), one stall of 0.4 s divided a host's 30 desktops for good, since loops came together only below an eighth of a core.
+A machine whose hosts had all been divided used 1.3 cores where one whose hosts had mostly not used 0.8. A sixth of all reads crossed to the first loop.
+Now light disks move only above four fifths of a core, and two loops join when their sum is under half (fd9ac1de). Further loops then had 0.11 of hosts' 1.08 cores, against 0.30 of 1.11.
+On recorded boots it took hosts' CPU from between 128 and 168 µs to 125. One loop has 107 to 116.
+
+`slow` had called those crossings "short waits", 30% of slow reads' time. It now calls them `image fetch`: 22%, with 7% left over.
+
 ## What went wrong
 
 - [A migration's source joined a later tenure](bugs/a-migrations-source-wrote-after-its-disk-changed-loops.md).
@@ -57,3 +66,16 @@ loops, and made 29,000 writes a second.
   3 s. It had to find out for itself which logs were silent. It now stops waiting for one that the managers call down.
 
 ThreadSanitizer found nothing in `make races`.
+
+## Eight disks, profiled
+
+With 32 cores to themselves, eight disks at depth 16 make 67,000 to 78,000 writes a second at 98f57dcc, and 46,000 to 52,000 at 0.6.0. A profile by thread and by fifths of a second, on ten cores, shows two causes.
+
+- **Spreading takes three of the run's four seconds.** A full loop shows one core, however much its disks want. So four disks move at first, and then one about every 0.6 s.
+- **Once spread, each write costs twice as much**: 47 µs of the host against 24 to 27, and 39 of the nodes against 25. Sixteen requests make small batches, so most of that is waking and being woken. No thread
+  is then over 60% busy. At that cost 250,000 would take 21 cores before the client has any.
+
+Neither was changed. The logs' threads were at 55%, so sets of logs for each loop would not have helped yet.
+
+In a stream of 1 MiB writes at 1,015 MiB/s, a write spends about 3 ms in the host: 0.4 packing, 2.3 in the pool and 0.3 for its pointer. fio sees 15. The rest is the queue before one unix socket.
+I had suspected that the window for background writes held streams back too. It never closed.

@@ -1,5 +1,7 @@
 # Large writes: through the log, or straight into the pool
 
+Drafts A to E, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 A byte that goes through the log is written four times: to two logs, then to two pools. A large write
 fills segments by itself, and could skip the log.
 
@@ -93,7 +95,7 @@ Destage by reference was meant to spare a stream its second pair of writes. It o
 log that is two thirds full stops lending. So a long stream still reached the drives four times, and one disk wrote 175 MiB/s
 against Ceph's 512 (a065e83, one run).
 
-Commit e654875 stores a large write as a segment at once, and then logs a pointer of one sector, as an ordinary record. The guest waits
+Draft A stores a large write as a segment at once, and then logs a pointer of one sector, as an ordinary record. The guest waits
 for the segment and for one append. It waits for no map, no commit and no other write's batch, which were the first attempt's costs.
 
 The pointer has a number in the disk's sequence. So order, fencing, takeover and snapshots treat it as any write, and the first attempt's
@@ -110,13 +112,13 @@ rules about overlaps are not needed. The price is a segment that holds acknowled
 A pool's two syncs cost a lone write more than the log does. So only a disk that keeps 4 MiB of large writes queued goes straight, and
 only after 32 MiB of them.
 
-At first the syncs kept their usual spacing, which was most of a straight write's time. Commit 8394edf drops the spacing while a guest
+At first the syncs kept their usual spacing, which was most of a straight write's time. Draft B drops the spacing while a guest
 awaits a segment, or cuts it from 25 to 5 ms while the log is busy. That took depth 4 from 287 MiB/s to over 420. It also lets a
-connection borrow 32 MiB, which is all that qemu-img keeps in flight. Commit 922d73b added `millpond_host_straight_bytes_total`.
+connection borrow 32 MiB, which is all that qemu-img keeps in flight. Draft C added `millpond_host_straight_bytes_total`.
 
 ### What it gained
 
-5187d8c, the commit before, against ff6b252. One disk, and three nodes with logs of 512 MiB on one virtual disk. fio wrote random data in 1 MiB
+Draft D, the commit before, against draft E. One disk, and three nodes with logs of 512 MiB on one virtual disk. fio wrote random data in 1 MiB
 writes: 1 GiB at depth 16, half that at depth 4, and an eighth at depth 1. The import was a raw file of 1 GiB. Bytes and CPU are the kernel's
 counts for the nodes and the host, until everything had settled. Medians and ranges of three alternating runs.
 

@@ -40,7 +40,7 @@ snapshotted, cloned, rolled back and changed hosts. Nearly half their blocks wer
 
 ## Findings
 
-1. **The judge takes a cancellation that came too late for one that worked. Not mended.** In seed 802, in seconds:
+1. **The judge takes a cancellation that came too late for one that worked.** In seed 802, in seconds:
 
    | Time | Event |
    |---|---|
@@ -53,7 +53,7 @@ snapshotted, cloned, rolled back and changed hosts. Nearly half their blocks wer
    But the two never wrote in turn, and promises 1 and 2 held. By the code, `give_way` commits first, and the source may write until its host hears of that.
    A cancellation in between finds nothing to undo. That is an inference from the record: it was not repeated, and 0.7.0 has the same order.
    To excuse it in the judge would also excuse a cancellation that is ignored. Better that `--cancel` says when the disk has already moved,
-   or that the source's writes pause during the commit. Until then `test_chaos` can fail so, rarely.
+   or that the source's writes pause during the commit. The first was built in ea65aada. The judge now excuses only the one write that was under way at a cancellation that said so.
 2. **`--upgrade-from` with 0.7.0 left `open_by_name` on**, though the judge assumes that it is off. Mended. It was first blamed, wrongly, for finding 1 too.
 3. **The judge of promise 4c checked nothing once blocks were packed.** ec4439ae mended that, and 49f0c4aa tests it on a real file. The first six runs were before.
 4. **After every process is killed, disks that had an owner do not open while one of three nodes stays away. Not mended.** 0.7.0 does the same, and it is

@@ -69,7 +69,7 @@ to unpack it 1.4. For those files it was 15 to 17 and 2.5 to 3.4 with LZ4, and 3
 
 ## What it costs and gains
 
-[docs/performance.md](../docs/performance.md#packing-and-several-loops) has the runs beside 0.6.0. Data that does not compress pays and gains nothing: hosts take about a fifth more CPU in the synthetic storm.
+[performance-0.9.md](performance-0.9.md#packing-and-several-loops) has the runs beside 0.6.0. Data that does not compress pays and gains nothing: hosts take about a fifth more CPU in the synthetic storm.
 Recorded boots gain on drives and links, and in the p99 of writes. But their hosts take 1.8 times the CPU, and the slowest desktops wait a fifth longer. I had expected a fifth more CPU there too.
 It is not profiled. My guess is that each cold host unpacks every image's whole boot set, on workers.
 

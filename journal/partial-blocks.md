@@ -1,5 +1,7 @@
 # Partial blocks
 
+Drafts A and B, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 A write that covers part of a block reads nothing before it is acknowledged. Destage used to read what lay under it, and
@@ -59,7 +61,7 @@ stated a level that reads them.
 
 ## Figures
 
-A quiet 32-core virtual machine, single runs, one build with each part switched off in turn. Completion alone is ca461ac, pieces came in e946e41, and patches in 4ef306c.
+A quiet 32-core virtual machine, single runs, one build with each part switched off in turn. Completion alone is ca461ac, pieces came in draft A, and patches in draft B.
 
 `bench/storms --seconds 8 synthetic:1200`:
 

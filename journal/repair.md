@@ -59,7 +59,7 @@ Each rule was removed in turn:
 
 ## Pace
 
-A node copies at 48 MiB/s while guests keep it busy, and at 512 MiB/s otherwise. The first is a
+[A later change](repair-pace.md) lets it go faster. A node copies at least 48 MiB/s while guests keep it busy, and at 512 MiB/s otherwise. The first is a
 quarter of what destage writes to each of three nodes under 1,800 desktops (arithmetic: 70,000 blocks
 a second, twice, over three nodes, is 182 MiB/s). Neither has been tuned.
 

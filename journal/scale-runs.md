@@ -1,8 +1,75 @@
 # Runs on many machines
 
+Drafts A and B, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
+## Ten minutes, and the loss of a rack
+
+The questions, written before the runs. One machine of 32 cores holds the site's 12,000 disks only at one request each in 7 s, and a real storm's rate
+only for 1,200 desktops. So it cannot say:
+
+1. Whether 9,000 desktops keep a p99 near the network's for ten minutes, with logs that wrap and the cleaner running.
+2. Whether the stored deal and batched takeovers end the churn that followed a loss, now on links that have a limit, and with a quarter of the nodes gone.
+3. Where the 41% of slow writes' time in `drive write` went. A probe now makes durable writes beside each log, and the kernel's count of each thread's wait for a core is kept.
+
+A quarter of the site goes first: 12 storage machines, 25 for hosts and 3 for managers. The whole is run only once that holds.
+
+The first run of the whole left one more question, written before the second: do the managers now carry 900 desktops that come back at once, and then 9,000 that move?
+With 120 hosts on one machine they never failed to. That run was stopped in its second minute, once it had shown the cause, and a third asks the same.
+
+| Run | Commit | What happened |
+|---|---|---|
+| A quarter | 648e3e18 | It kept its rate, but for two of 25 host machines. The probe's p99 was 49 ms, and writes' 143. One of the two lost over 3 of 6 cores to the hypervisor, and had not read back when the machines were given up. The other 24 found no wrong byte. It showed [loops dividing for nothing](host-loops.md#light-disks-stay-together) |
+| The whole | 55a983ed | It kept its rate for ten minutes. The lost hosts' disks were taken within 4 s, but their desktops waited 10 to 40 s. Then, as 9,000 disks moved to be read back, the managers stopped answering for good. No shard gave a report |
+| The whole | e433f9a0 | The managers gave out in the storm's first second. Destage stopped, the logs filled, and after a minute requests waited 35 s. Stopped |
+| The whole | a6906d5c | It ran to its end. [The manual](../docs/scale.md#what-was-measured) has the figures |
+
+Of 104 to 108 host machines, those that did worst in a test of 15 s were left out each time. In the first whole run a profiler that had hung kept one core of one host machine busy.
+
+### Why the managers gave out
+
+**A guest's read asked etcd.** A read that guesses its sequel needs the image's chain. Until that was loaded, every guess loaded it anew, and gave up after 2 s. So once a manager's queue was 2 s long,
+no load ever finished, and each of half a million reads a second could add to the queue. On one machine the first load takes a millisecond, and nothing shows.
+The counter was there to be seen: `cache.guess_failed` was 283,000 in the first whole run, and 4.9 million after 90 s of the second. It happened whenever many hosts met images that were new to them.
+
+Now one load serves all, and has no time limit (f7bca1e4). In the test, 255 loads become 1. Hosts also share a bound on calls under way (834984da), so that the next such mistake makes a queue and not a collapse.
+In the last run a manager used a quarter of a core just after the loss.
+
+**Two wrong guesses came first,** both from reading the code against the first run's logs, with no profile. They cost the second run.
+
+| Guess | Changed | What it gained |
+|---|---|---|
+| 900 desktops each asked for `status`, whose list of images was made for each asker in one turn | All of a report is shared, and sent in turns (e433f9a0) | Not measured by itself |
+| Hosts that are given desktops fetch tens of megabytes of boot sets | 12 MiB/s for each manager (b7967d31) | Likewise |
+
+The lesson is to sort the counters first. A storm that cannot read back now also keeps its report (6409a398).
+
+### What the last run still showed
+
+- **Lost desktops waited up to 21 s, though their disks were taken in 4.4.** A shard cannot follow its disk to another machine, so it asks where the disk is and attaches it again nearby.
+  The managers were idle meanwhile. While urgent requests keep coming, others go to etcd in one batch of 128 each 250 ms, and each question is several reads in a row. By arithmetic that is seconds for each.
+  Reads now yield only for the first second (3abd0a76). **That has not been run at this size.**
+- **A quarter of hosts' CPU went to searching a full cache,** on both machines that were profiled. Failed searches were rationed only for ordinary blocks, and not for boot blocks, which try 256 slabs.
+  Now both are (c605cab9): under 20 searches in the test, against 2,000. That has not been run at this size either.
+- **Epochs.** 12,553 were replaced in all, where about 8,100 disks named a lost node. The earlier run replaced 19,700 for 1,100.
+- **The deal.** The busiest of the 36 surviving nodes received 1.10 times the mean. The busiest sent 1.67 times the mean, which is reads.
+- **Hosts read the whole list of images again** whenever groups are made, since that changes the cluster's record: 17,400 times. Not mended.
+
+### Where `drive write` goes
+
+It had 42% of slow writes' time again, with the kernel counting 0.11 ms for a write. That count is only the first of four steps. These drives have a volatile cache and no FUA, so a kernel worker is woken
+after the write, sends a flush, and then the log's thread is woken. The kernel's trace of 8 s on each of the quarter's 12 storage machines gave these means, from the best machine to the worst:
+
+| ms | The write | Waiting for the worker | The flush | Waking the log |
+|---|---|---|---|---|
+| All of the log's writes | 0.09 to 0.42 | 0.04 to 0.17 | 0.13 to 0.60 | 0.04 to 0.30 |
+| The slowest hundredth | 0.16 to 2.7 | 0.69 to 2.1 | 0.65 to 5.3 | 0.12 to 4.2 |
+
+So in a slow write the part that the kernel counts is 5 to 23%. The steps that wait for a core grow most, and a program with no Millpond code has the same tail: a p99 of 4.2 ms for a median of 0.4.
+A drive with power-loss protection needs no flush. No change was made.
+
 ## With three managers, and links that no longer feed themselves
 
-[docs/scale.md](../docs/scale.md#what-was-measured) has the main figures of ec66c09. There were 3 machines of 4 cores for managers, 32
+This run is of draft A. There were 3 machines of 4 cores for managers, 32
 of 6 for nodes and 64 of 8 for hosts. The site now keeps its whole rate on 32 nodes, where its backlog used to grow to the end.
 
 | Second | Probe: p50, p99, ms | Writes: p50, p99 | Reads: p99 |
@@ -24,7 +91,7 @@ of 6 for nodes and 64 of 8 for hosts. The site now keeps its whole rate on 32 no
   the least busy one was flat, with a quarter in `malloc` and `free`. Hosts counted 160,000 `cluster.manager_abandoned`, which was not explained.
 - 41% of slow writes' time went to `drive write`, though the kernel counted 0.11 ms for a write. That is still not explained.
 
-A first run, of 5ee0be1, was meant to last 60 s with pools of 11 GiB. It kept the whole rate for 47 s, and then writes got ENOSPC. Once
+A first run, of draft B, was meant to last 60 s with pools of 11 GiB. It kept the whole rate for 47 s, and then writes got ENOSPC. Once
 all was destaged the pools were only 57% full, none above 6.9 GiB. The rest was [kept for the logs' records](log-debt.md).
 That is where the manual's "twice the room" comes from. In that run all three managers were at 0.81 to 0.86, and one host machine lost 3.1 cores to the hypervisor.
 
@@ -312,3 +379,18 @@ Commits of the size of a destage's, with 120,000 disks in the store:
 By arithmetic, 120,000 disks that each destage once a minute make 2,000 commits a second. At that rate etcd
 used about 2.5 cores, and the manager a third of one. Give etcd four cores, 4 GiB and a device of its own.
 Three members on separate machines will be slower than this one, and have not been measured.
+
+## Recorded boots of one new image
+
+768 desktops start within 7 s, on 384 hosts with empty caches, against 12 nodes. The hosts are restarted before the second
+morning. It is one run of draft A, on machines of 4 cores for a node and 6 for 16 hosts. Every byte was right.
+
+| | First morning | Second |
+|---|---|---|
+| A desktop's wait for I/O until its desktop: p50, p99, s | 7.1, 13.6 | 1.3, 1.9 |
+| Reads: p50, p99, ms | 0.21, 22 | 0.16, 0.67 |
+| Writes: the same | 3.7, 22 | 2.8, 7.9 |
+| Probe: the same | 2.7, 28 | 2.1, 4.9 |
+| MB/s out of a node in the first 20 s: least, mean, most | 171, 283, 471 | 1 at most |
+
+So every node shares the first morning's reads, but the busiest sends 1.7 times the mean. [Warm a new image](../docs/boot-cache.md) beforehand.

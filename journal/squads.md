@@ -1,5 +1,7 @@
 # Hosts that warm an image fetch it from each other
 
+Drafts A to C, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 A patched image is released to 400 hosts with one `image warm`. Each wants the same 470 MiB, so the nodes send 188 GB. I had
@@ -10,11 +12,11 @@ halves of that were weaker than they looked: a small site has three nodes, and n
 
 | Option | |
 |---|---|
-| Every host fetches from the nodes | Built first: cd74888 is the last commit in which `image warm` does only that. It remains as the fallback |
+| Every host fetches from the nodes | Built first: draft A is the last commit in which `image warm` does only that. It remains as the fallback |
 | A directory of who holds what, as in a torrent | Not built. At the start nobody holds anything, and that is the only moment that matters |
 | A chain or a tree of hosts | Not built. One slow host holds up all that are below it |
 | Each stretch has one owner among all hosts, by a hash | Not built. The nodes would send the set once, but 400 hosts would make 160,000 connections |
-| The same within squads of 16 | Built, in 5439a2a |
+| The same within squads of 16 | Built, in draft B |
 
 An owner is a cache that reads through. Its 15 partners ask for the same stretch at about the same time, and take turns at one
 lock, so the first has it fetched and the rest find it in memory. A host that is warm already serves from its memory or its file.
@@ -27,7 +29,7 @@ need the thread, and in the second nobody is waiting.
 
 ## In the simulator
 
-`build/bench/warming/warming --nodes N --squad 1|16`, at 5439a2a: 400 hosts, every link 1 Gbit/s each way, and a set of 32 MiB that
+`build/bench/warming/warming --nodes N --squad 1|16`, at draft B: 400 hosts, every link 1 Gbit/s each way, and a set of 32 MiB that
 is spread over an image of 1 GiB. The set is small because one process holds all 400 copies. One seed each.
 
 | Nodes | From | Time, s | Nodes sent, MiB | Each node, of the mean | Hosts sent, MiB | Each host, of the mean |
@@ -45,7 +47,7 @@ segments, and three nodes sent 0.63 to 1.48 of the mean. That measured the bench
 
 ## On real processes
 
-`bench/warming.py --hosts 48`, at ff6b252: three nodes that can each send 1 Gbit/s, a set of 64 MiB, and a guest that reads from the
+`bench/warming.py --hosts 48`, at draft C: three nodes that can each send 1 Gbit/s, a set of 64 MiB, and a guest that reads from the
 nodes meanwhile. One run, on a busy 32-core virtual machine.
 
 | From | Time, s | Nodes sent, MiB | Each node, of the mean | The guest's reads: median, longest, ms |

@@ -1,5 +1,7 @@
 # What the one disk allows, and what was left once it was fed well
 
+Drafts A to F, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 With each byte written once for each copy, 1,800 desktops still fell seconds behind, and `millpond slow` gave 70 to 90% of a slow write to
@@ -23,9 +25,9 @@ must. **On this disk a storm that lasts can have about 1,150 desktops**, whateve
 
 | Change | Found by | Gain, by itself |
 |---|---|---|
-| A dev cluster's processes share a session (aeba6c6) | Linux shares cores out by session, so all of a node's threads counted as one host | Not measured apart. It replaced a special priority for the nodes' sessions. Undone, since [the kernel then woke frozen processes](bugs/a-frozen-node-was-woken-by-its-starters-exit.md) |
-| Two buffers of 8 MiB in huge pages for each log (37464b1) | When batches piled up they fell back to small pages, which slowed the disk just when it was behind | It removed that feedback. The disk's two speeds are above |
-| Shards fill idle memory with what is stored (b35f9cf) | 12,000 reads a second shared the logs' queue | Hardly any reads, and the first second's write p99 went from 77 ms to 14. At 1,500 in a quiet minute it made no clear difference |
+| A dev cluster's processes share a session (draft A) | Linux shares cores out by session, so all of a node's threads counted as one host | Not measured apart. It replaced a special priority for the nodes' sessions. Undone, since [the kernel then woke frozen processes](bugs/a-frozen-node-was-woken-by-its-starters-exit.md) |
+| Two buffers of 8 MiB in huge pages for each log (draft B) | When batches piled up they fell back to small pages, which slowed the disk just when it was behind | It removed that feedback. The disk's two speeds are above |
+| Shards fill idle memory with what is stored (draft C) | 12,000 reads a second shared the logs' queue | Hardly any reads, and the first second's write p99 went from 77 ms to 14. At 1,500 in a quiet minute it made no clear difference |
 
 The write p99 of each second was then, in the quietest runs:
 
@@ -47,8 +49,8 @@ Other runs of 1,800 had 22 to 90, or collapsed.
 | Priorities, short slices and pinning | The same, in whole runs. A finer measure is in [storm-scheduling.md](storm-scheduling.md) |
 | Profile-guided and link-time optimisation | 1.5 to 3% of a host's CPU. Its time goes to misses of data, not of code |
 | mimalloc; glibc's heap in huge pages | 8%; 7% of a host's CPU. Not kept: both take a first touch back onto the thread that serves guests ([first-touches.md](first-touches.md)) |
-| Committed memory in huge pages (4802796) | 2.7% of a host's CPU, and 2.0 and 2.6% when measured again. Taken out in a9250e9 |
-| A thread that makes a busy log's sends (aa567f9) | A median p99 of 23 ms against 29, within the noise, for 0.8 more cores. Taken out in a9250e9 |
+| Committed memory in huge pages (draft D) | 2.7% of a host's CPU, and 2.0 and 2.6% when measured again. Taken out in draft E |
+| A thread that makes a busy log's sends (draft F) | A median p99 of 23 ms against 29, within the noise, for 0.8 more cores. Taken out in draft E |
 
 ## Where the CPU goes at 1,800
 

@@ -1,5 +1,7 @@
 # The log's thread waits for a core
 
+Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
+
 ## The problem
 
 After [storm-device.md](storm-device.md), 1,800 desktops had a write p99 of 7 to 12 ms in a quiet second, and the floor 2.4. `millpond slow` still gave
@@ -48,7 +50,7 @@ worker whenever it lands there.
 
 ## The choice that was wrong
 
-Commit cca41e2 gave the whole node nice −15, in `dev up` and as its unit's weight. I preferred that to the log's thread alone, which would starve the shards
+Draft A gave the whole node nice −15, in `dev up` and as its unit's weight. I preferred that to the log's thread alone, which would starve the shards
 on a node's own machine. Three more storms of slices agreed: 0.77 of the unchanged p99.
 
 Then whole storms looked worse than before, and reads most of all. My measure began when a host had *read* a write, and ended when it had the answers. It could not
@@ -77,3 +79,34 @@ The first 0.2 s of a storm has a p99 of its own, because every read misses: host
 |---|---|
 | Giving the kernel 16 receive buffers, last used first, in place of 128 in rotation | Hosts with it, beside hosts without in the same storm: 0.0 and −1.3% CPU, each ±1. Not kept |
 | 0.2 or 1 ms before batches overlap; at least 0.4 or 0.7 ms between batches; etcd and the manager at nice 10 | No gain in slices, on a machine that was losing cores |
+
+## With encryption: where the rest goes
+
+At 98f57dcc, 1,200 desktops in memory had a write p99 of 20, 129 and 15 ms, where 0.6.0 had 10, 5.8 and 4.9 and the floor about 1.1. The runs of 129 and 10 lost cores to the hypervisor.
+Hosts used 77 to 86 µs a request against 67 to 72. The cipher has 9% of their profile, and destage's workers 6% where they had 2.5%, since they now decrypt what they offer to the cache.
+
+I had four guesses.
+
+| Guess | Trial | Result |
+|---|---|---|
+| Long steps hold up a host's loop | Every turn of over 0.5 ms of CPU was noted beside a profile, with 360 desktops | They are 2.4% of the samples, and the longest took 2.4 ms. Dropping a destaged tail is the largest part |
+| etcd's collector takes all cores in bursts | | It was already held to four |
+| Unpacking destaged blocks for the cache; further loops and packing on workers | Each was switched off | No gain: see below |
+| The floor is scheduled otherwise | See below | Half of the gap in reads, and a third in writes |
+
+The clue to the last was that the floor at 1,800 uses as many cores as Millpond at 1,200, about 18, with a tenth of the p99. And the storm's own client ran late, by 5 ms at the p99. This kernel shares cores
+out by session. The floor's processes are all in one, and `dev up` gives each its own, with nine times the weight for nodes.
+
+Three rounds on a machine that ran nothing else, 1,200 desktops for 5 s, in memory. The switches were in a trial build, which was not kept.
+
+| p99, ms | Writes | Reads | The client's lateness |
+|---|---|---|---|
+| 0.6.0 | 7.0, 9.3, 5.4 | 5.8, 7.5, 4.3 | 1.9, 3.4, 1.6 |
+| 98f57dcc | 6.3, 16, 7.2 | 5.1, 14, 6.1 | 1.9, 5.7, 2.4 |
+| Destaged blocks are not cached | 8.8, 11, 6.5 | 7.6, 9.9, 5.7 | 3.0, 4.1, 2.2 |
+| One loop, which packs everything | 9.9, 9.1, 6.8 | 8.0, 7.9, 5.7 | 3.2, 3.3, 2.2 |
+| Nodes have no more weight | 9.1, 13, 10 | 4.4, 7.2, 5.2 | 1.5, 2.7, 2.0 |
+| All in one session, with the client | **4.7, 4.8, 5.0** | **3.0, 2.8, 3.1** | 0.65, 0.65, 0.74 |
+
+I left `dev up` as it is. One session would improve the benchmark and no real site, where each role is a unit of its own, and it would spoil the comparison with earlier releases, which was not repeated so.
+The synthetic storm's data does not compress, so it pays for packing and gains nothing. On one machine a sixth more CPU in hosts is then a longer queue for cores. That loss stands.

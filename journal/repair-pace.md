@@ -1,0 +1,34 @@
+# How fast a repair goes
+
+**The problem.** A drive copied at 48 MiB/s whenever it had guests, whatever it could have done. Twenty drives rebuilt one at 277 MiB/s, so 6 TB took 5.7 hours.
+
+That figure had a second cause, which was already gone. Its pools of 1 TiB held 600 MiB each, so no group reached its limit, and two drives took nearly all.
+0.8.0 still gives 160 MiB/s there. A pool that is half full has 64 groups to a drive, and all 19 others take a part. `bench/rebuild_rate.py` measures that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A higher fixed speed | Not built. It is wrong for either NVMe or a full link |
+| Managers set a speed from hosts' p99 | Not built. Hosts report once a second, and the p99 does not say which repair raised it |
+| Each drive watches its own guests' waits | Not built. It sees neither the links nor its sources, and two sources serve 19 takers |
+| Each taker pings the drives that it copies between, and follows the delay | Built: db98e5bc |
+
+A ping crosses the same links as a guest's read and waits for the same drive. It is late above twice its best time and 0.5 ms. The speed rises by half until the first late one,
+then by 3% for each good one, and falls by a quarter for each late one. It never goes under the old speeds, so on a network that is never calm nothing changes.
+
+## Measured
+
+Three runs each, in turn, on a quiet machine of 32 cores, with pools of 4 GiB in memory. Guests' p99 before the loss was 0.9 to 1.1 ms.
+
+| | Before (db4789c0) | After |
+|---|---|---|
+| MiB/s | 693, 785, 785 | 1,025, 1,441, 1,351 |
+| Guests' read p99, ms | 4.5, 1.7, 1.6 | 3.6, 1.8, 1.8 |
+| Their write p99 | 4.0, 1.5, 1.4 | 3.6, 1.6, 1.6 |
+
+The target of 1,536 MiB/s is missed by an eighth, and twice the p99 in the first run of each. A rebuild of 1.5 s includes its slow start. With one host to a drive the lost drive has only two partners,
+and each sends 700 MiB/s from one thread, which is the likely limit. That was not profiled, and neither was growth with the number of drives.
+
+On ten cores that guests already half filled, 0.8.0 gave 626 MiB/s and this 846, and both tripled the p99 or worse.
+In [the site's storm](scale-runs.md) pings were often late, and 36 drives rebuilt 366 MiB/s together. That is under the least speed, so something else held them back. It was not found.
