@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, UNANSWERED, Command, Connection, upgraded_at
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection, upgraded_at
 from .tokens import may_have_had_a_rival
 
 
@@ -60,7 +60,6 @@ class Ownership:
             visitors.add(link.id)
             if sent := first_done.get(link.id):
                 self._claims.append(Claim(link, sent.start, sent.end))
-        self._visits = [(link, opened) for link, opened in self._opened if link.id in visitors]
         self._switches = [sent for sent in changes if sent.connection in visitors]
         for old in self._claims:
             self._ousted[old.link.id] = self._claimed_elsewhere(old.link, old.end)
@@ -91,7 +90,6 @@ class Ownership:
                 life = self._history.life(self._disk, link.start)
                 excused = self._may_have_migrated(link, sent.end) or (
                     sent.changes and may_have_had_a_rival(self._history, life, link, sent.end))
-                excused = excused or self._was_left_behind(link, sent.end)
                 findings.check(Promise.NO_ERRORS, excused, self._disk, sent)
             elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
@@ -130,31 +128,14 @@ class Ownership:
                    and links[switch.connection].host != link.host
                    for switch in self._switches)
 
-    def _was_left_behind(self, reader: Connection, by: float) -> bool:
-        """Whether a destination may have taken the disk unasked, since its source had closed it."""
-        return (reader.read_only
-                and any(link.host != reader.host and opened < by and link.end > reader.start
-                        for link, opened in self._visits)
-                and not any(link.host == reader.host and not link.read_only
-                            and opened < by < link.end for link, opened in self._opened))
-
     def _find_migrations(self) -> list[Leave]:
         words = ("disk", "migrate", self._disk)
         cancels = [command for command in self._history.runs_of(*words, "--cancel")
                    if command.outcome == DONE]
         return [Leave(command.words[4], command.start,
-                      min((self._in_force(cancel, command.words[4]) for cancel in cancels
+                      min((cancel.end for cancel in cancels
                            if cancel.start > latest_effect(command)), default=math.inf))
                 for command in self._history.runs_of(*words, "--to") if command.outcome != REFUSED]
-
-    def _in_force(self, cancel: Command, host: str) -> float:
-        """One that says it came too late leaves the disk to the write that was under way."""
-        if f"has already moved to {host}\n" not in cancel.output:
-            return cancel.end
-        links = self._history.connections
-        return min((sent.end for sent in self._requests
-                    if sent.changes and links[sent.connection].host == host
-                    and sent.start < cancel.end < sent.end), default=cancel.end)
 
     def _was_taken(self, claim: Claim) -> bool:
         """Whether the disk was taken from under this link, and not given up by an idle host.

@@ -39,19 +39,6 @@ bool is_last_resort(const pb::NodeView& view, const std::vector<NodeId>& hand) {
          (view.node().draining() && !absl::c_linear_search(hand, view.node().id()));
 }
 
-// Links fail singly, but fill together.
-bool do_other_links_ail(const pb::ClusterView& view, NodeId node) {
-  constexpr int kOneIn = 8;
-  int others = 0;
-  int ailing = 0;
-  for (const pb::NodeView& other : view.nodes()) {
-    if (!other.up() || other.node().id() == node) continue;
-    ++others;
-    if (other.ailment() != pb::SOUND && other.ailment() <= pb::SLOW_LINK) ++ailing;
-  }
-  return ailing * kOneIn > others;
-}
-
 }  // namespace
 
 bool same_members(const LogSet& a, const LogSet& b) {
@@ -88,7 +75,7 @@ bool Links::responsive(NodeId node) const {
 
 void Links::release(const pb::Disk& before, const pb::Disk& after) {
   const pb::Release release = log::release_for(after);
-  if (const auto found = holders().find(after.id()); found != holders().end()) {
+  if (const auto found = tenants().find(after.id()); found != tenants().end()) {
     found->second->on_destaged(after.destaged());
   }
   for (const NodeId node : members_of(before)) {
@@ -122,12 +109,7 @@ bool Links::note_ailments() {
     const bool ails = is_choked || (view != nullptr && view->ailment() != pb::SOUND);
     if (ails) ailing.until = now + kAilingRememberedFor;
     const bool is_link = ails && !is_choked && view->ailment() <= pb::SLOW_LINK;
-    // Little goes to the spare, so a host need not be crowded though that one's link is full.
-    const bool is_spare = log_set_.size() > copies() && log_set_.rbegin()->node() == at->first;
-    if (is_link && (shared_.window.is_crowded() ||
-                    (is_spare && do_other_links_ail(directory().view(), at->first)))) {
-      ailing.since = now;
-    }
+    if (is_link && shared_.window.is_crowded()) ailing.since = now;
     // Once it is spared, only long calls show whether it is still narrow.
     if (is_link && !shared_.window.is_crowded()) shared_.directory.suspect(at->first);
     const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;
@@ -255,7 +237,7 @@ void Links::choose() {
   std::vector<std::shared_ptr<NodeLink>> candidates;
   std::set<std::string_view> domains;
   LogSet chosen;
-  bool decided = true;
+  bool settled = true;
   for (const pb::NodeView* view : ranked) {
     const pb::Node& node = view->node();
     if (std::ssize(domains) >= copies() + (is_last_resort(*view, hand_) ? 0 : 1)) break;
@@ -267,7 +249,7 @@ void Links::choose() {
       member.set_boot(link.boot());
       member.set_log(link.log_id());
     } else if (link.untried() && view->up()) {
-      decided = false;
+      settled = false;
     } else {
       continue;
     }
@@ -276,14 +258,14 @@ void Links::choose() {
   const NodeId spare = chosen.size() > copies() ? chosen.rbegin()->node() : 0;
   shared_.ailing_spare = spare != 0 && is_ailing(spare) ? spare : 0;
   candidates_ = std::move(candidates);
-  if (decided) adopt_set(std::move(chosen), roll);
+  if (settled) settle_on(std::move(chosen), roll);
 }
 
 // A set that is short of members, or was all that an outage left, yields to the one before it.
-void Links::adopt_set(LogSet chosen, const Roll& roll) {
+void Links::settle_on(LogSet chosen, const Roll& roll) {
   if (!same_members(chosen, log_set_)) {
     reason_ = reason_for(roll, chosen);
-    if (!shared_.holders.empty()) {
+    if (!shared_.tenants.empty()) {
       std::vector<std::string> names;
       for (const NodeId node : nodes_in(chosen))
         names.push_back(directory().node(node)->node().name());

@@ -39,8 +39,8 @@ NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
 
 Line::Events NodeLink::events(std::function<void()> reconnected) {
   const auto destage = [this](DiskId disk) {
-    const auto found = shared_.holders.find(disk);
-    if (found != shared_.holders.end()) found->second->on_destage_wanted();
+    const auto found = shared_.tenants.find(disk);
+    if (found != shared_.tenants.end()) found->second->on_destage_wanted();
   };
   return {.address = [this] { return address(); },
           .answered = [this](const log::Ack& ack) { on_ack(ack); },
@@ -125,25 +125,21 @@ Task<> NodeLink::renew() {
   pb::RenewRequest request;
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
-  shared_.credits.add_loads(request, has_tenants_);
-  shared_.tenant_windows.report(request);
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());
-  for (const auto& [disk, holder] : shared_.holders) {
-    if (!holder->uses(*this)) continue;
-    pb::Ownership& ownership = *request.add_disks();
-    ownership.set_disk(disk);
-    ownership.set_term(holder->term());
-    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
+  for (const auto& [disk, tenant] : shared_.tenants) {
+    if (!tenant->uses(*this)) continue;
+    pb::Tenure& tenure = *request.add_disks();
+    tenure.set_disk(disk);
+    tenure.set_term(tenant->term());
+    if (std::optional<pb::Mark> mark = tenant->mark()) *request.add_marks() = std::move(*mark);
   }
   const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
-  rpc::Caller& node = shared_.network.peer(address());
-  for (const pb::Ownership& ownership : request.disks())
-    node.vouch(log::right_to(ownership.disk(), ownership.term()));
-  const pb::RenewReply reply = co_await node.call(log::kRenew, request, kRenewTimeout);
+  const pb::RenewReply reply =
+      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
   if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
     throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
   }
@@ -156,32 +152,29 @@ Task<> NodeLink::renew() {
   const admission::Grant grant{
       .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
-  shared_.credits.set_boosts(node_, request, reply);
-  shared_.tenant_windows.hear(request, reply);
-  has_tenants_ = reply.has_tenants();
 
-  const auto holder_of = [this](const pb::Ownership& ownership) -> LeaseHolder* {
-    const auto found = shared_.holders.find(ownership.disk());
-    const bool same = found != shared_.holders.end() && found->second->term() == ownership.term();
+  const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
+    const auto found = shared_.tenants.find(tenure.disk());
+    const bool same = found != shared_.tenants.end() && found->second->term() == tenure.term();
     return same ? found->second : nullptr;
   };
-  // A fenced holder leaves the table, and so gets no lease below.
-  for (const pb::Ownership& ownership : reply.fenced()) {
-    if (LeaseHolder* holder = holder_of(ownership)) holder->on_fenced();
+  // A fenced tenant leaves the table, and so gets no lease below.
+  for (const pb::Tenure& tenure : reply.fenced()) {
+    if (Tenant* tenant = tenant_of(tenure)) tenant->on_fenced();
   }
-  for (const pb::Ownership& ownership : request.disks()) {
-    if (LeaseHolder* holder = holder_of(ownership)) holder->on_lease(*this, lease);
+  for (const pb::Tenure& tenure : request.disks()) {
+    if (Tenant* tenant = tenant_of(tenure)) tenant->on_lease(*this, lease);
   }
 }
 
 void NodeLink::on_reconnect() {
-  for (const auto& [disk, holder] : shared_.holders) holder->on_reconnect(*this);
+  for (const auto& [disk, tenant] : shared_.tenants) tenant->on_reconnect(*this);
 }
 
 void NodeLink::on_ack(const log::Ack& ack) {
   if (ack.verdict == log::Verdict::kDurable) heard_ = env().now();
-  const auto found = shared_.holders.find(ack.disk);
-  if (found != shared_.holders.end()) found->second->on_ack(*this, ack);
+  const auto found = shared_.tenants.find(ack.disk);
+  if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
 }
 
 }  // namespace millpond::appender

@@ -9,15 +9,14 @@
 #include <optional>
 #include <string>
 
-#include "host/appender/lease_holder.h"
 #include "host/appender/line.h"
+#include "host/appender/tenant.h"
 #include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
 #include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 #include "storage/admission/credits.h"
-#include "storage/admission/tenant_windows.h"
 
 namespace millpond::appender {
 
@@ -32,8 +31,7 @@ class NodeLink {
     SessionId session;
     Ticks ticks;
     admission::Credits credits{network.env()};
-    admission::TenantWindows tenant_windows{network.env()};
-    LeaseHolders holders;
+    Tenants tenants;
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     uint64_t renewals = 0;    // that have been sent
@@ -92,7 +90,6 @@ class NodeLink {
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
-  bool has_tenants_ = false;
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;

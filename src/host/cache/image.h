@@ -6,10 +6,9 @@
 
 #include "host/cache/allowance.h"
 #include "host/cache/boot_set.h"
-#include "host/cache/swarm.h"
+#include "host/cache/squad.h"
 #include "protocol/images/images.h"
 #include "runtime/io/backoff.h"
-#include "runtime/io/sync.h"
 #include "storage/map/chain.h"
 
 namespace millpond::cache {
@@ -66,14 +65,13 @@ struct Image {
   std::map<uint64_t, uint32_t> parts_counted;  // by boot
   bool whole = false;                          // no boot is known, and the set is all of the image
   std::optional<map::Chain> chain;
-  std::unique_ptr<Semaphore> loading_chain = std::make_unique<Semaphore>();
 
   int clones = 0;  // attached here
   int recorders = 0;
   std::optional<Time> used_at;  // when a clone last left, or an operator asked for it
   Time urged_at = Time::min();
   Time urged_until = Time::min();   // an operator is waiting
-  std::shared_ptr<Swarm> swarm;     // for that long
+  std::shared_ptr<Squad> squad;     // for that long
   Time lively_until = Time::min();  // its record may change at any moment, and a clone here cares
 
   uint64_t booted_blocks = 0;          // read by the clone here that is furthest in its boot
@@ -81,13 +79,12 @@ struct Image {
   std::deque<map::BlockRange> strays;  // read at boot, and not in the set
 
   Allowance allowance{{.for_a_use = 112, .for_a_miss = 200}};  // for the set
-  Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for read ahead
+  Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for sequels
 
   uint64_t starts = 0;
   Pass loading;  // into memory
   Pass storing;  // into the file
   bool file_is_full = false;
-  bool lacks_key = false;  // at the last try: the host has not been given it
   Penalty failures{100ms, 30s};
   std::string failure;  // of the last try
 };

@@ -17,7 +17,7 @@ constexpr Duration kIntervalPerHost = 2500us;
 constexpr Duration kLiveliness = 10s;
 constexpr Duration kAtHomeFor = 7 * 24h;
 // An image that is being learnt is having its first storm, which is no time to fetch it unasked.
-constexpr int64_t kSecondsToAge = 600;
+constexpr int64_t kSecondsToSettle = 600;
 constexpr size_t kPartsAtOnce = 64;
 
 }  // namespace
@@ -59,11 +59,11 @@ bool Library::is_at_home(const Image& image) const {
 }
 
 bool Library::is_wanted(const Image& image) const {
-  const auto is_old = [&](const pb::Boot& boot) {
-    return !boot.inherited() && boot.reported() + kSecondsToAge < env.unix_seconds();
+  const auto is_settled = [&](const pb::Boot& boot) {
+    return !boot.inherited() && boot.reported() + kSecondsToSettle < env.unix_seconds();
   };
   return image.is_image() &&
-         (is_at_home(image) || (file && std::ranges::any_of(image.record.boots(), is_old)));
+         (is_at_home(image) || (file && std::ranges::any_of(image.record.boots(), is_settled)));
 }
 
 Task<> Library::ask_managers(std::vector<std::string> managers) {
@@ -249,9 +249,6 @@ Task<std::vector<pool::SealedRun>> Library::fetch_from_nodes(std::vector<pool::S
 
 Task<map::Chain> Library::chain_of(Image& image) {
   if (image.chain) co_return *image.chain;
-  const Semaphore::Permit turn = co_await image.loading_chain->acquire();
-  if (image.chain) co_return *image.chain;
-  probe("cache.chain_asked_for");
   const uint64_t starts = image.starts;
   meta::Reader reader(meta);
   map::Chain chain = co_await chains.load(reader, image.layer);

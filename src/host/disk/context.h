@@ -39,7 +39,6 @@ struct Shared {
   TailMemory tails{.limit = budget.tails};
   admission::Unseen unseen{};
   const Remote<cache::HostCache> cache{};
-  std::atomic<uint64_t> boots = 0;  // see OwnBoot
 };
 
 // The host's disks' calls to the metadata that are still unanswered.
@@ -80,8 +79,6 @@ struct Context {
         pages(env, pool, budget.pages),
         chains(pages),
         cache(env, pool, shared.cache),
-        extras(network.extras()),
-        boots(shared.boots),
         tails(shared.tails),
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
@@ -112,9 +109,6 @@ struct Context {
   std::set<LayerId> destaged;          // some layers whose whole chains are known to be in the pool
   std::map<DiskId, Time> acceptances;  // when each order to accept a loss lapses
   cache::CacheLink cache;
-  Extras& extras;
-  std::atomic<uint64_t>& boots;
-  Time next_far_fetch = Time::min();  // of a disk's own boot set, far ahead of its guest
   TailMemory& tails;
   MetadataCalls metadata_calls;
   RecoveryTurns recovery{env, directory};

@@ -10,19 +10,19 @@ const pb::Cut* Disk::cut_of(LayerId layer) const {
 
 // Nothing has been written since the rollback, so the disk is the layer that it was rolled back to.
 Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
-  ownership_.check();
+  tenure_.check();
   const LayerId layer = stack_.below_detour();
   if (const pb::Cut* cut = cut_of(layer)) {
     shown_cut_ = layer;
     tail_.hide_after(cut->through());
     co_return nullptr;
   }
-  const auto while_ours = [](Ownership& ownership) -> Task<meta::Reader> {
-    const Ownership::Lock lock = co_await ownership.lock();
-    co_return co_await ownership.refresh(lock);
+  const auto while_ours = [](Tenure& tenure) -> Task<meta::Reader> {
+    const Tenure::Lock lock = co_await tenure.lock();
+    co_return co_await tenure.refresh(lock);
   };
   auto reader = std::make_unique<SnapshotReader>(context_, layer,
-                                                 std::bind_front(while_ours, std::ref(ownership_)));
+                                                 std::bind_front(while_ours, std::ref(tenure_)));
   co_await reader->open();
   co_return reader;
 }
@@ -30,12 +30,12 @@ Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
 Task<> Disk::admit_past_detour(uint64_t length, admission::Position position) {
   if (length > 0) co_await turnstile_.admit_read(length, position);
   co_await appender_->wait_for_lease();
-  ownership_.check();
+  tenure_.check();
 }
 
 Task<> Disk::refuse_on_detour() {
   for (;; co_await progress_.wait_until(context_.env.now() + 500ms)) {
-    ownership_.check();
+    tenure_.check();
     const std::optional<Error> obstacle = destager_.obstacle();
     if (obstacle && obstacle->code() == Code::kNoSpace) throw Error(*obstacle);
   }

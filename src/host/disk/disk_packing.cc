@@ -45,7 +45,7 @@ packing::Effort Disk::effort() const {
 }
 
 bool Disk::try_pack(Arrival& write) const {
-  const packing::Key* key = ownership_.key();
+  const packing::Key* key = tenure_.key();
   if (key == nullptr) return true;
   if (write.size() >= kLeastBytesForWorkers) return false;
   write.pack(*key, effort());
@@ -53,7 +53,7 @@ bool Disk::try_pack(Arrival& write) const {
 }
 
 Task<> Disk::pack_on_workers(Arrival& write) {
-  const packing::Key& key = *ownership_.key();
+  const packing::Key& key = *tenure_.key();
   // A client may say goodbye and close its socket with writes unanswered. Packed on this thread,
   // this one would have its numbers by now.
   absl::Cleanup if_cancelled = [&] {

@@ -11,27 +11,21 @@
 
 namespace millpond::disk {
 
-// A disk may have been flattened since a view was made, and its image's key then erased.
-inline bool may_mean_stale(const Error& error) {
-  return error.code() == Code::kStale || error.code() == Code::kNoKey;
-}
-
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
 template <class Source, class Use>
 std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& source, Use use) {
   // A segment that is missed this often, in views that are each up to date, is gone. To miss a new
   // one each time only shows that the cleaner is at work.
   constexpr int kMostReloads = 10;
-  std::map<std::string, int> reloads_for;  // by the error, which names the segment or key
+  std::map<std::string, int> reloads_for;  // by the error, which names the segment
   for (bool retried = false;;) {
     const std::shared_ptr<const LayerView> view = source.view();
     std::string missed;
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
-      if (!may_mean_stale(error)) throw;
+      if (error.code() != Code::kStale) throw;
       missed = error.what();
-      if (error.code() == Code::kNoKey && reloads_for[missed] == kMostReloads) throw;
     }
     probe("disk.stale_view");
     // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
@@ -61,7 +55,7 @@ Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint
     const std::shared_ptr<const LayerView> view = source.view();
     co_return co_await read(*view, offset, length);
   } catch (const Error& error) {
-    if (!may_mean_stale(error)) throw;
+    if (error.code() != Code::kStale) throw;
   }
   probe("disk.long_read_overtaken");
   std::vector<Task<Rope>> pieces;

@@ -4,12 +4,14 @@
 
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::disk {
 namespace {
 
 static_assert(meta::kMaxDiskBytes / kBlockBytes < pool::kFirstPatch);
 
+constexpr size_t kPatchReadsAtOnce = 64;
 // Under a longer change, patches are hidden without being looked for.
 constexpr uint64_t kLongestSearch = 512;
 
@@ -55,9 +57,14 @@ bool try_read_patches(pool::Client& pool, const map::Extents& entries, Patches& 
       entries, [&](const map::Extent& entry) { return try_read_entry(pool, entry, patches); });
 }
 
-Task<Patches> read_patches(pool::Client& pool, map::Extents entries) {
+Task<Patches> read_patches(Env& env, pool::Client& pool, map::Extents entries) {
   probe("disk.patch_read");
-  const auto found = co_await pool.read_all(steps_of(entries));
+  std::vector<Task<pool::SealedRuns>> reads;
+  reads.reserve(entries.size());
+  for (const auto& [blocks, address] : entries) {
+    reads.push_back(pool.read_sealed(*address, blocks.count));
+  }
+  const auto found = co_await gather(env, std::move(reads), kPatchReadsAtOnce);
   Patches patches;
   for (size_t i = 0; i < entries.size(); ++i) add_checked(entries[i], found[i], patches);
   co_return patches;
@@ -67,7 +74,12 @@ Task<Patches> fetch_patches(pool::Client& pool, map::Extents entries) {
   Patches patches;
   std::erase_if(entries,
                 [&](const map::Extent& entry) { return try_read_entry(pool, entry, patches); });
-  const auto found = co_await pool.fetch_unpacked(steps_of(entries), pool::Purpose::kDestage);
+  std::vector<pool::Step> steps;
+  steps.reserve(entries.size());
+  for (const auto& [blocks, address] : entries) {
+    steps.push_back({*address, static_cast<uint32_t>(blocks.count)});
+  }
+  const auto found = co_await pool.fetch_unpacked(std::move(steps), pool::Purpose::kDestage);
   for (size_t i = 0; i < entries.size(); ++i) add_checked(entries[i], {found[i]}, patches);
   co_return patches;
 }

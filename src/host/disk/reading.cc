@@ -69,7 +69,7 @@ class MixedRead {
     Part& part = parts_.at(seq);
     if (data.empty() || log::data_checksum_of(data) != part.record.checksum) return false;
     const RecordData blocks(part.record.range, data, part.record.is_packed);
-    const packing::Keys keys = packing::Keys::of(reading_.ownership.key());
+    const packing::Keys keys = packing::Keys::of(reading_.tenure.key());
     for (const Piece& piece : part.pieces) blocks.copy(keys, piece, place_of(piece));
     part.copied = checksum_of(part);
     return true;
@@ -95,7 +95,7 @@ class MixedRead {
   Task<> fetch_group(std::map<Seq, uint64_t> sizes, uint64_t bytes) {
     const Semaphore::Permit turn = co_await reading_.fetching.acquire(bytes);
     co_await fetch_data(
-        reading_.context, reading_.ownership, std::move(sizes),
+        reading_.context, reading_.tenure, std::move(sizes),
         [this](Seq seq, const Bytes& data) { take(seq, data); }, &reading_.context.fetching);
   }
 
@@ -144,7 +144,7 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
     const std::shared_ptr<const LayerView> view = reading.stack.view();
     MixedRead read(reading, *view, reading.tail.find(range.offset, range.length), range);
     if (co_await read.run()) co_return Rope{read.result()};
-    reading.ownership.check();
+    reading.tenure.check();
     if (range.length > kOvertakenPieceBytes) throw Error(Code::kStale, "the tail has moved on");
     if (reading.stack.view() == view) co_await reading.context.env.sleep(1ms);
   }
@@ -152,18 +152,14 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
 
 }  // namespace
 
-Task<Rope> Reading::read(uint64_t offset, uint64_t length, admission::Turnstile& turnstile) const {
+Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
   clone.note_read(blocks_of(offset, length));
-  boots.note_read(blocks_of(offset, length));
   pool::Favour favour = pool::Favour::kNo;
   if (tail.find(offset, length).empty()) {
     std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
     if (cached) co_return std::move(*cached);
-    boots.note_miss(blocks_of(offset, length));
     favour = co_await clone.note_miss(blocks_of(offset, length));
   }
-  admission::WindowGate::Request in_window = turnstile.begin_read(length);
-  if (in_window.must_wait()) co_await turnstile.await_window(in_window);
   co_return co_await read_with_fresh_views(
       context.env, stack, offset, length,
       [this, favour](const LayerView& view, uint64_t at, uint64_t bytes) {

@@ -19,8 +19,6 @@ class SnapshotReader {
 
   const pb::Snapshot& record() const { return snapshot_; }
 
-  // It will then fetch no keys, which the host may not have been given.
-  void use_only_maps() { reads_data_ = false; }
   // Waits until the snapshot is destaged.
   Task<> open() { return reload(nullptr); }
   // A reader at a revision at which the snapshot exists. Like every call here, it throws kNotFound
@@ -39,7 +37,6 @@ class SnapshotReader {
   pb::Snapshot snapshot_;
   std::function<Task<meta::Reader>()> pin_;
   std::shared_ptr<const LayerView> view_;
-  bool reads_data_ = true;
   Semaphore reloading_;
 };
 

@@ -26,13 +26,13 @@ Task<meta::Reader> Expected::read_while_owner() {
 
 // One that has no key yet is waiting for the end of an upgrade.
 bool Disk::may_move() const {
-  return ownership_.key() != nullptr && !has_ended() && !leaving_ && !is_on_detour() &&
+  return tenure_.key() != nullptr && !has_ended() && !leaving_ && !is_on_detour() &&
          record().cuts().empty() && !destager_.is_failing();
 }
 
-Task<Quiescence> Disk::keep_still() {
+Task<Stillness> Disk::keep_still() {
   Semaphore::Permit destage = co_await destager_.exclude();
-  Ownership::Lock lock = co_await ownership_.lock();
+  Tenure::Lock lock = co_await tenure_.lock();
   co_return {std::move(destage), std::move(lock)};
 }
 
@@ -42,30 +42,28 @@ bool Disk::is_ready_to_move(const pb::Layer& expected) const {
 }
 
 Transit Disk::pack() {
-  ownership_.end(Error(Code::kStale, "disk {} has moved to another loop", record().name()));
+  tenure_.end(Error(Code::kStale, "disk {} has moved to another loop", record().name()));
   return {.claim = {.disk = {record(), revision()}, .layers = {stack_.filling()}},
           .tail = std::move(tail_),
-          .epochs_drafted = ownership_.epochs_drafted(),
+          .epochs_drafted = tenure_.epochs_drafted(),
           .next_segment = stack_.next_segment(),
           .straight = straight_.names(),
-          .inherited_or_destaged = appender_->inherited_or_destaged(),
-          .figures = figures(),
-          .boot = boots_.pack()};
+          .settled = appender_->settled(),
+          .figures = figures()};
 }
 
 Disk::Disk(Context& context, Transit transit, const Expected& expected)
     : Disk(context, std::move(transit.claim), std::move(transit.tail)) {
-  ownership_.epochs_drafted() = transit.epochs_drafted;
+  tenure_.epochs_drafted() = transit.epochs_drafted;
   stack_.next_segment() = transit.next_segment;
   stack_.set_view({context.pages, filling()}, expected.chain());
   straight_.go_on_from(std::move(transit.straight));
   meter_.go_on_from(transit.figures);
-  boots_.go_on_from(std::move(transit.boot));
   tasks_.spawn(destager_.run());
   // A log would ask for these records only where they came from.
   destager_.hurry();
   begin_serving();
-  appender_->inherited_or_destaged() = transit.inherited_or_destaged;
+  appender_->settled() = transit.settled;
 }
 
 }  // namespace millpond::disk

@@ -1,7 +1,6 @@
-// A disk on its way from one loop of its host to another, within one ownership.
+// A disk on its way from one loop of its host to another, within one tenure.
 #pragma once
 
-#include "host/disk/boots.h"
 #include "host/disk/straight.h"
 #include "host/disk/tail.h"
 #include "host/disk/takeover.h"
@@ -9,12 +8,12 @@
 namespace millpond::disk {
 
 // While it lasts, the disk writes no batch and commits nothing.
-struct Quiescence {
+struct Stillness {
   Semaphore::Permit destage;
-  Ownership::Lock lock;
+  Tenure::Lock lock;
 };
 
-// All that the ownership must not forget. It belongs to no thread.
+// All that the tenure must not forget. It belongs to no thread.
 struct Transit {
   Claim claim;
   Tail tail;
@@ -22,9 +21,8 @@ struct Transit {
   uint32_t epochs_drafted;
   pool::SegmentId next_segment;
   Straight::Names straight;
-  Seq inherited_or_destaged;
+  Seq settled;
   pb::DiskFigures figures;
-  std::unique_ptr<OwnBoot> boot;
 };
 
 // What a disk's next loop fetches while the last still serves, so that it can go on even if the

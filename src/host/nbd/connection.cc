@@ -33,21 +33,21 @@ uint64_t memory_for(const Request& request) {
 
 }  // namespace
 
-Connection::Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
+Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
                        std::optional<Remote> remote)
-    : server_state_(server_state),
+    : commons_(commons),
       stream_(std::move(stream)),
       remote_(remote),
-      read_allowance_(server_state.limits, server_state.memory->for_reads),
-      write_allowance_(server_state.limits, server_state.memory->for_writes),
-      mutations_(server_state.scheduler),
-      inspections_(server_state.scheduler),
-      watchers_(server_state.scheduler),
-      intake_(server_state.scheduler) {}
+      read_allowance_(commons.limits, commons.memory->for_reads),
+      write_allowance_(commons.limits, commons.memory->for_writes),
+      mutations_(commons.scheduler),
+      inspections_(commons.scheduler),
+      watchers_(commons.scheduler),
+      intake_(commons.scheduler) {}
 
-Connection::Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
+Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
                        std::unique_ptr<Export> served, Terms terms)
-    : Connection(server_state, std::move(stream), std::nullopt) {
+    : Connection(commons, std::move(stream), std::nullopt) {
   opened_ = std::move(served);
   terms_ = std::move(terms);
 }
@@ -64,7 +64,7 @@ Task<> Connection::run() {
   watchers_.cancel();
   inspections_.cancel();
   // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
-  co_await server_state_.scheduler.yield();
+  co_await commons_.scheduler.yield();
   mutations_.cancel();
   if (!opened_) co_return;
   if (parting_ == Parting::kHungUp && stream_->lost_peer()) parting_ = Parting::kLost;
@@ -116,16 +116,14 @@ void Connection::finish() {
 Task<> Connection::converse() {
   try {
     if (!opened_) {
-      Agreement agreement =
-          co_await shake_hands(server_state_.scheduler, *stream_, server_state_.exports,
-                               server_state_.limits.patience, remote_);
+      Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
+                                                 commons_.limits.patience, remote_);
       opened_ = std::move(agreement.served);
       terms_ = agreement.terms;
     }
     export_ = dynamic_cast<Export*>(opened_.get());
     if (export_ == nullptr) {
-      co_await with_timeout(server_state_.scheduler, server_state_.limits.patience,
-                            stream_->park());
+      co_await with_timeout(commons_.scheduler, commons_.limits.patience, stream_->park());
       const std::unique_ptr<Opened> referral = std::move(opened_);
       co_return dynamic_cast<Referral&>(*referral).follow(pack());
     }
@@ -206,8 +204,8 @@ Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*ch
   } catch (const Error& error) {
     failure.emplace(error);
   }
-  server_state_.serial_writer.note_answer(
-      server_state_.scheduler, reinterpret_cast<uintptr_t>(this), --unanswered_mutations_ == 0);
+  commons_.serial_writer.note_answer(commons_.scheduler, reinterpret_cast<uintptr_t>(this),
+                                     --unanswered_mutations_ == 0);
   while (reply_open_) co_await reply_closed_.wait();
   if (failure) co_return fail(request, *failure);
   stream_->write(success_reply(request));
@@ -271,7 +269,7 @@ Task<> Connection::answer_and_close() {
   co_await mutations_.join();
   co_await inspections_.join();
   co_await close_after(
-      with_timeout(server_state_.scheduler, server_state_.limits.patience, stream_->finish()));
+      with_timeout(commons_.scheduler, commons_.limits.patience, stream_->finish()));
 }
 
 Task<> Connection::close_after(Task<> event) {

@@ -14,7 +14,7 @@
 namespace millpond::nbd {
 
 // What the connections of one server share.
-struct ServerState {
+struct Commons {
   Scheduler& scheduler;
   Exports& exports;
   const Limits limits;
@@ -24,11 +24,10 @@ struct ServerState {
 
 class Connection {
  public:
-  Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
-             std::optional<Remote> remote);
+  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::optional<Remote> remote);
   // One that has had its handshake.
-  Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
-             std::unique_ptr<Export> served, Terms terms);
+  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::unique_ptr<Export> served,
+             Terms terms);
 
   // Returns when the socket is closed and no request is running.
   Task<> run();
@@ -72,7 +71,7 @@ class Connection {
   Task<> cut_off_once_revoked();
   void watch_for_hang_up();
 
-  ServerState& server_state_;
+  Commons& commons_;
   std::unique_ptr<Stream> stream_;
   const std::optional<Remote> remote_;
   std::unique_ptr<Opened> opened_;  // null during the handshake

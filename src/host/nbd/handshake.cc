@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "host/nbd/option_exchange.h"
+#include "host/nbd/haggling.h"
 #include "host/nbd/protocol.h"
 #include "runtime/io/task_group.h"
 
@@ -16,8 +16,7 @@ struct Rejection {
 };
 
 Rejection rejection_for(const Error& error) {
-  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy ||
-                      error.code() == Code::kNotGiven;
+  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy;
   return {policy ? kRepErrPolicy : kRepErrUnknown, error.what()};
 }
 
@@ -68,24 +67,23 @@ class Handshake {
       : scheduler_(scheduler),
         stream_(stream),
         exports_(exports),
-        option_exchange_(scheduler, stream, patience) {}
+        haggling_(scheduler, stream, patience) {}
 
   Task<Agreement> run(std::optional<Remote> remote) {
     if (remote) {
       client_flags_ = remote->client_flags;
       remote_ = true;
     } else {
-      client_flags_ = co_await option_exchange_.greet();
+      client_flags_ = co_await haggling_.greet();
     }
     while (!served_) {
       try {
-        co_await answer(co_await option_exchange_.next());
+        co_await answer(co_await haggling_.next());
       } catch (const Rejection& rejection) {
         // This option has no way to report an error.
-        if (option_exchange_.option() == kOptExportName)
-          throw Error(Code::kInvalid, "{}", rejection.why);
-        option_exchange_.reply(rejection.type, {},
-                               std::string_view(rejection.why).substr(0, kMaxStringBytes));
+        if (haggling_.option() == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
+        haggling_.reply(rejection.type, {},
+                        std::string_view(rejection.why).substr(0, kMaxStringBytes));
       }
     }
     co_return Agreement{std::move(served_), terms_};
@@ -97,11 +95,11 @@ class Handshake {
       if (!payload) throw Rejection{kRepErrTooBig, "the option is too large"};
       return *payload;
     };
-    switch (option_exchange_.option()) {
+    switch (haggling_.option()) {
       case kOptExportName:
         co_return co_await export_name(kept());
       case kOptAbort:
-        option_exchange_.reply(kRepAck);
+        haggling_.reply(kRepAck);
         throw Error(Code::kUnavailable, "the client left");
       case kOptList:
         Fields(kept()).end();
@@ -117,7 +115,7 @@ class Handshake {
         break;
       case kOptListMetaContext:
       case kOptSetMetaContext:
-        if (option_exchange_.option() == kOptSetMetaContext) selection_ = {};
+        if (haggling_.option() == kOptSetMetaContext) selection_ = {};
         co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
@@ -126,7 +124,7 @@ class Handshake {
       default:
         throw Rejection{kRepErrUnsup, "the option is not supported"};
     }
-    option_exchange_.reply(kRepAck);
+    haggling_.reply(kRepAck);
   }
 
   Task<> export_name(Bytes name) {
@@ -139,8 +137,8 @@ class Handshake {
   Task<> list() {
     const Exports::Names names = co_await or_reject(exports_.list());
     for (const std::string& name : *names) {
-      option_exchange_.reply(kRepServer, bytes_of(Big32(name.size())), name);
-      co_await option_exchange_.drain(kMaxUnsentBytes);
+      haggling_.reply(kRepServer, bytes_of(Big32(name.size())), name);
+      co_await haggling_.drain(kMaxUnsentBytes);
     }
   }
 
@@ -152,17 +150,17 @@ class Handshake {
     }
     fields.end();
 
-    if (option_exchange_.option() == kOptGo) co_await open(name);
+    if (haggling_.option() == kOptGo) co_await open(name);
     const ExportInfo info =
         served_ ? terms_.info : co_await or_reject(exports_.describe(name, stream_.peer()));
-    if (wants_name) option_exchange_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
+    if (wants_name) haggling_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
     // A client that did not ask is served all the same, and gets errors if it misaligns.
-    option_exchange_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
-    option_exchange_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
+    haggling_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
+    haggling_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
   }
 
   Task<> meta_context(Fields fields) {
-    const bool listing = option_exchange_.option() == kOptListMetaContext;
+    const bool listing = haggling_.option() == kOptListMetaContext;
     if (!listing && !terms_.structured_replies) {
       throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
     }
@@ -185,7 +183,7 @@ class Handshake {
       contexts.push_back(std::string(kBitmapContext) + base);
     }
     for (const std::string& context : contexts) {
-      if (asked(context)) option_exchange_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
+      if (asked(context)) haggling_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
     }
   }
 
@@ -210,11 +208,10 @@ class Handshake {
       if (selection.bitmap) break;
     }
     if (selection.allocation) {
-      option_exchange_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)),
-                             kAllocationContext);
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
     }
     if (selection.bitmap)
-      option_exchange_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
+      haggling_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
     selection_ = std::move(selection);
   }
 
@@ -267,7 +264,7 @@ class Handshake {
   Scheduler& scheduler_;
   Stream& stream_;
   Exports& exports_;
-  OptionExchange option_exchange_;
+  Haggling haggling_;
   bool remote_ = false;
 
   uint32_t client_flags_ = 0;

@@ -42,7 +42,7 @@ class Server {
   Task<> serve(Connections::iterator connection);
 
   Env& env_;
-  ServerState server_state_;
+  Commons commons_;
   StartTls start_tls_;
   Connections connections_;
   bool is_shut_down_ = false;

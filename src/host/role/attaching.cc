@@ -1,9 +1,6 @@
 #include "host/role/attaching.h"
 
 #include "host/role/pins.h"
-#include "protocol/admin/client.h"
-#include "protocol/admin/lifecycle_methods.h"
-#include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/outcome.h"
@@ -42,9 +39,7 @@ void check_order(const pb::VmOrder& order) {
 }
 
 void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
-  if (disk.name() != meta::parse_path(order.name()).disk) {
-    throw Error(Code::kStale, "the disk has been renamed");
-  }
+  if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
 }
 
 // Only the source of a migration is still active by now. `stopped` are the others that may resume.
@@ -105,7 +100,6 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const auto seen = co_await reader.get(meta::disks() / order.disk());
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
-  if (seen->record.withheld()) throw meta::not_given(seen->record.name(), context_.host);
   // A client that may be connected here is cut off only by a detach.
   const auto is_meant = [meant = order.meant(), this](const pb::Attachment& attachment) {
     const pb::Client& client = attachment.client();
@@ -145,27 +139,6 @@ void Attaching::check_in_time(const pb::VmOrder& order, uint32_t pid) const {
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
 }
 
-// A stop may go unreported, as when the VM's machine dies. So a boot looks too.
-Task<> Attaching::reset_if_set(pb::VmOrder order, std::optional<uint32_t> pid_at_boot) {
-  if (!order.ends_last_run() || order.read_only()) co_return;
-  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
-  const meta::Processes vms = meta::vms_of(disk);
-  const pb::OnStop& setting = disk.on_stop();
-  if (!setting.has_next_image() && (!setting.reset() || vms.empty())) co_return;
-  if (pid_at_boot) {
-    check_in_time(order, *pid_at_boot);
-  } else if (vms.empty() || !meta::is_same_process(*vms.rbegin(), order.resumes())) {
-    co_return;  // the word is late, and the next run may have been saved
-  }
-  pb::VmStoppedRequest request;
-  request.mutable_intent()->set_id(meta::new_id(context_.env));
-  request.mutable_intent()->set_revision(reader.revision());
-  request.mutable_intent()->set_actor("host " + context_.host);
-  request.add_names(disk.name());
-  admin::require_success(co_await uplink_.call(admin::kVmStopped, std::move(request)));
-}
-
 Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   check_order(order);
   const meta::Path path = meta::parse_path(order.name());
@@ -180,7 +153,6 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
     attached.set_snapshot_layer(layer);
     co_return attached;
   }
-  co_await reset_if_set(order, pid);
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
@@ -200,8 +172,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
                                               const pb::Attachment& attachment, uint32_t pid) {
   const std::string host = context_.host;
   pb::Disk disk = co_await read_disk(context_.meta, order.name());
-  if (disk.withheld()) throw meta::not_given(disk.name(), host);
-  const Places::Ref ref = disks_.ref(disk.id());
+  const Places::Hold hold = disks_.hold(disk.id());
   co_await clients_.await_departures(disk.id());
   clients_.tidy(disk);
   pb::VmAttached attached;
@@ -277,7 +248,7 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   check_order(order);
   if (order.name().contains('@')) co_return;
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
-  const Places::Ref ref = disks_.ref(disk.id());
+  const Places::Hold hold = disks_.hold(disk.id());
   const pb::Attachment* own = find_in_use(disk, context_.host, order);
   if (own == nullptr) co_return;
   if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
@@ -294,11 +265,10 @@ Task<> Attaching::void_stamps(pb::VmOrder order) {
   const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
   if (!disk && disk.error().code() == Code::kNotFound) co_return;
   const DiskId id = unwrap(disk).id();
-  const Places::Ref ref = disks_.ref(id);
+  const Places::Hold hold = disks_.hold(id);
   const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
   co_await disks_.edit(id, raise);
   co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
-  co_await reset_if_set(std::move(order), std::nullopt);
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
@@ -310,7 +280,7 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
   const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
   if (!disk && disk.error().code() == Code::kNotFound) co_return;
   if (!disk) throw Error(disk.error());
-  const Places::Ref ref = disks_.ref(disk->id());
+  const Places::Hold hold = disks_.hold(disk->id());
   if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
   }

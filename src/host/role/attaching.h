@@ -29,7 +29,6 @@ class Attaching {
                                      uint32_t pid);
   Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
                    uint32_t pid);
-  Task<> reset_if_set(pb::VmOrder order, std::optional<uint32_t> pid_at_boot);
   void check_in_time(const pb::VmOrder& order, uint32_t pid) const;
 
   rpc::Network& network_;

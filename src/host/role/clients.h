@@ -18,7 +18,7 @@ class Clients {
   enum class Outcome : uint8_t { kStays, kIdle, kLetsGo };
 
   // What a client has done here.
-  struct Activity {
+  struct Conduct {
     Outcome outcome = Outcome::kStays;  // once it has no connection
     std::set<uint64_t> sockets;         // its ends of the connections that we have not cut
     bool is_unsure = false;             // the commit that opens its attachment may be on its way
@@ -32,7 +32,7 @@ class Clients {
   struct PackedUse {
     pb::Attachment attachment;
     uint64_t socket;
-    Activity activity;
+    Conduct conduct;
   };
 
   // One connection's share in its attachment, from before that is opened.
@@ -52,7 +52,7 @@ class Clients {
     void note_opening(const pb::Disk& disk);
     void note_parting(nbd::Parting parting);
 
-    bool is_dropped() const { return dropped_.is_ready(); }
+    bool is_dropped() const { return dropped_.settled(); }
     Task<> until_dropped_or(Task<> event);
     // Set once its VM is known to have moved here.
     const Promise<> confirmed;
@@ -112,9 +112,9 @@ class Clients {
 
  private:
   // A client that is connected, or whose parting is not committed yet.
-  struct Presence : Activity {
+  struct Presence : Conduct {
     pb::Client client;
-    Places::Ref ref;
+    Places::Hold hold;
     std::list<Use*> uses{};
   };
 

@@ -7,7 +7,6 @@
 #include "host/cache/host_cache.h"
 #include "host/nbd/server.h"
 #include "host/role/loop_options.h"
-#include "host/role/service.h"
 #include "runtime/base/units.h"
 #include "runtime/io/sync.h"
 #include "runtime/rpc/network.h"
@@ -39,7 +38,6 @@ struct Options {
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
   LoopOptions loops{};
-  std::vector<Service> services{};
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

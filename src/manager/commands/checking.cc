@@ -1,5 +1,4 @@
 // `millpond check`.
-#include "manager/commands/checkpoint.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/loss_finding.h"
 #include "manager/commands/lost_groups.h"
@@ -17,27 +16,21 @@ std::string harm_text(const std::string& victim, const cleaner::Harm& harm) {
 
 }  // namespace
 
-Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   co_await context.roster.refresh(kOperatorPatience);
   cluster::Directory& directory = context.overview.directory();
   if (directory.view().copies() == 0) {
     throw Error(Code::kUnavailable, "the manager has just started");
   }
-  Checkpoint checkpoint(context.meta, std::move(request));
-  co_await checkpoint.load();
-  TaskGroup saver(context.env());
-  saver.spawn(checkpoint.keep_saving());
-  repair::CheckReport& copies = checkpoint.copies;
+  repair::CheckReport copies;
   co_await repair::check_copies(context.network, directory, copies);
   pb::CheckReport report;
   report.set_bytes(copies.checked_bytes);
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
 
-  cleaner::MapReport& maps = checkpoint.maps;
-  co_await context.cleaner.check_maps(
-      repair::suspects_of(context.network, directory, context.meta, copies), cleaner::Scope::kAll,
-      maps);
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps(
+      repair::suspects_of(context.network, directory, context.meta, copies));
   co_await record_loss_finding(context.meta, maps);
   if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
@@ -49,8 +42,6 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
     if (disk.loss().empty()) return;
     report.add_faults(fmt::format("disk {} is down: {}", disk.name(), disk.loss()));
   });
-  saver.cancel();
-  co_await attempt(checkpoint.erase());
   co_return report;
 }
 

@@ -8,7 +8,6 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/catalog.h"
-#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
 
@@ -207,7 +206,6 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key, host->revision);
   transaction.erase(meta::marks() / seen.name());
-  transaction.erase(meta::allowances() / seen.name());
   transaction.erase(key);
   co_return (co_await transaction.commit()).has_value();
 }
@@ -328,7 +326,7 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
   *detaching.mutable_intent() = request.intent();
   detaching.mutable_intent()->set_revision(reader.revision());
   for (const auto& disk : co_await reader.get_all(std::move(keys))) {
-    if (disk && !meta::is_gone(disk->record)) detaching.add_names(disk->record.name());
+    if (disk && !disk->record.removed()) detaching.add_names(disk->record.name());
   }
   co_return co_await detach(context, std::move(detaching));
 }

@@ -3,15 +3,9 @@
 #include <map>
 
 #include "manager/commands/clients.h"
-#include "manager/commands/commands.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
-#include "manager/commands/protection.h"
-#include "manager/commands/scheduled_snapshots.h"
-#include "protocol/admin/backups.h"
-#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
-#include "protocol/meta/standby.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -53,7 +47,7 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
             pb::Disk& disk) {
   probe("manager.removal_deferred");
   const pb::Layer last = (co_await read_layer(reader, disk.cuts().rbegin()->layer())).record;
-  const pb::Layer top = meta::new_layer(context.env(), disk, &last);
+  const pb::Layer top = meta::new_layer(context.env(), disk.id(), &last);
   transaction.put(meta::layers() / top.id(), top);
   disk.set_layer(top.id());
   disk.set_name(fmt::format("removing-{:016x}", disk.id()));
@@ -93,7 +87,7 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 
 Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
   // Nobody serves it, and nobody wants what it has lost.
-  if ((meta::is_gone(disk) || disk.has_standby()) && !disk.loss().empty()) {
+  if (disk.removed() && !disk.loss().empty()) {
     term_ = disk.term();
     co_return true;
   }
@@ -128,22 +122,20 @@ Task<> Discarding::discard(meta::Reader& reader, meta::Transaction& transaction,
 }
 
 void begin_incarnation(pb::Disk& disk, uint64_t intent) {
-  meta::refuse_standby(disk);
   meta::end_attachments(disk);
   meta::cancel_migration(disk);
   disk.clear_stopped_vms();
   disk.set_intent(intent);
 }
 
-Task<bool> prepare_removal(Context& context, meta::Reader& reader, const pb::Disk& disk,
-                           Discarding& discarding) {
-  require_unprotected(disk);
-  if (const auto snapshots = co_await snapshots_in_the_way(context, reader, disk);
-      !snapshots.empty()) {
+Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
+                          meta::Transaction transaction, Discarding& discarding) {
+  pb::Disk& disk = present.record;
+  if (const auto snapshots = co_await reader.list(meta::snapshots(disk.id())); !snapshots.empty()) {
     throw Error(Code::kBusy,
                 "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm {0}@{3}`",
                 disk.name(), count_text(snapshots.size(), "snapshot"),
-                snapshots.size() == 1 ? "it" : "them", snapshots.front());
+                snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
   if (!co_await check_unused(context, reader, disk)) co_return false;
   if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
@@ -153,22 +145,9 @@ Task<bool> prepare_removal(Context& context, meta::Reader& reader, const pb::Dis
     co_await discarding.advance(context, disk, Clients::kRefuse);
     co_return false;
   }
-  co_return true;
-}
-
-Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
-                          meta::Transaction transaction, Discarding& discarding) {
-  pb::Disk& disk = present.record;
-  if (!co_await prepare_removal(context, reader, disk, discarding)) co_return false;
-  if (co_await erase_scheduled_snapshots(context, reader, present)) {
-    co_await end_exports_of_removed(context, disk.id());
-    throw Error(Code::kUndecided, "disk {} has lost its snapshots, and is still there",
-                disk.name());
-  }
   // Taking a snapshot changes the disk's record, so this also expects that it has none.
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.erase(meta::disks() / disk.id());
-  transaction.erase(meta::last_backups() / disk.id());
   meta::end_attachments(disk);
   meta::give_up_name(transaction, disk);
   co_await Discarding::discard(reader, transaction, disk);

@@ -68,8 +68,8 @@ uint64_t cluster_of(const Http::Response& response) {
 
 }  // namespace
 
-Task<rpc::Proved> RollCall::Quiet::as_server(std::unique_ptr<Stream> stream) const {
-  Result<rpc::Proved> trusted = co_await attempt(real.as_server(std::move(stream)));
+Task<std::unique_ptr<Stream>> RollCall::Quiet::as_server(std::unique_ptr<Stream> stream) const {
+  Result<std::unique_ptr<Stream>> trusted = co_await attempt(real.as_server(std::move(stream)));
   if (!trusted) throw Error(Code::kUnavailable, "{}", trusted.error().what());
   co_return std::move(*trusted);
 }
@@ -281,10 +281,10 @@ Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
 }
 
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
-  if (!log_ && !count_clusters(others).empty()) {
+  if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable,
-                "it has no data, and the other members have no quorum. If most have no data, move "
-                "the others' aside too, start them all, and run `millpond metadata recover`");
+                "it has no data, and the other members have no quorum. If most have no data, see "
+                "`millpond metadata backup --from-stopped`");
   }
   std::vector<std::string> missing;
   std::vector<std::string> running;

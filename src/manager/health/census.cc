@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/obstacle.h"
 #include "runtime/base/probe.h"
 
@@ -66,7 +65,7 @@ void Census::take(const pb::Entry& entry) {
   disk.name = record_.name();
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   disk.lost = !record_.loss().empty();
-  disk.doubtful = record_.doubtful_term() != 0 && !meta::is_gone(record_);
+  disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.logs.clear();
   for (const pb::Epoch& epoch : record_.epochs()) {

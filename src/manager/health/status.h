@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
 #include "manager/health/census.h"
 #include "manager/health/losses.h"
@@ -21,16 +20,13 @@ class Status {
         census_(context),
         losses_(context) {}
 
-  // A crowd of askers, as after an outage, shares a few reports, and takes turns to be sent them.
-  Task<pb::ClusterStatus> answer(pb::StatusRequest request);
+  // A crowd of askers, as after an outage, shares a few reports.
+  Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
 
   std::function<void(pb::ClusterStatus&)> judge_keys;
-  std::function<void(pb::ClusterStatus&)> complete;  // adds what other parts know, to each report
 
  private:
-  using Shared = std::shared_ptr<const pb::ClusterStatus>;
-
-  Task<Shared> compose(pb::StatusRequest request);
+  Task<pb::ClusterStatus> compose(pb::StatusRequest request);
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
   // question. That takes a quarter of a second, or two seconds just after a failure.
   Task<pb::ClusterStatus> report(bool even_without_members);
@@ -47,8 +43,7 @@ class Status {
   const Failover& failover_;
   Census census_;
   Losses losses_;
-  std::map<std::pair<bool, bool>, Shuttle<Shared>> reports_;  // by what is asked
-  Time next_answer_ = Time::min();
+  std::map<std::pair<bool, bool>, Shuttle<pb::ClusterStatus>> reports_;  // by what is asked
 };
 
 }  // namespace millpond::manager

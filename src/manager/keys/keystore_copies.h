@@ -11,9 +11,6 @@
 
 namespace millpond::manager {
 
-// Whether the nodes that count are in as many failure domains as data would be.
-bool are_enough_nodes(const Roster& roster, const std::function<bool(const pb::Node&)>& counts);
-
 // Every node gets one, so any node that a disk needs has one too. None is ever replaced.
 class KeystoreCopies {
  public:

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "protocol/packing/key.h"
 
@@ -13,7 +12,6 @@ struct MasterKey {
   // It comes from another secret of a cluster that was set up without one, so no operator has been
   // told to keep it.
   bool is_derived = false;
-  std::optional<packing::Secret> previous = {};  // while the master key is being changed
 };
 
 // Throws if it cannot be read. It may block, and is called on any thread.

@@ -26,8 +26,8 @@ constexpr Duration kMoveCountsFor = 2s;
 
 constexpr Duration kProbation = 10s;
 constexpr uint32_t kFreeStrikes = 1;
-constexpr Duration kFirstBackoff = 10s;
-constexpr Duration kLongestBackoff = 5min;
+constexpr Duration kFirstHold = 10s;
+constexpr Duration kLongestHold = 5min;
 
 }  // namespace
 
@@ -57,9 +57,9 @@ Task<> Failover::watch() {
     review_hosts();
     const Time now = meta_.env.now();
     if (now < forget_at) continue;
-    forget_at = now + kLongestBackoff;
+    forget_at = now + kLongestHold;
     std::erase_if(moves_, [&](const auto& each) {
-      return !each.second.running && now - each.second.ordered > 2 * kLongestBackoff;
+      return !each.second.running && now - each.second.ordered > 2 * kLongestHold;
     });
   }
 }
@@ -85,10 +85,10 @@ void Failover::sift_hosts() {
 
 // Nodes and hosts send heartbeats while they wait for etcd, but no host can have logs until both
 // are registered. So the grace runs from then, for every host that has not had its logs yet.
-bool Failover::is_lost(const pb::Host& host, Liveness::Voice voice, Duration reported) const {
+bool Failover::is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const {
   if (voice == Liveness::Voice::kHeard) return false;
   if (voice == Liveness::Voice::kSilent) return true;
-  const bool grace_over = std::min(reported, meta_.env.now() - nodes_lacked_at_) >= kStartGrace;
+  const bool grace_over = std::min(witnessed, meta_.env.now() - nodes_lacked_at_) >= kStartGrace;
   if (voice == Liveness::Voice::kUnheard) return grace_over && !liveness_.host_up(host.session());
   // The logs' word covers the time before this manager began to listen.
   return grace_over || served_.contains(host.name()) ||
@@ -99,31 +99,26 @@ void Failover::review_hosts() {
   const Time now = meta_.env.now();
   if (now >= sift_at_) sift_hosts();
   const uint32_t copies = roster_.records().cluster.copies();
-  const Duration reported = liveness_.reported_for(copies);
+  const Duration witnessed = liveness_.witnessed_for(copies);
   std::set<std::string_view> lost;
   bool any_heard = quiet_.size() < roster_.records().hosts.size();
   for (const std::string& name : quiet_) {
     if (roster_.host(name) == nullptr) continue;
     const pb::Host& host = *roster_.host(name);
-    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, reported);
+    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
     any_heard |= voice == Liveness::Voice::kHeard;
-    if (is_lost(host, voice, reported)) lost.insert(name);
+    if (is_lost(host, voice, witnessed)) lost.insert(name);
   }
   // If no host is heard, the fault is not theirs, and there is nowhere to go.
   if (!any_heard) lost.clear();
   std::erase_if(losses_, [&](const auto& each) {
     return !each.second.looking && !lost.contains(each.first);
   });
-  const ptrdiff_t managers = std::ranges::count_if(peers_.all(), &Peers::Peer::fit);
   std::vector<std::string> due;
   for (const std::string_view name : lost) {
     Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now})
                      .first->second;
-    // A manager that has dropped out has left this one a part of its share.
-    if (loss.looking || (now < loss.next_look && managers >= loss.managers)) continue;
-    loss.looking = true;
-    loss.managers = managers;
-    due.emplace_back(name);
+    if (now >= loss.next_look && !std::exchange(loss.looking, true)) due.emplace_back(name);
   }
   if (!due.empty()) tasks_.spawn(look_at(std::move(due)));
 }
@@ -146,7 +141,7 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
       meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& entry : holdings.owned) {
-    recall_backoff(entry);
+    recall_hold(entry);
     const pb::DiskRef& ref = entry.record;
     if (moves_.contains(ref.disk()) && moves_.at(ref.disk()).running) continue;
     if (peers_.is_mine(ref.disk()) || (standing_in && !is_held_elsewhere(ref))) {
@@ -196,7 +191,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
     for (const auto& entry : all[i]->owned) {
       const auto found = moves_.find(entry.record.disk());
       if (found == moves_.end() || !found->second.is_news) continue;
-      notes.push_back(note_backoff(hosts[i], entry, found->second));
+      notes.push_back(note_hold(hosts[i], entry, found->second));
     }
   }
   co_await run_all(meta_.env, std::move(notes));
@@ -226,7 +221,7 @@ void Failover::start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt>
 }
 
 // The manager that counts a disk's strikes must be the first to move it again, or else it would
-// miss one. It may take until its next look to see that the back-off has ended.
+// miss one. It may take until its next look to see that the hold has ended.
 bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
   if (peers_.hold_back(ref.disk())) return true;
   const auto found = moves_.find(ref.disk());
@@ -234,22 +229,22 @@ bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
          meta_.env.now() < found->second.not_before + kRecheckInterval + kStandInDelay;
 }
 
-// Clocks that disagree change only the length of the back-off, and within its usual bound.
-void Failover::recall_backoff(const meta::Versioned<pb::DiskRef>& owned) {
+// Clocks that disagree change only the length of the hold, and within its usual bound.
+void Failover::recall_hold(const meta::Versioned<pb::DiskRef>& owned) {
   const pb::DiskRef& ref = owned.record;
   if (ref.strikes() == 0) return;
   const std::chrono::seconds left(ref.held_until() - meta_.env.unix_seconds());
-  if (left < -2 * kLongestBackoff) return;
+  if (left < -2 * kLongestHold) return;
   Move& last = moves_[ref.disk()];
   if (last.running || last.is_news || last.noted == owned.revision) return;
   const Time now = meta_.env.now();
   last = {.ordered = now,
           .strikes = ref.strikes(),
-          .not_before = now + std::min<Duration>(left, 2 * kLongestBackoff),
+          .not_before = now + std::min<Duration>(left, 2 * kLongestHold),
           .noted = owned.revision};
 }
 
-Task<> Failover::note_backoff(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
+Task<> Failover::note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
   pb::DiskRef& ref = owned.record;
   ref.set_strikes(last.strikes);
   ref.set_held_until(meta_.env.unix_seconds() + (last.not_before - meta_.env.now()) / 1s);
@@ -277,9 +272,9 @@ bool Failover::admit(DiskId disk, SessionId owner) {
     last.strikes = soon ? last.strikes + 1 : 0;
     if (last.strikes > kFreeStrikes) {
       const uint32_t doublings = std::min(last.strikes - kFreeStrikes - 1, 10U);
-      const Duration backoff = std::min(kFirstBackoff * (1 << doublings), kLongestBackoff);
+      const Duration hold = std::min(kFirstHold * (1 << doublings), kLongestHold);
       // Spread out, so that the disks which only kept it company part from it.
-      last.not_before = now + backoff + Duration(meta_.env.random() % backoff.count());
+      last.not_before = now + hold + Duration(meta_.env.random() % hold.count());
       last.is_news = true;
       spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
                     disk);

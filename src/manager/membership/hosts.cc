@@ -6,8 +6,6 @@
 #include <map>
 #include <optional>
 
-#include "protocol/meta/catalog.h"
-
 namespace millpond::manager {
 namespace {
 
@@ -20,8 +18,6 @@ constexpr Duration kFailureCounts = 1min;
 // Hosts that die together do not all count as silent at the same moment.
 constexpr Duration kAlmostSilent = kSilence / 2;
 constexpr size_t kRememberedImages = 64;
-// Begins field 370, of 16 bytes.
-constexpr std::string_view kSignatureField = "\x92\x17\x10";
 
 // Candidates by their load when last looked at. That may have risen since, but not fallen.
 using Ranking = absl::btree_set<std::pair<uint32_t, size_t>>;
@@ -54,23 +50,10 @@ pb::AttachOrder takeover_of(const pb::Disk& disk) {
   return order;
 }
 
-std::string signed_entry(const rpc::Handshake& handshake, const std::string& entry) {
-  std::string text = entry + std::string(kSignatureField);
-  const rpc::Signature signature = handshake.sign("audit" + text);
-  return text.append(signature.begin(), signature.end());
-}
-
-bool is_signed_entry(const rpc::Handshake& handshake, std::string_view entry) {
-  if (entry.size() < sizeof(rpc::Signature)) return false;
-  const std::string text(entry.substr(0, entry.size() - sizeof(rpc::Signature)));
-  return handshake.is_signed("audit" + text,
-                             load<rpc::Signature>(bytes_in(entry.substr(text.size()))));
-}
-
 Liveness::Voice Hosts::voice_of(SessionId session) const {
   const uint32_t copies = roster_.records().cluster.copies();
   if (liveness_.is_loud(session, copies)) return Liveness::Voice::kHeard;
-  return liveness_.voice_of(session, copies, liveness_.reported_for(copies));
+  return liveness_.voice_of(session, copies, liveness_.witnessed_for(copies));
 }
 
 bool Hosts::is_silent(SessionId session) const {
@@ -107,11 +90,11 @@ void Hosts::note_outcome(const pb::Host& host, const Result<Bytes>& answer) {
 
 std::vector<const pb::Host*> Hosts::serving() const {
   const uint32_t copies = roster_.records().cluster.copies();
-  const Duration reported = liveness_.reported_for(copies);
+  const Duration witnessed = liveness_.witnessed_for(copies);
   std::vector<const pb::Host*> hosts;
   for (const auto& [name, host] : roster_.records().hosts) {
     if (!liveness_.host_up(host.session())) continue;
-    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, reported);
+    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
     const Heard<pb::HostReport>& heard = *liveness_.host(host.session());
     const bool starting = voice == Liveness::Voice::kUnheard && heard.last - heard.since < kSilence;
     if (voice == Liveness::Voice::kHeard || starting) hosts.push_back(&host);
@@ -213,17 +196,7 @@ void Hosts::check_can_serve(const pb::Host& host) const {
               records.cluster.copies());
 }
 
-rpc::Right Hosts::permit_for(const pb::AttachOrder& order) {
-  return {rpc::Right::Kind::kTake, order.term(), order.disk()};
-}
-
-rpc::Right Hosts::permit_for(pb::SnapshotOrder& order) const {
-  order.set_next_layer(meta::new_id(network_.env()));
-  return {rpc::Right::Kind::kNewLayer, static_cast<uint32_t>(order.disk()), order.next_layer()};
-}
-
-Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order,
-                        std::vector<rpc::Right> permits) {
+Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   check_can_serve(name);
   const pb::Host host = *roster_.host(name);
 
@@ -231,9 +204,7 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order,
   Condition answered;
   TaskGroup call(network_.env());
   rpc::Caller& peer = network_.peer(host.address());
-  for (const rpc::Right permit : permits) peer.vouch(permit);
-  call.spawn(deliver(peer.call_bytes({method, rpc::kToHosts}, std::move(order), kLongestOrder),
-                     answer, answered));
+  call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
   for (;;) {
     co_await answered.wait_until(network_.env().now() + kCheckInterval);
     if (answer) break;

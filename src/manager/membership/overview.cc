@@ -207,7 +207,7 @@ void Overview::update() {
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
       std::cmp_equal(nodes_heard_, next.nodes().size()) ||
-      liveness_.reported_for(std::min<size_t>(next.copies(), liveness_.domains())) >= kSilence;
+      liveness_.witnessed_for(std::min<size_t>(next.copies(), liveness_.domains())) >= kSilence;
   // A process that has no view yet would take a first one at its word.
   if (revision_ == 0 && !informed && !liveness_.settled()) return;
 
@@ -270,7 +270,6 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
 pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
-  *view.mutable_revocations() = roster_.records().cluster.revocations();
   view.set_passed_over(passed_over_);
   view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
@@ -313,16 +312,6 @@ uint32_t Overview::least_level() const {
   for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
   for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
   return level;
-}
-
-bool Overview::knows_one_below(uint32_t level) const {
-  const auto is_below = [level](const auto& record) { return record.level() < level; };
-  const auto said_so = [level](const Peers::Peer& peer) {
-    return peer.answered != Time::min() && peer.level < level;
-  };
-  return std::ranges::any_of(peers_.all(), said_so) ||
-         std::ranges::any_of(roster_.records().nodes, is_below) ||
-         std::ranges::any_of(roster_.records().hosts | std::views::values, is_below);
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

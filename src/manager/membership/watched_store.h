@@ -1,33 +1,29 @@
 // The metadata store, as everything in a manager and behind it uses it.
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
 
 #include "manager/membership/ledger.h"
-#include "manager/membership/recent_records.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
 #include "protocol/meta/store.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
-#include "runtime/io/sync.h"
 
 namespace millpond::manager {
 
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
-// change, and whether the store has gone back in time. After the restore of a backup, no request
-// gets through until its counters have leapt and Cluster.deletion_stopped is set, so whoever reads
-// that flag together with the other records is safe. If nobody restored it, or it has been emptied,
-// none does until it has been recovered: see manager/recovery/recovery.h.
+// change, and whether the store has gone back in time. If it has, no request gets through until
+// its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
+// with the other records is safe. If nobody restored it, no disk can be opened or changed until
+// deletion is resumed, since guests would be given older bytes than they wrote.
 class WatchedStore : public meta::Store {
  public:
-  // With `was_founded`, an empty store is never taken for a new cluster's.
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool was_founded = false)
-      : env_(env), store_(store), copies_(copies), was_founded_(was_founded), mirror_(env) {}
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies)
+      : env_(env), store_(store), copies_(copies), mirror_(env) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -44,19 +40,10 @@ class WatchedStore : public meta::Store {
   void hear_of(uint32_t leap, Revision revision);
   // These two are as of the last inspection.
   uint32_t leap() const { return seen_.leap(); }
-  bool needs_recovery() const { return needs_recovery_; }
-  // That this or any other process is known to have seen.
-  uint32_t last_leap() const { return std::max({leap(), heard_.leap(), to_pass_.value_or(0)}); }
-
-  // As of the last inspection. Nothing while the store is in doubt.
-  std::optional<pb::Sight> sight() const;
-  // It has lost something that it had in the present leap.
-  void doubt(std::string_view evidence) { suspect(evidence, leap()); }
+  bool went_back_unasked() const { return unasked_ && cluster_.deletion_stopped(); }
 
   // Emptied whenever the store turns out to have gone back.
   meta::Mirror& mirror() { return mirror_; }
-  // Likewise. It has what was read urgently, as for a failover.
-  RecentRecords& recent() { return recent_; }
   const Ledger& ledger() const { return ledger_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
@@ -64,10 +51,7 @@ class WatchedStore : public meta::Store {
 
   // Called with its revision after a commit to a node, host or group; with zero if unanswered.
   std::function<void(Revision)> on_roster_change;
-  // See History::await. No answer that rests on that state is given before it returns.
-  std::function<Task<bool>(pb::Sight, bool needs_copy)> await_copy;
-  // See Notaries. Until there is a copy, no change is answered before the first. And no start is
-  // made before the second.
+  // See Notaries. No change is answered before the first, and no start is made before the second.
   std::function<Task<>(pb::Sight)> have_nodes_remember;
   std::function<Task<std::vector<pb::Sight>>(std::vector<pb::Node>)> ask_what_nodes_remember;
   // The answers of those other managers that give one.
@@ -82,7 +66,6 @@ class WatchedStore : public meta::Store {
   struct Found {
     meta::Versioned<pb::Cluster> cluster;
     meta::Versioned<pb::Lineage> lineage;
-    bool is_being_filled = false;
     uint64_t history = 0;
     uint64_t store_id = 0;
     Revision revision = 0;
@@ -99,21 +82,18 @@ class WatchedStore : public meta::Store {
   void distrust();
   // The store needs a leap past `leap`.
   void suspect(std::string_view evidence, uint32_t leap);
-  [[noreturn]] void await_recovery(std::string_view why);
+  Task<> refuse_while_unasked();
 
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
-  bool was_founded_;
   meta::Mirror mirror_;
-  RecentRecords recent_;
   Ledger ledger_;
 
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
-  bool needs_recovery_ = false;
-  Semaphore inspecting_{1};
+  bool unasked_ = false;
   bool started_ = false;             // the lineage has this manager's start
   Revision highest_ = 0;             // that the store is known to have reached
   std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this
@@ -122,5 +102,12 @@ class WatchedStore : public meta::Store {
   Time last_read_ = Time::min();     // with success
   std::string last_failure_ = "it has not answered yet";
 };
+
+inline constexpr std::string_view kWentBackUnasked =
+    "etcd has gone back in time though no backup was restored, so disks would lack their last "
+    "writes";
+inline constexpr std::string_view kRemedyForGoingBack =
+    "stop every role and put etcd's newest data back, if it still exists. Then, or to accept the "
+    "older disks, run `millpond resume-deletion`";
 
 }  // namespace millpond::manager

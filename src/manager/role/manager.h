@@ -12,8 +12,6 @@
 
 namespace millpond::manager {
 
-struct ServiceParts;
-
 struct Options {
   std::string address;
   std::vector<std::string> managers;  // all of them, with this one
@@ -21,15 +19,8 @@ struct Options {
   Duration repair_delay = 75s;        // how long a node may be away before its copies are rebuilt
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};
-  // Whether an earlier run has called `note_founded`, which it does once it has found a cluster.
-  bool was_founded = false;
-  std::function<void()> note_founded{};
   MasterKeySource master_key{};  // required
   uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
-  uint64_t open_segments = 0;    // for tests: in place of cleaner::kOpenSegments
-  bool has_bucket = true;        // for backups, in its configuration
-  // See service.h. Each may add routes until it first suspends, and runs until it is cancelled.
-  std::vector<std::function<Task<>(ServiceParts&)>> services{};
 };
 
 // Runs until cancelled.

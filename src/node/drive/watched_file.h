@@ -38,9 +38,7 @@ class WatchedFile final : public File {
   // Begins the trials. The file must be known to hold a log or a pool.
   void watch();
 
-  // Writes from that block on, durably, as a trial does: it throws nothing, and may set failure().
-  Task<bool> try_write(uint64_t block, Bytes bytes);
-  // Likewise, kNoteBlock.
+  // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
   Task<bool> keep_note(ByteSpan note);
 
   // Answers cluster::kTryDrive.
@@ -76,6 +74,7 @@ class WatchedFile final : public File {
 
  private:
   Task<> timed(Task<> operation);
+  Task<bool> try_write(uint64_t block, Bytes bytes);
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();

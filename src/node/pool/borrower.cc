@@ -111,10 +111,10 @@ Task<> Borrower::reconcile() {
   if (store_.unsettled().empty()) co_return;
   const Pins missing =
       co_await lender_.call_once_served(env_, [](Lender& lender) { return lender.missing(); });
-  if (const size_t incomplete = store_.note_incomplete(missing); incomplete > 0) {
-    probe("poolstore.incomplete_found");
+  if (const size_t hollow = store_.note_hollow(missing); hollow > 0) {
+    probe("poolstore.hollow_found");
     spdlog::warn("{} no longer holds the blocks of {} segments: they are copied from other nodes",
-                 log_path_, incomplete);
+                 log_path_, hollow);
   }
   co_await open_log();
 }

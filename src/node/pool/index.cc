@@ -141,12 +141,6 @@ Task<> Index::grow() {
   }
 }
 
-Task<> Index::confine(uint64_t pages) {
-  const Semaphore::Permit alone = co_await growing_.acquire();
-  if (pages_.size() > pages) throw Error(Code::kNoSpace, "the pool's index is full");
-  max_pages_ = pages;
-}
-
 Task<Slots> Index::take(size_t count) {
   while (free_.size() < count) {
     const Semaphore::Permit alone = co_await growing_.acquire();

@@ -22,8 +22,7 @@ class Index {
       : env_(env),
         device_(device),
         key_(superblock.node ^ superblock.salt),
-        max_pages_(superblock.index_pages -
-                   (superblock.version > kPackedVersion ? key_table_pages(superblock) : 0)) {}
+        max_pages_(superblock.index_pages) {}
 
   // Reads the pages that have ever been used. Every slot counts as taken until it is released.
   Task<> load();
@@ -36,9 +35,6 @@ class Index {
   }
   uint64_t capacity() const { return max_pages_ * kEntriesPerPage; }
   uint64_t taken() const { return size() - free_.size(); }
-
-  // Keeps it from growing past that many pages. Throws kNoSpace if it has.
-  Task<> confine(uint64_t pages);
 
   // Throws kNoSpace, or kIo if the table cannot grow.
   Task<Slots> take(size_t count);

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "node/pool/repair_pace.h"
 #include "node/pool/store.h"
 #include "storage/pool/copy_reader.h"
 
@@ -30,7 +29,7 @@ class Mender {
   uint64_t repaired_bytes() const { return repaired_bytes_; }
 
   // Upkeep slows down while guests keep the node busy.
-  void count_guest_request(uint64_t count = 1) { pace_.count_guest_requests(count); }
+  void count_guest_request(uint64_t count = 1) { guest_requests_ += count; }
 
  private:
   // kPartial: every block is as it was written, but some were written with lost sectors.
@@ -46,16 +45,16 @@ class Mender {
     bool accept_damage = false;
     bool awaits_unreadable = false;
   };
-  struct CopyState;
+  struct Haul;
   struct Slice;
 
   Task<std::vector<pool::StoredSegment>> list_all(const pb::CatchUpRequest& request, Slice& slice);
   Task<> catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment, Slice& slice);
   Task<Outcome> restore(Order order);
-  Task<> fetch(const Order& order, CopyState& copy_state);
+  Task<> fetch(const Order& order, Haul& haul);
   Task<pool::SealedBlocks> read_own(const Name& name, uint32_t count);
   Task<uint64_t> audit();
-  Task<> ping(NodeId node);
+  Task<> pace(uint64_t bytes);
   Task<> mend_suspects();
   Task<> retry_flaws();
   Task<> mend(Name name);
@@ -65,10 +64,13 @@ class Mender {
   pool::Peers& peers_;
   pool::GroupRecords groups_;
   pool::CopyReader copies_;
-  RepairPace pace_;
+  Pacer pacer_;
   Semaphore window_{16 * kMiB};
 
   uint64_t repaired_bytes_ = 0;
+  uint64_t guest_requests_ = 0;
+  Time counting_since_;
+  bool busy_ = false;
 
   std::set<Name> suspects_;
   Condition suspected_;

@@ -32,8 +32,6 @@ struct Options {
   std::function<Task<uint64_t>()> audit_rest = {};
 };
 
-class Store;
-
 class Service {
  public:
   // Opens the pool, or formats it if it is blank. Throws kInvalid if it holds something else.
@@ -43,7 +41,6 @@ class Service {
   NodeId id() const;
   logstore::Pins pins() const;
   drive::WatchedFile& drive() const;
-  Store& store() const;
   pb::PoolReport report() const;
   // See Settler::finish. Throws kUnavailable unless it serves.
   Task<> finish_settling() const;

@@ -6,7 +6,6 @@
 #include "node/pool/service.h"
 #include "node/role/blank_log.h"
 #include "node/role/division.h"
-#include "node/role/early_copy.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
 #include "node/role/witness.h"
@@ -20,8 +19,6 @@ namespace {
 
 // At the metadata, before a stop. The managers may be stopping too.
 constexpr Duration kLastLook = 200ms;
-// A drive that is up alone may release nothing, and must register all the same.
-constexpr Duration kCatchUpPatience = 500ms;
 constexpr Duration kBlankLogPause = 250ms;
 
 BootId draw_boot(Env& env) {
@@ -166,22 +163,17 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .log_path = plan.options.log_path,
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
-  history::Copy copy(env, service->store());
-  Witness witness(service->drive(), copy, place.meta, plan.cleared);
+  Witness witness(service->drive(), place.meta, plan.cleared);
   // Opening the log raises its format, and another cluster could then not take the drive back.
   if (service->has_older_format()) co_await service->join(place.directory);
   OpenPool open{*service, listener->address(), witness};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
-  co_await serve_only_copy(place.network, *listener, copy, place.directory);
   // Until the witness runs, the log releases nothing, and the drive does not register.
   co_await service->join(place.directory);
   TaskGroup witnessing(env);
   witnessing.spawn(witness.run());
   co_await service->serve(std::move(listener), place.directory, {env, store},
-                          [&](rpc::Router& router) {
-                            witness.route(router);
-                            copy.route(router);
-                          });
+                          std::bind_front(&Witness::route, &witness));
 }
 
 Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
@@ -254,9 +246,7 @@ Task<> Drive::announce() {
   // If the log or the pool ends meanwhile, it is its own error that should stop the drive.
   const auto cleared = [](OpenPool& pool) { return pool.witness.until_cleared(); };
   while (!co_await attempt(pool_.call_once_served(env_, cleared))) co_await env_.sleep(1s);
-  const auto catch_up = [](OpenLog& log) {
-    return log.service.catch_up({log.meta.env, log.meta.store, kCatchUpPatience});
-  };
+  const auto catch_up = [](OpenLog& log) { return log.service.catch_up(log.meta); };
   while (!co_await attempt(log_.call_once_served(env_, catch_up))) co_await env_.sleep(1s);
   co_await surroundings_.uplink.register_node(record_);
   registered_ = true;
@@ -289,11 +279,7 @@ Task<> Drive::finish_settling() const {
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {
-  return pool_.call(env_, [](OpenPool& pool) {
-    pb::PoolReport report = pool.service.report();
-    report.set_address(pool.address);
-    return report;
-  });
+  return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
 }
 
 }  // namespace millpond::node

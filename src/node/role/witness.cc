@@ -80,11 +80,7 @@ pb::Sight decode(const Bytes& block) {
 Task<> Witness::run() {
   const Result<Bytes> block =
       co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
-  const Result<pb::HistoryState> held = co_await attempt(copy_.describe());
   sight_ = block ? decode(*block) : pb::Sight();
-  if (held && !meta::is_as_late(*sight_, held->sight())) {
-    sight_ = meta::with_restores_of(*sight_, held->sight());
-  }
   if (sight_->cluster() == 0) clear();
   changed_.notify_all();
   for (;;) {
@@ -169,7 +165,6 @@ Task<> Witness::keep(pb::Sight sight, bool is_passing) {
 
 Task<pb::ReadReply> ClearedStore::read(pb::ReadRequest request) {
   if (!*cleared_) throw Error(Code::kUnavailable, "the metadata may have gone back in time");
-  request.set_needs_copy(true);
   co_return co_await store_.read(std::move(request));
 }
 

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <optional>
-#include <set>
 
-#include "protocol/admin/bulk.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -17,23 +15,16 @@ namespace {
 
 constexpr Duration kHelloTimeout = 5s;
 constexpr Duration kWaitForBetter = 300ms;
-// For this long, a manager that has missed that wait is asked but not waited for.
-constexpr Duration kLatenessCounts = 5s;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
-// When a manager is gone another is tried at once, but attempts begin no closer together than this.
-constexpr Duration kLeastBetweenAttempts = 20ms;
 constexpr int kOutagesForgiven = 2;
-// There is a limit, since it may be the command that kills the managers.
-constexpr int kPatiencesExcused = 5;
 constexpr Duration kNoLimit = 24h * 365;
 
 // The answers of all managers to one hello.
 struct Poll {
   std::vector<std::pair<std::string, pb::HelloReply>> alive;
   std::vector<std::string> failures;
-  std::set<std::string> awaited;
   size_t refusals = 0;  // of the key
   Condition changed;
 };
@@ -46,7 +37,6 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
     poll.failures.push_back(fmt::format("{}: {}", manager, reply.error().what()));
     if (reply.error().code() == Code::kDenied) ++poll.refusals;
   }
-  poll.awaited.erase(manager);
   poll.changed.notify_all();
 }
 
@@ -61,45 +51,6 @@ Task<> watch(rpc::Network& network, std::string manager, pb::HelloRequest ping,
   answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
 }
 
-// When a command is tried again, and for how long.
-class Attempts {
- public:
-  Attempts(rpc::Network& network, Duration patience)
-      : network_(network), patience_(patience), excusable_(kPatiencesExcused * patience) {}
-
-  void begin() {
-    began_ = network_.env().now();
-    manager_.clear();
-  }
-  void reach(std::string manager) { manager_ = std::move(manager); }
-  void renew_patience() { give_up_.reset(); }
-
-  // After a failure. Nothing if the patience is used up.
-  std::optional<Time> next() {
-    const Time now = network_.env().now();
-    const bool manager_is_gone =
-        !manager_.empty() && network_.peer(manager_).last_answered() == Time::min();
-    if (!give_up_) {
-      give_up_ = now + patience_;
-    } else if (manager_is_gone) {
-      // It worked on the command until then.
-      const Duration excused = std::min(now - began_, excusable_);
-      excusable_ -= excused;
-      *give_up_ += excused;
-    }
-    if (now >= *give_up_) return std::nullopt;
-    return manager_is_gone ? began_ + kLeastBetweenAttempts : now + kRetryPause;
-  }
-
- private:
-  rpc::Network& network_;
-  Duration patience_;
-  Duration excusable_;
-  Time began_;
-  std::string manager_;
-  std::optional<Time> give_up_;
-};
-
 Error error_of(const pb::Outcome& outcome) {
   return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
 }
@@ -110,26 +61,15 @@ Error explained(const Error& refusal) {
           refusal.what()};
 }
 
-pb::Intent& own_identity() {
-  static pb::Intent identity;
-  return identity;
-}
-
 }  // namespace
-
-void set_own_identity(const std::string& actor, const std::string& source) {
-  own_identity().set_actor(actor);
-  own_identity().set_source(source);
-}
 
 Task<Client::Answer> Client::send(uint16_t method, bool changes,
                                   std::function<Rope(const pb::Intent&)> encode) {
   Env& env = network_.env();
-  pb::Intent intent = own_identity();
+  pb::Intent intent;
   intent.set_id(env.random() | 1);
-  intent.set_can_wait(can_wait);
   if (changes) intent.set_asker(intent.id());
-  Attempts attempts(network_, patience_);
+  std::optional<Time> give_up;
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
   bool sent = false;
@@ -137,16 +77,14 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   bool in_outage = false;
   Time greeted;
   std::string failure;
-  for (std::optional<Time> next;; co_await env.sleep_until(*next)) {
+  for (;; co_await env.sleep(kRetryPause)) {
     sent = false;
-    attempts.begin();
     try {
       const bool was_in_outage = std::exchange(in_outage, true);
       auto [manager, hello] = co_await find_manager(changes, intent.id());
       in_outage = false;
-      attempts.reach(manager);
       // An outage must not use up the patience that the recovery from it needs.
-      if (changes && was_in_outage && ++outages <= kOutagesForgiven) attempts.renew_patience();
+      if (changes && was_in_outage && ++outages <= kOutagesForgiven) give_up.reset();
       if (abandoned) {
         hello = co_await start_era(manager, intent.era());
         abandoned = false;
@@ -160,8 +98,6 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       co_return Answer{co_await call_while_alive(manager, method, encode(intent), intent), begun};
     } catch (const Error& error) {
       const Code code = error.code();
-      // Each of its pings has begun the window for cuts again.
-      if (sent && method == kSnapshotEach.id) greeted = env.now();
       // The intent's revision has been compacted, so this attempt did nothing.
       if (code == Code::kStale && sent && begun) {
         throw left_open(Error(Code::kUndecided, "a manager failed during the command"));
@@ -172,9 +108,8 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       begun = begun || (sent && code != Code::kStale);
       abandoned = abandoned || (sent && code == Code::kUnavailable);
       // An attempt that was only cut short by another client shows that the managers work.
-      if (code == Code::kFenced) attempts.renew_patience();
-      next = attempts.next();
-      if (!refused && next) continue;
+      if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
+      if (!refused && env.now() < *give_up) continue;
       if (!begun) throw;
       failure = error.what();
       break;
@@ -220,25 +155,17 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
   pb::HelloRequest hello;
   hello.set_intent(intent);
   hello.set_want_revision(want_revision);
-  hello.set_can_wait(can_wait);
   Poll poll;
   TaskGroup greetings(network_.env());
   for (const std::string& manager : managers_) {
-    const auto late = late_at_.find(manager);
-    if (late == late_at_.end() || network_.env().now() > late->second + kLatenessCounts) {
-      poll.awaited.insert(manager);
-    }
     greetings.spawn(greet(network_, manager, hello, poll));
   }
   const auto gaps_of = [](const auto& answer) { return answer.second.gaps(); };
   Time deadline = kNever;
   while (poll.alive.size() + poll.failures.size() < managers_.size() &&
          std::ranges::count(poll.alive, 0U, gaps_of) == 0) {
-    if (!poll.alive.empty() && poll.awaited.empty()) break;
     if (!poll.alive.empty()) deadline = std::min(deadline, network_.env().now() + kWaitForBetter);
-    if (co_await poll.changed.wait_until(deadline)) continue;
-    for (const std::string& manager : poll.awaited) late_at_[manager] = deadline;
-    break;
+    if (!co_await poll.changed.wait_until(deadline)) break;
   }
   if (poll.alive.empty()) {
     std::ranges::sort(poll.failures);
@@ -256,14 +183,12 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
 Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request,
                                      pb::Intent intent) {
   pb::HelloRequest ping;
-  // A check has no intent, and its run tells the manager that it is still wanted.
-  ping.set_asker(method == kCheck.id ? rpc::decode<pb::CheckRequest>(flatten(request)).run()
-                                     : intent.asker());
+  ping.set_asker(intent.asker());
   ping.set_clock_ns(intent.clock_ns());
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());
   rpc::Caller& caller = network_.peer(manager);
-  tasks.spawn(relay(caller.call_bytes({method}, std::move(request), kNoLimit), answer));
+  tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
   tasks.spawn(watch(network_, manager, ping, answer));
   Bytes reply = co_await answer.get();
   rpc::check_intact(reply);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,8 +21,7 @@ class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
   // its attempts have been failing for `patience`, which begins anew for a change when an outage
-  // ends. Attempts that end with their manager's death do not count, up to five times as long.
-  // It may then have been carried out, or not, and
+  // ends. It may then have been carried out, or not, and
   // its message says so. If any manager can serve, it will not be carried out later. A refusal
   // that follows a failed attempt says so too, since it may be a refusal to do the work twice.
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
@@ -38,9 +36,6 @@ class Client {
       if constexpr (kChanges) {
         *request.mutable_intent() = intent;
         request.mutable_intent()->MergeFrom(chosen);
-      } else if constexpr (requires { request.actor(); }) {
-        request.set_actor(intent.actor());
-        request.set_source(intent.source());
       }
       return rpc::encode(request);
     };
@@ -59,12 +54,6 @@ class Client {
   // For a caller that has cancelled its only call: makes sure that nothing more of it happens.
   // Throws kUnavailable if no manager can see to that.
   Task<> withdraw();
-
-  // For a client with many commands. Managers take many urgent requests for a failover, and hold
-  // back all else, such as destages. Its commands then wait for a real one instead.
-  bool can_wait = false;
-
-  Env& env() const { return network_.env(); }
 
  private:
   struct Contact {
@@ -90,12 +79,7 @@ class Client {
   std::vector<std::string> managers_;
   Duration patience_;
   std::optional<int64_t> last_era_;  // of an attempt at a change
-  std::map<std::string, Time> late_at_;
 };
-
-// Who the audit log says has given this process's commands, unless their intents name another. Call
-// it before any thread starts.
-void set_own_identity(const std::string& actor, const std::string& source);
 
 // Throws the first failure among `outcomes`, if there is one.
 void require_success(const pb::Outcomes& outcomes);

@@ -14,9 +14,7 @@ inline constexpr uint32_t kOldestLevel = 2;
 inline constexpr uint32_t kAttachmentsLevel = 3;
 // Recovery in batches, and every other form that 0.7.0 cannot read, apart from packed blocks.
 inline constexpr uint32_t kRacksLevel = 4;
-// Tenants, and every other form that 0.8.0 cannot read.
-inline constexpr uint32_t kTenantsLevel = 5;
 
-inline constexpr uint32_t kOwnLevel = kTenantsLevel;
+inline constexpr uint32_t kOwnLevel = kRacksLevel;
 
 }  // namespace millpond::cluster

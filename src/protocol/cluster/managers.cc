@@ -21,11 +21,6 @@ constexpr Duration kSilenceToAbandon = 1s;
 constexpr Duration kCatchUpInterval = 50ms;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kShunTime = 30s;
-// All hosts together have at most this many calls under way that are not urgent, so that a
-// manager's queue is shorter than their patience. One host has from 8 to 256.
-constexpr uint64_t kCallsOfAllHosts = 4096;
-constexpr uint32_t kFewestHostsCounted = 16;
-constexpr uint32_t kMostHostsCounted = 512;
 
 // Heartbeats and urgent calls never queue behind a long listing.
 constexpr int kUrgentLane = 0;
@@ -49,10 +44,7 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
 
 Managers::Managers(rpc::Network& network, const std::vector<std::string>& addresses,
                    std::function<Task<pb::Heartbeat>()> report)
-    : network_(network),
-      report_(std::move(report)),
-      turns_(kCallsOfAllHosts),
-      tasks_(network.env()) {
+    : network_(network), report_(std::move(report)), tasks_(network.env()) {
   if (addresses.empty()) throw Error(Code::kInvalid, "the configuration names no manager");
   for (const std::string& address : addresses) managers_.push_back({.address = address});
   // Until they answer, all are presumed to reach the store, so the fastest does not win everyone.
@@ -84,13 +76,6 @@ Task<pb::CommitReply> ManagerCalls::commit(pb::CommitRequest request) {
 
 Task<pb::DerivedKeys> ManagerCalls::derive_keys(pb::KeyNames names) {
   return call(kDeriveKeys, std::move(names), true);
-}
-
-Task<std::optional<pb::Casualties>> ManagerCalls::find_casualties(pb::CasualtiesQuery query) {
-  Result<pb::Casualties> found = co_await attempt(call(kFindCasualties, std::move(query), false));
-  if (!found && std::string_view(found.error().what()).ends_with(rpc::kNotServed))
-    co_return std::nullopt;
-  co_return unwrap(std::move(found));
 }
 
 Task<> Managers::beat() {
@@ -147,7 +132,6 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   manager.asked_for_view = pulse.want_view();
   manager.rests_until = asked + (reply ? reply->rest_ms() : 0) * 1ms;
   if (reply) {
-    manager.silence_counts_from = manager.rests_until;
     // When a node dies, a manager that was asked earlier would seem to hear more.
     comparing_ |= &manager == chosen_ && reply->rest_ms() != 0 &&
                   reply->nodes_heard() < manager.standing.nodes_heard();
@@ -186,9 +170,6 @@ bool Managers::has_wrong_key() const {
 }
 
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
-  for (const pb::Revocation& revocation : reply.view().revocations()) {
-    network_.handshake().trust().revoke(revocation.host(), revocation.through());
-  }
   if (directory_.is_ahead_of(reply.view())) return;
   // Revisions from before a leap mean something else.
   if (reply.view().leap() != directory_.view().leap() &&
@@ -233,15 +214,6 @@ void Managers::shun(Manager& manager, const Error& error) {
   spdlog::warn("a call to the manager at {} failed: {}", manager.address, error.what());
 }
 
-// A manager may have died or started since the last heartbeat. Until the next shows that, every
-// call would fail as this one has.
-void Managers::beat_early() {
-  const Time now = network_.env().now();
-  if (now < next_early_beat_) return;
-  next_early_beat_ = now + kPulseInterval / 2;
-  hurry_.notify_all();
-}
-
 Time Managers::time_to_abandon(const Manager& manager, Time waiting_since) const {
   if (chosen_->usefulness() <= manager.usefulness()) return kNever;
   // By its own word it can do nothing.
@@ -250,17 +222,7 @@ Time Managers::time_to_abandon(const Manager& manager, Time waiting_since) const
   return std::max(waiting_since, heard) + kSilenceToAbandon;
 }
 
-Task<Semaphore::Permit> Managers::take_turn() {
-  const uint32_t share =
-      std::clamp(directory_.view().hosts(), kFewestHostsCounted, kMostHostsCounted);
-  if (turns_.held() + share <= kCallsOfAllHosts) return turns_.acquire(share);
-  probe("cluster.call_waited_for_turn");
-  return with_timeout(network_.env(), kCallTimeout, turns_.acquire(share));
-}
-
 Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
-  Semaphore::Permit turn;
-  if (!urgent) turn = co_await take_turn();
   Manager& manager = urgent ? *chosen_ : choose_for_normal_call();
   rpc::Caller& peer = network_.peer(manager.address, urgent ? kUrgentLane : kNormalLane);
   std::optional<Result<Bytes>> answer;
@@ -268,30 +230,23 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   const absl::Cleanup leave = [&] { calls_.erase(changed); };
   TaskGroup call(network_.env());
   const Time asked = network_.env().now();
-  call.spawn(deliver(peer.call_bytes({method, rpc::kWithPermits}, std::move(request), kCallTimeout),
-                     answer, *changed));
+  call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
   while (!answer) {
-    // Its silence may have begun before this call did.
-    const Time since = std::min(asked, manager.silence_counts_from);
-    const Time limit = time_to_abandon(manager, std::max(since, peer.last_answered()));
+    const Time limit = time_to_abandon(manager, std::max(asked, peer.last_answered()));
     if (network_.env().now() >= limit) break;
     co_await changed->wait_until(limit);
   }
   if (has_wrong_key()) {
     const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
     const bool is_old = rpc::is_of_old_release(refuser.refusal);
-    const char* remedy =
-        network_.handshake().self().is_host()
-            ? "; `millpond invite --host-only` issues another credential, for `join --keys`"
-            : "; copy the cluster's key to this machine";
-    throw Error(Code::kDenied, "{}{}", refuser.refusal, is_old ? "" : remedy);
+    throw Error(Code::kDenied, "{}{}", refuser.refusal,
+                is_old ? "" : "; copy the cluster's key to this machine");
   }
   if (answer && !*answer && answer->error().code() == Code::kDenied) {
     answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));
   }
-  if (answer && !*answer && answer->error().code() == Code::kUnavailable) {
-    if (!urgent) shun(manager, answer->error());
-    beat_early();
+  if (!urgent && answer && !*answer && answer->error().code() == Code::kUnavailable) {
+    shun(manager, answer->error());
   }
   if (answer) co_return unwrap(std::move(*answer));
   probe("cluster.manager_abandoned");

@@ -10,7 +10,6 @@
 #include "protocol/cluster/directory.h"
 #include "protocol/cluster/node_changes.h"
 #include "protocol/meta/store.h"
-#include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
@@ -22,7 +21,6 @@ class ManagerCalls : public meta::Store {
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
   Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
-  Task<std::optional<pb::Casualties>> find_casualties(pb::CasualtiesQuery query) override;
 
   // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
   // another serves. It throws kDenied only if no manager has ever taken this process's key, and
@@ -64,10 +62,9 @@ class Managers : public ManagerCalls {
     std::string refusal;   // why, if it has another key
     pb::PulseReply standing;
     Time rests_until = Time::min();
-    Time silence_counts_from = kNever;  // the end of the rest after its last answer
-    bool asked_for_view = false;        // in the last heartbeat
-    uint64_t gist = 0;                  // of that heartbeat
-    Time shunned_until = Time::min();   // since a call that was not urgent got no answer
+    bool asked_for_view = false;       // in the last heartbeat
+    uint64_t gist = 0;                 // of that heartbeat
+    Time shunned_until = Time::min();  // since a call that was not urgent got no answer
 
     std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
     bool refuses() const { return !refusal.empty(); }
@@ -82,11 +79,9 @@ class Managers : public ManagerCalls {
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
   void note_refusal(Manager& manager, const Result<pb::PulseReply>& reply);
   bool has_wrong_key() const;
-  Task<Semaphore::Permit> take_turn();
   void choose();
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
-  void beat_early();
   Time time_to_abandon(const Manager& manager, Time waiting_since) const;
 
   rpc::Network& network_;
@@ -98,7 +93,6 @@ class Managers : public ManagerCalls {
   bool comparing_ =
       false;  // the others are being asked whether they stand as the chosen one now does
   std::list<Condition> calls_;  // in flight; each wakes when a manager's usefulness changes
-  Semaphore turns_;
 
   Directory directory_;
   NodeList nodes_;  // as they were sent, under that tag
@@ -106,7 +100,6 @@ class Managers : public ManagerCalls {
   uint64_t groups_tag_ = 0;
   Revision wanted_revision_ = 0;
   Condition hurry_;
-  Time next_early_beat_ = Time::min();
   Condition unlisted_;
   uint64_t pulses_ = 0;
   Condition rewound_;

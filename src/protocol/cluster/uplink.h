@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "protocol/cluster/directory.h"
-#include "protocol/cluster/managers.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::cluster {
+
+class ManagerCalls;
+class Managers;
 
 // Sends a heartbeat to the managers a few times a second, keeps a Directory from the answers, and
 // reaches the metadata store through whichever manager responds.
@@ -46,11 +48,6 @@ class Uplink {
 
   // Asks a manager whether the log nodes have stopped hearing from this run of a host.
   Task<bool> is_silent(SessionId session);
-  // One attempt, at whichever manager serves.
-  template <class Request, class Reply>
-  Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
-    return calls_.call(method, std::move(request), /*urgent=*/false);
-  }
 
  private:
   class Relay;

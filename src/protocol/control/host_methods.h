@@ -8,44 +8,39 @@
 namespace millpond::control {
 
 // Returns once the disk serves here. Throws kBusy, naming the owner, if a client uses it elsewhere.
-inline constexpr rpc::Method<pb::AttachOrder, pb::Attached> kAttach{0x0501, rpc::kToHosts};
+inline constexpr rpc::Method<pb::AttachOrder, pb::Attached> kAttach{0x0501};
 // The operator still waits for the order to accept that disk's loss. One that has lapsed stays so.
-inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRenewAcceptance{0x0531, rpc::kToHosts};
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRenewAcceptance{0x0531};
 // Returns once the disk is destaged and has no owner. Throws kNoSpace, and serves on, if destage
 // keeps failing.
-inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{
-    0x0502, rpc::kToHosts | rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kDetach{0x0502};
 // Throws kExists if the name is taken.
-inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503, rpc::kToHosts};
+inline constexpr rpc::Method<pb::SnapshotOrder, pb::Done> kSnapshot{0x0503};
 // The disk's size or limits have changed, or one of its snapshots was removed. Any host takes it.
-inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{
-    0x0504, rpc::kToHosts | rpc::kFromAnyHost};
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kRefresh{0x0504};
 // Returns once a map names every segment that the disk's log pointed to, or was about to.
-inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kMapPointers{0x0530, rpc::kToHosts};
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kMapPointers{0x0530};
 // Until it knows a later record, an owner that cannot ask the metadata opens no disk by that name.
-inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505, rpc::kToHosts};
+inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505};
 // Any host takes these three. The first ends the attachments of its clients that have let go or
 // exited, and throws kBusy, naming the client, if one is still in use.
-inline constexpr rpc::Method<pb::UnusedOrder, pb::Done> kRequireUnused{
-    0x0520, rpc::kToHosts | rpc::kFromAnyHost};
-inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{0x0521, rpc::kToHosts};
+inline constexpr rpc::Method<pb::UnusedOrder, pb::Done> kRequireUnused{0x0520};
+inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{0x0521};
 // Returns once the disk has no connection from before. Its clients keep their attachments.
-inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522, rpc::kToHosts};
+inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522};
 // From a VM's own machine, before its process starts or plugs the disk. It may be repeated. Throws
 // kBusy if the disk is in use, and kExists if it has changed since the VM that is to be resumed.
-inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523, rpc::kToHosts};
+inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523};
 // The VM has moved here. Returns once the disk is its own, or at once if it was not next.
-inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524, rpc::kToHosts};
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524};
 // The VM has exited, or never started. Ends only an attachment that has its pid file.
-inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525, rpc::kToHosts};
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
 // No memory of the process `resumes` fits the disk if its stamp has a lower serial.
-inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f, rpc::kToHosts};
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
-inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{
-    0x0510, rpc::kToHosts | rpc::kFromCheckedHosts};
-inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{
-    0x0511, rpc::kToHosts | rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
+inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};
 // Throws kStale once the owner has stopped waiting for the step.
-inline constexpr rpc::Method<pb::CutOrder, pb::CutReply> kCut{0x0512, rpc::kToHosts};
+inline constexpr rpc::Method<pb::CutOrder, pb::CutReply> kCut{0x0512};
 
 }  // namespace millpond::control

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 
 #include "protocol/keys/secret.h"
@@ -15,12 +14,6 @@ using TenantKeys = std::map<uint32_t, Secret>;
 // Names a master key, and tells nothing of it. Never zero.
 uint64_t fingerprint_of(const Secret& master);
 
-using Wrapped = std::array<uint8_t, sizeof(Secret) + 8>;
-
-Wrapped wrap_key(const Secret& master, uint32_t tenant, const Secret& key);
-// Nothing if it is another master key's, or another tenant's.
-std::optional<Secret> unwrap_key(const Secret& master, uint32_t tenant, ByteSpan wrapped);
-
 // The same arguments give the same bytes.
 std::string wrap_keys(const Secret& master, const TenantKeys& tenants);
 // Those that `master` opens. Nothing if the bytes are no keystore.
@@ -29,9 +22,6 @@ TenantKeys unwrap_keys(const Secret& master, const std::string& keystore);
 // The one that a cluster begins with. The key of `default` in it is derived from the master key, so
 // the recovery key gives it even if every copy is lost.
 std::string first_keystore(const Secret& master);
-
-// SHA-256.
-std::string digest_of(std::string_view bytes);
 
 // What the metadata keeps of it. `master` is zero if the bytes are no keystore.
 pb::KeystoreRecord record_of(const std::string& keystore);

@@ -4,7 +4,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "protocol/meta/client.h"
@@ -14,12 +13,12 @@
 
 namespace millpond::keys {
 
-// It keeps them in memory until their tenant is erased, so that open disks outlast the managers.
+// It keeps them in memory and never drops one, so that open disks outlast the managers.
 class Ring {
  public:
   explicit Ring(meta::Client meta);
 
-  // Null unless it has been fetched. The key lasts as long as the ring.
+  // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
   const packing::Key* find(packing::KeyName name) const;
   // Whether it has the key. If not, it begins to fetch it.
   bool want(packing::KeyName name);
@@ -29,10 +28,6 @@ class Ring {
   // the keys is missing or wrong.
   Task<packing::Keys> get(std::vector<packing::KeyName> names);
 
-  // Writes over that tenant's keys, and takes none again. `find` then gives a useless key, since
-  // none would have a disk write plain blocks.
-  void forget(uint32_t tenant);
-
  private:
   Task<> fetch_wanted();
   Task<pb::DerivedKeys> ask(pb::KeyNames names);
@@ -41,7 +36,6 @@ class Ring {
   meta::Client meta_;
   absl::node_hash_map<packing::KeyName, packing::Key> keys_;
   std::map<packing::KeyName, Promise<>> wanted_;
-  std::set<uint32_t> erased_;
   TaskGroup fetching_;
 };
 

@@ -7,7 +7,6 @@
 
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
-#include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/mix.h"
 
@@ -146,7 +145,6 @@ bool may_have_written(const pb::Attachment& attachment, LastRecord last) {
 }
 
 pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment) {
-  refuse_standby(disk);
   const auto is_spare = [&](const pb::Attachment& each) {
     return !each.client().id().empty() && state_of(disk, each) == pb::Attachment::IDLE &&
            each.migration() == 0;

@@ -55,23 +55,6 @@ void set_stopped_vms(pb::Disk& disk, Processes processes) {
   *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
 }
 
-Processes vms_of(const pb::Disk& disk) {
-  Processes vms;
-  const auto add_attached = [&](bool in_use) {
-    for (const pb::Attachment& each : disk.attachments()) {
-      if (each.kind() == pb::Attachment::VM && each.incarnation() == disk.intent() &&
-          each.client().has_process() && is_in_use(disk, each) == in_use) {
-        *vms.Add() = each.client().process();
-      }
-    }
-  };
-  add_attached(false);
-  if (disk.stopped_vms().incarnation() == disk.intent())
-    vms.MergeFrom(disk.stopped_vms().processes());
-  add_attached(true);
-  return vms;
-}
-
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
   if (attachment.incarnation() != disk.intent()) return;
   Processes processes = stopped_vms(disk, last);

@@ -10,9 +10,6 @@ namespace millpond::meta {
 
 Processes stopped_vms(const pb::Disk& disk, LastRecord last);
 void set_stopped_vms(pb::Disk& disk, Processes processes);
-// Those that have opened it since it was last given other contents, as far as it still shows. The
-// latest is last.
-Processes vms_of(const pb::Disk& disk);
 // For an attachment that is ceasing to be active.
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as

@@ -26,7 +26,7 @@ class Standing {
     succeeded(now);
     return false;
   }
-  void succeeded(Time now) { penalty_.note_success(now); }
+  void succeeded(Time now) { penalty_.pardon(now); }
 
  private:
   Penalty penalty_;

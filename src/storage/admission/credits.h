@@ -6,14 +6,10 @@
 //
 // A second balance earns the light rate, and pays for every write too. A disk that has not had to
 // wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
-//
-// A busy disk's earnings are also multiplied by its tenant's boost: see tenant_shares.h.
 #pragma once
 
-#include <list>
 #include <map>
 
-#include "protocol/log/log.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
@@ -21,18 +17,12 @@
 
 namespace millpond::admission {
 
-class Account;
-
 class Credits {
  public:
   explicit Credits(Env& env) : env_(env) {}
 
   // Replaces the node's last grant. One with no share withdraws it.
   void set_grant(NodeId node, Grant grant);
-  // The same for its boosts, which count while its grant is the lowest.
-  void set_boosts(NodeId node, const pb::RenewRequest& request, const pb::RenewReply& reply);
-  // Adds nothing if neither this host nor the log has a tenant but `default`.
-  void add_loads(pb::RenewRequest& request, bool log_has_tenants);
   bool are_waited_for() const { return changed_.has_waiters(); }
   bool is_lowest(NodeId node) const {
     const auto found = grants_.find(node);
@@ -46,7 +36,6 @@ class Credits {
 
   // What a unit of weight has earned since the present shortage began.
   double earned(Time now) const;
-  double boost_of(uint32_t tenant) const;
 
   Env& env_;
   std::map<NodeId, Grant> grants_;
@@ -56,30 +45,15 @@ class Credits {
   Time earned_at_;
   uint64_t weight_ = 0;
   Condition changed_;
-
-  std::list<Account*> accounts_;
-  std::map<uint32_t, pb::TenantLoad> loads_;
-  Time measured_at_;
-  std::map<uint32_t, double> boosts_;
 };
 
 class Account {
  public:
-  explicit Account(Credits& credits)
-      : credits_(credits), place_(credits.accounts_.insert(credits.accounts_.end(), this)) {
-    credits.weight_ += weight_;
-  }
+  explicit Account(Credits& credits) : credits_(credits) { credits.weight_ += weight_; }
   Account(const Account&) = delete;
-  ~Account() {
-    credits_.weight_ -= weight_;
-    credits_.accounts_.erase(place_);
-  }
+  ~Account() { credits_.weight_ -= weight_; }
 
   void set_weight(uint32_t weight);
-  void set_tenant(uint32_t tenant, uint32_t weight) {
-    tenant_ = tenant;
-    tenant_weight_ = weight;
-  }
   // Lets every write through from now on.
   void close();
 
@@ -89,14 +63,10 @@ class Account {
   Task<> spend(uint64_t credits);
 
  private:
-  friend class Credits;
-
-  void measure(double seconds, pb::TenantLoad& load);
   void collect(double waiting_for);
   bool spend_as_light(double price);
 
   Credits& credits_;
-  const std::list<Account*>::iterator place_;
   uint32_t weight_ = 1;
   bool closed_ = false;
   uint64_t shortage_ = 0;
@@ -106,14 +76,6 @@ class Account {
   Time light_spent_at_;
   Time heavy_until_ = Time::min();
   Semaphore queue_;
-
-  uint32_t tenant_ = 0;
-  uint32_t tenant_weight_ = 0;
-  double spent_ = 0;  // since it was last measured
-  double speed_ = 0;
-  bool has_waited_ = false;  // likewise
-  double boost_ = 1;
-  double most_boost_ = 1;
 };
 
 }  // namespace millpond::admission

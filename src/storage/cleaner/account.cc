@@ -2,13 +2,12 @@
 
 namespace millpond::cleaner {
 
-uint64_t Account::restock(LayerId layer, std::span<const pool::StoredSegment> segments, Time now) {
+uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time now) {
   absl::btree_map<pool::StoredSegment, Origin> stock;
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
-    if (known == stock_.end() && segment.id.layer == layer)
-      fresh += size_of(segment, segment.blocks);
+    if (known == stock_.end()) fresh += size_of(segment, segment.blocks);
     stock.emplace_hint(stock.end(), segment,
                        known == stock_.end() ? Origin{.time = now} : known->second);
   }
@@ -17,7 +16,7 @@ uint64_t Account::restock(LayerId layer, std::span<const pool::StoredSegment> se
 }
 
 uint32_t Account::live_in(const pool::StoredSegment& segment) const {
-  if (!scan_ || !is_final(scan_->record, segment.id)) return segment.blocks;
+  if (!scan_ || !is_settled(scan_->record, segment.id)) return segment.blocks;
   const auto use = scan_->tally.segments.find(segment.id);
   return use == scan_->tally.segments.end() ? 0 : std::min(use->second.blocks, segment.blocks);
 }
@@ -26,7 +25,7 @@ std::optional<uint64_t> Account::drift(const Census::Layer& layer) const {
   if (scan_ && scan_->revision == layer.revision) return std::nullopt;
   uint64_t believed = 0;
   for (const auto& [segment, origin] : stock_) {
-    if (is_final(layer.record, segment.id)) believed += live_in(segment);
+    if (is_settled(layer.record, segment.id)) believed += live_in(segment);
   }
   return believed - std::min(believed, layer.record.data_blocks() + page_blocks());
 }
@@ -40,7 +39,7 @@ void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
 std::vector<pool::StoredSegment> Account::take_dead() {
   std::vector<pool::StoredSegment> dead;
   for (const auto& [segment, origin] : stock_) {
-    if (scan_ && is_final(scan_->record, segment.id) &&
+    if (scan_ && is_settled(scan_->record, segment.id) &&
         !scan_->tally.segments.contains(segment.id)) {
       dead.push_back(segment);
     }
@@ -52,18 +51,18 @@ std::vector<pool::StoredSegment> Account::take_dead() {
 std::vector<LayerId> Account::spent_layers(const Census::Layer& layer) const {
   std::vector<LayerId> spent;
   for (const LayerId id : layer.record.absorbed()) {
-    if (!scan_ || !is_final(scan_->record, {.layer = id})) continue;
+    if (!scan_ || !is_settled(scan_->record, {.layer = id})) continue;
     const auto named = scan_->tally.segments.lower_bound({.layer = id});
     if (named == scan_->tally.segments.end() || named->first.layer != id) spent.push_back(id);
   }
   return spent;
 }
 
-bool Account::has_pending(const Census::Layer& layer, Time time) const {
+bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
   return std::ranges::any_of(stock_, [&](const auto& entry) {
-    // No order can finalize a segment of a later term, which only a restored record could face.
+    // No order can settle a segment of a later term, which only a restored record could face.
     return entry.second.time < time && entry.first.id.term == layer.record.term() &&
-           !is_final(layer.record, entry.first.id);
+           !is_settled(layer.record, entry.first.id);
   });
 }
 
@@ -93,15 +92,15 @@ bool Account::has_unconverted() const {
 bool Account::wants_search(const Census::Layer& layer, Time now) const {
   return now >= next_search_ && std::ranges::any_of(stock_, [&](const auto& entry) {
            const pool::StoredSegment& segment = entry.first;
-           return segment.has_plain_blocks() && is_final(layer.record, segment.id) &&
-                  !(scan_ && is_final(scan_->record, segment.id));
+           return segment.has_plain_blocks() && is_settled(layer.record, segment.id) &&
+                  !(scan_ && is_settled(scan_->record, segment.id));
          });
 }
 
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
   for (const auto& [segment, origin] : stock_) {
-    if (is_final(layer.record, segment.id) && now >= origin.spared_until) {
+    if (is_settled(layer.record, segment.id) && now >= origin.spared_until) {
       holding.segments.push_back({segment, live_in(segment), now - origin.time, origin.survivors});
     }
   }
@@ -110,7 +109,6 @@ Holding Account::holding(const Census::Layer& layer, Time now) const {
 
 void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
                               Time now) {
-  cleaned_at = now;
   for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
   for (const pb::Segment& segment : cleaned.out_of_reach())
     stock_[from_message(segment)].spared_until = now + 5s;

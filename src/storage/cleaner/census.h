@@ -1,7 +1,6 @@
 // The tree of layers at one revision, and what the pool holds.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -55,11 +54,7 @@ using LayerSet = std::set<LayerId>;
 // Keeps a Census, and brings it up to date for the price of the records that have changed.
 class CensusTaker {
  public:
-  // What is kept of each layer's record.
-  enum class Detail : uint8_t { kAll, kLinksAndSizes };
-
-  explicit CensusTaker(meta::Client meta, Detail detail = Detail::kAll)
-      : meta_(meta), detail_(detail) {}
+  explicit CensusTaker(meta::Client meta) : meta_(meta) {}
 
   // Of no use after an update that threw, until the next that does not.
   const Census& census() const { return census_; }
@@ -68,13 +63,6 @@ class CensusTaker {
   // The layers of which anything in the census has changed since the last call, or that have gone.
   LayerSet take_touched() { return std::exchange(touched_, {}); }
 
-  LayerId top_of(DiskId disk) const;  // zero if there is no such disk
-  std::vector<LayerId> snapshots_of(DiskId disk) const;
-  // How many disks are clones of the snapshot that has, or had, that layer.
-  uint32_t clones_of(LayerId layer) const {
-    return clones_.contains(layer) ? clones_.at(layer) : 0;
-  }
-
   friend Task<Census> take_census(meta::Client meta);
 
  private:
@@ -82,7 +70,6 @@ class CensusTaker {
   struct User {
     std::vector<LayerId> reads;
     LayerId top = 0;
-    LayerId origin = 0;
     std::string host;
     bool has_cuts = false;
   };
@@ -106,16 +93,22 @@ class CensusTaker {
   std::string find_broken_link() const;
 
   meta::Client meta_;
-  Detail detail_;
   meta::Bookmark taken_at_;
   Census census_;
   LayerSet touched_;
-  bool has_missed_ = false;                   // a layer that was looked for, in this update
-  absl::btree_map<std::string, User> users_;  // by key
-  absl::flat_hash_map<LayerId, uint32_t> clones_;
+  bool has_missed_ = false;                       // a layer that was looked for, in this update
+  absl::flat_hash_map<std::string, User> users_;  // by key
   absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
 };
 
 Task<Census> take_census(meta::Client meta);
+
+struct Inventory {
+  std::vector<pool::StoredSegment> segments;  // sorted
+  std::set<GroupId> answered;
+};
+
+// Leaves out the groups that cannot be reached.
+Task<Inventory> take_inventory(Tools tools, const cluster::Directory& directory);
 
 }  // namespace millpond::cleaner

@@ -13,7 +13,7 @@ constexpr Duration kUnusedAfter = 1min;
 
 }  // namespace
 
-rpc::Caller* ShardLinks::find(const std::string& address, size_t lane, bool node_is_up) {
+rpc::Caller* ShardLinks::find(const std::string& address, size_t lane) {
   auto found = links_.find(address);
   if (found == links_.end()) {
     forget_unused();
@@ -21,7 +21,7 @@ rpc::Caller* ShardLinks::find(const std::string& address, size_t lane, bool node
   }
   Link& link = found->second.at(lane);
   if (link.connection && link.connection->is_open()) return link.connection.get();
-  if (node_is_up && network_.env().now() >= link.next_dial) {
+  if (network_.env().now() >= link.next_dial) {
     link.next_dial = kNever;
     dials_.spawn(dial(address, link));
   }

@@ -18,8 +18,7 @@ class ShardLinks {
   explicit ShardLinks(rpc::Network& network) : network_(network), dials_(network.env()) {}
 
   // Null while there is no connection. Each of three lanes has its own. Call it at once.
-  // A node that is down is not dialled.
-  rpc::Caller* find(const std::string& address, size_t lane, bool node_is_up);
+  rpc::Caller* find(const std::string& address, size_t lane);
 
  private:
   struct Link {

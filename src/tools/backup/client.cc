@@ -15,14 +15,11 @@ T checked(T result) {
 }
 
 // NOLINTNEXTLINE(readability-non-const-parameter): the signature is libnbd's
-int collect(void* runs, const char* context, uint64_t /*offset*/, uint32_t* entries, size_t count,
-            int* /*error*/) {
-  const uint32_t flags = std::string_view(context) == LIBNBD_CONTEXT_BASE_ALLOCATION
-                             ? LIBNBD_STATE_HOLE | LIBNBD_STATE_ZERO
-                             : 1;
+int collect(void* runs, const char* /*context*/, uint64_t /*offset*/, uint32_t* entries,
+            size_t count, int* /*error*/) {
   for (size_t i = 0; i + 1 < count; i += 2) {
     static_cast<std::vector<Client::Run>*>(runs)->push_back(
-        {entries[i], (entries[i + 1] & flags) == flags});
+        {entries[i], (entries[i + 1] & 1) != 0});
   }
   return 0;
 }
@@ -39,16 +36,6 @@ Client::Client(const std::string& uri, const std::string& context) : handle_(nbd
   CHECK(handle_ != nullptr);
   checked(nbd_add_meta_context(handle_.get(), context.c_str()));
   checked(nbd_connect_uri(handle_.get(), uri.c_str()));
-}
-
-Client::Client(std::vector<std::string> server) : handle_(nbd_create(), leave) {
-  CHECK(handle_ != nullptr);
-  checked(nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION));
-  std::vector<char*> words(server.size() + 1);
-  for (size_t i = 0; i < server.size(); ++i) words[i] = server[i].data();
-  if (nbd_connect_systemd_socket_activation(handle_.get(), words.data()) < 0) {
-    throw Error(Code::kIo, "{} has failed: {}", server.front(), nbd_get_error());
-  }
 }
 
 std::vector<Client::Run> Client::status(uint64_t offset, uint64_t length) {

@@ -15,13 +15,11 @@ class Client {
  public:
   struct Run {
     uint64_t length = 0;
-    bool flagged = false;  // a hole of zeros, or dirty, as the context has it
+    bool flagged = false;  // a hole, or dirty, as the context has it
   };
 
   // `context` is the one for block status.
   Client(const std::string& uri, const std::string& context);
-  // Runs `server`, which serves this one connection by socket activation.
-  explicit Client(std::vector<std::string> server);
 
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);

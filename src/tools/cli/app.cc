@@ -7,12 +7,8 @@
 #include <cstring>
 
 #include "runtime/process/spawn.h"
-#include "tools/cli/bucket_commands.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/lifecycle_commands.h"
 #include "tools/cli/output.h"
-#include "tools/cli/restore_commands.h"
-#include "tools/cli/tenant_commands.h"
 
 namespace millpond::cli {
 namespace {
@@ -33,19 +29,12 @@ void define(CLI::App& app, Context& context) {
   app.fallthrough()->require_subcommand(1);
   add_disk_commands(app, context);
   add_snapshot_commands(app, context);
-  add_schedule_commands(app, context);
   add_image_commands(app, context);
-  add_bucket_commands(app, context);
-  add_restore_commands(*app.get_subcommand("backup"), context);
-  add_tenant_commands(app, context);
-  add_lifecycle_commands(app, context);
   add_cluster_commands(app, context);
   add_top_command(app, context);
   add_slow_command(app, context);
   add_role_commands(app, context);
   add_setup_commands(app, context);
-  add_api_commands(app, context);
-  add_audit_command(app, context);
   add_key_commands(app, context);
   add_manual_commands(app, context);
   add_dev_commands(app, context);
@@ -83,7 +72,6 @@ void log_to_stderr() {
 int run(std::vector<std::string> arguments) {
   process::reset_inheritance();
   log_to_stderr();
-  introduce_user();
   Context context;
   CLI::App app("Millpond: a shared, log-structured pool of virtual disks, served over NBD.",
                "millpond");
@@ -97,7 +85,7 @@ int run(std::vector<std::string> arguments) {
     explain_usage(app, error);
     return kWrongUsage;
   } catch (const std::exception& error) {
-    complain(context.scope.text(error.what()));
+    complain(error.what());
     return context.conclude(exit_status_for(error.what()));
   }
   if (std::fflush(stdout) != 0) {

@@ -4,9 +4,7 @@
 #include <set>
 
 #include "runtime/base/address.h"
-#include "tools/cli/checking.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/credential_commands.h"
 #include "tools/cli/disk_report.h"
 #include "tools/cli/status_report.h"
 #include "tools/monitor/observer.h"
@@ -30,8 +28,9 @@ void show_status(Context& context) {
   context.json ? print_json(status_json(status)) : print_status(status);
 }
 
-void check(Context& context, bool resumes) {
-  const pb::CheckReport report = run_check(context, resumes);
+void check(Context& context) {
+  const pb::CheckReport report =
+      context.call(admin::kCheck, {}, "Reading every copy and every map");
   if (!report.faults().empty()) context.exit_status = 1;
   if (context.json) {
     return print_json({{"layers", report.layers()},
@@ -233,7 +232,6 @@ void add_host_commands(CLI::App& app, Context& context) {
                                  {"host remove host7"});
   add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The host");
   remove.callback([&] { context.call(admin::kRemoveHost, request); });
-  add_credential_commands(family, context);
 }
 
 }  // namespace
@@ -246,12 +244,9 @@ void add_cluster_commands(CLI::App& app, Context& context) {
 
   CLI::App& check_command = add_command(
       app, "check", "Read every copy and every map, and mend them; exits 1 if a fault remains",
-      {"check", "check --resume"});
-  bool& resumes = context.make<bool>();
-  check_command.add_flag("--resume", resumes,
-                         "Go on from where the last check was interrupted, if it was");
+      {"check"});
   add_json(check_command, context);
-  check_command.callback([&] { check(context, resumes); });
+  check_command.callback([&] { check(context); });
 
   add_command(app, "resume-deletion",
               "After a restore of the metadata, let the cleaner delete what it does not name",

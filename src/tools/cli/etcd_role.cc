@@ -29,6 +29,17 @@ namespace fs = std::filesystem;
 
 Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
+// Exists once the member has voted. It lies outside the member's data, so that a member whose data
+// is lost does not take itself for the founder of a new, empty cluster.
+fs::path founded_mark(const etcd::MemberOptions& member) {
+  return fs::path(member.credentials.certificate).replace_extension(".founded");
+}
+
+Task<> promote(Env& env, etcd::MemberOptions member) {
+  co_await etcd::await_member(env, member);
+  if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
+}
+
 // Leaves a process behind that, once the result is closed, sees the member through to its vote. It
 // ends with the member. Call this before any thread is started.
 os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
@@ -47,9 +58,7 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
   char nothing = 0;
   std::ignore = read(ends[0], &nothing, 1);
   try {
-    os::run([&](Env& env) {
-      return either(env, readable(env, self.get()), etcd::await_member(env, member));
-    });
+    os::run([&](Env& env) { return either(env, readable(env, self.get()), promote(env, member)); });
   } catch (const std::exception& error) {
     complain(error.what());
   }
@@ -136,6 +145,7 @@ void run_etcd(Context& context, const std::string& name) {
       assume(context.config(), context.config().etcd_members, "etcd", name);
   config::require_usable(member);
   setup::check_etcd(member);
+  member.founding = !fs::exists(founded_mark(member));
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);

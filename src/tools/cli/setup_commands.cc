@@ -11,8 +11,6 @@
 #include "manager/etcd/roll_call.h"
 #include "runtime/base/address.h"
 #include "runtime/os/files.h"
-#include "tools/cli/credential_commands.h"
-#include "tools/cli/recover_command.h"
 #include "tools/setup/backup.h"
 #include "tools/setup/setup.h"
 
@@ -170,13 +168,10 @@ void add_init(CLI::App& app, Context& context) {
 void add_invite(CLI::App& app, Context& context) {
   auto& name = context.make<std::string>();
   CLI::App& command =
-      add_command(app, "invite", "Print what a machine needs to join, including its keys",
+      add_command(app, "invite", "Print what a machine needs to join, including the cluster's key",
                   {"invite b | ssh b sudo millpond join"});
   add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
-  auto& host_only = context.make<bool>();
-  command.add_flag("--host-only", host_only,
-                   "It only runs VMs: give it a credential of its own, and not the cluster's key");
-  command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name, host_only)); });
+  command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name)); });
 }
 
 std::string read_invitation(const std::string& file) {
@@ -201,15 +196,7 @@ void add_join(CLI::App& app, Context& context) {
                   "This machine's; by default the one from which it reaches the managers")
       ->type_name("HOST[:PORT]");
   add_machine(command, machine);
-  auto& only_keys = context.make<bool>();
-  command.add_flag("--keys", only_keys,
-                   "It has joined already: replace only the cluster's key, or its credential");
   command.callback([&] {
-    if (only_keys) {
-      setup::take_keys(context.config(), read_invitation(file));
-      fmt::print("Now restart this machine's roles:\n  sudo systemctl try-restart 'millpond-*'\n");
-      return;
-    }
     explain_start(
         setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
   });
@@ -237,8 +224,7 @@ void add_start_without(CLI::App& family, Context& context) {
 }
 
 void add_backups(CLI::App& app, Context& context) {
-  CLI::App& family = add_family(app, "metadata", "Recover, back up and restore what etcd holds");
-  add_recover_command(family, context);
+  CLI::App& family = add_family(app, "metadata", "Back up, restore and restart what etcd holds");
   auto& file = context.make<std::string>();
   CLI::App& backup =
       add_command(family, "backup", "Write the metadata, as of one instant, to a file",
@@ -270,9 +256,6 @@ void add_backups(CLI::App& app, Context& context) {
     const std::string former =
         setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
-    fmt::print(stderr,
-               "The restore ends every API token: make new ones. Repeat any `host revoke`, "
-               "`host remove` and `host allow --remove` since the backup.\n");
     fmt::print(stderr, "Start the cluster.{}\n",
                config.etcd_members.size() == 1
                    ? ""
@@ -288,7 +271,6 @@ void add_setup_commands(CLI::App& app, Context& context) {
   add_init(app, context);
   add_invite(app, context);
   add_join(app, context);
-  add_cluster_key_commands(app, context);
   add_backups(app, context);
 }
 

@@ -43,8 +43,7 @@ class Planner {
       draft_.add("manager", name,
                  {{"address", ports_.take()},
                   {"metrics_address", ports_.take()},
-                  {"page_address", ports_.take()},
-                  {"api_address", ports_.take()}});
+                  {"page_address", ports_.take()}});
     }
     plan_nodes();
     plan_hosts();
@@ -135,10 +134,7 @@ class Planner {
   // Outside the host's own directory, which people copy and wipe.
   std::string socket_for(const std::string& name) const {
     const fs::path near = fs::path("run") / (name + ".sock");
-    const std::string path = dir_ / near;
-    // QEMU 10 cannot take these in a URI, even escaped.
-    const bool fits_uri = path.find_first_of("%&") == std::string::npos;
-    if (fits_uri && path.size() <= config::kMaxSocketPath) return near;
+    if ((dir_ / near).string().size() <= config::kMaxSocketPath) return near;
     return user_directory() / fmt::format("{}-{}.sock", random_word(), name);
   }
 
@@ -175,7 +171,6 @@ class Planner {
                   {"metrics_address", ports_.take()},
                   {"socket", socket_for(name)},
                   {"open_by_name", open_by_name},
-                  {"credential_file", name + ".credential"},
                   {"memory", exact_size(layout_.host_memory_bytes.value_or(memory))}});
       set_cache(name, layout_.host_cache_bytes.value_or(cache));
     }
@@ -222,9 +217,6 @@ config::Config lay_out(const fs::path& dir, const Layout& layout) {
   config::Config config = load(dir);
   config::create_root_secrets(config);
   config::issue_missing_certificates(config);
-  for (const auto& [host, file] : config.credential_files) {
-    if (!fs::exists(file)) os::write_private_file(file, config::issue_credential(config, host));
-  }
   return config;
 }
 

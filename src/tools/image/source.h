@@ -33,8 +33,6 @@ class Source {
   std::string describe() const;
   // `uri` is that of a new disk.
   void copy_to(const std::string& uri, const OnProgress& on_progress) const;
-  // The command that serves it over NBD, while this lasts.
-  std::vector<std::string> server() const { return {"qemu-nbd", "--read-only", graph_}; }
 
  private:
   // Puts the files' names in place of their handles, in what qemu-img has said.

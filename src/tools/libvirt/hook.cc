@@ -97,7 +97,7 @@ Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
   if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
-  attach(disks, domain, {.boots = checks});
+  attach(disks, domain);
   if (!checks || !disks.has_writable()) return {{kBoot, kRestore, kMigrate}};
   return {{kBoot},
           with_advice("this VM's memory was loaded with no check against its disks",
@@ -128,8 +128,7 @@ void check_started(const Domain& domain) {
 void note_stopped(const VmDisks& disks, const Domain& domain) {
   const std::optional<Job> job = find_last_job(domain);
   const bool lives_on = job == Job::kMigrationOut || (job == Job::kSave && is_service_running());
-  if (domain.stamp && job && !lives_on)
-    disks.void_all_stamps(domain.stamp->process, job == Job::kNone);
+  if (domain.stamp && job && !lives_on) disks.void_all_stamps(domain.stamp->process);
 }
 
 }  // namespace

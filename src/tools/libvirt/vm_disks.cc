@@ -106,7 +106,6 @@ bool VmDisks::has_writable() const {
 Attached VmDisks::attach(const Memory& memory) const {
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
-    disk.order.set_ends_last_run(memory.boots);
     disk.order.set_migrating(memory.migrating);
     if (memory.resumes) *disk.order.mutable_resumes() = memory.resumes->process;
     return attach_one(network, *disk.host, disk.order, attached);
@@ -141,18 +140,17 @@ void VmDisks::void_stamps(const pb::Process& process) const {
   });
 }
 
-void VmDisks::void_all_stamps(pb::Process process, bool is_over) const {
+void VmDisks::void_all_stamps(pb::Process process) const {
   process.set_serial(UINT32_MAX);
-  send_once(control::kVoidStamps, process, is_over);
+  send_once(control::kVoidStamps, process);
 }
 
 void VmDisks::release() const { send_once(control::kReleaseVm); }
 
-void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes,
-                        bool is_over) const {
+void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method,
+                        const pb::Process& resumes) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_resumes() = resumes;
-    disk.order.set_ends_last_run(is_over);
     return without_reply(
         attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
   });

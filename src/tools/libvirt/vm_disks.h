@@ -15,7 +15,6 @@ namespace millpond::libvirt {
 
 // Whose memory a VM starts with.
 struct Memory {
-  bool boots = false;
   bool migrating = false;
   std::optional<Stamp> resumes{};  // none if it boots, or is not to be checked
 };
@@ -42,8 +41,7 @@ class VmDisks {
   // Those before the serial of `process`.
   void void_stamps(const pb::Process& process) const;
   // For a VM that has stopped with no save. A host that is away is not waited for.
-  // If it `is_over`, nothing of its memory is left, and disks that are set to are reset.
-  void void_all_stamps(pb::Process process, bool is_over) const;
+  void void_all_stamps(pb::Process process) const;
   // A host that misses this sees the process exit.
   void release() const;
 
@@ -53,8 +51,7 @@ class VmDisks {
     pb::VmOrder order;
   };
 
-  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {},
-                 bool is_over = false) const;
+  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {}) const;
   // For all the disks at once. Each is tried, and then the first failure is thrown.
   void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
 

@@ -130,11 +130,11 @@ class Watcher {
     for (StatusChanges changes;;) {
       Changes due = changes.next();
       if (const auto now = std::chrono::steady_clock::now(); now >= retry) {
-        due.merge(std::exchange(to_retry_, {}));
+        due.merge(std::exchange(unsettled_, {}));
         retry = now + 900ms;
       }
       for (const auto& [name, count] : due) {
-        if (!attend(name, count >= kGap)) to_retry_.emplace(name, 0);
+        if (!attend(name, count >= kGap)) unsettled_.emplace(name, 0);
       }
     }
   }
@@ -215,7 +215,7 @@ class Watcher {
 
   const config::Config& config_;
   std::map<std::string, Duties> duties_;  // by the VM's name
-  Changes to_retry_;
+  Changes unsettled_;
 };
 
 }  // namespace

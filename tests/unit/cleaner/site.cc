@@ -4,7 +4,6 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 #include "storage/cleaner/census.h"
-#include "storage/cleaner/inventory.h"
 #include "storage/pool/unpacking.h"
 #include "storage/pool/writer.h"
 
@@ -34,7 +33,6 @@ Task<> Site::run_cleaner(Env& env) {
   Cleaner cleaner(own_network, own_directory, {env, store},
                   {.is_mine = [](LayerId) { return true; },
                    .page_cache_bytes = 64 * kKiB,
-                   .open_segments = open_segments,
                    .has_data_to_convert = [this] { return converts; }});
   TaskGroup tasks(env);
   tasks.spawn(copy_views(env, directory, own_directory));
@@ -73,9 +71,7 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
   for (auto entry = data.begin(); entry != data.end();) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
-      const auto [block, seed] = *entry;
-      const Bytes bytes = fixed_data.contains(block) ? fixed_data.at(block) : data_of(seed);
-      blocks.push_back({block, bytes, checksum(bytes)});
+      blocks.push_back({entry->first, data_of(entry->second), checksum(data_of(entry->second))});
       if (!packs_with) continue;
       blocks.back() = pool::pack(blocks.back(), *packs_with);
       keys::add_to(layer, packs_with->name);
@@ -175,8 +171,7 @@ void Site::expect_contents() {
 }
 
 std::vector<pool::StoredSegment> Site::segments() {
-  pool::Peers all(network, directory);
-  return run(take_inventory(all, nodes_up(directory), {LayerRange{}})).segments;
+  return run(take_inventory(tools, directory)).segments;
 }
 
 uint64_t Site::stored_blocks() {

@@ -22,7 +22,7 @@ namespace millpond::etcd {
 
 class TestCluster {
  public:
-  TestCluster(Env& env, size_t size) : env_(env), pids_(size) {
+  TestCluster(Env& env, size_t size) : env_(env), pids_(size), has_run_(size) {
     create_authority(directory_.path());
     // A member's ports are free while it is down, so each test process has an address to itself.
     const pid_t pid = getpid();
@@ -57,7 +57,8 @@ class TestCluster {
             .directory = directory_ / members_[i].name,
             .members = members_,
             .credentials = credentials_in(directory_.path(), "member"),
-            .token = "test"};
+            .token = "test",
+            .founding = !has_run_[i]};
   }
 
   Task<> launch(size_t i) { return launch_as(i, member(i)); }
@@ -83,6 +84,7 @@ class TestCluster {
     for (std::string& argument : arguments) pointers.push_back(argument.data());
     pointers.push_back(nullptr);
     const std::string log = directory_ / (members_[i].name + ".log");
+    has_run_[i] = true;
     std::array<int, 2> ends{};
     CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
     pids_[i] = fork();
@@ -116,6 +118,7 @@ class TestCluster {
   void reinstall(size_t i) {
     kill(i);
     std::filesystem::remove_all(member(i).directory);
+    has_run_[i] = false;
   }
 
   bool is_running(size_t i) const { return pids_[i] != 0; }
@@ -154,6 +157,7 @@ class TestCluster {
   os::ScratchDirectory directory_;
   std::vector<MemberAddress> members_;
   std::vector<pid_t> pids_;
+  std::vector<bool> has_run_;
   std::map<size_t, std::vector<std::string>> arguments_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 class Assumptions : public Site {
  protected:
   Task<> serve_with_confirmed_reads() {
-    rpc::Network network(host(0).env(), cluster.handshake_for(host(0)));
+    rpc::Network network(host(0).env(), cluster.handshake());
     co_await serve(network,
                    {.name = host(0).name(),
                     .managers = cluster.manager_addresses(),

@@ -47,7 +47,7 @@ TEST_P(BlankPool, ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided) {
 }
 
 // The newest metadata would not say that the pool is blank, and take it for an old copy.
-TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsRecovered) {
+TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsSettled) {
   sim::MemoryStore::Copy old = cluster.store().save();
   create("later");
   const auto front = [&] { return std::string(first->pool().peek(0, kBlockBytes).text()); };
@@ -55,7 +55,7 @@ TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsRecovered) {
   restart(*first, [&] { first->pool().wipe(); });
   world.run_for(10s);
   EXPECT_TRUE(front() == std::string(kBlockBytes, 0));
-  recover();
+  command(admin::kResumeDeletion, {});
   EXPECT_TRUE(eventually([&] { return status_of(*first).up(); }));
 }
 

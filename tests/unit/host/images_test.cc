@@ -149,17 +149,17 @@ class Images : public testing::Test {
       world.run_for(200ms);
     }
   }
-  // `swarm` may also name addresses at which no host answers.
-  void warm_together(const std::vector<size_t>& hosts, const std::vector<std::string>& swarm) {
+  // `squad` may also name addresses at which no host answers.
+  void warm_together(const std::vector<size_t>& hosts, const std::vector<std::string>& squad) {
     pb::NameImageRequest name;
     name.set_snapshot("golden@v1");
-    const auto orders = images::warm_orders(command(images::kName, name).layer(), swarm);
+    const auto orders = images::warm_orders(command(images::kName, name).layer(), squad);
     for (int tries = 0, finished = 0; finished < std::ssize(hosts); ++tries) {
       ASSERT_LT(tries, 100);
       world.run_for(200ms);
       finished = 0;
       for (const size_t index : hosts) {
-        rpc::Caller& caller = stage.network.peer(swarm[index]);
+        rpc::Caller& caller = stage.network.peer(squad[index]);
         finished +=
             int{world.run(stage.process, caller.call(images::kWarm, orders[index], 1s)).finished()};
       }
@@ -322,7 +322,7 @@ TEST_F(Images, NeighbouringPatchesComeFromTheFile) {
   EXPECT_LT(fetched(0), kPatched * kBlockBytes / 10);
 }
 
-TEST_F(Images, ASwarmFetchesTheSetFromTheNodesOnce) {
+TEST_F(Images, ASquadFetchesTheSetFromTheNodesOnce) {
   learn();
   warm_together({0, 1}, {"host0:1", "host1:1"});
   EXPECT_LT(fetched(0) + fetched(1), kSetBytes * 11 / 10);
@@ -342,7 +342,7 @@ TEST_F(Images, AHostThatIsWarmGivesItsShareFromItsFile) {
   EXPECT_EQ(fetched(1), 0);
 }
 
-TEST_F(Images, MembersOfASwarmThatAreFrozenGoneOrWrongCostOnlyTime) {
+TEST_F(Images, MembersOfASquadThatAreFrozenGoneOrWrongCostOnlyTime) {
   learn();
   rpc::Router router;
   router.on(images::kShare, [](pb::ShareRequest request) -> Task<Rope> {
@@ -380,18 +380,6 @@ TEST_F(Images, TheFirstBootOfAnImageFindsMostOfALongRunFetchedAhead) {
   boot(0, "golden-0001", reads);
   EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 10);
   EXPECT_LT(fetched(0), kSetBytes * 11 / 10);
-}
-
-TEST_F(Images, GuessesAskSlowManagersOnlyOnceForTheChain) {
-  const ProbeCount asked("cache.chain_asked_for");
-  stage.cluster.store().latency = {150ms, 150ms};
-  sim::NbdClient client = open(0, "golden-0001");
-  const sim::NbdClient neighbour = open(0, "golden-0002");
-  for (uint64_t block = 0; block < kImageBlocks / 4; block += kReadBlocks) {
-    EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
-                contents(1, block, kReadBlocks));
-  }
-  EXPECT_EQ(asked(), 1);
 }
 
 TEST_F(Images, AnIdleHostFetchesAnImageThatItHasNeverServed) {

@@ -92,49 +92,6 @@ TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails)
   expect_to_fail("it is attached, or the trial fails", !has_passed || !record().owner().empty());
 }
 
-// A node that has restarted may have an old copy of its log, so it is no witness by itself.
-TEST_P(KnownFaults, ADiskOpensWithTwoOfThreeNodesAfterAPowerCut) {
-  client->write(0, 1);
-  client.reset();
-  spare->process.kill();
-  restart(*cluster.members(sim::Role::kHost)[0],
-          [&] { restart(*first, [&] { restart(*second); }); });
-  world.run_for(10s);
-  client = try_open(0);
-  const bool has_opened = client != nullptr;
-  cluster.start(*spare);
-  world.run_for(10s);
-  if (!has_opened) client = open(0);
-  ASSERT_EQ(client->read(0), 1);
-  expect_to_fail("it opens without the third", has_opened);
-}
-
-TEST_P(KnownFaults, LeaveToReplaceALogEndsOrShowsInTheStatus) {
-  stage.log_replacer.left_waiting.insert(first);
-  pb::MemberRequest request;
-  request.set_name(first->name());
-  command(admin::kReplaceLog, request);
-  world.run_for(5min);
-  const bool is_shown = command(admin::kStatus, {}).DebugString().contains("replace-log");
-  restart(*first, [&] { first->log().wipe(); });
-  world.run_for(10s);
-  expect_to_fail("it has ended, or is shown", is_shown || first->log().allocated_bytes() == 0);
-}
-
-TEST_P(KnownFaults, ANodeThatFlapsAmongThreeStopsCostingEpochs) {
-  const auto flap = [&] {
-    first->process.pause();
-    world.run_for(8s);
-    first->process.resume();
-    client->write(0, 1);
-    world.run_for(3s);
-    return record().epochs().rbegin()->SerializeAsString();
-  };
-  std::string last_epoch;
-  for (int i = 0; i < 8; ++i) last_epoch = flap();
-  expect_to_fail("the epoch stays", flap() == last_epoch);
-}
-
 TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
   create("e");
   const auto other = open(2, "e");

@@ -21,7 +21,7 @@ class SeveralLoops : public ClientsSite {
   }
 
   Task<> serve_with_loops() {
-    rpc::Network network(host(0).env(), cluster.handshake_for(host(0)));
+    rpc::Network network(host(0).env(), cluster.handshake());
     const auto steer = [this, id = record().id()](DiskId disk) {
       return disk == id ? wanted : std::nullopt;
     };

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "runtime/base/mix.h"
-#include "runtime/base/outcome.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -152,15 +151,6 @@ TEST_P(LostSnapshots, AnOwnedDiskThatWasResetToOneCanBeResetAgain) {
   EXPECT_EQ(objection(), "");
   EXPECT_EQ(open(1, "other")->read(0), 1);
   EXPECT_EQ(open(1, "other@s")->read(0), 5);
-}
-
-TEST_P(LostSnapshots, ARefusalToAcceptTheLossShouldLeaveNothingOpen) {
-  write_noise();
-  snapshot("d@s");
-  lose_noise();
-  const std::string why = objection();
-  ASSERT_THAT(why, HasSubstr("remove d@s with"));
-  expect_to_fail("it is a plain refusal", !says_left_open(why));
 }
 
 TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {

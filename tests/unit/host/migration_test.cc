@@ -28,7 +28,7 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
   const auto moved = open(1, "d", newcomer());
   int flips = 0;
   host(1).on_received = [&](Bytes bytes) {
-    if (bytes.text().contains(right.text()) && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
+    if (bytes.size() > kBlockBytes && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
   };
   EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
   host(1).on_received = nullptr;

@@ -63,9 +63,9 @@ TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
 TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
   snapshot("d@a");
-  ASSERT_TRUE(client->succeeds(client->send_write(128, 2, 64)));
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 64)));
   snapshot("d@b");
-  ASSERT_TRUE(client->succeeds(client->send_write(32, 3, 96)));
+  ASSERT_TRUE(client->succeeds(client->send_write(64, 3, 96)));
   snapshot("d@c");
   world.run_for(2s);
   for (const size_t other : {1, 2}) host(other).kill();
@@ -128,8 +128,6 @@ TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
     ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
     world.run_for(200ms);
   }
-  // The last write may have fitted just before the cleaner's next round.
-  world.run_for(10s);
   manager().kill();
   wires.heal_all();
   bool is_answered = true;

@@ -77,7 +77,7 @@ class Scattered : public Site {
   std::unique_ptr<Client> clone;
   const ProbeCount scattered{"poolstore.scattered"};
   const ProbeCount settled{"poolstore.settled"};
-  const ProbeCount incomplete{"poolstore.incomplete_found"};
+  const ProbeCount hollow{"poolstore.hollow_found"};
   TaskGroup load{stage.env};
 };
 
@@ -133,7 +133,7 @@ TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
   wrap_logs();
   ASSERT_GE(scattered(), 2);
   ASSERT_EQ(settled(), 0);
-  EXPECT_EQ(incomplete(), 0);
+  EXPECT_EQ(hollow(), 0);
   expect_written(2);
 }
 
@@ -164,14 +164,14 @@ TEST_P(Scattered, WhatALogLacksIsSent) {
   EXPECT_GE(scattered() + lacking(), 2);
 }
 
-TEST_P(Scattered, AWipedLogLeavesNoIncompleteCopy) {
+TEST_P(Scattered, AWipedLogLeavesNoHollowCopy) {
   write_clone();
   destage();
   restart(*first, [&] { first->log().wipe(); });
   // Settling would find the holes, and have them mended.
   load.spawn(keep_logs_busy());
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(incomplete(), 1);
+  EXPECT_EQ(hollow(), 1);
 }
 
 TEST_P(Scattered, NorDoesAnOldLog) {
@@ -183,7 +183,7 @@ TEST_P(Scattered, NorDoesAnOldLog) {
   restart(*first, [&] { first->log().restore(std::move(old)); });
   load.spawn(keep_logs_busy());
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(incomplete(), 1);
+  EXPECT_EQ(hollow(), 1);
 }
 
 TEST_P(Scattered, NorAnOldPoolWhoseChunksHaveBeenReused) {
@@ -195,7 +195,7 @@ TEST_P(Scattered, NorAnOldPoolWhoseChunksHaveBeenReused) {
   wrap_logs();
   restart(*first, [&] { first->pool().restore(std::move(old)); });
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(incomplete(), 1);
+  EXPECT_EQ(hollow(), 1);
 }
 
 TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
@@ -217,7 +217,7 @@ TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
   load.spawn(keep_logs_busy());
   wrap_logs();
   expect_written(1);
-  EXPECT_EQ(incomplete(), 0);
+  EXPECT_EQ(hollow(), 0);
 }
 
 TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
@@ -226,7 +226,7 @@ TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
   for (sim::Member* node : {first, second}) EXPECT_LT(prepare_to_stop(*node), 1s);
   replace_both_logs();
   expect_written(1);
-  EXPECT_EQ(incomplete(), 0);
+  EXPECT_EQ(hollow(), 0);
 }
 
 TEST_P(Scattered, SoDoesOneThatHasReachedNoManagerSinceItsStart) {
@@ -318,7 +318,7 @@ TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
   world.run_for(10s);
   wrap_logs();
   expect_written(1);
-  EXPECT_EQ(incomplete(), 0);
+  EXPECT_EQ(hollow(), 0);
 }
 
 TEST_P(Scattered, ADriveStartsWithABadSectorInItsLog) {
@@ -363,7 +363,7 @@ TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
     world.run_for(5s);
     EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
   }
-  EXPECT_EQ(incomplete(), 2);
+  EXPECT_EQ(hollow(), 2);
 }
 
 TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
@@ -383,7 +383,7 @@ TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
   }
   world.run_for(5s);
   EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
-  EXPECT_EQ(incomplete(), 2);
+  EXPECT_EQ(hollow(), 2);
   expect_written(1);
 }
 

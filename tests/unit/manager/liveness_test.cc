@@ -277,17 +277,7 @@ TEST_F(Failover, IsNotHeldUpByANodeAndAManagerThatFreezeAtTheSameMoment) {
   EXPECT_TRUE(moves_within(2s));
 }
 
-// The parameter changes every draw, and shifts the faults by so many milliseconds.
-class FailoverAtAnyMoment : public Failover, public testing::WithParamInterface<int> {
- protected:
-  FailoverAtAnyMoment() {
-    for (int i = 0; i < GetParam(); ++i) world.random()();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, FailoverAtAnyMoment, testing::Range(0, 250, 5));
-
-TEST_P(FailoverAtAnyMoment, IsNotHeldUpByAManagerThatFreezesAsItBegins) {
-  world.run_for(GetParam() * 1ms);
+TEST_F(Failover, IsNotHeldUpByAManagerThatFreezesAsItBegins) {
   process("h0").pause();
   world.run_for(1400ms);
   process("m1").pause();
@@ -540,13 +530,13 @@ TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
   from_the_future.set_revision(store.revision() + 1000);
   hosts["h0"].uplink->directory().update(from_the_future);
   world.run_for(3s);
+  EXPECT_TRUE(deletion_stopped());
   EXPECT_GT(reached(), 0);
   // Nobody chose the older disks.
   EXPECT_EQ(ask(admin::kStatus).health(), "unavailable");
-  const Revision marked = store.revision();
   EXPECT_THROW(create("a"), Error);
-  EXPECT_THROW(ask(admin::kResumeDeletion), Error);
-  EXPECT_EQ(store.revision(), marked);
+  ask(admin::kResumeDeletion);
+  create("a");
 }
 
 }  // namespace

@@ -1,1 +1,0 @@
-"""Millpond for OpenStack Cinder. The module for Nova is nova.virt.millpond."""

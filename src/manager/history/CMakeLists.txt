@@ -1,1 +1,0 @@
-millpond_library(manager_history manager_health)

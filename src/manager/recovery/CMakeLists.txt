@@ -1,1 +1,0 @@
-millpond_library(manager_recovery manager_membership protocol_admin)

@@ -1,1 +1,0 @@
-millpond_library(manager_schedules manager_health)

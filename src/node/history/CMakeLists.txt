@@ -1,1 +1,0 @@
-millpond_library(node_history node_pool)

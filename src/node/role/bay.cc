@@ -1,0 +1,85 @@
+#include "node/role/bay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runtime/base/probe.h"
+#include "runtime/io/backoff.h"
+
+namespace millpond::node {
+namespace {
+
+template <class Report>
+bool shows_failure(const Report& report) {
+  return !report.failure().empty() || report.drive().stalled();
+}
+
+}  // namespace
+
+Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number, Threads threads,
+         Condition& stopped)
+    : surroundings_(surroundings),
+      options_(std::move(options)),
+      number_(number),
+      task_(surroundings.env) {
+  task_.spawn(keep_running(threads, stopped));
+}
+
+Task<> Bay::run_once(Threads threads) {
+  if (const auto& check = surroundings_.options.before_opening) {
+    co_await surroundings_.env.offload(std::bind_front(check, options_));
+  }
+  co_await run_->drive.run(threads.log, threads.pool);
+}
+
+Task<> Bay::keep_running(Threads threads, Condition& stopped) {
+  Env& env = surroundings_.env;
+  for (Backoff backoff(100ms, 5s);; co_await backoff.wait(env)) {
+    run_ = std::make_unique<Run>(surroundings_, options_, number_);
+    const Result<> result = co_await attempt(run_once(threads));
+    CHECK(!result);
+    const Error* before = stopped_by();
+    if (before == nullptr || before->what() != std::string_view(result.error().what())) {
+      probe("node.drive_stopped");
+      spdlog::error("drive {} has stopped: {}", options_.name, result.error().what());
+    }
+    run_.reset();
+    error_.emplace(result.error());
+    stopped.notify_all();
+  }
+}
+
+const Error* Bay::stopped_by() const {
+  return error_ && !(run_ && run_->drive.is_registered()) ? &*error_ : nullptr;
+}
+
+bool Bay::has_failed() const { return run_ ? run_->log_failed || run_->pool_failed : true; }
+
+void Bay::ask(const std::shared_ptr<Round>& round) {
+  if (!run_) return;
+  run_->log.ask(run_->drive.log_report(), round);
+  run_->pool.ask(run_->drive.pool_report(), round);
+}
+
+// The first reports go where every version of the manager looks for them.
+void Bay::report(pb::Heartbeat& heartbeat, bool with_pool) {
+  std::string failure = run_ ? run_->drive.obstacle() : "";
+  if (failure.empty() && stopped_by() != nullptr) failure = stopped_by()->what();
+  if (!failure.empty()) {
+    pb::StoppedDrive& stopped = *heartbeat.add_stopped_drives();
+    stopped.set_name(options_.name);
+    stopped.set_path(options_.pool_path);
+    stopped.set_failure(std::move(failure));
+  }
+  if (!run_) return;
+  if (std::optional<pb::LogReport> log = run_->log.take()) {
+    run_->log_failed = shows_failure(*log);
+    *(heartbeat.has_log() ? heartbeat.add_more_logs() : heartbeat.mutable_log()) = std::move(*log);
+  }
+  if (std::optional<pb::PoolReport> pool = run_->pool.take(); pool && with_pool) {
+    run_->pool_failed = shows_failure(*pool);
+    *(heartbeat.has_pool() ? heartbeat.add_more_pools() : heartbeat.mutable_pool()) =
+        std::move(*pool);
+  }
+}
+
+}  // namespace millpond::node

@@ -1,0 +1,55 @@
+// Where one of a node's configured drives runs, stops and runs again. For the node's main thread.
+#pragma once
+
+#include "node/role/drive.h"
+#include "node/role/poll.h"
+
+namespace millpond::node {
+
+class Bay {
+ public:
+  struct Threads {
+    DataThread& log;
+    DataThread& pool;
+  };
+
+  // Starts the drive. Notifies `stopped` whenever it has stopped with an error.
+  Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number, Threads threads,
+      Condition& stopped);
+
+  const DriveOptions& options() const { return options_; }
+  // Null between runs.
+  const Drive* drive() const { return run_ ? &run_->drive : nullptr; }
+  // Why it last stopped, unless it has joined the cluster since.
+  const Error* stopped_by() const;
+  // Whether it has stopped, or its device takes no writes or hangs.
+  bool has_failed() const;
+
+  void ask(const std::shared_ptr<Round>& round);
+  // Adds what has been answered since the last call.
+  void report(pb::Heartbeat& heartbeat, bool with_pool);
+
+ private:
+  struct Run {
+    Run(const Surroundings& surroundings, const DriveOptions& options, uint32_t number)
+        : drive(surroundings, options, number), log(surroundings.env), pool(surroundings.env) {}
+
+    Drive drive;
+    Poll<pb::LogReport> log;
+    Poll<pb::PoolReport> pool;
+    bool log_failed = false;
+    bool pool_failed = false;
+  };
+
+  Task<> run_once(Threads threads);
+  Task<> keep_running(Threads threads, Condition& stopped);
+
+  const Surroundings& surroundings_;
+  DriveOptions options_;
+  uint32_t number_;
+  std::unique_ptr<Run> run_;
+  std::optional<Error> error_;
+  TaskGroup task_;
+};
+
+}  // namespace millpond::node

@@ -1,1 +1,0 @@
-millpond_library(tools_offsite host_role manager_role tools_bucket)

@@ -1,1 +1,0 @@
-millpond_library(tools_restore host_role tools_backup tools_offsite)

@@ -1,1 +1,0 @@
-millpond_test(history sim_cluster)

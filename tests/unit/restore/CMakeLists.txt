@@ -1,1 +1,0 @@
-millpond_test(restore tools_restore)
