@@ -2,7 +2,7 @@
 
 Off-site copies were diff files that the operator had to chain. No old one could go without a new full backup.
 A bucket must instead take differences for ever, and free the room of old points. Hosts of two sites write to it, and anyone with the recovery key may expire points, with no cluster to take turns through.
-[formats/bucket.md](../docs/formats/bucket.md) has the result. A model designed and tested it.
+formats/bucket.md has the result. A model designed and tested it.
 
 ## The format
 

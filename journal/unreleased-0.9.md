@@ -1,0 +1,21 @@
+# 0.9.0 is kept, and not released
+
+**Where it is.** Commit 9c983e1d has its whole tree. Its own commits, of which the last was 09b45711, were not kept, so the hashes in its entries cannot be checked out.
+The next commit goes back to the tree of 0.8.0, but for this journal.
+
+**Why.** It is features and speed work: tenants, an HTTP API, backups to S3, a second site, `metadata recover`, hosts' credentials, and plugins. Its storm measured slower than 0.6.0's, CI refused it twice,
+and independent tests had meanwhile found lost data in 0.8.0. Those bugs come first, on the smaller tree.
+
+**These entries describe work that is not in the product yet:** all that `git diff 648e3e18 9c983e1d -- journal` adds, but for the fixes below.
+
+## Its open bugs
+
+- `backup restore --all` and `backup promote` leave out, in silence, a renamed disk whose name was used again.
+- A backup moves its snapshot to the end of `snapshot ls`, so of two in one second a standby can take the older.
+- `backup restore` cannot reach the older of two points with one name. A standby keeps a renamed disk twice. A rehearsal that backs up into the same bucket can draw a standby after it.
+- An etcd that was put back is served, with four or more domains, if only old nodes run. `metadata restore` undoes `host revoke`.
+- The simulator's seed 28 once failed after a recovery, with "may not write to a layer without a grant".
+- The write p99 of 1,200 desktops was 15 to 737 ms, against 5 to 217 for 0.6.0. A lost rack's desktops waited 21 s. A tenant's share of full links is 0.1 for reads.
+- It promises less than 0.8.0: idle cleaning has a budget, and opening a disk needs writable pools in two domains.
+
+[targets-0.9.md](targets-0.9.md) has the targets that it missed, and [last-check-0.9.md](last-check-0.9.md) the tests that it eased.
