@@ -8,7 +8,8 @@ its client off. No data was at risk, since it is an ordinary takeover.
 **Cause.** The order names the owner's session and term, and neither changes when the owner merely comes back. A command's orders end with its era, and a failover has none.
 
 **Fix.** The order carries a time on its host's clock, 3 s ahead by the last heartbeat, as a snapshot's does. Read later, it is stale, and the manager orders again if the owner is still silent.
-Hosts of earlier releases ignore the field. A host that freezes between reading the order and its commit can still take the disk late.
+Hosts of earlier releases ignore the field. At first the host looked at the time only as it read the order, so one that froze after that still took the disk late.
+It now looks just before it sends its commit: `LateOrders.NorDoesOneWhoseHostFreezesAfterReadingTheOrder`. A commit that has been sent cannot be recalled.
 
 **A wrong guess** was that it was all the test's staging. Part was: a host that thaws with the owner may be heard first, and rightly gets the disk. Thawing the owner first left seven failures.
 

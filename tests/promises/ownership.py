@@ -6,8 +6,10 @@ from typing import NamedTuple
 
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect
-from .record import DONE, ENDING, REFUSED, UNANSWERED, Connection, upgraded_at
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Command, Connection, upgraded_at
 from .tokens import may_have_had_a_rival
+
+MOVED = "has already moved to"
 
 
 class Leave(NamedTuple):
@@ -130,12 +132,21 @@ class Ownership:
 
     def _find_migrations(self) -> list[Leave]:
         words = ("disk", "migrate", self._disk)
-        cancels = [command for command in self._history.runs_of(*words, "--cancel")
-                   if command.outcome == DONE]
+        cancels = self._history.runs_of(*words, "--cancel")
         return [Leave(command.words[4], command.start,
-                      min((cancel.end for cancel in cancels
+                      min((self._settled_by(cancel, command.words[4]) for cancel in cancels
                            if cancel.start > latest_effect(command)), default=math.inf))
                 for command in self._history.runs_of(*words, "--to") if command.outcome != REFUSED]
+
+    def _settled_by(self, cancel: Command, host: str) -> float:
+        """One that is refused as too late leaves the disk to the write that was under way."""
+        if cancel.outcome != DONE and MOVED not in cancel.output:
+            return math.inf
+        links = self._history.connections
+        is_late = f"{MOVED} {host}," in cancel.output
+        return min((sent.end for sent in self._requests
+                    if is_late and sent.changes and links[sent.connection].host == host
+                    and sent.start < cancel.end < sent.end), default=cancel.end)
 
     def _was_taken(self, claim: Claim) -> bool:
         """Whether the disk was taken from under this link, and not given up by an idle host.

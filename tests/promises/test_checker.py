@@ -383,6 +383,22 @@ def test_destination_takes_the_disk_after_the_cancel(planted: bool, outcome: str
 
 
 @both
+def test_source_writes_on_after_a_cancel_that_came_too_late(planted: bool) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    first = story.write(destination, 1)
+    story.command("disk migrate a --cancel", REFUSED, "disk a has already moved to host1, so")
+    if planted:
+        first.end = story.now()
+    story.write(story.vm, 2)
+    if not planted:
+        first.end = story.now()
+        story.write(destination, 3)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
 @pytest.mark.parametrize("promise", [Promise.ONE_WRITER, Promise.FRESH])
 def test_connection_outlives_a_rollback(planted: bool, promise: Promise) -> None:
     story = Story()

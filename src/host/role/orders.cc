@@ -69,9 +69,6 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
 }
 
 Task<pb::Attached> Orders::attach(pb::AttachOrder order) {
-  if (order.has_read_by_ns() && context_.env.now() > Time(Duration(order.read_by_ns()))) {
-    throw Error(Code::kStale, "the order reached {} too late", context_.host);
-  }
   if (order.accept_loss()) {
     context_.acceptances[order.disk()] = context_.env.now() + disk::kAcceptanceLasts;
   }

@@ -521,7 +521,14 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
       co_return std::nullopt;
   }
   const LayerId top = disk.layer();
-  const Edit joined = unless_it_throws(edit);
+  // It runs just before the commit is sent.
+  const Edit joined = [&, wished = unless_it_throws(edit)](pb::Disk& record) {
+    if (order.has_read_by_ns() && !mine &&
+        context_.env.now() > Time(Duration(order.read_by_ns()))) {
+      throw Error(Code::kStale, "{} has come to the order too late", context_.host);
+    }
+    wished(record);
+  };
   Result<std::optional<disk::Claim>> claim = co_await attempt(
       disk::claim(context_, reader, std::move(*seen), meta::era_of(order), joined));
   if (!claim && claim.error().code() == Code::kBusy) {

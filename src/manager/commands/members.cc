@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/figures.h"
@@ -270,6 +271,13 @@ Task<bool> try_resume_deletion(Context& context, Revision seen) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+Task<bool> try_find_unused(Context& context, pb::Disk seen, meta::AttachmentFilter ignored) {
+  meta::Reader reader(context.meta);
+  const auto present = co_await reader.get(meta::disks() / seen.id());
+  if (!present) co_return true;
+  co_return co_await check_unused(context, reader, present->record, {}, std::move(ignored));
+}
+
 }  // namespace
 
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
@@ -318,17 +326,30 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
   if (request.cancel()) co_return {};
 
   meta::Reader reader(context.meta);
-  std::vector<meta::Key<pb::Disk>> keys;
-  for (const auto& ref : co_await reader.list(meta::owned_by(name))) {
-    keys.push_back(meta::disks() / ref.record.disk());
-  }
   pb::DetachRequest detaching;
+  // A failover leaves an idle client its attachment, and its next request brings the disk back.
+  std::vector<pb::Disk> away;
+  const auto is_elsewhere = [&](const pb::Attachment& each) {
+    return each.client().host() != name;
+  };
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    if (disk.removed()) return;
+    if (disk.owner() == name) return detaching.add_names(disk.name());
+    if (!std::ranges::all_of(disk.attachments(), is_elsewhere)) away.push_back(disk);
+  });
   *detaching.mutable_intent() = request.intent();
   detaching.mutable_intent()->set_revision(reader.revision());
-  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
-    if (disk && !disk->record.removed()) detaching.add_names(disk->record.name());
+  pb::Outcomes outcomes = co_await detach(context, std::move(detaching));
+  const pb::Outcomes others = co_await for_each_name(
+      context, to_vector(away | std::views::transform(&pb::Disk::name)),
+      [&](size_t i, pb::Outcome&) {
+        return converge(context,
+                        [&, i] { return try_find_unused(context, away[i], is_elsewhere); });
+      });
+  for (const pb::Outcome& other : others.outcomes()) {
+    if (other.code() != 0) *outcomes.add_outcomes() = other;
   }
-  co_return co_await detach(context, std::move(detaching));
+  co_return outcomes;
 }
 
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request) {

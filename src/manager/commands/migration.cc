@@ -10,17 +10,29 @@
 namespace millpond::manager {
 namespace {
 
-// The attachment that is next, if its client is connected. The record still shows one that died
-// with its host.
-Task<std::optional<pb::Attachment>> find_connected_next(Context& context, pb::Disk disk) {
-  const pb::Attachment* next = meta::find_next(disk);
-  if (next == nullptr) co_return std::nullopt;
+bool is_next(const pb::Attachment& attachment) {
+  return attachment.state() == pb::Attachment::NEXT;
+}
+
+// The attachment that is next, if a migration to `host` must leave it alone. A relayed one that was
+// killed seems in use for ever, but no VM moves to its own host: that is the retry of a failure.
+Task<std::optional<pb::Attachment>> find_next_in_use(Context& context, pb::Disk disk,
+                                                     std::string host) {
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  const Result<bool> unused =
+      co_await attempt(check_unused(context, reader, disk, {}, std::not_fn(is_next)));
+  if (unused || unused.error().code() != Code::kBusy) {
+    if (!unwrap(unused)) throw Error(Code::kStale, "the last destination has gone");
+    co_return std::nullopt;
+  }
+  const pb::Attachment& next = *meta::find_next(disk);
+  if (next.client().host() != host || next.client().has_process()) co_return next;
   pb::ClientsQuery query;
   pb::ClientsQuery::Entry& entry = *query.add_entries();
   entry.set_disk(disk.id());
-  *entry.mutable_client() = next->client();
+  *entry.mutable_client() = next.client();
   const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
-  co_return sightings.front() == pb::Whereabouts::CONNECTED ? std::optional(*next) : std::nullopt;
+  co_return sightings.front() == pb::Whereabouts::AWAY ? std::nullopt : std::optional(next);
 }
 
 // A VM may have moved without having written. If its source has let go, even unnoticed so far, its
@@ -31,9 +43,6 @@ Task<meta::Versioned<pb::Disk>> finish_if_moved(Context& context, pb::Disk seen)
   const pb::Attachment* next = meta::find_next(present.record);
   if (next == nullptr || next->unconfirmed()) co_return present;
   if (meta::has_source(present.record, *next)) {
-    const auto is_next = [](const pb::Attachment& each) {
-      return each.state() == pb::Attachment::NEXT;
-    };
     co_await attempt(check_unused(context, reader, present.record, {}, is_next));
     meta::Reader later(context.meta, meta::Urgency::kUrgent);
     present = co_await reread(later, seen);
@@ -100,19 +109,29 @@ void let_tokens_return(pb::Disk& disk, const std::string& host) {
 }
 
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
-  co_return co_await try_change(context, co_await finish_if_moved(context, seen),
-                                [&](pb::Disk& disk) {
-                                  if (disk.migration().id() == seen.migration().id())
-                                    meta::cancel_migration(disk);
-                                });
+  const auto cancel = [migration = seen.migration().id()](pb::Disk& disk) {
+    if (disk.migration().id() == migration) meta::cancel_migration(disk);
+    if (const pb::Attachment* moved = meta::find_destination(disk, migration)) {
+      throw Error(Code::kBusy,
+                  "disk {} has already moved to {}, so its source cannot go on. Keep the VM that "
+                  "runs there",
+                  disk.name(), moved->client().host());
+    }
+  };
+  co_return co_await try_change(context, co_await finish_if_moved(context, seen), cancel);
 }
 
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen,
                        pb::Outcome& outcome) {
   const int64_t now_there = co_await time_on(context, request.host());
-  const meta::Versioned<pb::Disk> present = co_await finish_if_moved(context, seen);
-  const auto next = co_await find_connected_next(context, present.record);
-  const bool under_way = next && next->client().host() == request.host();
+  const pb::Disk asked = (co_await finish_if_moved(context, seen)).record;
+  const auto next = co_await find_next_in_use(context, asked, request.host());
+  // A host that is asked commits the record.
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  if (present.record.migration().SerializeAsString() != asked.migration().SerializeAsString()) {
+    co_return false;
+  }
   if (context.roster.host(request.host()) == nullptr) throw no_such_member("host", request.host());
   const pb::Host host = *context.roster.host(request.host());
   pb::Disk disk = present.record;
@@ -123,13 +142,14 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
                 disk.name());
   }
-  if (!is_done && next && !under_way && !meta::came_by_name(*next)) {
+  if (!is_done && next && !meta::came_by_name(*next)) {
     throw Error(
         Code::kBusy,
         "disk {0} is still migrating to {1}. If its VM has moved there, quit the source. To "
         "cut the destination off, run `millpond disk migrate {0} --cancel`",
         disk.name(), next->client().host());
   }
+  const bool under_way = next && next->client().host() == request.host();
   if (!is_done && !under_way) begin(context.env(), disk, request, host, now_there);
   meta::unpin(disk, request.askers(), host.name());
   let_tokens_return(disk, host.name());

@@ -395,11 +395,6 @@ Task<std::optional<Target>> Operator::allow_migration(size_t disk, std::optional
   const std::optional<pb::Attachment> made = stage_.cluster.find_attachment(name);
   if (!made && name.contains('~')) co_return std::nullopt;
   const Kind kind = made && made->kind() == pb::Attachment::RELAYED ? Kind::kRelayed : Kind::kVm;
-  // The name of a migration under way is printed again. Two relayed clients must not share it.
-  const auto& known = stage_.history.attachments;
-  if (kind == Kind::kRelayed && std::ranges::count(known, name, &History::Attachment::name) > 0) {
-    co_return std::nullopt;
-  }
   co_return note_name({disk, *host, kind, name, time, index});
 }
 

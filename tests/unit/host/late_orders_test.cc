@@ -12,7 +12,6 @@ namespace millpond::host {
 namespace {
 
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 class LateOrders : public Site {
  protected:
@@ -277,6 +276,22 @@ TEST_P(LateOrders, AFailoverTakesNoDiskFromAHostThatIsLongBack) {
   host(0).resume();
   world.run_for(10s);
   thaw_hosts();
+  expect_undisturbed(before);
+}
+
+TEST_P(LateOrders, NorDoesOneWhoseHostFreezesAfterReadingTheOrder) {
+  client = open(0);
+  const pb::Disk before = record();
+  pb::AttachOrder order;
+  order.set_disk(before.id());
+  order.set_take_from(before.owner_session());
+  order.set_read_by_ns((host(1).env().now() + 3s).time_since_epoch().count());
+  cluster.store().latency = {100ms, 100ms};
+  TaskGroup faults(stage.env);
+  faults.spawn(after(50ms, [this] { host(1).pause(); }));
+  faults.spawn(after(4s, [this] { host(1).resume(); }));
+  rpc::Caller& taker = stage.network.peer(host(1).name() + ":1");
+  EXPECT_FALSE(world.run(stage.process, attempt(taker.call(control::kAttach, order, kPatience))));
   expect_undisturbed(before);
 }
 

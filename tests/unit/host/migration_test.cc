@@ -144,6 +144,57 @@ TEST_P(MigratingVm, IsOverOnceItsDestinationHasExited) {
   EXPECT_TRUE(eventually([&] { return record().migration().to().empty(); }));
 }
 
+TEST_P(MigratingVm, ACancelSucceedsOnlyIfTheSourceKeepsTheDisk) {
+  cluster.store().latency = {10ms, 10ms};
+  std::set<bool> outcomes;
+  for (Duration lead = 0ms; lead < 1100ms; lead += 20ms) {
+    const std::string name = fmt::format("e{}", lead / 1ms);
+    create(name);
+    const auto source = open(0, name_for(pb::Attachment::VM, 0, name), newcomer());
+    pb::MigrateRequest request;
+    request.set_host(host(1).name());
+    const auto next = open(1, printed(admin::kMigrate, request, name), newcomer());
+    Client::Ticket write = 0;
+    TaskGroup writing(stage.env);
+    writing.spawn(after(1s, [&] { write = next->send_write(0, 4); }));
+    world.run_for(lead);
+    const std::string answer = run(admin::kMigrate, {}, name);
+    world.run_for(1s);
+    EXPECT_THAT(answer, testing::AnyOf("", HasSubstr("has already moved to host1")));
+    EXPECT_NE(next->succeeds(write), answer.empty()) << name;
+    EXPECT_EQ(source->succeeds(source->send_write(0, 3)), answer.empty()) << name;
+    outcomes.insert(answer.empty());
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_P(MigratingVm, TheNextMigrationSparesADestinationThatHasNotReconnected) {
+  const std::string name = name_of_next(1);
+  const ProcessName& moved = newcomer();
+  const auto broken = open(1, name, moved);
+  restart_host(1);
+  EXPECT_THAT(migrate(2), HasSubstr("still migrating to host1"));
+  EXPECT_TRUE(try_open(1, name, moved));
+}
+
+TEST_P(MigratingVm, TheNameOfADestinationIsNotPrintedForAnother) {
+  const auto moved = open(1, name_of_next(1), newcomer());
+  EXPECT_THAT(migrate(1), HasSubstr("still migrating to host1"));
+  moved->write(0, 3);
+}
+
+TEST_P(MigratingVm, DrainingAHostNamesAnIdleVmWhoseDiskAFailoverHasMoved) {
+  restart_host(0, 10s);
+  ASSERT_NE(record().owner(), host(0).name());
+  pb::MemberRequest drain;
+  drain.set_name(host(0).name());
+  const pb::Outcomes refusals = command(admin::kDrainHost, drain);
+  ASSERT_EQ(refusals.outcomes_size(), 1);
+  EXPECT_THAT(refusals.outcomes(0).error(), HasSubstr("in use on host0 by guest"));
+  stop_vm();
+  EXPECT_EQ(command(admin::kDrainHost, drain).outcomes_size(), 0);
+}
+
 // A QEMU that has not written is migrating to host1, and a script on host0 reads its disk.
 class MigratingBesideAReader : public ClientsSite {
  protected:
