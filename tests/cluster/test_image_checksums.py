@@ -81,6 +81,58 @@ def test_a_list_of_checksums_in_any_archive(bench: Bench, name: str) -> None:
     bench.refuses(bench.file("vm.zip", zip_of({**listed, "vm/disk.img": CHANGED})), "SHA-256")
 
 
+@pytest.mark.parametrize(
+    "name, form",
+    [
+        ("disk.img.sha256", "{sum}\n"),
+        ("disk.img.sha256", "{sum}  -\n"),
+        ("disk.img.sha256", "SHA2-256(stdin)= {sum}\n"),
+        ("disk.img.sha256", "{sum}  /build/output.raw\n"),
+        ("SHA256SUMS", "0" * 64 + "  other.iso\0{sum}  {name}\0"),
+        ("SHA256SUMS.txt", "{sum}  {name}\n"),
+        ("sha256sum.txt", "SHA256 hash of {name}:\r\n{sum}\r\n"),  # certutil
+        ("release-1.2-CHECKSUM", "# {name}: 1 MiB\nSHA256 ({name}) = {sum}\n"),
+        ("checksums.csv", '"SHA256","{SUM}","C:\\{name}"\r\n'),  # PowerShell
+    ],
+)
+def test_a_checksum_of_any_form_is_heeded(bench: Bench, name: str, form: str) -> None:
+    listed = {name: manifest(form, "sha256", {"disk.img": DISK}).encode()}
+    bench.gives(bench.file("vm.tar", tar_of({**listed, "disk.img": DISK})))
+    bench.refuses(bench.file("vm.tar", tar_of({**listed, "disk.img": CHANGED})), "damaged")
+
+
+@pytest.mark.parametrize("name", ["disk.img", "disk.img.gz"])
+def test_a_checksum_from_before_or_after_compression(bench: Bench, name: str) -> None:
+    packed = gzip.compress(DISK)
+    files = {name: packed if name.endswith("gz") else DISK, "elsewhere.iso": b"x"}
+    listed = {"MD5SUMS": manifest("{sum}  {name}\n", "md5", files).encode()}
+    bench.gives(bench.file("vm.tar", tar_of({**listed, "disk.img.gz": packed})))
+    changed = tar_of({**listed, "disk.img.gz": gzip.compress(CHANGED)})
+    bench.refuses(bench.file("vm.tar", changed), "damaged")
+
+
+def test_a_list_that_cannot_be_read_passes_no_image(bench: Bench) -> None:
+    for text, cause in [("", "is empty"), (hashlib.sha256(DISK).hexdigest()[:50], "cut short")]:
+        archive = tar_of({"disk.img": DISK, "SHA256SUMS": text.encode()})
+        bench.refuses(bench.file("vm.tar", archive), cause)
+
+
+def test_files_that_say_nothing_of_the_image_do_not_stop_it(bench: Bench) -> None:
+    others = {"README": b"Hello\n", "checksum.sh": b"#!/bin/sh\nsha256sum *\n"}
+    others["MD5SUMS"] = manifest("{sum}  {name}\n", "md5", others).encode()
+    bench.gives(bench.file("vm.tar", tar_of({**others, "sha256-demo.img": DISK})))
+
+
+def test_a_raw_disk_whose_guest_wrote_a_qcow2_is_not_taken_for_that(bench: Bench) -> None:
+    inner = bench.image("a.qcow2").read_bytes()
+    bench.gives(bench.file("a.img", inner))
+    outer = inner.ljust(4 * len(inner) // 512 * 512, b"x")
+    path = bench.file("a.img", outer)
+    bench.refuses(path, "Say which, with --format")
+    bench.gives(path, "--format", "raw", disk=outer)
+    bench.gives(path, "--format", "qcow2")
+
+
 @pytest.mark.parametrize("harm", ["changed", "cut and padded", "cut and padded tar", "cut raw"])
 def test_a_damaged_image_is_refused_by_its_publishers_checksum(bench: Bench, harm: str) -> None:
     """Each of these is a valid image of other bytes, so nothing in the file can tell."""

@@ -32,12 +32,6 @@ constexpr auto kAlgorithms = std::to_array<Algorithm>({{"MD5", 32},
                                                        {"SHA-384", 96},
                                                        {"SHA-512", 128}});
 
-struct Checksum {
-  std::string file;
-  std::string digest;  // in lower case
-  const char* algorithm;
-};
-
 std::string digest_of(const File& file, const char* algorithm, const OnProgress& on_progress) {
   const std::unique_ptr<EVP_MD, void (*)(EVP_MD*)> method(EVP_MD_fetch(nullptr, algorithm, nullptr),
                                                           EVP_MD_free);
@@ -56,9 +50,8 @@ std::string digest_of(const File& file, const char* algorithm, const OnProgress&
   return absl::BytesToHexString(digest);
 }
 
-void require_digest(const File& file, const Checksum& listed, std::string_view source,
-                    const OnProgress& on_progress) {
-  const std::string actual = digest_of(file, listed.algorithm, on_progress);
+void require_digest(const File& file, const std::string& actual, const Checksum& listed,
+                    std::string_view source) {
   if (actual == listed.digest) return;
   throw file.damaged(
       fmt::format("its {} is {}, and {} says {}", listed.algorithm, actual, source, listed.digest));
@@ -78,8 +71,15 @@ std::string manifest_text(const File& manifest) {
   return narrow;
 }
 
+// The digest's length tells the algorithm.
+std::optional<Checksum> parse_digest(const std::string& file, const std::string& digest) {
+  const auto* algorithm = std::ranges::find(kAlgorithms, digest.size(), &Algorithm::digits);
+  if (algorithm == kAlgorithms.end()) return {};
+  return Checksum{file, absl::AsciiStrToLower(digest), algorithm->name};
+}
+
 // "SHA256(NAME)= DIGEST", as the standard, OpenSSL and BSD variously space and spell it, or
-// "DIGEST  NAME", as sha256sum writes. The digest's length tells the algorithm.
+// "DIGEST  NAME", as sha256sum writes.
 std::optional<Checksum> parse_checksum(const std::string& line) {
   static const std::regex tagged(R"((?:md5|sha2?-?\d+)\s*\((.+)\)\s*=\s*([0-9a-f]+))",
                                  std::regex::icase);
@@ -88,31 +88,53 @@ std::optional<Checksum> parse_checksum(const std::string& line) {
   std::smatch parts;
   const bool is_tagged = std::regex_match(line, parts, tagged);
   if (!is_tagged && !std::regex_match(line, parts, plain)) return {};
-  const std::string digest = absl::AsciiStrToLower(parts.str(is_tagged ? 2 : 1));
-  const auto* algorithm = std::ranges::find(kAlgorithms, digest.size(), &Algorithm::digits);
-  if (algorithm == kAlgorithms.end()) return {};
-  return Checksum{parts.str(is_tagged ? 1 : 2), digest, algorithm->name};
+  return parse_digest(parts.str(is_tagged ? 1 : 2), parts.str(is_tagged ? 2 : 1));
 }
 
-std::vector<Checksum> read_manifest(const File& manifest, bool strictly) {
-  std::string text = manifest_text(manifest);
-  std::erase(text, '\0');  // Some are padded, and some are UTF-16 with no mark.
+struct Manifest {
   std::vector<Checksum> listed;
+  std::string fault;  // why it may have been meant to list more
+};
+
+// In a line of any other form, each long hexadecimal word counts as a checksum of some file.
+void glean(const std::string& line, Manifest& manifest) {
+  constexpr size_t kFewestDigits = 16;
+  for (auto at = line.begin(); at != line.end();) {
+    const auto end = std::find_if_not(at, line.end(), absl::ascii_isxdigit);
+    const std::string word(at, end);
+    if (const std::optional<Checksum> checksum = parse_digest("", word)) {
+      manifest.listed.push_back(*checksum);
+    } else if (word.size() >= kFewestDigits) {
+      manifest.fault = "has a checksum that is cut short, or of an unknown kind";
+    }
+    at = std::find_if(end, line.end(), absl::ascii_isxdigit);
+  }
+}
+
+Manifest read_manifest(const File& file, bool strictly) {
+  std::string text = manifest_text(file);
+  if (text.find('\0') < 2) std::erase(text, '\0');  // UTF-16 with no mark
+  std::ranges::replace(text, '\0', '\n');           // padding, or `sha256sum --zero`
+  Manifest manifest;
+  if (absl::StripAsciiWhitespace(text).empty()) manifest.fault = "is empty";
   for (const auto raw : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
     const std::string line(absl::StripAsciiWhitespace(raw));
     if (line.empty() || line.starts_with('#')) continue;
     if (const std::optional<Checksum> checksum = parse_checksum(line)) {
-      listed.push_back(*checksum);
+      manifest.listed.push_back(*checksum);
     } else if (strictly) {
-      throw manifest.damaged(fmt::format("'{}' is not SHA256(FILE)= CHECKSUM", printable(line)));
+      throw file.damaged(fmt::format("'{}' is not SHA256(FILE)= CHECKSUM", printable(line)));
+    } else {
+      glean(line, manifest);
     }
   }
-  if (strictly && listed.empty()) throw manifest.damaged("it has no checksum");
-  return listed;
+  if (strictly && manifest.listed.empty()) throw file.damaged("it has no checksum");
+  return manifest;
 }
 
 // Failing the very path, one of that name in any folder or case, as on the machine that listed it.
 FilePtr member_named(const std::vector<FilePtr>& members, const File& manifest, std::string name) {
+  if (name.empty()) return nullptr;
   std::ranges::replace(name, '\\', '/');
   const auto path = (manifest.path().parent_path() / name).lexically_normal();
   if (const auto exact = std::ranges::find(members, path, &File::path); exact != members.end()) {
@@ -126,39 +148,82 @@ FilePtr member_named(const std::vector<FilePtr>& members, const File& manifest, 
   return alike == members.end() ? nullptr : *alike;
 }
 
-bool is_list_of_checksums(const std::filesystem::path& path) {
-  static const std::regex form(R"(mf|(md5|sha\d+)(sums?)?)", std::regex::icase);
-  const std::string word = path.has_extension() ? ending_of(path) : path.filename().string();
-  return word.size() <= kLongestManifestLine && std::regex_match(word, form);
+// Such as SHA256SUMS.txt, disk.img.md5 or release-CHECKSUM.
+bool is_list_of_checksums(const File& file) {
+  static const std::regex form(
+      R"(\.mf$|(^|[^a-z0-9])((md5|sha-?\d+)(sums?)?|(check|sha)sums?)($|[^a-z0-9]))",
+      std::regex::icase);
+  const std::string name = file.path().filename();
+  return name.size() <= kLongestManifestLine && std::regex_search(name, form) &&
+         !kind_named_by(file.path()) && !is_named_like_an_image(file.path());
 }
 
 }  // namespace
 
 void require_sha256(const File& file, const std::string& expected, const OnProgress& on_progress) {
-  require_digest(file, {.digest = absl::AsciiStrToLower(expected), .algorithm = "SHA-256"},
-                 "--sha256", on_progress);
+  const Checksum given{.digest = absl::AsciiStrToLower(expected), .algorithm = "SHA-256"};
+  require_digest(file, digest_of(file, given.algorithm, on_progress), given, "--sha256");
 }
 
-void verify_manifests(const std::vector<FilePtr>& members, const OnProgress& on_progress) {
+void Manifests::add_archive(const std::vector<FilePtr>& members) {
   const bool is_ova = std::ranges::any_of(
       members, [](const FilePtr& member) { return ending_of(member->path()) == "ovf"; });
-  for (const FilePtr& manifest : members) {
-    if (!is_list_of_checksums(manifest->path())) continue;
-    const bool strictly = is_ova && ending_of(manifest->path()) == "mf";
-    for (const Checksum& listed : read_manifest(*manifest, strictly)) {
+  for (const FilePtr& file : members) {
+    if (members.size() == 1 || !is_list_of_checksums(*file)) continue;
+    const bool strictly = is_ova && ending_of(file->path()) == "mf";
+    const std::string source = printable(file->path().string());
+    Manifest manifest = read_manifest(*file, strictly);
+    for (const Checksum& listed : manifest.listed) {
       const auto fits = [&](const FilePtr& member) {
-        return digest_of(*member, listed.algorithm, on_progress) == listed.digest;
+        return digest(member, listed.algorithm) == listed.digest;
       };
-      const FilePtr member = member_named(members, *manifest, listed.file);
-      if (member == manifest) continue;  // `sha256sum * > LIST` lists it while it is empty
+      const FilePtr member = member_named(members, *file, listed.file);
+      if (member == file) continue;  // `sha256sum * > LIST` lists it while it is empty
       if (member) {
-        require_digest(*member, listed, printable(manifest->path().string()), on_progress);
-      } else if (strictly && std::ranges::none_of(members, fits)) {
-        throw Error(Code::kInvalid, "{} lists {}, which is missing or damaged", manifest->name(),
+        require_digest(*member, digest(member, listed.algorithm), listed, source);
+        verified_.insert(member);
+        continue;
+      }
+      if (!strictly) {
+        manifest.fault = "has a checksum that fits no file";
+      } else if (std::ranges::none_of(members, fits)) {
+        throw Error(Code::kInvalid, "{} lists {}, which is missing or damaged", file->name(),
                     printable(listed.file));
       }
+      unclaimed_.push_back(listed);
     }
+    if (!manifest.fault.empty()) doubt_ = source + " " + manifest.fault;
   }
+}
+
+void Manifests::unwrap(const FilePtr& wrapper) {
+  if (vouches_for(wrapper)) {
+    doubt_.clear();
+    unclaimed_.clear();
+  }
+  // These would keep the outer files, and their room.
+  digests_.clear();
+  verified_.clear();
+}
+
+void Manifests::require_sound(const FilePtr& file) {
+  if (doubt_.empty() || vouches_for(file)) return;
+  throw Error(Code::kInvalid,
+              "{} may be damaged: no checksum vouches for it, and {}. If you know that it is "
+              "sound, unpack it and import that",
+              file->name(), doubt_);
+}
+
+const std::string& Manifests::digest(const FilePtr& file, const char* algorithm) {
+  std::string& known = digests_[{file, algorithm}];
+  if (known.empty()) known = digest_of(*file, algorithm, on_progress_);
+  return known;
+}
+
+bool Manifests::vouches_for(const FilePtr& file) {
+  return verified_.contains(file) || std::ranges::any_of(unclaimed_, [&](const Checksum& listed) {
+           return digest(file, listed.algorithm) == listed.digest;
+         });
 }
 
 }  // namespace millpond::image

@@ -51,6 +51,23 @@ class Qcow2 {
     return layer;
   }
 
+  // Where the last cluster with a reference count ends. Zero if none has one.
+  uint64_t counted_end() const {
+    const uint64_t order = is_version_2() ? 4 : std::min<uint64_t>(big<uint32_t>(header_, 96), 6);
+    const uint64_t covered = (8 * cluster_ >> order) * cluster_;  // by a block of counts
+    const uint64_t blocks =
+        std::min(file_.size() / covered + 1, big<uint32_t>(header_, 56) * cluster_ / 8);
+    const std::string table = file_.read(big<uint64_t>(header_, 48), 8 * blocks);
+    for (uint64_t i = blocks; i-- > 0;) {
+      const uint64_t place = big<uint64_t>(table, 8 * i) & kOffsetBits;
+      if (place == 0) continue;
+      const size_t last = file_.peek(place, cluster_).find_last_not_of('\0');
+      if (last != std::string::npos)
+        return i * covered + (((8 * last + 7) >> order) + 1) * cluster_;
+    }
+    return 0;
+  }
+
  private:
   bool is_version_2() const { return big<uint32_t>(header_, 4) == 2; }
   bool has(uint64_t feature) const { return (features_ & feature) != 0; }
@@ -128,6 +145,11 @@ class Qcow2 {
 
 Layer examine_qcow2(const File& file, Relatives& relatives) {
   return Qcow2(file).examine(relatives);
+}
+
+bool is_mostly_outside_its_qcow2(const File& file) {
+  const uint64_t end = Qcow2(file).counted_end();
+  return end != 0 && end < file.size() / 2;
 }
 
 }  // namespace millpond::image

@@ -119,14 +119,16 @@ std::optional<Kind> wrapper_of(const File& file, const std::string& format) {
   return kind;
 }
 
-Found unwrap(Found found, const std::string& format, const OnProgress& on_progress) {
+Found unwrap(Found found, const std::string& format, Manifests& manifests,
+             const OnProgress& on_progress) {
   for (int depth = 0; const auto wrapper = wrapper_of(*found.file, format); ++depth) {
     if (depth == kMostWrappers) throw found.file->damaged("it is packed over and over");
+    manifests.unwrap(found.file);
     if (wrapper->family == Kind::Family::kCompressed) {
       found.file = decompress(*found.file, *wrapper, on_progress);
     } else {
       found.members = extract(*found.file, *wrapper, on_progress);
-      verify_manifests(found.members, on_progress);
+      manifests.add_archive(found.members);
       found.file = disk_among(found.members, *found.file);
     }
   }
@@ -148,6 +150,12 @@ Kind settle_kind(const File& file, const std::string& format) {
   if (!named && kind != kVhd && is_fixed_vhd(file)) {
     throw Error(Code::kInvalid, "{} starts like {} and ends like vhd. Say which, with --format",
                 file.name(), kind.name);
+  }
+  if (!named && kind.name == "qcow2" && is_mostly_outside_its_qcow2(file)) {
+    throw Error(Code::kInvalid,
+                "{} starts like qcow2, but most of it is not, as in a raw disk whose guest wrote "
+                "a qcow2. Say which, with --format",
+                file.name());
   }
   if (named && kind == kRaw && named != kRaw) {
     throw Error(Code::kInvalid, "{} is no {} file, or is {}. {}", file.name(), named->name,
@@ -180,7 +188,8 @@ Source::Source(const std::filesystem::path& path, const std::string& format,
   FilePtr given = path == "-" ? File::from_standard_input() : File::open(absolute(path), path);
   given_name_ = given->name();
   if (!sha256.empty()) require_sha256(*given, sha256, on_unpacking);
-  auto [file, members] = unwrap({.file = std::move(given)}, format, on_unpacking);
+  Manifests manifests(on_unpacking);
+  auto [file, members] = unwrap({.file = std::move(given)}, format, manifests, on_unpacking);
   if (file->size() == 0) throw Error(Code::kInvalid, "{} is empty", file->name());
   const Kind kind = settle_kind(*file, format);
   Chain::Reach reach = consent.any_file ? Chain::Reach::kAnywhere : Chain::Reach::kOwn;
@@ -194,6 +203,9 @@ Source::Source(const std::filesystem::path& path, const std::string& format,
   nlohmann::json graph = chain.examine();
   graph_ = "json:" + graph.dump();
   files_ = chain.files();
+  for (const FilePtr& each : files_) {
+    if (each == file || !each->path().empty()) manifests.require_sound(each);
+  }
   format_ = kind.name;
   try {
     size_ = size_of(std::move(graph));
