@@ -189,13 +189,6 @@ def test_a_key_that_others_can_read_is_refused(tmp_path: Path, key: str, command
     assert f"{key} is open to other users" in site.machines["a"].refused(*words)
 
 
-def test_a_backup_of_the_metadata_spares_a_file_of_its_unfinished_name(tmp_path: Path) -> None:
-    site = Site(tmp_path)
-    site.init()
-    (tmp_path / "b.part").write_text("precious")
-    assert "b.part exists" in site.machines["a"].refused("metadata", "backup", tmp_path / "b")
-
-
 @pytest.mark.parametrize("again", ["init", "invite"])
 def test_a_corrected_address_gets_its_certificate(tmp_path: Path, again: str) -> None:
     site = Site(tmp_path)

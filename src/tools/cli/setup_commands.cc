@@ -7,6 +7,7 @@
 
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/staging.h"
 
 #include "manager/etcd/roll_call.h"
 #include "runtime/base/address.h"
@@ -239,8 +240,15 @@ void add_backups(CLI::App& app, Context& context) {
     if (file == "-")
       throw Error(Code::kInvalid, "the metadata cannot go to standard output: name a file");
     const config::Config& config = context.config();
-    if (stopped.empty()) return setup::back_up(config.etcd, file);
-    setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped), file);
+    if (std::filesystem::exists(std::filesystem::symlink_status(file))) {
+      throw Error(Code::kExists, "{} exists: choose another name", file);
+    }
+    // etcdctl syncs its own file, and puts that in the place of the one that it is given.
+    write_whole(std::filesystem::absolute(file), /*overwrite=*/false, [&](const auto& unfinished) {
+      if (stopped.empty()) return setup::back_up(config.etcd, unfinished);
+      setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped),
+                             unfinished);
+    });
   });
 
   auto& name = context.make<std::string>();

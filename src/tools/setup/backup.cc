@@ -81,7 +81,6 @@ Result<> save_from(const std::string& endpoint, const etcd::Credentials& credent
     if (error.code() == Code::kNotFound) throw;
     return std::unexpected(error);
   }
-  os::sync_parent(file);
   return {};
 }
 
@@ -95,15 +94,6 @@ Task<> keep_sound_members(Env& env, etcd::Options& etcd) {
   std::vector<std::string> sound;
   for (const auto& member : finding->majority) sound.push_back(etcd.endpoints[member.place]);
   etcd.endpoints = std::move(sound);
-}
-
-void require_new(const fs::path& file) {
-  // etcdctl writes to the second, whatever is there, and keeps its mode.
-  for (const std::string& name : {file.string(), file.string() + ".part"}) {
-    if (fs::exists(fs::symlink_status(name))) {
-      throw Error(Code::kExists, "{} exists: choose another name", name);
-    }
-  }
 }
 
 // Runs etcd as a cluster of one on the data in `folder`. It listens only on sockets in there, and
@@ -134,7 +124,7 @@ void save_alone(const fs::path& folder, const fs::path& file) {
          fmt::format("--quota-backend-bytes={}", 8 * kGiB), "--logger=zap", "--log-level=error"},
         save_once_elected);
   } catch (const Saved&) {
-    return os::sync_parent(file);
+    return;
   }
   throw Error(Code::kIo, "etcd stopped before it gave a backup");
 }
@@ -178,7 +168,6 @@ void check_etcd(const etcd::MemberOptions& member) {
 }
 
 void back_up(etcd::Options etcd, const fs::path& file) {
-  require_new(file);
   if (fs::exists(etcd.credentials.key)) {
     os::read_private_file(etcd.credentials.key);
     os::run([&](Env& env) { return keep_sound_members(env, etcd); });
@@ -201,7 +190,6 @@ void back_up(etcd::Options etcd, const fs::path& file) {
 }
 
 void back_up_stopped(const etcd::MemberOptions& member, const fs::path& file) {
-  require_new(file);
   installed_etcd();
   etcdctl({"version"});
   os::run([&](Env& env) { return require_stopped(env, member.self()); });

@@ -14,8 +14,8 @@ etcd::Version installed_etcd();
 // last. Warns if it is untested or its backups could not be restored.
 void check_etcd(const etcd::MemberOptions& member);
 
-// Asks each member in turn, and takes one without a quorum last. Throws kExists rather than replace
-// `file`.
+// Asks each member in turn, and takes one without a quorum last. Both backups replace `file`,
+// and the file with ".part" after its name.
 void back_up(etcd::Options etcd, const std::filesystem::path& file);
 // From the folder of a stopped member, which it leaves as it is. The backup has every commit that
 // reached that member's log.
