@@ -84,6 +84,9 @@ def test_a_change_whose_result_cannot_be_printed_is_no_refusal(shared_cluster: C
                           ("clone mute@s mute-one >&-", 3),
                           ("image warm mute@s >/dev/full", 3),
                           ("disk attach mute >/dev/full", 3),
+                          ("key show >/dev/full", 1),
+                          ("top --json >/dev/full", 1),
+                          ("--version >/dev/full", 1),
                           ("disk ls >/dev/full", 1)]:
         run("sh", "-c", f'"$0" {words}', cluster.program, env=cluster.env, status=status)
     assert len(cluster.json("disk", "ls", "mute-")) == 3

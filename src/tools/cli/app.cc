@@ -4,8 +4,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <cstring>
-
 #include "runtime/process/spawn.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
@@ -13,7 +11,6 @@
 namespace millpond::cli {
 namespace {
 
-constexpr int kFailed = 1;
 constexpr int kWrongUsage = 2;
 
 void define(CLI::App& app, Context& context) {
@@ -67,6 +64,15 @@ void log_to_stderr() {
   spdlog::cfg::load_env_levels();
 }
 
+void parse_and_run(CLI::App& app, std::vector<std::string> arguments) {
+  std::ranges::reverse(arguments);  // as CLI11 takes them
+  try {
+    app.parse(std::move(arguments));
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+  }
+}
+
 }  // namespace
 
 int run(std::vector<std::string> arguments) {
@@ -77,20 +83,14 @@ int run(std::vector<std::string> arguments) {
                "millpond");
   define(app, context);
   try {
-    std::ranges::reverse(arguments);  // as CLI11 takes them
-    app.parse(std::move(arguments));
-  } catch (const CLI::Success& request) {
-    return app.exit(request);
+    parse_and_run(app, std::move(arguments));
+    flush_output();
   } catch (const CLI::ParseError& error) {
     explain_usage(app, error);
     return kWrongUsage;
   } catch (const std::exception& error) {
     complain(error.what());
     return context.conclude(exit_status_for(error.what()));
-  }
-  if (std::fflush(stdout) != 0) {
-    complain(fmt::format("cannot write the result: {}", std::strerror(errno)));
-    return context.conclude(kFailed);
   }
   return context.conclude(context.exit_status);
 }

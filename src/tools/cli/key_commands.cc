@@ -2,8 +2,10 @@
 
 #include "protocol/keys/keystore.h"
 #include "protocol/keys/methods.h"
+#include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/output.h"
 #include "tools/setup/ownership.h"
 
 namespace millpond::cli {
@@ -30,7 +32,10 @@ void show_key(Context& context) {
   const tls::Key key = own_master_key(context.config());
   const bool is_in_use = check_master_key(context, key);
   fmt::print("{}\n", key.hex());
-  if (is_in_use && std::fflush(stdout) == 0) check_master_key(context, key, true);
+  flush_output();
+  // Terminals and pipes have nothing to sync.
+  if (fsync(STDOUT_FILENO) != 0 && errno != EINVAL) os::must(-1, "sync", "the recovery key");
+  if (is_in_use) check_master_key(context, key, true);
 }
 
 void restore_key(Context& context, const std::string& file) {

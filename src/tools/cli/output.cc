@@ -6,11 +6,21 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <algorithm>
+#include <cstring>
+
+#include "runtime/base/error.h"
 
 namespace millpond::cli {
 
 void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+// A failed write drops what was buffered, and the next flush then succeeds.
+void flush_output() {
+  errno = EIO;
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return;
+  throw Error(Code::kIo, "cannot write the result: {}", std::strerror(errno));
 }
 
 // Unlike fmt::print, this does not throw if standard error is what has failed.

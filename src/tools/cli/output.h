@@ -13,6 +13,8 @@ namespace millpond::cli {
 using Json = nlohmann::ordered_json;
 
 void print_json(const Json& value);
+// Throws kIo unless all that was ever printed has been written.
+void flush_output();
 // An error, on standard error.
 void complain(std::string_view message);
 

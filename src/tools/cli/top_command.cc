@@ -48,8 +48,9 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
     } else {
       fmt::print("{}{}", shown == 0 ? "" : "\n", top_text(view, SIZE_MAX));
     }
-    // Its reader has gone.
-    if (std::fflush(stdout) != 0) break;
+    if (std::fflush(stdout) == 0) continue;
+    if (errno == EPIPE) std::clearerr(stdout);  // Its reader has had enough.
+    break;
   }
 }
 
