@@ -12,10 +12,23 @@ namespace {
 
 constexpr size_t kLayersInFlight = 8;
 constexpr Duration kPatienceIfUnlisted = 2s;
+constexpr int kMostLooks = 8;
 
-// Something wrong, in words that are the same each time that it is seen, and the layers whose own
-// disks and snapshots suffer from it.
-using Findings = std::map<LayerId, std::map<std::string, std::map<LayerId, Harm>>>;
+// By the layers whose own disks and snapshots suffer.
+using Harms = std::map<LayerId, Harm>;
+
+// What one look has found wrong with a layer.
+struct Found {
+  struct Finding {
+    std::optional<pool::SegmentId> segment;  // none if it concerns the whole map
+    Harms victims;
+  };
+
+  pb::Layer layer;
+  bool was_read = true;
+  std::map<std::string, Finding> faults;  // by words that are the same each time that one is seen
+};
+using Findings = std::map<LayerId, Found>;
 
 // The floor says nothing here. It stays below a batch that is still being written, and the batch
 // before may have committed segments above it.
@@ -34,6 +47,11 @@ map::Extents within(const map::Extents& extents, const std::set<uint32_t>& slots
     }
   }
   return hit;
+}
+
+std::string words_for(pool::StoredSegment segment, const Fault& fault) {
+  return fmt::format("segment {:016x}.{}.{} of group {} {}", segment.id.layer, segment.id.term,
+                     segment.id.counter, segment.group, fault.what);
 }
 
 bool is_in_inventory(const Inventory& inventory, pool::StoredSegment segment) {
@@ -82,10 +100,8 @@ class Examination {
   Task<pool::Sectors> unpatched(LayerId reader, LayerId owner, uint64_t block);
   Task<std::map<LayerId, uint64_t>> find_victims(LayerId id, const Uses& uses, const Fault& fault);
   Task<> weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault);
-  std::map<LayerId, Harm>& report(LayerId id, std::string_view what) {
-    return findings_[id][fmt::format("layer {:016x}: {}", id, what)];
-  }
-  void report_for_all(LayerId id, std::string_view what, Harm::Kind kind);
+  Harms& report(LayerId id, const std::string& what, std::optional<pool::SegmentId> segment = {});
+  void harm_all(LayerId id, Harm::Kind kind, Harms& victims) const;
 
   Tools tools_;
   const Census& census_;
@@ -94,8 +110,14 @@ class Examination {
   Findings findings_;
 };
 
-void Examination::report_for_all(LayerId id, std::string_view what, Harm::Kind kind) {
-  std::map<LayerId, Harm>& victims = report(id, what);
+Harms& Examination::report(LayerId id, const std::string& what,
+                           std::optional<pool::SegmentId> segment) {
+  Found& found = findings_[id];
+  if (found.faults.empty()) found.layer = census_.find(id)->record;
+  return found.faults.try_emplace(what, segment).first->second.victims;
+}
+
+void Examination::harm_all(LayerId id, Harm::Kind kind, Harms& victims) const {
   for (std::vector<LayerId> due{id}; !due.empty();) {
     const Census::Layer& layer = *census_.find(due.back());
     due.pop_back();
@@ -149,16 +171,16 @@ Task<std::map<LayerId, uint64_t>> Examination::find_victims(LayerId id, const Us
 // Bad blocks that nobody reads are no fault. A segment that is wrong as a whole is one while a map
 // names it.
 Task<> Examination::weigh(LayerId id, pool::StoredSegment segment, const Uses& uses, Fault fault) {
-  const std::string what =
-      fmt::format("segment {:016x}.{}.{} of group {} {}", segment.id.layer, segment.id.term,
-                  segment.id.counter, segment.group, fault.what);
+  const std::string what = words_for(segment, fault);
   const auto is_hit = [&](uint32_t slot) { return !fault.slots || fault.slots->contains(slot); };
-  if (std::ranges::any_of(uses.page_slots, is_hit)) co_return report_for_all(id, what, fault.harm);
+  if (std::ranges::any_of(uses.page_slots, is_hit)) {
+    co_return harm_all(id, fault.harm, report(id, what, segment.id));
+  }
   const std::map<LayerId, uint64_t> readers = co_await find_victims(id, uses, fault);
   for (const auto& [reader, block] : readers) {
-    report(id, what)[reader] = {fault.harm, pool::disk_block_of(block) * kBlockBytes};
+    report(id, what, segment.id)[reader] = {fault.harm, pool::disk_block_of(block) * kBlockBytes};
   }
-  if (readers.empty() && !fault.slots) report(id, what);
+  if (readers.empty() && !fault.slots) report(id, what, segment.id);
 }
 
 Task<> Examination::examine_map(const pb::Layer& layer) {
@@ -183,7 +205,9 @@ Task<> Examination::examine_map(const pb::Layer& layer) {
       // The maps below are examined in their own right. One of them that is bad hides nothing here.
       const Result<> weighed = co_await attempt(
           with_timeout(env, kWorkTimeout, weigh(layer.id(), {id, group, 1}, uses, fault)));
-      if (!weighed) report_for_all(layer.id(), "a segment " + fault.what, fault.harm);
+      if (weighed) continue;
+      const std::string what = words_for({id, group}, fault) + ", and its readers are not known";
+      harm_all(layer.id(), fault.harm, report(layer.id(), what, id));
     }
   }
 }
@@ -191,16 +215,52 @@ Task<> Examination::examine_map(const pb::Layer& layer) {
 Task<> Examination::examine(LayerId id) {
   const Census::Layer& layer = *census_.find(id);
   if (layer.record.parent() != 0 && census_.find(layer.record.parent()) == nullptr) {
-    report_for_all(id, "its parent is gone", Harm::kLost);
+    harm_all(id, Harm::kLost, report(id, "its parent is gone"));
   }
   const Result<> examined = co_await attempt(examine_map(layer.record));
   if (examined) co_return;
   const Error& error = examined.error();
   const bool is_lost = error.code() == Code::kDamaged || error.code() == Code::kStale;
-  report_for_all(
-      id, fmt::format("its map at revision {} cannot be read: {}", layer.revision, error.what()),
-      is_lost ? Harm::kLost : Harm::kOutOfReach);
+  harm_all(id, is_lost ? Harm::kLost : Harm::kOutOfReach,
+           report(id, fmt::format("its map cannot be read: {}", error.what())));
+  findings_[id].was_read = false;
 }
+
+// What the earlier looks have found. A look can take for a fault what a cleaner has deleted since
+// its census, but no later census names that.
+class Evidence {
+ public:
+  enum Verdict : uint8_t { kReal, kUndecided, kNewer };  // than the audit
+
+  Verdict judge(const Found& found, const std::string& words) const {
+    const LayerId id = found.layer.id();
+    if (words_.contains({id, words})) return kReal;
+    if (!found.was_read && unread_maps_.contains({id, found.layer.map()})) return kReal;
+    const std::optional<pool::SegmentId> segment = found.faults.at(words).segment;
+    const bool was_sound =
+        segment && !segments_.contains(*segment) && read_.contains({id, found.layer.parent()});
+    return was_sound ? kNewer : kUndecided;
+  }
+
+  void add(const Found& found) {
+    const LayerId id = found.layer.id();
+    for (const auto& [words, finding] : found.faults) {
+      words_.emplace(id, words);
+      if (finding.segment) segments_.insert(*finding.segment);
+    }
+    if (found.was_read) {
+      read_.emplace(id, found.layer.parent());
+    } else {
+      unread_maps_.emplace(id, found.layer.map());
+    }
+  }
+
+ private:
+  std::set<std::pair<LayerId, std::string>> words_;
+  std::set<pool::SegmentId> segments_;
+  std::set<std::pair<LayerId, LayerId>> read_;  // with their parents, which a merge changes
+  std::set<std::pair<LayerId, std::string>> unread_maps_;
+};
 
 using Names = std::map<LayerId, std::vector<std::string>>;
 
@@ -223,20 +283,24 @@ Task<Names> read_names(meta::Client meta, Revision revision) {
 struct Look {
   Findings findings;
   uint64_t layers = 0;
-  Names names;  // only in a second look
+  Names names;  // not in the first look
 };
 
-// Examines the layers in use, or only those with `earlier` findings.
+// Examines the layers in use, or only the `undecided` ones and those that have absorbed them.
 Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const Suspects& suspects,
-                       Scope scope, const Findings* earlier) {
+                       Scope scope, const std::optional<LayerSet>& undecided) {
   Look look;
   // In this order, a committed segment is absent only if it has been deleted.
   const Census census = co_await take_census(tools.meta);
-  if (earlier != nullptr) look.names = co_await read_names(tools.meta, census.revision);
+  if (undecided) look.names = co_await read_names(tools.meta, census.revision);
   std::optional<Inventory> inventory;
   if (scope == Scope::kAll) inventory = co_await take_inventory(tools, directory);
   std::set<const Census::Layer*> heirs;
   for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
+  if (undecided) {
+    heirs.clear();
+    for (const LayerId id : *undecided) heirs.insert(census.heir_of(id));
+  }
 
   // With a cache of its own, every page comes from the pool.
   PagesWithinReach source(tools, inventory);
@@ -245,8 +309,8 @@ Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const S
                           inventory ? &*inventory : nullptr, suspects);
   std::vector<Task<>> tasks;
   for (const auto& [id, layer] : census.layers) {
-    if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;
-    if (scope == Scope::kAll || heirs.contains(&layer)) tasks.push_back(examination.examine(id));
+    const bool is_due = (scope == Scope::kAll && !undecided) || heirs.contains(&layer);
+    if (layer.in_use && is_due) tasks.push_back(examination.examine(id));
   }
   look.layers = tasks.size();
   co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
@@ -260,26 +324,46 @@ void keep_worst(Harm& known, const Harm& harm) {
   }
 }
 
+void add_to(MapReport& report, Names& names, LayerId id, std::string_view what,
+            const Harms& victims, Harm::Kind at_worst) {
+  report.problems.push_back(fmt::format("layer {:016x}: {}", id, what));
+  for (const auto& [layer, harm] : victims) {
+    if (harm.kind == Harm::kNone) continue;
+    for (const std::string& name : names[layer]) {
+      keep_worst(report.victims[name], {std::min(harm.kind, at_worst), harm.offset});
+    }
+  }
+}
+
 }  // namespace
 
 Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
                            const Suspects& suspects, Scope scope) {
   constexpr size_t kMaxProblems = 100;
-  // What a cleaner deleted after the first census, no map names by the second.
-  Look first = co_await examine_all(tools, directory, suspects, scope, nullptr);
-  MapReport report{.layers = first.layers};
-  if (first.findings.empty()) co_return report;
-  Look second = co_await examine_all(tools, directory, suspects, scope, &first.findings);
-  for (const auto& [id, findings] : second.findings) {
-    for (const auto& [problem, victims] : findings) {
-      if (!first.findings[id].contains(problem)) continue;
-      report.problems.push_back(problem);
-      for (const auto& [layer, harm] : victims) {
-        if (harm.kind == Harm::kNone) continue;
-        for (const std::string& name : second.names[layer]) keep_worst(report.victims[name], harm);
+  MapReport report;
+  Evidence evidence;
+  std::optional<LayerSet> undecided;
+  for (int looks = 1; !undecided || !undecided->empty(); ++looks) {
+    Look look = co_await examine_all(tools, directory, suspects, scope, undecided);
+    if (looks == 1) report.layers = look.layers;
+    undecided.emplace();
+    for (const auto& [id, found] : look.findings) {
+      for (const auto& [words, finding] : found.faults) {
+        const Evidence::Verdict verdict = evidence.judge(found, words);
+        if (verdict == Evidence::kReal) {
+          add_to(report, look.names, id, words, finding.victims, Harm::kLost);
+        } else if (verdict == Evidence::kUndecided && looks == kMostLooks) {
+          add_to(report, look.names, id, words + ", or it changed during every look",
+                 finding.victims, Harm::kOutOfReach);
+        } else if (verdict == Evidence::kUndecided) {
+          undecided->insert(id);
+        }
       }
     }
+    for (const auto& [id, found] : look.findings) evidence.add(found);
   }
+  std::ranges::sort(report.problems);
+  report.problems.erase(std::ranges::unique(report.problems).begin(), report.problems.end());
   if (const size_t count = report.problems.size(); count > kMaxProblems) {
     report.problems.resize(kMaxProblems);
     report.problems.push_back(fmt::format("and {} more faults in maps", count - kMaxProblems));
