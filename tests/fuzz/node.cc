@@ -6,6 +6,7 @@
 #include "node/pool/service.h"
 #include "protocol/log/protocol.h"
 #include "protocol/pool/reference.h"
+#include "protocol/pool/weights.h"
 #include "sim/world/memory_store.h"
 #include "sim/world/open_handshake.h"
 
@@ -218,7 +219,7 @@ class Rig {
                                   .group_version = small32()};
     const pool::Address& address = transfer.address;
     const std::string steps = pool::encode_steps(std::array{pool::Step{address, transfer.count}});
-    switch (input_.up_to(11)) {
+    switch (input_.up_to(12)) {
       case 0: {
         auto inventory = addressed<pb::InventoryRequest>();
         inventory.set_group(address.group);
@@ -248,6 +249,13 @@ class Rig {
       case 6:
       case 7:
         return {pool::kWriteByReference.id, write_by_reference(transfer)};
+      case 8: {
+        auto weigh = addressed<pb::WeighRequest>();
+        weigh.set_group(address.group);
+        *weigh.add_parts()->mutable_segment() = pool::name_of(address.segment);
+        weigh.mutable_parts(0)->mutable_slots()->assign(size_t{64} * transfer.count, '\xff');
+        return {pool::kWeigh.id, rpc::encode(weigh)};
+      }
       default:
         return {pool::kWrite.id, write(transfer)};
     }

@@ -14,10 +14,15 @@ _WORDS = SECTOR // 8
 _PERIOD = 8_388_593  # A prime, so that no two sectors of a disk start at one place in the noise.
 _NOISE = hashlib.shake_128(b"millpond").digest(_PERIOD)
 _THIN_NOISE = b"".join(_NOISE[at : at + 32].ljust(128, b"-") for at in range(0, _PERIOD, 128))
+_UNEVEN_NOISE = b"".join(_NOISE[at : at + (8 if at // 8192 % 20 else 256)].ljust(256, b"-")
+                         for at in range(0, _PERIOD, 256))
 
 
 def payload(stamp: int, first: int, last: int) -> bytearray:
-    """What the write `stamp` puts in these sectors. Two writes in three compress."""
+    """What the write `stamp` puts in these sectors. Two writes in three compress.
+
+    Half of those do so unevenly: one block in twenty not at all, and the rest very well.
+    """
     data = bytearray((last - first) * SECTOR)
     if stamp != ZERO:
         data[:] = b"".join(_noise(stamp, first, last))
@@ -32,7 +37,7 @@ def stamps_in(data: bytes) -> list[int]:
 
 def _noise(stamp: int, first: int, last: int) -> list[bytes]:
     position, left, pieces = stamp * 7919 + first * SECTOR, (last - first) * SECTOR, []
-    noise = _THIN_NOISE if stamp % 3 else _NOISE
+    noise = (_NOISE, _THIN_NOISE, _UNEVEN_NOISE)[stamp % 3]
     while left > 0:
         position %= _PERIOD
         pieces.append(noise[position : min(position + left, _PERIOD)])

@@ -1,6 +1,7 @@
 #include "node/pool/reads.h"
 
 #include "node/pool/mender.h"
+#include "node/pool/weights.h"
 #include "storage/pool/cached_reader.h"
 
 namespace millpond::poolstore {
@@ -59,6 +60,7 @@ Reads::Reads(Env& env, Store& store, Mender& mender, BootId boot, ShardReader sh
 void Reads::route(rpc::Router& router) {
   router.on(pool::kRead, std::bind_front(&Reads::read, this));
   router.on(pool::kReadSteps, std::bind_front(&Reads::read_steps, this));
+  router.on(pool::kWeigh, std::bind_front(weigh, std::cref(store_)));
 }
 
 std::shared_ptr<const Location> Reads::locate(const Name& name) const {

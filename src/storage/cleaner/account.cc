@@ -1,13 +1,24 @@
 #include "storage/cleaner/account.h"
 
 namespace millpond::cleaner {
+namespace {
+
+bool needs_weighing(const pool::StoredSegment& segment, uint32_t live) {
+  return segment.packed_size != 0 && live > 0 && live < segment.blocks;
+}
+
+}  // namespace
 
 uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time now) {
   absl::btree_map<pool::StoredSegment, Origin> stock;
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
-    if (known == stock_.end()) fresh += size_of(segment, segment.blocks);
+    if (known == stock_.end()) {
+      fresh += size_of(segment, segment.blocks);
+      // The last scan may have named it before any node did.
+      if (needs_weighing(segment, live_in(segment))) next_weighing_ = now;
+    }
     stock.emplace_hint(stock.end(), segment,
                        known == stock_.end() ? Origin{.time = now} : known->second);
   }
@@ -21,18 +32,43 @@ uint32_t Account::live_in(const pool::StoredSegment& segment) const {
   return use == scan_->tally.segments.end() ? 0 : std::min(use->second.blocks, segment.blocks);
 }
 
-std::optional<uint64_t> Account::drift(const Census::Layer& layer) const {
-  if (scan_ && scan_->revision == layer.revision) return std::nullopt;
+uint32_t Account::weight_of(const pool::StoredSegment& segment) const {
+  if (!scan_ || !is_settled(scan_->record, segment.id)) return 0;
+  const auto use = scan_->tally.segments.find(segment.id);
+  return use == scan_->tally.segments.end() ? 0 : use->second.size;
+}
+
+std::optional<uint64_t> Account::drift(const Census::Layer& layer, Time now) const {
+  if (scan_ && scan_->revision == layer.revision && !wants_weighing(now)) return std::nullopt;
   uint64_t believed = 0;
   for (const auto& [segment, origin] : stock_) {
     if (is_settled(layer.record, segment.id)) believed += live_in(segment);
   }
-  return believed - std::min(believed, layer.record.data_blocks() + page_blocks());
+  const uint64_t counted = layer.record.data_blocks() + page_blocks();
+  return believed - std::min(believed, counted);
+}
+
+// A segment's live slots only get fewer, so the same number are the same ones.
+std::vector<pool::SegmentId> Account::pass_on_sizes(Tally& tally) const {
+  std::vector<pool::SegmentId> unweighed;
+  for (const auto& [segment, origin] : stock_) {
+    const auto named = tally.segments.find(segment.id);
+    if (named == tally.segments.end() || !needs_weighing(segment, named->second.blocks)) continue;
+    Tally::Use& use = named->second;
+    if (use.size == 0 && use.blocks == live_in(segment)) use.size = weight_of(segment);
+    if (use.size == 0) unweighed.push_back(segment.id);
+  }
+  return unweighed;
 }
 
 void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
   first_scanned_ = std::min(first_scanned_, now);
   next_search_ = now + std::min<Duration>(now - first_scanned_, 1h);
+  // The gaps grow, since a node of an older release never tells.
+  const bool weighed = pass_on_sizes(tally).empty();
+  unweighed_since_ = weighed ? kNever : std::min(unweighed_since_, now);
+  next_weighing_ = weighed ? kNever : now + std::clamp<Duration>(now - unweighed_since_, 2s, 10min);
+  tally.slots.clear();
   scan_ = {layer.record, layer.revision, std::move(tally)};
 }
 
@@ -74,7 +110,11 @@ bool Account::has_many_small() const {
 
 Sample Account::believed_live() const {
   Sample sample;
-  for (const auto& [segment, origin] : stock_) sample.add(segment, live_in(segment));
+  for (const auto& [segment, origin] : stock_) {
+    const Candidate each{
+        .segment = segment, .live = live_in(segment), .weight = weight_of(segment)};
+    sample = {sample.slots + each.live, sample.size + each.live_size()};
+  }
   return sample;
 }
 
@@ -101,7 +141,8 @@ Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
   for (const auto& [segment, origin] : stock_) {
     if (is_settled(layer.record, segment.id) && now >= origin.spared_until) {
-      holding.segments.push_back({segment, live_in(segment), now - origin.time, origin.survivors});
+      holding.segments.push_back(
+          {segment, live_in(segment), now - origin.time, origin.survivors, weight_of(segment)});
     }
   }
   return holding;

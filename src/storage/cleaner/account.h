@@ -15,9 +15,13 @@ class Account {
   // Returns the size of the segments that were not there before.
   uint64_t restock(std::span<const pool::StoredSegment> segments, Time now);
 
-  // How many blocks have died since the last scan, by the layer's count. Nothing if the layer is as
-  // it was scanned.
-  std::optional<uint64_t> drift(const Census::Layer& layer) const;
+  // The most blocks that can have died since the last scan, by the layer's counts, and so about the
+  // most room that they can take. Nothing if another scan would tell nothing new.
+  std::optional<uint64_t> drift(const Census::Layer& layer, Time now) const;
+  // Gives `tally` the last scan's sizes that still hold. Returns the segments that need weighing.
+  std::vector<pool::SegmentId> pass_on_sizes(Tally& tally) const;
+  // Whether to scan because some could not be weighed.
+  bool wants_weighing(Time now) const { return now >= next_weighing_; }
   void record_scan(const Census::Layer& layer, Tally tally, Time now);
 
   // Forgets the segments that the last scan proves dead, and returns them.
@@ -59,10 +63,13 @@ class Account {
   };
 
   uint32_t live_in(const pool::StoredSegment& segment) const;
+  uint32_t weight_of(const pool::StoredSegment& segment) const;
 
   absl::btree_map<pool::StoredSegment, Origin> stock_;
   std::optional<Scan> scan_;
   Time first_scanned_ = kNever;
+  Time unweighed_since_ = kNever;
+  Time next_weighing_ = kNever;
   Time next_search_ = Time::min();
 };
 

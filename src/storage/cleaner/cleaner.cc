@@ -43,11 +43,12 @@ struct Cleaner::State {
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
         stock(network, cluster, tools),
+        scales(network, cluster),
         taker(meta),
         images(env, cluster, options.images),
         executor(tools, network, std::bind_front(&ImageLayout::is_of_image, &images)),
         reshaper(tools, executor, options.is_mine),
-        collector(tools, executor, cluster, options.is_mine, images) {}
+        collector(tools, executor, scales, cluster, options.is_mine, images) {}
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {
@@ -111,6 +112,7 @@ struct Cleaner::State {
   map::PageCache pages;
   Tools tools;
   Stock stock;
+  Scales scales;
   CensusTaker taker;
   ImageLayout images;
   Executor executor;

@@ -21,8 +21,9 @@ constexpr double kTrickleShareOfLive = 1e-5;
 // have heard of the room. With less, guests wait for room while the cleaner sees no need for more.
 constexpr double kReactionSeconds = 2.5;
 
-// A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
-// block that they find dead. The share is smaller when the result is needed.
+// A layer is scanned again once this share of its stored bytes may have died, so scans cost a
+// bounded amount for each block that they find dead. The share is smaller when the result is
+// needed.
 constexpr uint64_t kScanDivisorAtLeisure = 8;
 constexpr uint64_t kScanDivisorWhenShort = 64;
 constexpr size_t kScansInFlight = 16;
@@ -75,7 +76,7 @@ std::vector<Candidate> crowding_segments(const Holding& holding) {
   std::map<LayerId, uint64_t> live;
   for (const Candidate& candidate : holding.segments) {
     if (candidate.segment.id.layer != holding.layer)
-      live[candidate.segment.id.layer] += candidate.live;
+      live[candidate.segment.id.layer] += candidate.live_size();
   }
   if (live.size() <= kMaxAbsorbed) return {};
   std::vector<std::pair<LayerId, uint64_t>> largest(live.begin(), live.end());
@@ -211,15 +212,20 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
   images_.count(layer->record, shelves, mine);
   uint64_t fresh = 0;
   uint64_t live = layer->record.data_blocks();
+  uint64_t least_live = UINT64_MAX;
   if (mine) {
+    const Time now = tools_.meta.env.now();
     Account& account = accounts_[id];
     if (std::exchange(account.editions, editions) != editions) {
-      fresh = account.restock(segments_on(shelves), tools_.meta.env.now());
+      fresh = account.restock(segments_on(shelves), now);
     }
     live += account.page_blocks();
     sample = account.believed_live();
     if (account.has_unconverted()) unconverted_.insert(id);
-    if (const std::optional<uint64_t> drift = account.drift(*layer)) drifts_[id] = *drift;
+    if (const std::optional<uint64_t> drift = account.drift(*layer, now)) {
+      drifts_[id] = *drift;
+      least_live = sample.size - std::min(sample.size, *drift);
+    }
     reviewed_.insert(id);
     untidy_.insert(id);
     if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
@@ -229,7 +235,11 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
   }
   live = sample.size_of(live);
   const uint64_t garbage = stored - std::min(stored, live);
-  set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
+  set_share(id, {.live = live,
+                 .garbage = garbage,
+                 .own_live = mine ? live : 0,
+                 .own_garbage = mine ? garbage : 0,
+                 .doubt = live - std::min(live, least_live)});
   return fresh;
 }
 
@@ -237,6 +247,8 @@ void Collector::set_share(LayerId id, Share share) {
   const Share old = std::exchange(shares_[id], share);
   total_.live += share.live - old.live;
   total_.garbage += share.garbage - old.garbage;
+  total_.own_live += share.own_live - old.own_live;
+  total_.doubt += share.doubt - old.doubt;
   total_.own_garbage += share.own_garbage - old.own_garbage;
   if (share.live + share.garbage == 0) shares_.erase(id);
 }
@@ -256,14 +268,18 @@ void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
 
 Task<> Collector::scan_layers(Round& round) {
   Env& env = tools_.meta.env;
-  const uint64_t divisor =
-      set_goal(round.space).blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
+  const Goal at_worst =
+      set_own_goal(round.space, total_.own_live - total_.doubt, total_.own_garbage + total_.doubt);
+  const bool is_short = set_goal(round.space).blocks > 0 || at_worst.blocks > 0;
+  const uint64_t divisor = is_short ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
   std::vector<std::pair<uint64_t, const Census::Layer*>> due;
   for (const auto& [id, drift] : drifts_) {
     const Census::Layer& layer = *round.census.find(id);
     if (tools_.pages.tired(8)) co_await tools_.pages.rest();
-    const bool wanted = round.space.idle || round.space.overdrawn ||
-                        drift > layer.record.data_blocks() / divisor ||
+    const auto share = shares_.find(id);
+    const uint64_t live = share == shares_.end() ? 0 : share->second.live;
+    const bool wanted = round.space.idle || round.space.overdrawn || drift > live / divisor ||
+                        accounts_.at(id).wants_weighing(env.now()) ||
                         std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
                         (converts_ && accounts_.at(id).wants_search(layer, env.now()));
     if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
@@ -301,8 +317,7 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
     co_return;
   }
   const Time began = env.now();
-  Result<Tally> tally = co_await attempt(with_timeout(
-      env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
+  Result<Tally> tally = co_await attempt(with_timeout(env, kWorkTimeout, read_and_weigh(layer)));
   if (tally) {
     const LayerId id = layer.record.id();
     accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
@@ -312,15 +327,18 @@ Task<> Collector::scan(Round& round, const Census::Layer& layer) {
   }
 }
 
+Task<Tally> Collector::read_and_weigh(const Census::Layer& layer) {
+  Tally tally = co_await tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record));
+  co_await scales_.weigh(tally, accounts_.at(layer.record.id()).pass_on_sizes(tally));
+  co_return tally;
+}
+
 Task<> Collector::clean_layers(Round& round) {
   Env& env = tools_.meta.env;
-  Goal goal = set_goal(round.space);
+  const Goal goal = set_own_goal(round.space, total_.own_live, round.own_garbage);
   urgency_ = goal.urgency;
-  // Each manager frees its part.
   const double share =
       static_cast<double>(round.own_garbage + 1) / static_cast<double>(round.space.garbage + 1);
-  goal.blocks = static_cast<uint64_t>(
-      share * static_cast<double>(std::min(goal.blocks, 2 * round.space.garbage)));
 
   const Time began = env.now();
   std::vector<Holding> work = co_await choose_work(

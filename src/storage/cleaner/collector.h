@@ -6,6 +6,7 @@
 #include "storage/cleaner/gaps.h"
 #include "storage/cleaner/image_layout.h"
 #include "storage/cleaner/leeway.h"
+#include "storage/cleaner/scales.h"
 #include "storage/cleaner/stock.h"
 #include "storage/cleaner/surplus.h"
 
@@ -16,10 +17,11 @@ std::optional<uint64_t> guest_room(const pb::ClusterView& view);
 
 class Collector {
  public:
-  Collector(Tools tools, Executor& executor, const cluster::Directory& directory,
+  Collector(Tools tools, Executor& executor, Scales& scales, const cluster::Directory& directory,
             std::function<bool(LayerId)> is_mine, ImageLayout& images)
       : tools_(tools),
         executor_(executor),
+        scales_(scales),
         directory_(directory),
         is_mine_(std::move(is_mine)),
         images_(images) {}
@@ -46,7 +48,9 @@ class Collector {
   struct Share {
     uint64_t live = 0;
     uint64_t garbage = 0;
+    uint64_t own_live = 0;
     uint64_t own_garbage = 0;
+    uint64_t doubt = 0;  // how much of `own_live` a scan may prove to be garbage
   };
 
   Task<std::vector<pool::StoredSegment>> restock(const Stock& stock, Round& round);
@@ -56,6 +60,7 @@ class Collector {
   void watch_inflow(uint64_t fresh_blocks, Round& round);
   Task<> scan_layers(Round& round);
   Task<> scan(Round& round, const Census::Layer& layer);
+  Task<Tally> read_and_weigh(const Census::Layer& layer);
   Task<> clean_layers(Round& round);
   Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
   bool may_order(const Census::Layer& layer) const;
@@ -69,6 +74,7 @@ class Collector {
 
   Tools tools_;
   Executor& executor_;
+  Scales& scales_;
   const cluster::Directory& directory_;
   std::function<bool(LayerId)> is_mine_;
   ImageLayout& images_;

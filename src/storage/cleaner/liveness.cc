@@ -72,17 +72,26 @@ Task<> walk(map::PageCache& pages, const pb::Layer& layer, Visit visit) {
 }  // namespace
 
 Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
-  absl::flat_hash_map<std::tuple<LayerId, uint32_t, uint32_t>, Tally::Use> uses;
+  struct Found {
+    Tally::Use use;
+    pool::SlotSet slots;
+  };
+  absl::flat_hash_map<std::tuple<LayerId, uint32_t, uint32_t>, Found> uses;
   Tally tally;
   co_await walk(pages, layer, [&](const pool::Address& address, map::BlockRange blocks) {
     const auto& [owner, term, counter] = address.segment;
-    Tally::Use& use = uses[{owner, term, counter}];
-    use = {address.group, use.blocks + std::max(static_cast<uint32_t>(blocks.count), 1U),
-           use.has_data || blocks.count > 0};
+    const uint32_t count = std::max(static_cast<uint32_t>(blocks.count), 1U);
+    auto& [use, slots] = uses[{owner, term, counter}];
+    use = {address.group, use.blocks + count, use.has_data || blocks.count > 0};
+    for (uint32_t i = 0; i < count; ++i) slots.insert(address.slot + i);
+    tally.data_blocks += blocks.count;
     if (blocks.count == 0) ++tally.page_blocks;
   });
-  for (const auto& [id, use] : uses)
-    tally.segments[std::make_from_tuple<pool::SegmentId>(id)] = use;
+  for (const auto& [name, found] : uses) {
+    const auto id = std::make_from_tuple<pool::SegmentId>(name);
+    tally.segments[id] = found.use;
+    tally.slots[id] = found.slots;
+  }
   co_return tally;
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "protocol/pool/weights.h"
 #include "storage/cleaner/census.h"
 
 namespace millpond::cleaner {
@@ -13,9 +14,12 @@ struct Tally {
     GroupId group = 0;
     uint32_t blocks = 0;  // of data and of pages
     bool has_data = false;
+    uint32_t size = 0;  // in blocks of a device, if they have been weighed
   };
 
   absl::btree_map<pool::SegmentId, Use> segments;
+  absl::btree_map<pool::SegmentId, pool::SlotSet> slots;
+  uint64_t data_blocks = 0;
   uint64_t page_blocks = 0;
 };
 

@@ -23,6 +23,9 @@ constexpr double kNearlyAsGood = 0.64;
 constexpr Duration kMergeAgeWhenBusy = 10min;
 constexpr ptrdiff_t kMergeCountWhenIdle = 8;
 
+// So that a roomy pool does not look full.
+uint64_t most_garbage_for(uint64_t live) { return live / 2; }
+
 // The least rank among the best candidates that together free `goal.blocks`.
 double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Ranking& ranking) {
   std::vector<std::pair<double, uint64_t>> ranked;
@@ -45,11 +48,10 @@ double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Rank
 }  // namespace
 
 Goal set_goal(const Space& space) {
-  // Garbage that waits grows, and so gets cheaper to collect: it may take most of the spare space,
-  // but no more than half of what is live, so that a roomy pool does not look full.
+  // Garbage that waits grows, and so gets cheaper to collect: it may take most of the spare space.
   const uint64_t spare = space.room + space.garbage;
   const uint64_t headroom = std::clamp(space.inflow, spare / 16, spare / 2);
-  const uint64_t allowed = std::min(spare - headroom, space.live / 2);
+  const uint64_t allowed = std::min(spare - headroom, most_garbage_for(space.live));
 
   Goal goal{.blocks = space.garbage - std::min(space.garbage, allowed),
             .most_use = kMostUseWhenBusy,
@@ -63,6 +65,15 @@ Goal set_goal(const Space& space) {
     goal.blocks = UINT64_MAX;
     goal.most_use = kMostUseWhenIdle;
   }
+  return goal;
+}
+
+Goal set_own_goal(const Space& space, uint64_t live, uint64_t garbage) {
+  Goal goal = set_goal(space);
+  const auto part = static_cast<uint64_t>(__uint128_t{std::min(goal.blocks, 2 * space.garbage)} *
+                                          (garbage + 1) / (space.garbage + 1));
+  // It has weighed only its own layers, and may take the others' garbage for live data.
+  goal.blocks = std::max(part, garbage - std::min(garbage, most_garbage_for(live)));
   return goal;
 }
 

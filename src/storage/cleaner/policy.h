@@ -18,7 +18,8 @@ inline uint64_t footprint(const pool::StoredSegment& segment) {
   return segment.packed_size != 0 ? segment.packed_size
                                   : segment.blocks + (segment.blocks > 1 ? 1 : 0);
 }
-// About how many of those belong to `slots` of its slots. Maps do not know the size of each.
+// About how many of those belong to `slots` of its slots. It is exact for all of them,
+// and for plain ones.
 inline uint64_t size_of(const pool::StoredSegment& segment, uint64_t slots) {
   return segment.packed_size != 0 ? ceil_div(slots * segment.packed_size, segment.blocks) : slots;
 }
@@ -28,14 +29,9 @@ struct Sample {
   uint64_t slots = 0;
   uint64_t size = 0;
 
-  void add(const pool::StoredSegment& segment, uint64_t count) {
-    slots += count;
-    size += cleaner::size_of(segment, count);
-  }
-  // About the size of `count` of them. Any more count as plain.
+  // About the size of `count` of them.
   uint64_t size_of(uint64_t count) const {
-    return count >= slots ? size + count - slots
-                          : static_cast<uint64_t>(__uint128_t{count} * size / slots);
+    return count >= slots ? size : static_cast<uint64_t>(__uint128_t{count} * size / slots);
   }
 };
 
@@ -44,11 +40,13 @@ struct Candidate {
   uint32_t live = 0;  // slots, or fewer
   Duration age{};
   bool survivors = false;  // the cleaner wrote it
+  uint32_t weight = 0;     // the size of the live slots, if a node has told it
 
   // The room that they are likely to take, and about the most that they can.
-  uint64_t live_size() const { return size_of(segment, live); }
+  uint64_t live_size() const { return weight == 0 ? size_of(segment, live) : most_size(); }
   uint64_t most_size() const {
-    return std::min(std::max<uint64_t>(live, live_size()), footprint(segment));
+    return std::min(weight == 0 ? std::max<uint64_t>(live, size_of(segment, live)) : weight,
+                    footprint(segment));
   }
   uint64_t gain() const { return footprint(segment) - live_size(); }
   double use() const {
@@ -74,6 +72,8 @@ struct Goal {
 };
 
 Goal set_goal(const Space& space);
+// One manager's part of that goal, if its own layers have this much live data and garbage.
+Goal set_own_goal(const Space& space, uint64_t live, uint64_t garbage);
 
 // Higher is better to clean.
 using Ranking = std::function<double(const Candidate&)>;

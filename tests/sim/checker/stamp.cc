@@ -18,8 +18,9 @@ Sector contents(Stamp stamp, uint64_t number) {
   if (stamp == kZeros) return sector;
   const uint64_t base = (number + 1) * 0x9e3779b97f4a7c15 ^ stamp * 0xc2b2ae3d27d4eb4f;
   // No word but the first has its top bit set, so none can pass for the mark.
-  // Every third write compresses well.
-  const uint64_t step = stamp % 3 == 0 ? 0 : 0x2545f4914f6cdd1d;
+  // Every third write compresses well, but half of those have one block in eight that does not.
+  const bool is_odd_one = stamp % 2 == 0 && (number * kSectorBytes / kBlockBytes) % 8 == 7;
+  const uint64_t step = stamp % 3 == 0 && !is_odd_one ? 0 : 0x2545f4914f6cdd1d;
   for (size_t i = 1; i < sector.size(); ++i) sector[i] = (base + i * step) >> 1;
   sector[0] = kMark | stamp;
   return sector;

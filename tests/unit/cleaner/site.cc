@@ -10,11 +10,10 @@
 namespace millpond::cleaner {
 namespace {
 
-Bytes data_of(uint64_t seed) {
+Bytes data_of(uint64_t seed, size_t noise) {
   Bytes data = Bytes::allocate(kBlockBytes);
   std::memset(data.mutable_data(), 0, kBlockBytes);
-  // It packs to about a quarter.
-  for (size_t at = 0; at < kKiB; at += sizeof seed, seed = mix(seed, at)) {
+  for (size_t at = 0; at < noise; at += sizeof seed, seed = mix(seed, at)) {
     std::memcpy(data.mutable_data() + at, &seed, sizeof seed);
   }
   return data;
@@ -26,12 +25,12 @@ Task<> copy_views(Env& env, const cluster::Directory& from, cluster::Directory& 
 
 }  // namespace
 
-Task<> Site::run_cleaner(Env& env) {
+Task<> Site::run_cleaner(Env& env, std::function<bool(LayerId)> is_mine) {
   rpc::Network own_network(env, handshake);
   cluster::Directory own_directory;
   own_directory.update(directory.view());
   Cleaner cleaner(own_network, own_directory, {env, store},
-                  {.is_mine = [](LayerId) { return true; },
+                  {.is_mine = std::move(is_mine),
                    .page_cache_bytes = 64 * kKiB,
                    .has_data_to_convert = [this] { return converts; }});
   TaskGroup tasks(env);
@@ -71,7 +70,8 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
   for (auto entry = data.begin(); entry != data.end();) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
-      blocks.push_back({entry->first, data_of(entry->second), checksum(data_of(entry->second))});
+      const Bytes plain = data_of(entry->second, noise_in(entry->first));
+      blocks.push_back({entry->first, plain, checksum(plain)});
       if (!packs_with) continue;
       blocks.back() = pool::pack(blocks.back(), *packs_with);
       keys::add_to(layer, packs_with->name);

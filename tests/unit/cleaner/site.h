@@ -28,9 +28,11 @@ class Site : public pool::Rig {
     return world.run(host, std::move(task));
   }
 
-  sim::Process& start_cleaner(const std::string& name = "cleaner") {
+  sim::Process& start_cleaner(
+      const std::string& name = "cleaner",
+      std::function<bool(LayerId)> is_mine = [](LayerId) { return true; }) {
     sim::Process& process = world.process(name);
-    process.spawn(run_cleaner(process.env()));
+    process.spawn(run_cleaner(process.env(), std::move(is_mine)));
     return process;
   }
 
@@ -81,10 +83,12 @@ class Site : public pool::Rig {
   Cleaner adviser{network, directory, meta, {.is_mine = [](LayerId) { return false; }}};
   std::map<std::string, Reader> readers;
   std::optional<packing::Key> packs_with;
+  // How many bytes of a block do not compress.
+  std::function<size_t(uint64_t block)> noise_in = [](uint64_t) { return kKiB; };
   bool converts = false;
 
  private:
-  Task<> run_cleaner(Env& env);
+  Task<> run_cleaner(Env& env, std::function<bool(LayerId)> is_mine);
   Task<bool> try_write(LayerId id, Contents data, map::Extents zeros);
 };
 

@@ -1,0 +1,109 @@
+// The bounds on garbage, where the blocks that die are far larger than those that live.
+#include "site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::cleaner {
+namespace {
+
+constexpr uint64_t kHotBlocks = 32;
+
+class UnevenBlocks : public testing::Test {
+ protected:
+  UnevenBlocks() {
+    const packing::KeyName name{.owner = 1};
+    site.packs_with = *site.run(site.client.keys().get({name})).find(name);
+  }
+
+  void make_large(std::function<bool(uint64_t block)> is_large) {
+    site.noise_in = [is_large = std::move(is_large)](uint64_t block) {
+      return is_large(block) ? kBlockBytes : sizeof(uint64_t);
+    };
+  }
+  uint64_t stored_bytes() {
+    uint64_t bytes = 0;
+    for (const pool::StoredSegment& segment : site.segments()) bytes += segment.bytes();
+    return bytes;
+  }
+  // Rewrites the first blocks of every disk, too often for the pool to be idle.
+  uint64_t peak_while_rewriting() {
+    uint64_t peak = 0;
+    for (int i = 0; i < 40; ++i, site.world.run_for(1s)) {
+      for (const auto& [name, disk] : site.readers) site.write(name, blocks_between(0, kHotBlocks));
+      peak = std::max(peak, stored_bytes());
+    }
+    return peak;
+  }
+
+  Site site;
+};
+
+TEST_F(UnevenBlocks, TrimsOfTheFewLargeOnesFreeTheirBytes) {
+  make_large([](uint64_t block) { return block % 40 == 0; });
+  site.create("a");
+  site.write("a", blocks_between(0, 4096));
+  const uint64_t before = stored_bytes();
+  site.write("a", blocks_between(0, 4096, 40), true);
+  site.start_cleaner();
+  site.world.run_for(20s);
+  EXPECT_LT(stored_bytes(), before - 4096 / 40 * kBlockBytes * 9 / 10);
+  site.expect_contents();
+}
+
+TEST_F(UnevenBlocks, ThatCouldNotBeWeighedAreWeighedLater) {
+  make_large([](uint64_t block) { return block < 16; });
+  site.create("a");
+  site.write("a", blocks_between(0, 256));
+  // So small a map lies in the layer's record, and can be read without the pool.
+  site.write("a", blocks_between(0, 16), true);
+  const uint64_t before = stored_bytes();
+  const ProbeCount failures("cleaner.not_weighed");
+  for (const Site::Node& node : site.nodes) node.drive().read_error_rate = 1;
+  site.start_cleaner();
+  site.wait_until([&] { return failures() > 0; });
+  for (const Site::Node& node : site.nodes) node.drive().read_error_rate = 0;
+  site.world.run_for(20s);
+  EXPECT_LT(stored_bytes(), before / 2);
+}
+
+TEST_F(UnevenBlocks, TrimsOfManySmallOnesMoveNothing) {
+  make_large([](uint64_t block) { return block % 2 == 0; });
+  site.create("a");
+  site.write("a", blocks_between(0, 1024));
+  site.write("a", blocks_between(1, 1024, 2), true);
+  const std::vector<pool::StoredSegment> written = site.segments();
+  site.start_cleaner();
+  site.world.run_for(20s);
+  EXPECT_EQ(site.segments(), written);
+}
+
+TEST_F(UnevenBlocks, LeaveABusyPoolGarbageOfHalfItsLiveBytes) {
+  make_large([](uint64_t block) { return block < kHotBlocks; });
+  site.create("a");
+  site.write("a", blocks_between(0, 20'000));
+  const uint64_t live = stored_bytes();
+  site.start_cleaner();
+  EXPECT_LT(peak_while_rewriting(), live * 3 / 2);
+}
+
+// Each manager takes the others' dead blocks to be of average size.
+TEST_F(UnevenBlocks, AreCleanedByEachOfSeveralManagers) {
+  make_large([](uint64_t block) { return block % 32 == 0; });
+  site.create("busy");
+  uint64_t dead = 0;
+  for (const char* name : {"a", "b", "c"}) {
+    site.create(name);
+    site.write(name, blocks_between(0, 4096));
+    site.write(name, blocks_between(0, 4096, 32), true);
+    dead += 4096 / 32 * kBlockBytes;
+  }
+  const uint64_t live = stored_bytes() - dead;
+  for (const char* name : {"a", "b", "c"}) {
+    const LayerSet mine{site.readers.at(name).layer, site.readers.at("busy").layer};
+    site.start_cleaner(name, [mine](LayerId layer) { return mine.contains(layer); });
+  }
+  site.world.run_for(6s);  // A pool is not yet idle then.
+  EXPECT_LT(stored_bytes(), live * 3 / 2);
+}
+
+}  // namespace
+}  // namespace millpond::cleaner
