@@ -49,7 +49,13 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   const uint64_t history = ledger_.history();
   pb::Sight sight;
   sight.set_leap(leap());
+  const Revision floor = highest_;
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
+  // Commits can bring an old store up to the revision that it had, before any read sees it.
+  if (reply && reply->revision() - (reply->makers() != 0 ? 1 : 0) < floor) {
+    suspect("it has used a revision twice", sight.leap());
+    throw Error(Code::kUnavailable, "the metadata has gone back in time");
+  }
   if (reply && reply->applied() && refutes) distrust();
   if (reply) {
     highest_ = std::max(highest_, reply->revision());

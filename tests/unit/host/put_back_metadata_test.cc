@@ -1,6 +1,7 @@
 // The metadata comes back old with no restore, as when etcd's volume is rolled back.
 #include <gmock/gmock.h>
 
+#include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/outcome.h"
 #include "unit/host/site.h"
@@ -69,6 +70,22 @@ TEST_P(PutBackMetadata, IsNoticedThoughOneNodeWasFrozenAndAnotherStaysDown) {
   first->process.resume();
   restart_all_with(std::move(old));
   second->process.kill();
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, IsNoticedThoughTheNextCommitMakesUpItsRevision) {
+  copy_when_detached();
+  const auto commit = [&](uint64_t ticket) {
+    pb::CommitRequest request;
+    request.add_puts()->set_key((meta::tickets() / ticket).text);
+    request.mutable_puts(0)->set_value(meta::encode_value(1, pb::Ticket()));
+    rpc::Caller& peer = stage.network.peer(cluster.manager_addresses()[0]);
+    std::ignore = world.run(stage.process, attempt(peer.call(cluster::kCommit, request, 5s)));
+  };
+  Copy old = cluster.store().save();
+  commit(1);
+  cluster.store().put_back(std::move(old));
+  commit(2);
   expect_alarm();
 }
 
