@@ -48,6 +48,7 @@ class Attachments:
         self._commands = [command for command in history.commands if command.words[0] == "disk"
                           and [word.partition("@")[0] for word in command.words[2:3]]
                           == [lives[0].disk]]
+        self._restores = [fault for fault in history.faults if fault.kind == "restore"]
         self._prints: dict[str, list[Command]] = defaultdict(list)
         self._hosts: dict[str, str] = {}
         for command, export, host, token in _printed(self._commands):
@@ -107,6 +108,7 @@ class Attachments:
                               and command.end < tried)
                 if _ends_all(command) and not spared or called_off:
                     yield command.end, command
+        yield from ((each.end, each) for each in self._restores if each.start > made.end)
         for link in own:
             if UNATTACHED in link.error and link.start > made.end:
                 yield link.end, link
@@ -151,6 +153,8 @@ class Attachments:
         commands = [command for command in self._commands if command.outcome != REFUSED
                     and command.start < by and last.start < latest_effect(command)]
         if any(map(_ends_all, commands)) or any(link.left and link.kind == VM for link in since):
+            return True
+        if any(last.start < restore.end and restore.start < by for restore in self._restores):
             return True
         others = [link for link in self._links if link.token != last.token and not link.refused
                   and link.start < by and last.start < link.end]

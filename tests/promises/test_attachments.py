@@ -203,6 +203,15 @@ def test_attachment_is_lost_in_a_restart(planted: bool, kind: str) -> None:
 
 
 @both
+def test_name_opens_after_a_restore(planted: bool) -> None:
+    story = Attached()
+    story.close(story.vm, dropped=True)
+    story.events.append(Fault("restore", ["etcd0"], story.now(), story.now()))
+    story.come(FIRST, refusal="" if planted else UNATTACHED)
+    story.expect(Promise.BARRED, planted)
+
+
+@both
 def test_attach_elsewhere_ends_it_only_if_its_host_is_silent(planted: bool) -> None:
     story = Attached(RELAYED)
     story.close(story.vm)

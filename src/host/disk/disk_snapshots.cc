@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -47,7 +48,8 @@ Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::E
     cut.set_layer(top.record.id());
     cut.set_through(appender_->acknowledged());
     transaction.expect(meta::layers() / top.record.id(), top.revision);
-    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent);
+    const uint64_t id = cluster::new_snapshot_id(context_.env, context_.directory.view().level());
+    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, id, intent);
     if (temporary) meta::mark_temporary(transaction, intent, disk, name);
   };
   const std::optional<Revision> revision =

@@ -1,13 +1,14 @@
 #include "host/disk/snapshot_reader.h"
 
 #include "host/disk/fresh_view.h"
+#include "protocol/meta/catalog.h"
 
 namespace millpond::disk {
 
 Task<meta::Reader> SnapshotReader::named() const {
   meta::Reader reader(context_.meta);
   const auto found = co_await reader.get(meta::snapshots(snapshot_.disk()) / snapshot_.name());
-  if (!found || found->record.layer() != snapshot_.layer()) {
+  if (!found || meta::id_of(found->record) != meta::id_of(snapshot_)) {
     throw Error(Code::kNotFound, "snapshot {} has been removed", snapshot_.name());
   }
   co_return reader;

@@ -257,7 +257,7 @@ Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& reco
     disk.clear_loss();
     if (!recovered.is_doubtful) return;
     disk.set_doubtful_term(disk.term());
-    meta::note_went_back(disk);
+    meta::note_doubt(disk);
   };
   co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
   if (!recovered.is_doubtful) co_return;

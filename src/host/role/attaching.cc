@@ -145,12 +145,12 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   if (!path.snapshot.empty()) {
     const pb::Disk disk = co_await read_disk(context_.meta, path.disk);
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    const LayerId layer =
-        (co_await meta::find_snapshot(reader, disk, path.snapshot)).record.layer();
+    const uint64_t id =
+        meta::id_of((co_await meta::find_snapshot(reader, disk, path.snapshot)).record);
     check_in_time(order, pid);
-    co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), layer);
+    co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), id);
     pb::VmAttached attached;
-    attached.set_snapshot_layer(layer);
+    attached.set_snapshot_id(id);
     co_return attached;
   }
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);

@@ -30,12 +30,12 @@ Task<T> from_metadata(Env& env, Duration patience, Task<T> lookup) {
   co_return unwrap(std::move(found));
 }
 
-void check_same_snapshot(const meta::Path& path, const pb::Snapshot& snapshot, LayerId meant) {
-  if (snapshot.layer() == meant) return;
-  throw Error(Code::kDenied,
-              "{0}@{1} is now another snapshot than the one that this client was given. To read "
-              "it, start afresh with what `millpond disk attach {0}@{1}` prints",
-              path.disk, path.snapshot);
+// It tells nothing of what has the name now.
+Error not_that_snapshot(const meta::Path& path) {
+  return {Code::kDenied,
+          "{0}@{1} is gone, or is now another snapshot than this client was given. Start "
+          "afresh, with what `millpond disk attach {0}@{1}` prints",
+          path.disk, path.snapshot};
 }
 
 bool is_qemu(const Peer& peer) {
@@ -129,13 +129,32 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
                                                         Peer peer) {
   if (!name.contains('@')) co_return nullptr;
   const Caller caller = identify(name, std::move(peer));
-  const meta::ExportName sibling{.path = meta::parse_sibling(caller.name.path, base)};
   const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
-  auto diff =
-      std::make_unique<disk::SnapshotDiff>(context_, snapshot, co_await find_snapshot(sibling));
-  diff->export_id = snapshot.layer();
+  Result<pb::Snapshot> found = co_await attempt(find_base(caller, snapshot, std::move(base)));
+  if (!found && found.error().code() == Code::kDenied) co_return nullptr;
+  auto diff = std::make_unique<disk::SnapshotDiff>(context_, snapshot, unwrap(std::move(found)));
+  diff->export_id = meta::id_of(snapshot);
   co_await diff->open();
   co_return diff;
+}
+
+Task<pb::Snapshot> Exports::find_base(Caller caller, pb::Snapshot snapshot, std::string text) {
+  if (!text.contains('@')) {
+    // The disk's name in a printed name may be another disk's by now.
+    meta::check_name(text);
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    auto sibling = co_await from_metadata(context_.env, kLongPatience,
+                                          reader.get(meta::snapshots(snapshot.disk()) / text));
+    if (!sibling) throw caller.refusal();
+    co_return std::move(sibling->record);
+  }
+  const meta::ExportName name = meta::parse_export_name(text);
+  pb::Snapshot base = co_await find_snapshot_though_renamed(name);
+  if (name.token != 0 || base.disk() == snapshot.disk() || caller.may_come_by_name) co_return base;
+  disk::SnapshotReader own(context_, std::move(snapshot));
+  co_await own.open();
+  if (own.view()->below.from(base.layer()) == map::Chain()) throw caller.refusal();
+  co_return base;
 }
 
 Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
@@ -165,12 +184,11 @@ Task<Exports::Found> Exports::find_disk_for(const Caller& caller) {
 
 Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
   const meta::Path& path = name.path;
-  const LayerId layer = name.token;
   const Found disk = co_await find_disk(path.disk);
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto found = co_await from_metadata(context_.env, kLongPatience,
                                       meta::find_snapshot(reader, disk.record, path.snapshot));
-  if (layer != 0) check_same_snapshot(path, found.record, layer);
+  if (name.token != 0 && name.token != meta::id_of(found.record)) throw not_that_snapshot(path);
   co_return std::move(found.record);
 }
 
@@ -179,9 +197,12 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
   Result<pb::Snapshot> found = co_await attempt(find_snapshot(name));
   const Code code = found ? Code{} : found.error().code();
   if (name.token != 0 && (code == Code::kNotFound || code == Code::kDenied)) {
+    found = std::unexpected(not_that_snapshot(name.path));
     meta::Reader reader(context_.meta);
     const auto keep = [&](const pb::Snapshot& snapshot) {
-      if (snapshot.layer() == name.token && snapshot.name() == name.path.snapshot) found = snapshot;
+      if (meta::id_of(snapshot) == name.token && snapshot.name() == name.path.snapshot) {
+        found = snapshot;
+      }
     };
     co_await from_metadata(context_.env, kLongPatience,
                            reader.scan<pb::Snapshot>(meta::all_snapshots(), keep));
@@ -200,7 +221,7 @@ Task<pb::Snapshot> Exports::find_snapshot_for(Caller caller, bool opens) {
   pb::Snapshot snapshot = co_await find_snapshot_though_renamed(name);
   if (name.token == 0 && opens && is_qemu(caller.peer)) {
     co_await from_metadata(env, kLongPatience,
-                           pin_for_caller(context_.meta, caller, snapshot.layer()));
+                           pin_for_caller(context_.meta, caller, meta::id_of(snapshot)));
   }
   co_return snapshot;
 }

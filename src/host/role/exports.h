@@ -21,7 +21,8 @@ class Exports : public nbd::Exports {
   Task<Names> list() override;
   Task<nbd::ExportInfo> describe(std::string name, Peer peer) override;
   Task<std::unique_ptr<nbd::Opened>> open(std::string name, Peer peer) override;
-  // A snapshot can be compared with any other: SNAPSHOT of the same disk, or DISK@SNAPSHOT.
+  // A snapshot can be compared with SNAPSHOT of the same disk, with DISK@SNAPSHOT if it descends
+  // from that, and with any other by a name that would open it.
   Task<std::vector<std::string>> list_bitmaps(std::string name, Peer peer) override;
   Task<std::unique_ptr<nbd::Bitmap>> open_bitmap(std::string name, std::string base,
                                                  Peer peer) override;
@@ -43,6 +44,7 @@ class Exports : public nbd::Exports {
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
   Task<pb::Snapshot> find_snapshot_though_renamed(meta::ExportName name);
   Task<pb::Snapshot> find_snapshot_for(Caller caller, bool opens);
+  Task<pb::Snapshot> find_base(Caller caller, pb::Snapshot snapshot, std::string text);
   bool opens_from_memory(pb::Disk disk, const Caller& caller) const;
   Task<std::shared_ptr<Clients::Use>> begin_use(const Caller& caller, Found& seen);
   Task<std::unique_ptr<nbd::Export>> open_disk(const Caller& caller);

@@ -36,16 +36,16 @@ Task<> replace_pin(meta::Client meta, std::string name, std::optional<pb::Attach
   }
 }
 
-pb::Attachment make_pin(const std::string& host, LayerId layer) {
+pb::Attachment make_pin(const std::string& host, uint64_t snapshot) {
   pb::Attachment pin;
   pin.mutable_client()->set_host(host);
-  pin.set_snapshot_layer(layer);
+  pin.set_snapshot_id(snapshot);
   return pin;
 }
 
 }  // namespace
 
-Task<LayerId> find_pin(meta::Client meta, Caller caller) {
+Task<uint64_t> find_pin(meta::Client meta, Caller caller) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   const meta::Prefix<pb::Pins> here{(meta::pins() / stem_of(caller.name.path, caller.host)).text};
   for (const auto& [pins, revision] : co_await reader.list(here)) {
@@ -55,14 +55,14 @@ Task<LayerId> find_pin(meta::Client meta, Caller caller) {
       *pin.mutable_client()->mutable_process() = meta::to_record(caller.peer.process);
       co_await replace_pin(meta, pins.name(), pin);
     }
-    co_return pin.snapshot_layer();
+    co_return pin.snapshot_id();
   }
   co_return 0;
 }
 
-Task<> pin_for_caller(meta::Client meta, Caller caller, LayerId layer) {
+Task<> pin_for_caller(meta::Client meta, Caller caller, uint64_t snapshot) {
   const ProcessName& process = caller.peer.process;
-  pb::Attachment pin = make_pin(caller.host, layer);
+  pb::Attachment pin = make_pin(caller.host, snapshot);
   *pin.mutable_client()->mutable_process() = meta::to_record(process);
   const std::string name = fmt::format("{}{}.{}.{}", stem_of(caller.name.path, caller.host),
                                        process.boot, process.pid, process.started);
@@ -70,8 +70,8 @@ Task<> pin_for_caller(meta::Client meta, Caller caller, LayerId layer) {
 }
 
 Task<> pin_for_vm(meta::Client meta, std::string host, meta::Path path, std::string pid_file,
-                  LayerId layer) {
-  pb::Attachment pin = make_pin(host, layer);
+                  uint64_t snapshot) {
+  pb::Attachment pin = make_pin(host, snapshot);
   pin.set_pid_file(pid_file);
   co_await replace_pin(meta, stem_of(path, host) + pid_file, std::move(pin));
 }

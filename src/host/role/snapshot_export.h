@@ -3,6 +3,7 @@
 
 #include "host/disk/snapshot_reader.h"
 #include "host/nbd/export.h"
+#include "protocol/meta/catalog.h"
 
 namespace millpond::host {
 
@@ -15,7 +16,8 @@ class SnapshotExport : public nbd::Export {
   Task<> open() { return reader_.open(); }
 
   nbd::ExportInfo info() const override {
-    return {.size = reader_.record().size(), .read_only = true, .id = reader_.record().layer()};
+    return {
+        .size = reader_.record().size(), .read_only = true, .id = meta::id_of(reader_.record())};
   }
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return reader_.read(offset, length);

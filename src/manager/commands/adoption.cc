@@ -74,7 +74,8 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   meta::give_up_name(transaction, source);
   disk.set_size(source.size());
   if (target) begin_incarnation(disk, intent);
-  meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot, intent,
+  meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot,
+                     context.new_snapshot_id(), intent,
                      {.identity = request.identity(), .created = request.created()});
   finish_layer(transaction, contents);
   transaction.expect(meta::disks() / disk.id(), revision);

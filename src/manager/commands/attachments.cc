@@ -189,7 +189,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   // Any host serves a snapshot when it is opened.
   if (!wanted.snapshot.empty()) {
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
-    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
+    give_directions(outcome, host, meta::with_token(outcome.name(), meta::id_of(snapshot.record)));
     co_return true;
   }
   // A migrating disk moves when it is written.

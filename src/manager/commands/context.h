@@ -5,6 +5,7 @@
 #include "manager/membership/hosts.h"
 #include "manager/membership/overview.h"
 #include "protocol/admin/admin.pb.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/era.h"
 #include "storage/cleaner/cleaner.h"
@@ -35,6 +36,9 @@ struct Context {
   std::function<Task<int>(LayerId, Time since)> count_clones = {};
 
   Env& env() const { return meta.env; }
+  uint64_t new_snapshot_id() const {
+    return cluster::new_snapshot_id(env(), overview.directory().view().level());
+  }
 };
 
 }  // namespace millpond::manager

@@ -98,7 +98,8 @@ class GroupSnapshot {
         cut.set_through(member.through);
         transaction.expect(meta::layers() / top.id(), member.top.revision);
       }
-      meta::add_snapshot(context_.env(), transaction, disk, top, member.snapshot, intent_);
+      meta::add_snapshot(context_.env(), transaction, disk, top, member.snapshot,
+                         context_.new_snapshot_id(), intent_);
       transaction.put(meta::disks() / disk.id(), disk);
     }
     const bool applied = (co_await transaction.commit()).has_value();

@@ -59,7 +59,8 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   check_cut_in_time(context);
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
-  meta::add_snapshot(context.env(), transaction, disk, top.record, name, intent);
+  meta::add_snapshot(context.env(), transaction, disk, top.record, name, context.new_snapshot_id(),
+                     intent);
   if (request.temporary()) meta::mark_temporary(transaction, intent, disk, name);
   finish_layer(transaction, top);
   transaction.expect(meta::disks() / disk.id(), revision);

@@ -6,6 +6,8 @@
 
 #include <cstdint>
 
+#include "protocol/meta/catalog.h"
+
 namespace millpond::cluster {
 
 // That of 0.6.0, the oldest release that this one works with.
@@ -14,7 +16,14 @@ inline constexpr uint32_t kOldestLevel = 2;
 inline constexpr uint32_t kAttachmentsLevel = 3;
 // Recovery in batches, and every other form that 0.7.0 cannot read, apart from packed blocks.
 inline constexpr uint32_t kRacksLevel = 4;
+// A record of the level itself, snapshots' ids, and every other form that 0.8.0 cannot read.
+inline constexpr uint32_t kLastingLevel = 5;
 
-inline constexpr uint32_t kOwnLevel = kRacksLevel;
+inline constexpr uint32_t kOwnLevel = kLastingLevel;
+
+// For meta::add_snapshot. Older programs know a snapshot only by its layer.
+inline uint64_t new_snapshot_id(Env& env, uint32_t level) {
+  return level >= kLastingLevel ? meta::new_id(env) : 0;
+}
 
 }  // namespace millpond::cluster

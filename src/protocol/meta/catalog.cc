@@ -172,9 +172,11 @@ void next_term(pb::Layer& layer) {
 }
 
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent, Provenance provenance) {
+                       const std::string& name, uint64_t id, uint64_t intent,
+                       Provenance provenance) {
   pb::Snapshot snapshot;
   snapshot.set_name(name);
+  snapshot.set_id(id);
   snapshot.set_disk(disk.id());
   snapshot.set_layer(top.id());
   snapshot.set_size(disk.size());

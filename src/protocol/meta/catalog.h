@@ -17,9 +17,8 @@ struct Path {
 // What an NBD client asks for: a path, "DISK~ID", or a path with "~TOKEN".
 struct ExportName {
   Path path;
-  uint64_t token =
-      0;             // as 0.6.0 printed it for a disk; for a snapshot, the layer that it must have
-  std::string id{};  // an attachment's
+  uint64_t token = 0;  // as 0.6.0 printed it for a disk; for a snapshot, its id
+  std::string id{};    // an attachment's
 };
 
 inline constexpr size_t kMaxNameLength = 100;
@@ -86,7 +85,14 @@ struct Provenance {
 // record, which it expects to be absent, and a new writable layer, which it returns and sets in
 // `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t intent = 0, Provenance provenance = {});
+                       const std::string& name, uint64_t id = 0, uint64_t intent = 0,
+                       Provenance provenance = {});
+
+// What tells a snapshot from its namesakes, in printed names, pins and stamps. A layer's id will
+// not do for a new one, since metadata that goes back gives it to other contents.
+inline uint64_t id_of(const pb::Snapshot& snapshot) {
+  return snapshot.id() != 0 ? snapshot.id() : snapshot.layer();
+}
 
 // Names a snapshot's contents, in every cluster that a backup has brought it to.
 inline uint64_t identity_of(const pb::Snapshot& snapshot) {

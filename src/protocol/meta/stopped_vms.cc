@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/meta/keys.h"
+#include "protocol/meta/migration.h"
 
 namespace millpond::meta {
 namespace {
@@ -69,11 +70,17 @@ void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last
   set_stopped_vms(disk, std::move(processes));
 }
 
-void note_went_back(pb::Disk& disk) {
+void note_doubt(pb::Disk& disk) {
   disk.clear_stopped_vms();
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
     if (is_in_use(disk, attachment)) attachment.set_went_back(true);
   }
+}
+
+void note_went_back(pb::Disk& disk) {
+  end_attachments(disk);
+  cancel_migration(disk);
+  disk.clear_stopped_vms();
 }
 
 void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm) {

@@ -14,6 +14,8 @@ void set_stopped_vms(pb::Disk& disk, Processes processes);
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
 // running.
+void note_doubt(pb::Disk& disk);
+// The disk is older than its clients knew it, so none of them may go on, and no save fits it.
 void note_went_back(pb::Disk& disk);
 
 // These take one VM off the lists, or all if none is given. The second throws kStale if a snapshot

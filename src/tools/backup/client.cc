@@ -32,9 +32,12 @@ void leave(nbd_handle* handle) {
 
 }  // namespace
 
-Client::Client(const std::string& uri, const std::string& context) : handle_(nbd_create(), leave) {
+Client::Client(const std::string& uri, const std::vector<std::string>& contexts)
+    : handle_(nbd_create(), leave) {
   CHECK(handle_ != nullptr);
-  checked(nbd_add_meta_context(handle_.get(), context.c_str()));
+  for (const std::string& context : contexts) {
+    checked(nbd_add_meta_context(handle_.get(), context.c_str()));
+  }
   checked(nbd_connect_uri(handle_.get(), uri.c_str()));
 }
 

@@ -18,8 +18,8 @@ class Client {
     bool flagged = false;  // a hole, or dirty, as the context has it
   };
 
-  // `context` is the one for block status.
-  Client(const std::string& uri, const std::string& context);
+  // The server must select one of `contexts`, for block status.
+  Client(const std::string& uri, const std::vector<std::string>& contexts);
 
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);

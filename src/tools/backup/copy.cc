@@ -31,7 +31,7 @@ class Saver {
         const OnProgress& on_progress)
       : label_(label),
         on_progress_(on_progress),
-        snapshot_(uri, LIBNBD_CONTEXT_BASE_ALLOCATION),
+        snapshot_(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION}),
         writer_(out, label) {}
 
   void save(uint64_t offset, uint64_t length) {
@@ -80,15 +80,17 @@ class Saver {
 
 }  // namespace
 
-uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
-              const OnProgress& on_progress, const std::function<void()>& check) {
+uint64_t save(const std::string& uri, const std::string& base, const Label& label,
+              std::ostream& out, const OnProgress& on_progress,
+              const std::function<void()>& check) {
   Saver saver(uri, label, out, on_progress);
   if (label.base_identity == 0) {
     check();
     saver.save(0, label.size);
   } else {
     // On a connection of its own, or each question would have the whole chain's maps read too.
-    Client bitmap(uri, "qemu:dirty-bitmap:" + label.base);
+    // Hosts before 0.8.1 take only the plain name.
+    Client bitmap(uri, {"qemu:dirty-bitmap:" + base, "qemu:dirty-bitmap:" + label.base});
     check();
     for_each_run(bitmap, 0, label.size, [&](uint64_t offset, uint64_t length, bool dirty) {
       if (dirty) saver.save(offset, length);
@@ -99,7 +101,7 @@ uint64_t save(const std::string& uri, const Label& label, std::ostream& out,
 
 void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnProgress& on_progress,
             const std::function<void()>& check) {
-  Client snapshot(uri, LIBNBD_CONTEXT_BASE_ALLOCATION);
+  Client snapshot(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
   check();
   for (uint64_t offset = 0; offset < size;) {
     std::vector<Change> batch;
@@ -119,7 +121,7 @@ void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnPr
 }
 
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress) {
-  Client disk(uri, LIBNBD_CONTEXT_BASE_ALLOCATION);
+  Client disk(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
   std::vector<Change> batch;
   uint64_t data_bytes = 0;
   while (std::optional<Change> change = reader.next()) {

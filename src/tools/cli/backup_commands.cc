@@ -46,7 +46,10 @@ backup::Label label_of(Context& context, const BackupArguments& arguments) {
 
 void export_diff(Context& context, const BackupArguments& arguments) {
   const backup::Label label = label_of(context, arguments);
-  const std::string uri = attach_as_tool(context, arguments.name, local_host(context));
+  const std::string host = local_host(context);
+  const std::string uri = attach_as_tool(context, arguments.name, host).uri();
+  const std::string base =
+      label.base.empty() ? "" : attach_as_tool(context, label.base, host).export_name();
   const auto check = [&] {
     require_same_snapshot(context, meta::parse_path(arguments.name), label.identity);
     if (label.base.empty()) return;
@@ -56,7 +59,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
   const auto save = [&](std::ostream& out) {
     Progress progress;
     const auto shown = shown_on(progress, "Exporting " + arguments.name);
-    explain_refusal(check, [&] { bytes = backup::save(uri, label, out, shown, check); });
+    explain_refusal(check, [&] { bytes = backup::save(uri, base, label, out, shown, check); });
   };
   const Progress whole;
   if (arguments.file == kPipe) {

@@ -120,14 +120,14 @@ std::string local_host(Context& context) {
   return host;
 }
 
-std::string attach_as_tool(Context& context, const std::string& name, const std::string& host) {
+pb::Outcome attach_as_tool(Context& context, const std::string& name, const std::string& host) {
   pb::AttachRequest request;
   request.add_names(name);
   request.set_host(host);
   request.set_needs_id(true);
   const pb::Outcomes outcomes = context.call(admin::kAttach, request);
   admin::require_success(outcomes);
-  return outcomes.outcomes(0).uri();
+  return outcomes.outcomes(0);
 }
 
 void call_once_idle(const std::function<pb::Outcomes()>& call) {

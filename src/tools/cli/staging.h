@@ -24,8 +24,8 @@ std::function<void(double)> shown_on(Progress& progress, std::string activity);
 std::string temporary_name(std::string_view purpose);
 // One whose socket this process can use.
 std::string local_host(Context& context);
-// Gives a URI that opens only the disk or snapshot which has the name now.
-std::string attach_as_tool(Context& context, const std::string& name, const std::string& host);
+// Gives a name and a URI that open only the disk or snapshot which has `name` now.
+pb::Outcome attach_as_tool(Context& context, const std::string& name, const std::string& host);
 // A client that has just left may count as present for a moment.
 void call_once_idle(const std::function<pb::Outcomes()>& call);
 

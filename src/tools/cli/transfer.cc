@@ -88,8 +88,9 @@ void export_disk(Context& context, const Transfer& transfer) {
   const auto write_from = [&](const std::string& snapshot) {
     const meta::Path read = meta::parse_path(snapshot);
     const pb::SnapshotInfo info = snapshot_info(context, read);
-    const Image image{
-        .location = attach_as_tool(context, snapshot, host), .format = "raw", .size = info.size()};
+    const Image image{.location = attach_as_tool(context, snapshot, host).uri(),
+                      .format = "raw",
+                      .size = info.size()};
     const std::string activity = "Exporting " + transfer.name;
     const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
     const auto copy = [&] {

@@ -26,7 +26,7 @@ struct NbdDisk {
   bool is_served_at(const std::string& path) const;
 };
 
-// The layer of each, by name.
+// The id of each, by name.
 using Snapshots = std::map<std::string, uint64_t>;
 
 // Names one run of a VM, in its live XML. A save and a migration carry it along with the memory.

@@ -58,7 +58,7 @@ Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder 
   if (reply->is_next()) {
     attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply->source());
   }
-  if (reply->snapshot_layer() != 0) attached.snapshots[order.name()] = reply->snapshot_layer();
+  if (reply->snapshot_id() != 0) attached.snapshots[order.name()] = reply->snapshot_id();
 }
 
 template <class T>
@@ -111,9 +111,9 @@ Attached VmDisks::attach(const Memory& memory) const {
     return attach_one(network, *disk.host, disk.order, attached);
   });
   if (!memory.resumes) return attached;
-  for (const auto& [name, layer] : memory.resumes->snapshots) {
+  for (const auto& [name, id] : memory.resumes->snapshots) {
     const auto now = attached.snapshots.find(name);
-    if (now == attached.snapshots.end() || now->second == layer) continue;
+    if (now == attached.snapshots.end() || now->second == id) continue;
     throw Error(Code::kExists, "snapshot {} has been replaced since this VM opened it", name);
   }
   return attached;

@@ -203,9 +203,10 @@ TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
   swap_logs(old);
   ASSERT_TRUE(is_down_for_a_loss());
   accept_loss();
-  EXPECT_EQ(open(1)->read(0), 1);
+  const sim::Program fresh(wires);
+  EXPECT_EQ(open(1, "d", fresh.name())->read(0), 1);
   crash([] {});
-  EXPECT_EQ(open(1)->read(0), 1) << "the mark has ended with its epoch";
+  EXPECT_EQ(open(1, "d", fresh.name())->read(0), 1) << "the mark has ended with its epoch";
 }
 
 TEST_P(BothCopies, NodesWaitForALateMountAndSoItHidesNoWrite) {

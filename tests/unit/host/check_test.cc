@@ -274,7 +274,7 @@ TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
   world.run_for(1min);
   ASSERT_NE(record().loss(), "");
   accept_loss();
-  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+  EXPECT_EQ(open(1, "d", sim::Program(wires).name())->read_bytes(0).text(), noise(1).text());
 }
 
 TEST_P(Checking, AMapThatIsOutOfReachIsNamedWithoutAWait) {

@@ -112,7 +112,9 @@ TEST_P(LostSnapshots, ALossIsAcceptedOnlyOnceAllThatWasMadeFromThemHasGone) {
   EXPECT_THAT(objection(), HasSubstr("remove other with"));
   reset("other", "d@sound");
   EXPECT_EQ(objection(), "");
-  for (const char* name : {"d", "d@sound", "other"}) EXPECT_EQ(open(1, name)->read(0), 1);
+  for (const char* name : {"d", "d@sound", "other"}) {
+    EXPECT_EQ(open(1, name, sim::Program(wires).name())->read(0), 1);
+  }
 }
 
 TEST_P(LostSnapshots, TheRestOfTheirGroupIsNamed) {

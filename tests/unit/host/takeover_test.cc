@@ -169,8 +169,10 @@ TEST_P(Takeover, AMigrationsDestinationWaitsWhileTheDiskIsDown) {
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
   const Client::Ticket read = destination->send_read(0);
   EXPECT_FALSE(destination->succeeds(read));
+  EXPECT_TRUE(destination->is_open());
   accept_loss();
-  EXPECT_TRUE(destination->succeeds(read));
+  EXPECT_FALSE(destination->succeeds(read)) << "its VM knew the write that is lost";
+  EXPECT_FALSE(destination->is_open());
 }
 
 TEST_P(Takeover, AWipedPairKeepsTheDiskDownUntilItIsAccepted) {
