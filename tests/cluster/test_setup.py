@@ -8,6 +8,8 @@ import subprocess
 from pathlib import Path
 from typing import Iterator
 
+import pytest
+
 from cluster import MIB, MILLPOND, PATIENCE, Cluster, assert_same, run, wait_until
 from ports import free_ports
 
@@ -45,8 +47,8 @@ class Site:
         return result.stdout + result.stderr
 
     @contextlib.contextmanager
-    def running(self, name: str, role: str) -> Iterator[None]:
-        with subprocess.Popen([MILLPOND, role], env=self.machines[name].env) as process:
+    def running(self, name: str, role: str, *wrapper: str) -> Iterator[None]:
+        with subprocess.Popen([*wrapper, MILLPOND, role], env=self.machines[name].env) as process:
             try:
                 yield
                 process.terminate()
@@ -88,6 +90,36 @@ def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
         assert [node["domain"] for node in d.json("node", "ls")] == list("abcd")
         assert d.json("disk", "attach", "disk")[0]["host"] == "d"
         assert_same(d.read("disk", host="d"), data)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_every_machine_imports_though_all_sockets_have_one_path(tmp_path: Path) -> None:
+    site, common = Site(tmp_path), tmp_path / "run"
+    site.init()
+    for name in "bc":
+        site.join(name)
+    common.mkdir()
+
+    def on(name: str) -> list[str]:
+        mount = f'mount --bind "{tmp_path / name}" "{common}" && exec "$@"'
+        return ["unshare", "--mount", "sh", "-c", mount, "sh"]
+
+    with contextlib.ExitStack() as processes:
+        for name in "abc":
+            file = site.machines[name].config
+            file.write_text(file.read_text().replace(f"/{name}/nbd.sock", "/run/nbd.sock"))
+            for role in ("etcd", "manager", "node", "host"):
+                processes.enter_context(site.running(name, role, *on(name)))
+        for name in "abc":
+            site.machines[name].wait_for_member(name, up=True)
+        site.machines["a"].wait_for_health("ok")
+        image, copy = tmp_path / "image.raw", tmp_path / "copy.raw"
+        image.write_bytes(bytes(512) + os.urandom(MIB))
+        for name in "abc":
+            disk, env = [*on(name), MILLPOND, "disk"], site.machines[name].env
+            run(*disk, "import", name, image, "--format=raw", env=env)
+            run(*disk, "export", name, copy, "--force", env=env)
+            assert_same(copy.read_bytes(), image.read_bytes())
 
 
 def test_machines_whose_packets_leave_from_another_address_found_a_cluster(tmp_path: Path) -> None:

@@ -23,9 +23,15 @@ constexpr std::string_view kExportFolder = ".millpond-export";
 
 volatile std::sig_atomic_t interrupted = 0;
 
-Task<> find_host(Env& env, const pb::ClusterStatus& status, std::string& name) {
+// Machines that were set up alike have sockets of one path, so this machine's hosts are tried
+// first.
+Task<> find_host(Env& env, const config::Config& config, const pb::ClusterStatus& status,
+                 std::string& name) {
   std::vector hosts(status.hosts().begin(), status.hosts().end());
-  std::ranges::sort(hosts, {}, &pb::HostStatus::disks);
+  std::ranges::sort(hosts, {}, [&](const pb::HostStatus& host) {
+    return std::tuple(std::ranges::count(config.hosts, host.name(), &host::Options::name) == 0,
+                      host.name() != config.machine, host.disks());
+  });
   for (const pb::HostStatus& host : hosts) {
     if (host.up() && co_await attempt(env.connect(host.socket()))) {
       name = host.name();
@@ -116,7 +122,9 @@ std::string local_host(Context& context) {
   request.set_hosts_only(true);
   const pb::ClusterStatus status = context.call(admin::kStatus, request);
   std::string host;
-  context.run([&](rpc::Network& network) { return find_host(network.env(), status, host); });
+  context.run([&](rpc::Network& network) {
+    return find_host(network.env(), context.config(), status, host);
+  });
   return host;
 }
 
