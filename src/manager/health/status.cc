@@ -71,6 +71,12 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
         fmt::format("every write needs {} failure domains, and the nodes that work span {}",
                     view.copies(), all_domains.size()),
         "bring back the nodes named below, or add one in another failure domain");
+  } else if (domains.size() < view.copies()) {
+    add(status, Problem::DEGRADED, "writes may wait once the logs are full",
+        fmt::format("the pool needs {} failure domains, and the nodes that work and are not "
+                    "draining span {}",
+                    view.copies(), domains.size()),
+        "bring back the nodes that are down, or run `millpond node drain --cancel`");
   } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
     add(status, Problem::DEGRADED, "no further node may stop",
         fmt::format("{} copies need as many failure domains, and the nodes that take writes and "

@@ -153,7 +153,8 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
     ++holdings.groups;
     holdings.bytes += group.bytes - group.copied_for(node);
     holdings.sole_groups += std::ranges::none_of(members, [&](NodeId id) {
-      return id != node && picture.node(id).readable && picture.is_verified(group, id);
+      return id != node && picture.node(id).readable && picture.is_verified(group, id) &&
+             flawed_bytes(reports, id, group) == 0;
     });
     if (group.is_moving() || in_parts.contains(group.record.id())) continue;
     const std::vector<NodeId> partners = without(group.final_nodes(), node);
@@ -180,7 +181,7 @@ std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::C
       stopping.insert(node.id());
     } else if (now >= node.away_until()) {
       staying.insert(node.id());
-      domains.insert(node.domain());
+      if (picture.node(node.id()).takes_groups()) domains.insert(node.domain());
     }
   }
   std::set<std::string> partners;
@@ -206,7 +207,9 @@ std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::C
   }
   if (strands_data) return "some data would have no copy within reach, since it has no other yet";
   if (stopping.empty() || domains.size() >= view.copies()) return {};
-  return fmt::format("all writes would wait, since each needs {} failure domains", view.copies());
+  return fmt::format(
+      "all writes would wait, since each needs {} failure domains that are not drained",
+      view.copies());
 }
 
 }  // namespace millpond::repair
