@@ -114,11 +114,16 @@ void Failover::review_hosts() {
   std::erase_if(losses_, [&](const auto& each) {
     return !each.second.looking && !lost.contains(each.first);
   });
+  const ptrdiff_t managers = std::ranges::count_if(peers_.all(), &Peers::Peer::fit);
   std::vector<std::string> due;
   for (const std::string_view name : lost) {
     Loss& loss = losses_.try_emplace(std::string(name), Loss{.noticed = now, .next_look = now})
                      .first->second;
-    if (now >= loss.next_look && !std::exchange(loss.looking, true)) due.emplace_back(name);
+    // A manager that has dropped out has left this one a part of its share.
+    if (loss.looking || (now < loss.next_look && managers >= loss.managers)) continue;
+    loss.looking = true;
+    loss.managers = managers;
+    due.emplace_back(name);
   }
   if (!due.empty()) tasks_.spawn(look_at(std::move(due)));
 }

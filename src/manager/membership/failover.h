@@ -30,6 +30,7 @@ class Failover {
     Time next_look;
     Duration pause{};
     bool looking = false;
+    ptrdiff_t managers = 0;  // that shared the work at the last look
   };
   struct Move {
     SessionId to = 0;

@@ -18,7 +18,11 @@ constexpr Duration kWaitForBetter = 300ms;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
+// When a manager is gone another is tried at once, but attempts begin no closer together than this.
+constexpr Duration kLeastBetweenAttempts = 20ms;
 constexpr int kOutagesForgiven = 2;
+// There is a limit, since it may be the command that kills the managers.
+constexpr int kPatiencesExcused = 5;
 constexpr Duration kNoLimit = 24h * 365;
 
 // The answers of all managers to one hello.
@@ -51,6 +55,45 @@ Task<> watch(rpc::Network& network, std::string manager, pb::HelloRequest ping,
   answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
 }
 
+// When a command is tried again, and for how long.
+class Attempts {
+ public:
+  Attempts(rpc::Network& network, Duration patience)
+      : network_(network), patience_(patience), excusable_(kPatiencesExcused * patience) {}
+
+  void begin() {
+    began_ = network_.env().now();
+    manager_.clear();
+  }
+  void reach(std::string manager) { manager_ = std::move(manager); }
+  void renew_patience() { give_up_.reset(); }
+
+  // After a failure. Nothing if the patience is used up.
+  std::optional<Time> next() {
+    const Time now = network_.env().now();
+    const bool manager_is_gone =
+        !manager_.empty() && network_.peer(manager_).last_answered() == Time::min();
+    if (!give_up_) {
+      give_up_ = now + patience_;
+    } else if (manager_is_gone) {
+      // It worked on the command until then.
+      const Duration excused = std::min(now - began_, excusable_);
+      excusable_ -= excused;
+      *give_up_ += excused;
+    }
+    if (now >= *give_up_) return std::nullopt;
+    return manager_is_gone ? began_ + kLeastBetweenAttempts : now + kRetryPause;
+  }
+
+ private:
+  rpc::Network& network_;
+  Duration patience_;
+  Duration excusable_;
+  Time began_;
+  std::string manager_;
+  std::optional<Time> give_up_;
+};
+
 Error error_of(const pb::Outcome& outcome) {
   return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
 }
@@ -69,7 +112,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   pb::Intent intent;
   intent.set_id(env.random() | 1);
   if (changes) intent.set_asker(intent.id());
-  std::optional<Time> give_up;
+  Attempts attempts(network_, patience_);
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
   bool sent = false;
@@ -77,14 +120,16 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   bool in_outage = false;
   Time greeted;
   std::string failure;
-  for (;; co_await env.sleep(kRetryPause)) {
+  for (std::optional<Time> next;; co_await env.sleep_until(*next)) {
     sent = false;
+    attempts.begin();
     try {
       const bool was_in_outage = std::exchange(in_outage, true);
       auto [manager, hello] = co_await find_manager(changes, intent.id());
       in_outage = false;
+      attempts.reach(manager);
       // An outage must not use up the patience that the recovery from it needs.
-      if (changes && was_in_outage && ++outages <= kOutagesForgiven) give_up.reset();
+      if (changes && was_in_outage && ++outages <= kOutagesForgiven) attempts.renew_patience();
       if (abandoned) {
         hello = co_await start_era(manager, intent.era());
         abandoned = false;
@@ -108,8 +153,9 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       begun = begun || (sent && code != Code::kStale);
       abandoned = abandoned || (sent && code == Code::kUnavailable);
       // An attempt that was only cut short by another client shows that the managers work.
-      if (!give_up || code == Code::kFenced) give_up = env.now() + patience_;
-      if (!refused && env.now() < *give_up) continue;
+      if (code == Code::kFenced) attempts.renew_patience();
+      next = attempts.next();
+      if (!refused && next) continue;
       if (!begun) throw;
       failure = error.what();
       break;

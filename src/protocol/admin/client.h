@@ -21,9 +21,10 @@ class Client {
  public:
   // A command may run for any time while a manager works on it. It fails with kUnavailable once
   // its attempts have been failing for `patience`, which begins anew for a change when an outage
-  // ends. It may then have been carried out, or not, and
-  // its message says so. If any manager can serve, it will not be carried out later. A refusal
-  // that follows a failed attempt says so too, since it may be a refusal to do the work twice.
+  // ends. Attempts that end with their manager's death do not count, up to five times as long. It
+  // may then have been carried out, or not, and its message says so. If any manager can serve, it
+  // will not be carried out later. A refusal that follows a failed attempt says so too, since it
+  // may be a refusal to do the work twice.
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
       : network_(network), managers_(std::move(managers)), patience_(patience) {}
 

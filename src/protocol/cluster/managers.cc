@@ -132,6 +132,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   manager.asked_for_view = pulse.want_view();
   manager.rests_until = asked + (reply ? reply->rest_ms() : 0) * 1ms;
   if (reply) {
+    manager.silence_counts_from = manager.rests_until;
     // When a node dies, a manager that was asked earlier would seem to hear more.
     comparing_ |= &manager == chosen_ && reply->rest_ms() != 0 &&
                   reply->nodes_heard() < manager.standing.nodes_heard();
@@ -214,6 +215,15 @@ void Managers::shun(Manager& manager, const Error& error) {
   spdlog::warn("a call to the manager at {} failed: {}", manager.address, error.what());
 }
 
+// A manager may have died or started since the last heartbeat. Until the next shows that, every
+// call would fail as this one has.
+void Managers::beat_early() {
+  const Time now = network_.env().now();
+  if (now < next_early_beat_) return;
+  next_early_beat_ = now + kPulseInterval / 2;
+  hurry_.notify_all();
+}
+
 Time Managers::time_to_abandon(const Manager& manager, Time waiting_since) const {
   if (chosen_->usefulness() <= manager.usefulness()) return kNever;
   // By its own word it can do nothing.
@@ -232,7 +242,9 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   const Time asked = network_.env().now();
   call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
   while (!answer) {
-    const Time limit = time_to_abandon(manager, std::max(asked, peer.last_answered()));
+    // Its silence may have begun before this call did.
+    const Time since = std::min(asked, manager.silence_counts_from);
+    const Time limit = time_to_abandon(manager, std::max(since, peer.last_answered()));
     if (network_.env().now() >= limit) break;
     co_await changed->wait_until(limit);
   }
@@ -245,8 +257,9 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   if (answer && !*answer && answer->error().code() == Code::kDenied) {
     answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));
   }
-  if (!urgent && answer && !*answer && answer->error().code() == Code::kUnavailable) {
-    shun(manager, answer->error());
+  if (answer && !*answer && answer->error().code() == Code::kUnavailable) {
+    if (!urgent) shun(manager, answer->error());
+    beat_early();
   }
   if (answer) co_return unwrap(std::move(*answer));
   probe("cluster.manager_abandoned");

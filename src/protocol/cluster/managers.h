@@ -62,9 +62,10 @@ class Managers : public ManagerCalls {
     std::string refusal;   // why, if it has another key
     pb::PulseReply standing;
     Time rests_until = Time::min();
-    bool asked_for_view = false;       // in the last heartbeat
-    uint64_t gist = 0;                 // of that heartbeat
-    Time shunned_until = Time::min();  // since a call that was not urgent got no answer
+    Time silence_counts_from = kNever;  // the end of the rest after its last answer
+    bool asked_for_view = false;        // in the last heartbeat
+    uint64_t gist = 0;                  // of that heartbeat
+    Time shunned_until = Time::min();   // since a call that was not urgent got no answer
 
     std::tuple<bool, bool> usefulness() const { return {!failed, standing.reaches_store()}; }
     bool refuses() const { return !refusal.empty(); }
@@ -82,6 +83,7 @@ class Managers : public ManagerCalls {
   void choose();
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
+  void beat_early();
   Time time_to_abandon(const Manager& manager, Time waiting_since) const;
 
   rpc::Network& network_;
@@ -100,6 +102,7 @@ class Managers : public ManagerCalls {
   uint64_t groups_tag_ = 0;
   Revision wanted_revision_ = 0;
   Condition hurry_;
+  Time next_early_beat_ = Time::min();
   Condition unlisted_;
   uint64_t pulses_ = 0;
   Condition rewound_;

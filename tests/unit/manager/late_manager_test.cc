@@ -67,6 +67,17 @@ TEST_F(LateManager, IsLeftAfterASecondOfSilence) {
   EXPECT_LT(longest, 1100ms);
 }
 
+TEST_F(LateManager, IsLeftAtOnceWhenItIsKilled) {
+  for (int round = 0; round < 10; ++round) {
+    const char* name = round % 2 == 0 ? "m0" : "m1";
+    process(name).kill();
+    world.run_for(1030ms);
+    start_manager(name);
+    world.run_for(2s);
+  }
+  EXPECT_LT(longest, 100ms);
+}
+
 TEST_F(LateManager, IsLeftThoughItAnswersIfItHasLostEtcd) {
   for (const char* name : {"m0", "m1"}) {
     world.wires().cut(process(name), process("etcd"));

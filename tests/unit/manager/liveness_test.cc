@@ -277,7 +277,17 @@ TEST_F(Failover, IsNotHeldUpByANodeAndAManagerThatFreezeAtTheSameMoment) {
   EXPECT_TRUE(moves_within(2s));
 }
 
-TEST_F(Failover, IsNotHeldUpByAManagerThatFreezesAsItBegins) {
+// The parameter changes every draw, and shifts the faults by so many milliseconds.
+class FailoverAtAnyMoment : public Failover, public testing::WithParamInterface<int> {
+ protected:
+  FailoverAtAnyMoment() {
+    for (int i = 0; i < GetParam(); ++i) world.random()();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, FailoverAtAnyMoment, testing::Range(0, 250, 5));
+
+TEST_P(FailoverAtAnyMoment, IsNotHeldUpByAManagerThatFreezesAsItBegins) {
+  world.run_for(GetParam() * 1ms);
   process("h0").pause();
   world.run_for(1400ms);
   process("m1").pause();
