@@ -9,6 +9,7 @@
 #include "host/cache/squad.h"
 #include "protocol/images/images.h"
 #include "runtime/io/backoff.h"
+#include "runtime/io/sync.h"
 #include "storage/map/chain.h"
 
 namespace millpond::cache {
@@ -65,6 +66,7 @@ struct Image {
   std::map<uint64_t, uint32_t> parts_counted;  // by boot
   bool whole = false;                          // no boot is known, and the set is all of the image
   std::optional<map::Chain> chain;
+  std::unique_ptr<Semaphore> loading_chain = std::make_unique<Semaphore>();
 
   int clones = 0;  // attached here
   int recorders = 0;

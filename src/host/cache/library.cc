@@ -249,6 +249,9 @@ Task<std::vector<pool::SealedRun>> Library::fetch_from_nodes(std::vector<pool::S
 
 Task<map::Chain> Library::chain_of(Image& image) {
   if (image.chain) co_return *image.chain;
+  const Semaphore::Permit turn = co_await image.loading_chain->acquire();
+  if (image.chain) co_return *image.chain;
+  probe("cache.chain_asked_for");
   const uint64_t starts = image.starts;
   meta::Reader reader(meta);
   map::Chain chain = co_await chains.load(reader, image.layer);

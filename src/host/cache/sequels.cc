@@ -25,7 +25,9 @@ Task<> fetch_sequel(Library& library, Image& image, map::BlockRange range) {
 }
 
 Task<> try_to_fetch_sequel(Library& library, std::shared_ptr<Image> image, map::BlockRange range) {
-  if (!co_await attempt(
+  // With no limit, or a slow manager would be asked again and again.
+  if (!co_await attempt(library.chain_of(*image)) ||
+      !co_await attempt(
           with_timeout(library.env, kGuessTimeout, fetch_sequel(library, *image, range)))) {
     probe("cache.guess_failed");
   }
@@ -57,6 +59,7 @@ void Sequels::note_miss(Library& library, const std::shared_ptr<Image>& image) {
 
 void Sequels::guess(Library& library, const std::shared_ptr<Image>& image) {
   guessed_ = true;
+  if (image->loading_chain->held() > 0) return;
   const map::BlockRange run = runs_.front();
   const uint64_t count = std::clamp(run.count, kFewestGuessed, kMostGuessed);
   if (image->guesses.left() <= (run.count > last_read_ ? 0 : kKeptForRuns) ||

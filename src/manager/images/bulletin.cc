@@ -1,5 +1,7 @@
 #include "manager/images/bulletin.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "runtime/base/probe.h"
@@ -9,6 +11,9 @@ namespace {
 
 constexpr Duration kBetweenUpdates = 50ms;
 constexpr Duration kPartsKeptFor = 2min;
+// Every host that is given new desktops wants megabytes, just when recovery needs the manager.
+constexpr uint64_t kPartBytesPerSecond = 12 * kMiB;
+constexpr int kMostWaiting = 64;
 
 bool asks_for_parts(const pb::ReadRequest& request) {
   const auto is_part = [prefix = images::all_parts().text](const pb::KeyRange& range) {
@@ -27,7 +32,7 @@ Bulletin::Bulletin(Env& env, meta::Store& store)
 
 Task<pb::ReadReply> Bulletin::read(pb::ReadRequest request) {
   if (images::Catalogue::is_update(request)) return read_records(std::move(request));
-  if (asks_for_parts(request)) return read_parts(std::move(request));
+  if (asks_for_parts(request)) return read_parts_in_turn(std::move(request));
   return store_.read(std::move(request));
 }
 
@@ -43,6 +48,21 @@ Task<> Bulletin::update() {
 Task<pb::ReadReply> Bulletin::read_records(pb::ReadRequest request) {
   co_await updates_.next();
   co_return catalogue_.answer(request);
+}
+
+// One at a time, so that a part which many want is also read from etcd only once.
+Task<pb::ReadReply> Bulletin::read_parts_in_turn(pb::ReadRequest request) {
+  if (waiting_ == kMostWaiting) {
+    probe("images.parts_put_off");
+    throw Error(Code::kBusy, "too many hosts are fetching boot sets");
+  }
+  ++waiting_;
+  const absl::Cleanup served = [this] { --waiting_; };
+  const Semaphore::Permit turn = co_await turn_.acquire();
+  if (env_.now() < next_turn_) co_await env_.sleep_until(next_turn_);
+  pb::ReadReply reply = co_await read_parts(std::move(request));
+  next_turn_ = env_.now() + Duration(reply.ByteSizeLong() * (1s / 1ns) / kPartBytesPerSecond);
+  co_return reply;
 }
 
 Task<pb::ReadReply> Bulletin::read_parts(pb::ReadRequest request) {

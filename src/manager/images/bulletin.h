@@ -21,6 +21,7 @@ class Bulletin {
  private:
   Task<> update();
   Task<pb::ReadReply> read_records(pb::ReadRequest request);
+  Task<pb::ReadReply> read_parts_in_turn(pb::ReadRequest request);
   Task<pb::ReadReply> read_parts(pb::ReadRequest request);
 
   Env& env_;
@@ -29,6 +30,9 @@ class Bulletin {
   // A part never changes, and is asked for only at a revision at which it is there.
   absl::flat_hash_map<std::string, pb::Entry> parts_;
   Time parts_kept_until_;
+  Semaphore turn_{1};
+  Time next_turn_ = Time::min();
+  int waiting_ = 0;
   Shuttle<> updates_;
 };
 

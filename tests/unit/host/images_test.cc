@@ -382,6 +382,19 @@ TEST_F(Images, TheFirstBootOfAnImageFindsMostOfALongRunFetchedAhead) {
   EXPECT_LT(fetched(0), kSetBytes * 11 / 10);
 }
 
+TEST_F(Images, GuessesAskSlowManagersOnlyOnceForTheChain) {
+  const ProbeCount asked("cache.chain_asked_for");
+  stage.cluster.store().latency = {150ms, 150ms};
+  sim::NbdClient client = open(0, "golden-0001");
+  const sim::NbdClient neighbour = open(0, "golden-0002");
+  world.run_for(2s);  // for the host to hear that it is an image
+  for (uint64_t block = 0; block < kImageBlocks / 4; block += kReadBlocks) {
+    EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
+                contents(1, block, kReadBlocks));
+  }
+  EXPECT_EQ(asked(), 1);
+}
+
 TEST_F(Images, AnIdleHostFetchesAnImageThatItHasNeverServed) {
   learn();
   world.run_for(11min);

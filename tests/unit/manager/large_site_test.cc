@@ -1,5 +1,6 @@
 // A site with so many hosts that they rest between heartbeats, and are sent differences.
 #include "protocol/cluster/methods.h"
+#include "protocol/images/images.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -116,6 +117,40 @@ TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
   EXPECT_EQ(reports.front().health(), "ok");
   EXPECT_EQ(reports.back().health(), "degraded");
   EXPECT_LT(composed(), 50);
+}
+
+Task<> put_parts(meta::Client meta, int count) {
+  pb::BootPart part;
+  part.mutable_ranges()->Resize(20'000, 1);
+  meta::Transaction transaction(meta);
+  for (int i = 0; i < count; ++i) {
+    transaction.expect(images::part_key(1, 1, i), 0);
+    transaction.put(images::part_key(1, 1, i), part);
+  }
+  co_await transaction.commit();
+}
+
+TEST_F(Crowd, OfHostsIsSentBootSetsAtALimitedRate) {
+  start(1, 3, 1);
+  Env& env = process("operator").env();
+  world.run(process("operator"), put_parts({env, store}, 20));
+  pb::HelloRequest hello;
+  hello.set_want_revision(true);
+  pb::ReadRequest request;
+  request.set_revision(ask(admin::kHello, hello).revision());
+  for (int i = 0; i < 20; ++i) request.add_ranges()->set_begin(images::part_key(1, 1, i).text);
+
+  std::vector<Task<Result<pb::ReadReply>>> askers;
+  askers.reserve(200);
+  for (int i = 0; i < 200; ++i) askers.push_back(attempt(call(cluster::kRead, request)));
+  const Duration began = world.now();
+  double bytes = 0;
+  for (const auto& reply : world.run(process("operator"), gather(env, std::move(askers)))) {
+    EXPECT_TRUE(reply || reply.error().code() == Code::kBusy);
+    if (reply) bytes += static_cast<double>(reply->ByteSizeLong());
+  }
+  EXPECT_LT(world.now() - began, 3s);
+  EXPECT_NEAR(bytes / in_seconds(world.now() - began) / kMiB, 12, 1);
 }
 
 using Differences = Site;
