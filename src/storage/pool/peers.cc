@@ -36,7 +36,8 @@ rpc::Caller& Peers::shard(NodeId node, Address address, Lane lane) {
   if (view != nullptr && view->node().shard_addresses_size() > 0) {
     const auto& shards = view->node().shard_addresses();
     const std::string& chosen = shards[static_cast<int>(shard_of(address, shards.size()))];
-    if (rpc::Caller* link = shards_.find(chosen, std::to_underlying(lane))) return *link;
+    if (rpc::Caller* link = shards_.find(chosen, std::to_underlying(lane), view->up()))
+      return *link;
   }
   return caller(node, lane);
 }
@@ -44,7 +45,7 @@ rpc::Caller& Peers::shard(NodeId node, Address address, Lane lane) {
 void Peers::connect_to_shards(const pb::Node& node) {
   for (const std::string& address : node.shard_addresses()) {
     for (const Lane lane : {Lane::kSmall, Lane::kLongRead, Lane::kBackground}) {
-      shards_.find(address, std::to_underlying(lane));
+      shards_.find(address, std::to_underlying(lane), /*node_is_up=*/true);
     }
   }
 }

@@ -13,7 +13,7 @@ constexpr Duration kUnusedAfter = 1min;
 
 }  // namespace
 
-rpc::Caller* ShardLinks::find(const std::string& address, size_t lane) {
+rpc::Caller* ShardLinks::find(const std::string& address, size_t lane, bool node_is_up) {
   auto found = links_.find(address);
   if (found == links_.end()) {
     forget_unused();
@@ -21,7 +21,7 @@ rpc::Caller* ShardLinks::find(const std::string& address, size_t lane) {
   }
   Link& link = found->second.at(lane);
   if (link.connection && link.connection->is_open()) return link.connection.get();
-  if (network_.env().now() >= link.next_dial) {
+  if (node_is_up && network_.env().now() >= link.next_dial) {
     link.next_dial = kNever;
     dials_.spawn(dial(address, link));
   }

@@ -18,7 +18,8 @@ class ShardLinks {
   explicit ShardLinks(rpc::Network& network) : network_(network), dials_(network.env()) {}
 
   // Null while there is no connection. Each of three lanes has its own. Call it at once.
-  rpc::Caller* find(const std::string& address, size_t lane);
+  // A node that is down is not dialled.
+  rpc::Caller* find(const std::string& address, size_t lane, bool node_is_up);
 
  private:
   struct Link {

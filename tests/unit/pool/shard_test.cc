@@ -138,6 +138,16 @@ TEST_F(ShardTest, NoReadWaitsForAShardBehindAFirewall) {
   EXPECT_EQ(warned(), 1);
 }
 
+TEST_F(ShardTest, ANodeThatIsDownIsNotTakenForOneBehindAFirewall) {
+  Peers peers(network, directory);
+  holder->process.kill();
+  const ProbeCount warned("pool.shard_out_of_reach");
+  for (int i = 0; i < 100; ++i, world.run_for(500ms)) {
+    peers.shard(holder->id, segment.address, Lane::kSmall);
+  }
+  EXPECT_EQ(warned(), 0);
+}
+
 TEST(Locations, KeepWhatIsUsedWithinTheirMemory) {
   constexpr uint32_t kSegments = 1000;
   shard::Locations locations(kMiB);
