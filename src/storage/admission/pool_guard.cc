@@ -91,7 +91,7 @@ void PoolGuard::count(uint64_t pool_bytes) {
 bool PoolGuard::try_take(uint64_t pool_bytes, Need need) {
   if (!has_room(need)) {
     const std::lock_guard lock(unseen_.mutex_);
-    if (pool_bytes >= kBlockBytes || unseen_.overdraft_.value_or(UINT64_MAX) < pool_bytes)
+    if (pool_bytes >= kSectorBytes || unseen_.overdraft_.value_or(UINT64_MAX) < pool_bytes)
       return false;
     if (unseen_.overdraft_) *unseen_.overdraft_ -= pool_bytes;
   }

@@ -171,6 +171,11 @@ TEST_F(TurnstileTest, AHostTakesOnlyItsPartOfTheSlackUntilTheViewCouldShowIt) {
   EXPECT_GT(written_in(1s), 0);
 }
 
+TEST_F(TurnstileTest, AWriteThatCompressesWellStopsAtTheLineToo) {
+  show_slack(-int64_t{kMiB}, Need::kData);
+  EXPECT_FALSE(pool.try_take(pool_bytes_for_pieces(0, kBlockBytes, 100), Need::kData));
+}
+
 TEST_F(TurnstileTest, AtTheLineWritesAreRefusedAndZeroingsGoOn) {
   show_pool(kGiB, 800 * kMiB, 160 * kMiB);
   const Result<> refused = world.run(host, attempt(admit({.length = kBlockBytes})));
