@@ -77,8 +77,9 @@ def test_a_long_and_odd_directory(make_cluster: Callable[..., Cluster]) -> None:
     cluster.cli("disk", "export", "far", cluster.dir / "far.raw")
 
 
-def test_a_socket_path_that_needs_escaping(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster("a b%&,")
+@pytest.mark.parametrize("name", ["a b%&,", "a b#?,"])
+def test_a_socket_path_that_needs_escaping(make_cluster: Callable[..., Cluster], name: str) -> None:
+    cluster = make_cluster(name)
     cluster.create("near", "1M")
     run("qemu-img", "info", cluster.cli("disk", "attach", "near").stdout.strip())
     cluster.cli("disk", "export", "near", cluster.dir / "near.raw")

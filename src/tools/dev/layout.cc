@@ -134,7 +134,10 @@ class Planner {
   // Outside the host's own directory, which people copy and wipe.
   std::string socket_for(const std::string& name) const {
     const fs::path near = fs::path("run") / (name + ".sock");
-    if ((dir_ / near).string().size() <= config::kMaxSocketPath) return near;
+    const std::string path = dir_ / near;
+    // QEMU 10 cannot take these in a URI, even escaped.
+    const bool fits_uri = path.find_first_of("%&") == std::string::npos;
+    if (fits_uri && path.size() <= config::kMaxSocketPath) return near;
     return user_directory() / fmt::format("{}-{}.sock", random_word(), name);
   }
 
