@@ -39,6 +39,19 @@ bool is_last_resort(const pb::NodeView& view, const std::vector<NodeId>& hand) {
          (view.node().draining() && !absl::c_linear_search(hand, view.node().id()));
 }
 
+// Links fail singly, but fill together.
+bool do_other_links_ail(const pb::ClusterView& view, NodeId node) {
+  constexpr int kOneIn = 8;
+  int others = 0;
+  int ailing = 0;
+  for (const pb::NodeView& other : view.nodes()) {
+    if (!other.up() || other.node().id() == node) continue;
+    ++others;
+    if (other.ailment() != pb::SOUND && other.ailment() <= pb::SLOW_LINK) ++ailing;
+  }
+  return ailing * kOneIn > others;
+}
+
 }  // namespace
 
 bool same_members(const LogSet& a, const LogSet& b) {
@@ -109,7 +122,12 @@ bool Links::note_ailments() {
     const bool ails = is_choked || (view != nullptr && view->ailment() != pb::SOUND);
     if (ails) ailing.until = now + kAilingRememberedFor;
     const bool is_link = ails && !is_choked && view->ailment() <= pb::SLOW_LINK;
-    if (is_link && shared_.window.is_crowded()) ailing.since = now;
+    // Little goes to the spare, so a host need not be crowded though that one's link is full.
+    const bool is_spare = log_set_.size() > copies() && log_set_.rbegin()->node() == at->first;
+    if (is_link && (shared_.window.is_crowded() ||
+                    (is_spare && do_other_links_ail(directory().view(), at->first)))) {
+      ailing.since = now;
+    }
     // Once it is spared, only long calls show whether it is still narrow.
     if (is_link && !shared_.window.is_crowded()) shared_.directory.suspect(at->first);
     const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;

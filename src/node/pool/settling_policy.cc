@@ -91,6 +91,12 @@ void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const
   const double filling =
       std::max(filling_.sample(now, log.filled_bytes - filled_at_first_), kMostQuietIntake);
   mode_ = is_quiet(now, log) ? Mode::kQuiet : busy_mode(now, log, filling);
+  // A quiet log has no trial. If it is quiet for want of a link, a refusal would overflow that.
+  // Such a log may also take just too much to be quiet, and then goes on lending during its trial.
+  const bool is_nearly_quiet =
+      mode_ == Mode::kPressed && filling < 2 * kMostQuietIntake && !is_behind_;
+  needs_no_proof_ = (mode_ == Mode::kQuiet || is_nearly_quiet) && is_urgent_ &&
+                    now < log.waits.links_short_at + kOverloadRemembered;
 
   // At this speed all would be settled just as the headroom ran out.
   const double in_time =

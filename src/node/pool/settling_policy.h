@@ -35,7 +35,7 @@ class SettlingPolicy {
   // In bytes a second. Zero for no limit.
   uint64_t speed() const { return speed_; }
   // Whether the log can count on having its pins back soon.
-  bool keeps_up() const { return mode_ == Mode::kPressed && is_proven_; }
+  bool keeps_up() const { return (mode_ == Mode::kPressed && is_proven_) || needs_no_proof_; }
 
  private:
   void follow_progress(Time now, const logstore::Lender::Demand& log, const Progress& pool);
@@ -58,6 +58,7 @@ class SettlingPolicy {
   bool is_behind_ = false;
   Time pressed_since_ = kNever;
   bool is_proven_ = false;  // it has reached its speed, and not fallen behind since
+  bool needs_no_proof_ = false;
   Time spared_until_ = Time::min();
 };
 

@@ -11,6 +11,9 @@ namespace {
 constexpr double kOnset = 0.66;
 constexpr double kSetPoint = 0.8;
 constexpr double kBrakeFrom = 0.92;
+// About what a grant takes to reach the hosts, and their disks to spend what they have saved.
+constexpr double kLookAheadSeconds = 1;
+constexpr double kRiseSmoothingSeconds = 1;
 constexpr double kLiftedBelow = 0.55;
 constexpr double kFillSmoothingSeconds = 4;
 constexpr double kLargestJump = 0.07;
@@ -137,6 +140,14 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
   return live + dead_part_;
 }
 
+// A release frees no room while its chunks are pinned or shared, so a log can fill at a speed that
+// its releases seem to allow. Light disks need some room to be left until chunks do come free.
+double Governor::coming_fill(const LogState& log, double elapsed) {
+  past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
+  const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
+  return log.fill < kOnset ? log.fill : log.fill + rise * kLookAheadSeconds;
+}
+
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
 // would all leap with it, and then be stopped. So it is followed slowly, unless the pool proves
 // quicker.
@@ -190,7 +201,8 @@ void Governor::update(Time now, const LogState& log) {
   const double room = static_cast<double>(log.room_bytes);
   const double released = release_speed(log);
   const double corrected =
-      released * correction(steady_fill(log, elapsed), log.fill, turn_seconds(log, released));
+      released *
+      correction(steady_fill(log, elapsed), coming_fill(log, elapsed), turn_seconds(log, released));
   const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
                                   (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
   const double target = steady_target(wanted, released, log, elapsed);

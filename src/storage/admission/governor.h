@@ -55,6 +55,7 @@ class Governor {
 
   double release_speed(const LogState& log);
   double steady_fill(const LogState& log, double elapsed);
+  double coming_fill(const LogState& log, double elapsed);
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double most_fraction(Time now, double usual_most, double elapsed) const;
   double busiest_disk_speed(Time now);
@@ -79,6 +80,7 @@ class Governor {
   double usual_intake_ = 0;
   double target_ = 0;     // of the intake
   double dead_part_ = 0;  // of the log: pinned, and not live
+  double past_fill_ = 0;  // an average
   double error_ = 0;      // of the intake, as a part of the target
   double fraction_ = 0;   // the share, as a part of the target; zero while no grant is in force
   Grant grant_;

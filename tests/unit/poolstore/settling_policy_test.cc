@@ -99,5 +99,33 @@ TEST_F(SettlingPolicyTest, TheLogLendsNoMoreUntilSettlingHasProvedItsSpeed) {
   }
 }
 
+TEST_F(SettlingPolicyTest, AQuietLogLendsMoreOnlyWhileTheLinksAreFull) {
+  intake = 3 * kMiB;
+  pass(10s);
+  ASSERT_EQ(policy.mode(), Mode::kQuiet);
+  EXPECT_FALSE(policy.keeps_up());
+  link_wait = 100ms;
+  pass(2s);
+  EXPECT_TRUE(policy.keeps_up());
+  link_wait = 0ms;
+  pass(10s);
+  EXPECT_FALSE(policy.keeps_up());
+}
+
+TEST_F(SettlingPolicyTest, ALogAtTheEdgeOfQuietGoesOnLendingWhileTheLinksAreFull) {
+  intake = 3 * kMiB;
+  link_wait = 100ms;
+  pass(10s);
+  intake = 5 * kMiB;
+  for (int step = 0; step < 200; ++step) {
+    pass(25ms);
+    ASSERT_TRUE(policy.keeps_up()) << step;
+  }
+  ASSERT_EQ(policy.mode(), Mode::kPressed);
+  pool_speed = kMiB;
+  pass(20s);
+  EXPECT_FALSE(policy.keeps_up());
+}
+
 }  // namespace
 }  // namespace millpond::poolstore
