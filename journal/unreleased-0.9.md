@@ -19,3 +19,22 @@ and independent tests had meanwhile found lost data in 0.8.0. Those bugs come fi
 - It promises less than 0.8.0: idle cleaning has a budget, and opening a disk needs writable pools in two domains.
 
 [targets-0.9.md](targets-0.9.md) has the targets that it missed, and [last-check-0.9.md](last-check-0.9.md) the tests that it eased.
+
+## Its fixes that were taken
+
+Each came with its test, which fails on 0.8.0.
+
+| Bug | Entry |
+|---|---|
+| Commands failed while managers restarted | [commands-starved-while-managers-restarted](bugs/commands-starved-while-managers-restarted.md) |
+| A frozen manager held up a failover | [a-frozen-manager-held-up-a-failover](bugs/a-frozen-manager-held-up-a-failover.md) |
+| Hosts with new images swamped the managers | [scale-runs](scale-runs.md#why-the-managers-gave-out): the one load of a chain, and the rate of boot sets |
+| Writes that compress passed a full pool | [compressed-writes-passed-a-full-pool](bugs/compressed-writes-passed-a-full-pool.md) |
+| A false warning of a firewall | [a-dead-node-was-taken-for-a-firewall](bugs/a-dead-node-was-taken-for-a-firewall.md) |
+| A test's drive mixed up writes | [a-tests-drive-mixed-up-writes](bugs/a-tests-drive-mixed-up-writes.md) |
+| Drills that missed on some seeds | [a-rush-overshot-the-end-of-a-log](bugs/a-rush-overshot-the-end-of-a-log.md), [a-quiet-log-stops-lending](bugs/a-quiet-log-stops-lending.md), [hosts-trade-one-full-spare-for-another](bugs/hosts-trade-one-full-spare-for-another.md), [settling-went-on-after-it-was-given-up](bugs/settling-went-on-after-it-was-given-up.md) |
+
+The socket that QEMU 10 cannot name was taken too, though only that QEMU shows it. The abort on Debian 13 was already mended in 0.8.0: see [platforms.md](platforms.md#debian-13).
+
+Left as speed work: keeping light disks on one loop, rationing searches of a full cache, the bound on hosts' calls, and reads that yield only at the start of a rush.
+Left for now: pacing guests in the last eighth of a pool, which rests on 0.9.0's cleaner.

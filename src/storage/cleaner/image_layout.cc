@@ -13,6 +13,7 @@ namespace {
 constexpr double kQuietLogRate = 2 * kMiB;
 // Longer than a storm. Guests that are still busy may never be quiet, so moves then go on slowly.
 constexpr Duration kLongestWaitForQuiet = 15min;
+constexpr uint64_t kFirstMoveBytes = 4 * kMiB;
 constexpr uint64_t kBusyMoveBytes = 16 * kMiB;
 constexpr Duration kBusyMoveInterval = 2s;
 
@@ -142,8 +143,12 @@ uint64_t ImageLayout::allowance(bool any_is_due) {
   watch_guests();
   const Time now = env_.now();
   waiting_since_ = any_is_due ? std::min(waiting_since_, now) : kNever;
+  if (!any_is_due || quiet_since_ == now) quiet_allowance_ = 0;
   if (!any_is_due) return 0;
-  if (now >= std::max(quiet_since_, waiting_since_) + options_.quiet_time) return UINT64_MAX;
+  // A storm that has only just begun does not show yet, so the first moves are small.
+  if (now >= std::max(quiet_since_, waiting_since_) + options_.quiet_time) {
+    return quiet_allowance_ = std::clamp(2 * quiet_allowance_, kFirstMoveBytes, kGiB);
+  }
   if (now < std::max(waiting_since_ + kLongestWaitForQuiet, next_busy_move_)) return 0;
   next_busy_move_ = now + kBusyMoveInterval;
   return kBusyMoveBytes;

@@ -77,6 +77,7 @@ class ImageLayout {
   Time watched_at_ = env_.now();
   Time quiet_since_ = env_.now();
   Time waiting_since_ = kNever;
+  uint64_t quiet_allowance_ = 0;  // the last, if guests have been quiet since
   Time next_busy_move_{};
 };
 
