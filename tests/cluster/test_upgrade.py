@@ -160,9 +160,25 @@ def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str
     old.wait_for_health("ok")
 
 
+def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:
+    def problems() -> str:
+        return str(old.status()["problems"])
+
+    upgrade(old, *(name for name in old.processes() if "etcd" not in name))
+    value = ("get", "millpond/cluster", "--hex", "--print-value-only")
+    wait_until(lambda: old.etcdctl(*value).startswith(r"\x04"), "the level being recorded")
+    old.kill("manager0")
+    old.program = str(RELEASE)
+    old.start("manager0")
+    old.program = MILLPOND
+    wait_until(lambda: "cannot read" in old.log("manager0"), "the refusal")
+    wait_until(lambda: "runs an older millpond" in problems(), problems)
+
+
 def test_a_new_command_says_that_the_managers_are_old(old: Cluster) -> None:
     old.program = MILLPOND
     assert "upgrade the managers" in old.refused("node", "replace-log", "node0")
+    assert old.status()["pool"]["unencrypted_bytes"] is None
 
 
 def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:

@@ -81,7 +81,7 @@ Task<> KeyService::run() {
 // The metadata may be older than the keystore, so the nodes are asked first. A host that asks for a
 // key has seen the level, which this manager may not know while another is away.
 Task<> KeyService::create() {
-  const bool is_due = was_asked_ || overview_.directory().view().level() >= cluster::kRacksLevel;
+  const bool is_due = was_asked_ || std::max(overview_.level(), overview_.programs_level()) >= cluster::kRacksLevel;
   copies_.offer({});
   std::optional<std::string> keystore = copies_.commonest();
   if (!keystore || (keystore->empty() && !(is_due && *master_))) co_return;

@@ -25,9 +25,10 @@ std::optional<Record> record_in(const pb::Entry& entry, const meta::Prefix<Recor
 
 }  // namespace
 
-OldPrograms::OldPrograms(rpc::Network& network, Roster& roster, Overview& overview)
-    : network_(network), roster_(roster), overview_(overview), tasks_(network.env()) {
+OldPrograms::OldPrograms(rpc::Network& network, meta::Store& store, Roster& roster, Overview& overview)
+    : network_(network), meta_{network.env(), store}, roster_(roster), overview_(overview), tasks_(network.env()) {
   tasks_.spawn(watch());
+  tasks_.spawn(keep_level_on_record());
 }
 
 void OldPrograms::check(const pb::Heartbeat& heartbeat) const {
@@ -59,7 +60,9 @@ void OldPrograms::check(const Run& run) const {
 // kInvalid is the one failure of a commit that its sender does not try again.
 void OldPrograms::check_level(std::string_view role, const std::string& name,
                               uint32_t level) const {
-  const uint32_t reached = overview_.directory().view().level();
+  if (level >= cluster::kOwnLevel) return;
+  if (roster_.records().revision == 0) throw Error(Code::kUnavailable, "the manager has just started");
+  const uint32_t reached = overview_.level();
   if (level < reached && reached > cluster::kOldestLevel) {
     throw Error(Code::kInvalid,
                 "{} {} runs an older millpond than the rest of the cluster, and cannot read what "
@@ -113,6 +116,27 @@ Task<> OldPrograms::watch() {
     if (edition != roster_.records().edition) continue;
     co_await roster_.changed().wait_until(network_.env().now() + kCallAgainAfter);
   }
+}
+
+Task<> OldPrograms::keep_level_on_record() {
+  cluster::Directory& directory = overview_.directory();
+  for (;; co_await directory.changed().wait_until(meta_.env.now() + kCallAgainAfter)) {
+    const uint32_t level = directory.view().level();
+    if (level > std::max(roster_.records().cluster.level(), cluster::kOldestLevel)) {
+      co_await attempt(record_level(level));
+    }
+  }
+}
+
+Task<> OldPrograms::record_level(uint32_t level) {
+  meta::Reader reader(meta_, meta::Urgency::kUrgent);
+  auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || cluster->record.level() >= level) co_return;
+  cluster->record.set_level(level);
+  meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
+  transaction.expect(meta::cluster_key(), cluster->revision);
+  transaction.put(meta::cluster_key(), cluster->record);
+  co_await transaction.commit();
 }
 
 Task<> OldPrograms::judge(Program& program) {

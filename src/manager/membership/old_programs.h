@@ -1,4 +1,4 @@
-// Keeps out the nodes and hosts that are too old for this cluster.
+// Keeps out the programs that are too old for this cluster.
 #pragma once
 
 #include <map>
@@ -12,9 +12,10 @@ namespace millpond::manager {
 
 // One whose level is too low cannot register. But 0.4.0 to 0.6.0 state the same level, so one of
 // that level is called once it has registered, and refused from then on if the call shows its age.
+// An old manager cannot read the cluster's record once that has the level: see meta::add_checksum.
 class OldPrograms {
  public:
-  OldPrograms(rpc::Network& network, Roster& roster, Overview& overview);
+  OldPrograms(rpc::Network& network, meta::Store& store, Roster& roster, Overview& overview);
 
   // These throw with the step to take.
   void check(const pb::Heartbeat& heartbeat) const;
@@ -36,9 +37,12 @@ class OldPrograms {
   void check_level(std::string_view role, const std::string& name, uint32_t level) const;
   void follow_roster();
   Task<> watch();
+  Task<> keep_level_on_record();
+  Task<> record_level(uint32_t level);
   Task<> judge(Program& program);
 
   rpc::Network& network_;
+  meta::Client meta_;
   Roster& roster_;
   Overview& overview_;
   std::map<Run, Program> programs_;  // those on record at the oldest level or below

@@ -203,7 +203,7 @@ void Overview::update() {
   }
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
-  next.set_level(least_level());
+  next.set_level(level());
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
       std::cmp_equal(nodes_heard_, next.nodes().size()) ||
@@ -305,13 +305,26 @@ uint32_t Overview::count_hosts_up() const {
   });
 }
 
-uint32_t Overview::least_level() const {
+uint32_t Overview::programs_level() const {
   uint32_t level = std::ranges::min(peers_.all() | std::views::transform(&Peers::Peer::level));
-  // Otherwise hosts would stop encrypting while a manager has been away since this one started.
-  if (roster_.records().cluster.has_keystore()) level = std::max(level, cluster::kRacksLevel);
   for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
   for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
   return level;
+}
+
+uint32_t Overview::level() const {
+  const pb::Cluster& record = roster_.records().cluster;
+  uint32_t reached =
+      std::max({head_.level(), record.level(), record.has_keystore() ? cluster::kRacksLevel : 0});
+  // Metadata that has gone back may be from before an upgrade.
+  for (const auto& [node, report] : liveness_.last_pool_reports()) {
+    if (report.sight().cluster() == record.id()) reached = std::max(reached, report.sight().level());
+  }
+  const bool is_unknown = record.deletion_stopped() && liveness_.last_pool_reports().empty();
+  if (reached >= cluster::kOwnLevel || is_unknown) return reached;
+  // Encryption begins only once there are keys to give.
+  const uint32_t most = reached >= cluster::kRacksLevel ? cluster::kOwnLevel : cluster::kAttachmentsLevel;
+  return std::clamp(programs_level(), reached, most);
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

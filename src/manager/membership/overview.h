@@ -31,6 +31,9 @@ class Overview {
   bool informed() const { return informed_; }
   uint32_t nodes_heard() const { return nodes_heard_; }
   const Absences& absences() const { return absences_; }
+  // The cluster's, as of this moment, and the least of its programs': see protocol/cluster/level.h.
+  uint32_t level() const;
+  uint32_t programs_level() const;
   // See pb::HelloReply.
   uint32_t gaps() const;
   // As of this moment, with every node that does not report shown as down.
@@ -66,7 +69,6 @@ class Overview {
   pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
   bool has_been_refusing() const;
   uint32_t count_hosts_up() const;
-  uint32_t least_level() const;
   void add_groups(pb::ClusterView& view) const;
   uint64_t tag_of_nodes(const pb::ClusterView& part) const;
   bool worth_sending(const pb::ClusterView& next) const;

@@ -39,10 +39,6 @@ class Peers {
 
   const std::vector<Peer>& all() const { return peers_; }
   Peer& self() { return *std::ranges::find(peers_, self_, &Peer::address); }
-  // No manager is older than this, so those that have not answered yet count as having it.
-  void presume_level(uint32_t level) {
-    for (Peer& peer : peers_) peer.level = std::max(peer.level, level);
-  }
   // Whether another has been hearing more nodes. This one's silences are then its own trouble, and
   // it has no share of the work.
   bool outheard() const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "manager/membership/leap.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -251,7 +252,7 @@ Task<> WatchedStore::record_start(Found found) {
     cluster.set_id(meta::new_id(env_));
     cluster.set_copies(copies_);
     // A new cluster has no older programs to wait for: it encrypts from its first write.
-    cluster.mutable_keystore();
+    cluster.set_level(cluster::kOwnLevel);
   }
   if (found.cluster.revision == 0 || leapt) {
     cluster.set_deletion_stopped(leapt);

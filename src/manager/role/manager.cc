@@ -10,6 +10,7 @@
 #include "manager/health/chronicle.h"
 #include "manager/health/problems.h"
 #include "manager/health/status.h"
+#include "manager/health/upgrade.h"
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
 #include "manager/keys/key_service.h"
@@ -187,7 +188,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
-      old_programs_(network, roster_, overview_),
+      old_programs_(network, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
@@ -221,7 +222,6 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
   status_.judge_keys = std::bind_front(&KeyService::describe, &keys_);
-  peers_.presume_level(options.least_level);
   add_routes();
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
   tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
@@ -323,6 +323,8 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
       image.set_bytes_without_third_copy(copies->bytes_under_three);
     }
   });
+  status.set_level(overview_.level());
+  if (roster_.records().revision != 0) judge_upgrade(status, roster_.records(), peers_);
   std::set<std::string> too_old = old_programs_.refused();
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.is_too_old) too_old.insert("the manager at " + peer.address);

@@ -20,7 +20,6 @@ struct Options {
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};
   MasterKeySource master_key{};  // required
-  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
 };
 
 // Runs until cancelled.

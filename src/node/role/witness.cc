@@ -3,6 +3,8 @@
 #include <array>
 #include <ranges>
 
+#include "node/pool/superblock.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 
@@ -35,11 +37,18 @@ struct RestoreList {
   std::array<Entry, meta::kRestoresKept> entries{};
 };
 
+// Follows that. Releases before 0.8.1 leave zeros there.
+struct LevelNote {
+  uint32_t level = 0;
+  uint32_t checksum = 0;
+};
+
 struct Notes {
   Note note;
   RestoreList restores;
+  LevelNote level;
 };
-static_assert(sizeof(Notes) == 440);
+static_assert(sizeof(Notes) == 448);
 
 Notes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
@@ -50,11 +59,12 @@ Notes encode(const pb::Sight& sight) {
     list.entries.at(list.count++) = {each.store(), each.id()};
   }
   list.checksum = checksum(bytes_of(list));
-  return {note, list};
+  const uint32_t level = sight.level();
+  return {note, list, {level, checksum(bytes_of(level))}};
 }
 
 pb::Sight decode(const Bytes& block) {
-  auto [note, list] = load<Notes>(block);
+  auto [note, list, level] = load<Notes>(block);
   const uint32_t stored = std::exchange(note.checksum, 0);
   pb::Sight sight;
   if (stored != checksum(bytes_of(note))) return sight;
@@ -64,6 +74,7 @@ pb::Sight decode(const Bytes& block) {
   sight.set_start_number(note.start_number);
   sight.set_leap(note.leap);
   sight.set_origin(note.origin);
+  if (level.checksum == checksum(bytes_of(level.level))) sight.set_level(level.level);
   if (const uint32_t sum = std::exchange(list.checksum, 0); sum != checksum(bytes_of(list))) {
     return sight;
   }
@@ -77,12 +88,18 @@ pb::Sight decode(const Bytes& block) {
 
 }  // namespace
 
-Task<> Witness::run() {
+Task<> Witness::recall() {
   const Result<Bytes> block =
       co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   sight_ = block ? decode(*block) : pb::Sight();
-  if (sight_->cluster() == 0) clear();
-  changed_.notify_all();
+  if (!(co_await attempt(poolstore::read_keystore(pool_))).value_or("").empty()) {
+    sight_.set_level(std::max(sight_.level(), cluster::kRacksLevel));
+  }
+}
+
+Task<> Witness::run() {
+  is_running_ = true;
+  if (sight_.cluster() == 0) clear();
   for (;;) {
     co_await attempt(look());
     if (is_wanted_) continue;
@@ -97,11 +114,11 @@ void Witness::route(rpc::Router& router) {
 Task<pb::Sight> Witness::remember(pb::Sight wanted) {
   const Time deadline = meta_.env.now() + cluster::kRememberWithin;
   const auto has_it = [&] {
-    return sight_ && (wanted.revision() == 0 || (is_kept_ && meta::is_as_late(*sight_, wanted)));
+    return wanted.revision() == 0 || (is_kept_ && meta::is_as_late(sight_, wanted));
   };
   // After the same start, a later revision continues an earlier one, and needs no look.
-  if (!has_it() && sight_ && *cleared_ && !is_passing_ && wanted.start() != 0 &&
-      wanted.start() == sight_->start()) {
+  if (!has_it() && *cleared_ && !is_passing_ && wanted.start() != 0 &&
+      wanted.start() == sight_.start()) {
     co_await keep(wanted, false);
   }
   if (!has_it()) {
@@ -112,7 +129,7 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
     if (co_await changed_.wait_until(deadline)) continue;
     throw Error(Code::kUnavailable, "the drive has not seen revision {}", wanted.revision());
   }
-  co_return *sight_;
+  co_return sight_;
 }
 
 void Witness::clear() {
@@ -126,8 +143,8 @@ Task<> Witness::until_cleared() {
 
 Task<> Witness::look() {
   const Semaphore::Permit turn = co_await looking_.acquire();
-  if (!sight_) co_return;
-  const pb::Sight before = *sight_;
+  if (!is_running_) co_return;
+  const pb::Sight before = sight_;
   const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
   meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
   const auto lineage =
@@ -144,8 +161,12 @@ Task<> Witness::look() {
   }
   clear();
   if (lineage.revision == 0 || (!is_ours && before.cluster() != 0)) co_return;
-  const pb::Sight now = meta::sight_of(lineage.record, reader.revision());
-  if (is_kept_ && meta::is_as_late(before, now)) co_return;
+  pb::Sight now = meta::sight_of(lineage.record, reader.revision());
+  if (before.level() < cluster::kOwnLevel) {
+    const auto cluster = co_await reader.get(meta::cluster_key());
+    if (cluster) now.set_level(cluster->record.level());
+  }
+  if (is_kept_ && meta::is_as_late(before, now) && before.level() >= now.level()) co_return;
   const bool is_passing = lineage.record.unasked() && co_await meta::went_back_unasked(reader);
   co_await keep(now, is_passing);
 }
@@ -154,12 +175,15 @@ Task<> Witness::look() {
 // be put back as if nothing had happened.
 Task<> Witness::keep(pb::Sight sight, bool is_passing) {
   const Semaphore::Permit turn = co_await keeping_.acquire();
-  if (!meta::is_as_late(*sight_, sight)) {
-    sight_ = meta::with_restores_of(*sight_, std::move(sight));
+  const uint32_t level = std::max(sight_.level(), sight.level());
+  if (level > sight_.level()) is_kept_ = false;
+  if (!meta::is_as_late(sight_, sight)) {
+    sight_ = meta::with_restores_of(sight_, std::move(sight));
     is_passing_ = is_passing;
     is_kept_ = false;
   }
-  if (!is_kept_) is_kept_ = is_passing_ || co_await pool_.keep_note(bytes_of(encode(*sight_)));
+  sight_.set_level(level);
+  if (!is_kept_) is_kept_ = is_passing_ || co_await pool_.keep_note(bytes_of(encode(sight_)));
   changed_.notify_all();
 }
 

@@ -21,6 +21,9 @@ class Witness {
   Witness(drive::WatchedFile& pool, meta::Client meta, Cleared cleared)
       : pool_(pool), meta_(meta), cleared_(std::move(cleared)) {}
 
+  // Reads what the drive remembers. It comes before all else.
+  Task<> recall();
+  const pb::Sight& sight() const { return sight_; }
   // Until cancelled.
   Task<> run();
   Task<> until_cleared();
@@ -38,7 +41,8 @@ class Witness {
   Cleared cleared_;
   Condition changed_;
   Semaphore looking_{1};
-  std::optional<pb::Sight> sight_;  // once it has been read
+  pb::Sight sight_;
+  bool is_running_ = false;
   Semaphore keeping_{1};
   bool is_kept_ = true;
   bool is_passing_ = false;  // sight_ is of a store that has gone back unasked

@@ -23,6 +23,8 @@ bool Directory::is_ahead_of(const pb::ClusterView& view) const {
 
 void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
   if (is_ahead_of(view)) return;
+  // One manager may not know yet what another does.
+  view.set_level(std::max(view.level(), view_.level()));
   for (pb::NodeView& next : *view.mutable_nodes()) {
     const pb::NodeView* known = node(next.node().id());
     if (known == nullptr || next.up()) continue;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "protocol/meta/keys.h"
 #include "runtime/base/bytes.h"
 #include "runtime/base/checksum.h"
 
@@ -11,6 +12,13 @@ namespace {
 // They differ in two bits, so that no flip of one turns the check off.
 constexpr char kPlain = 1;
 constexpr char kChecksummed = 2;
+// The same, for the record of a cluster from this level on, so that older managers cannot use it.
+constexpr char kExclusive = 4;
+constexpr uint32_t kExclusiveLevel = 5;
+
+bool is_checksummed(std::string_view value) {
+  return value.starts_with(kChecksummed) || value.starts_with(kExclusive);
+}
 
 struct [[gnu::packed]] ValueHeader {
   uint8_t version = kPlain;
@@ -39,7 +47,7 @@ void require_intact(const pb::Entry& entry) {
 ValueHeader header_of(const pb::Entry& entry) {
   require_intact(entry);
   const auto header = load<ValueHeader>(bytes_in(entry.value()));
-  if (header.version != kPlain && header.version != kChecksummed) {
+  if (header.version != kPlain && !has_checksum(entry)) {
     throw Error(Code::kDamaged, "the record {} has format {}, which this version cannot read",
                 entry.key(), int{header.version});
   }
@@ -47,7 +55,7 @@ ValueHeader header_of(const pb::Entry& entry) {
 }
 
 std::string_view body_of(const pb::Entry& entry) {
-  const size_t sum = header_of(entry).version == kChecksummed ? kChecksumBytes : 0;
+  const size_t sum = header_of(entry).version == kPlain ? 0 : kChecksumBytes;
   return std::string_view(entry.value()).substr(sizeof(ValueHeader) + sum);
 }
 
@@ -75,17 +83,19 @@ std::string restamped(const pb::Entry& entry, uint64_t commit) {
 void add_checksum(pb::Entry& entry) {
   std::string& value = *entry.mutable_value();
   if (value.size() < sizeof(ValueHeader) || value.front() != kPlain) return;
-  value.front() = kChecksummed;
+  pb::Cluster cluster;
+  if (entry.key() == cluster_key().text) decode_value(entry, cluster);
+  value.front() = cluster.level() >= kExclusiveLevel ? kExclusive : kChecksummed;
   const std::string_view whole = value;
   value.insert(sizeof(ValueHeader), checksum_for(entry.key(), whole.substr(0, sizeof(ValueHeader)),
                                                  whole.substr(sizeof(ValueHeader))));
 }
 
-bool has_checksum(const pb::Entry& entry) { return entry.value().starts_with(kChecksummed); }
+bool has_checksum(const pb::Entry& entry) { return is_checksummed(entry.value()); }
 
 bool fails_checksum(std::string_view key, std::string_view value) {
   constexpr size_t kBodyAt = sizeof(ValueHeader) + kChecksumBytes;
-  if (!value.starts_with(kChecksummed)) return false;
+  if (!is_checksummed(value)) return false;
   return value.size() < kBodyAt ||
          value.substr(sizeof(ValueHeader), kChecksumBytes) !=
              checksum_for(key, value.substr(0, sizeof(ValueHeader)), value.substr(kBodyAt));

@@ -8,6 +8,11 @@
 namespace millpond::cli {
 namespace {
 
+// A manager from before encryption sends no figures, which would pass for zeros.
+bool tells_of_encryption(const pb::ClusterStatus& status) {
+  return status.has_level() || status.unencrypted_bytes() > 0 || status.unwiped_nodes() > 0;
+}
+
 std::string space_text(const pb::Space& space) {
   if (space.capacity_bytes() == 0) return "-";
   return fmt::format("{} of {} ({}%)", human_size(space.used_bytes()),
@@ -136,7 +141,9 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Log", space_text(status.log()) + unsettled});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
-  if (status.unencrypted_bytes() > 0) {
+  if (!tells_of_encryption(status)) {
+    table.add({"Encryption", "not known, since the manager that answered is yet to be upgraded"});
+  } else if (status.unencrypted_bytes() > 0) {
     table.add(
         {"Encryption", human_size(status.unencrypted_bytes()) + " of that is not yet encrypted"});
   } else if (status.unwiped_nodes() > 0) {
@@ -206,8 +213,9 @@ Json status_json(const pb::ClusterStatus& status) {
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
   json["pool"]["unsettled_bytes"] = status.unsettled_bytes();
-  json["pool"]["unencrypted_bytes"] = status.unencrypted_bytes();
-  json["pool"]["unwiped_nodes"] = status.unwiped_nodes();
+  const bool is_told = tells_of_encryption(status);
+  json["pool"]["unencrypted_bytes"] = is_told ? Json(status.unencrypted_bytes()) : Json();
+  json["pool"]["unwiped_nodes"] = is_told ? Json(status.unwiped_nodes()) : Json();
   for (const pb::NodeStatus& node : status.nodes())
     json["nodes"].push_back(node_json(status, node));
   for (const pb::HostStatus& host : status.hosts()) {

@@ -11,7 +11,6 @@
 #include <fstream>
 #include <map>
 
-#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/checksum.h"
 #include "runtime/os/cores.h"
@@ -143,7 +142,6 @@ class Loader {
   void read_managers(const Section& root, const Section& cluster) {
     manager::Options shared;
     shared.master_key = std::bind_front(load_master_key, config_.master_key);
-    if (cluster.has("master_key_file")) shared.least_level = millpond::cluster::kRacksLevel;
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     for (const Section& section : processes(root, "manager")) {

@@ -184,14 +184,26 @@ Task<> read_everything(Stage& stage, Operator& people) {
   return run_all(stage.env, std::move(readers));
 }
 
-Task<> hold_back_upgrade(Stage& stage) {
+void hold_back_upgrade(Stage& stage, uint32_t level) {
   pb::Host old;
   old.set_name(kOldHost);
-  old.set_level(cluster::kAttachmentsLevel);
-  meta::Transaction transaction({stage.env, stage.cluster.store()});
-  transaction.expect(meta::hosts() / old.name(), 0);
-  transaction.put(meta::hosts() / old.name(), old);
-  CHECK(co_await transaction.commit());
+  old.set_level(level);
+  pb::Cluster cluster;
+  cluster.set_id(meta::new_id(stage.env));
+  cluster.set_copies(stage.plan.copies);
+  MemoryStore& store = stage.cluster.store();
+  cluster.set_store_id(store.read_now({}).store_id());
+  pb::CommitRequest commit;
+  commit.add_compares()->set_key(meta::cluster_key().text);
+  const auto put = [&](const std::string& key, const auto& record) {
+    pb::Entry& entry = *commit.add_puts();
+    entry.set_key(key);
+    entry.set_value(meta::encode_value(1, record));
+  };
+  put(meta::cluster_key().text, cluster);
+  put((meta::hosts() / old.name()).text, old);
+  if (level >= cluster::kAttachmentsLevel) std::ranges::for_each(*commit.mutable_puts(), meta::add_checksum);
+  CHECK(store.commit_now(commit).applied());
 }
 
 Task<> finish_upgrade(Stage& stage) {

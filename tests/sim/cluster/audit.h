@@ -10,8 +10,9 @@ Task<> await_health(Stage& stage);
 Task<> await_reaping(Stage& stage, const Transfers& transfers);
 // Reads all that could have been written to every disk and snapshot, and writes to every disk.
 Task<> read_everything(Stage& stage, Operator& people);
-// Registers a host of 0.7.0 that never runs, so that everything is stored plain.
-Task<> hold_back_upgrade(Stage& stage);
+// Before the world runs: founds the cluster as an earlier release would have, with a host of that
+// level which never runs, so that everything is stored plain.
+void hold_back_upgrade(Stage& stage, uint32_t level);
 // Removes that host, at some time during the chaos.
 Task<> finish_upgrade(Stage& stage);
 // No node has anything plain left.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/checker/checker.h"
+#include "protocol/cluster/level.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/cache_faults.h"
 #include "sim/cluster/drill.h"
@@ -39,7 +40,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
 Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase) {
   const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
   begin("start");
-  if (stage.plan.upgrades) co_await hold_back_upgrade(stage);
+  if (stage.plan.upgrades) hold_back_upgrade(stage, cluster::kAttachmentsLevel);
   co_await await_health(stage);
   if (stage.plan.drill) {
     begin("drill");

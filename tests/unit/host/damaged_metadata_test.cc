@@ -99,20 +99,5 @@ TEST_P(DamagedMetadata, RecordsOfEarlierReleasesGainChecksums) {
   EXPECT_THAT(keys_without_checksum(), testing::ElementsAre(meta::lineage_key().text));
 }
 
-TEST_P(DamagedMetadata, NoChecksumIsWrittenWhileAProgramIsTooOld) {
-  let_go();
-  restart_all_after([](Copy& copy) {
-    remove_checksums(copy);
-    pb::Host old;
-    old.set_name("old");
-    old.set_level(2);
-    copy.keys[(meta::hosts() / "old").text] = {{copy.revision, meta::encode_value(1, old)}};
-  });
-  world.run_for(20s);
-  create("later");
-  EXPECT_THAT(keys_without_checksum(), testing::Contains((meta::disk_names() / "later").text));
-  EXPECT_THAT(keys_without_checksum(), testing::Contains(meta::cluster_key().text));
-}
-
 }  // namespace
 }  // namespace millpond::host

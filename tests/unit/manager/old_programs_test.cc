@@ -78,10 +78,15 @@ class OldReleases : public testing::Test {
     return reply ? "" : reply.error().what();
   }
   void start_manager_of_an_older_cluster() {
+    pb::Cluster record;
+    record.set_id(1);
+    record.set_copies(2);
+    record.set_store_id(store.read_now({}).store_id());
+    pb::CommitRequest commit;
+    commit.add_puts()->set_key(meta::cluster_key().text);
+    commit.mutable_puts(0)->set_value(meta::encode_value(1, record));
+    store.commit_now(commit);
     start_manager();
-    pb::Cluster record = store.records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).front();
-    record.clear_keystore();
-    ASSERT_EQ(put(meta::cluster_key(), record), "");
     world.run_for(15s);
   }
   std::string register_host(const std::string& name, SessionId session, uint32_t level) {

@@ -1,0 +1,59 @@
+#include "manager/health/upgrade.h"
+
+#include <fmt/format.h>
+
+#include "manager/health/problems.h"
+#include "protocol/cluster/level.h"
+
+namespace millpond::manager {
+namespace {
+
+std::string consequence_of(uint32_t level) {
+  if (level >= cluster::kRacksLevel) return "";
+  return level >= cluster::kAttachmentsLevel
+             ? ", so disks are not encrypted"
+             : ", so disks are not encrypted, and open by their plain names";
+}
+
+// Such as "hosts a, b". A manager that has never answered has level zero.
+std::vector<std::string> programs_behind(const Roster::Records& records, const Peers& peers) {
+  std::map<std::string, std::vector<std::string>> names;
+  for (const Peers::Peer& peer : peers.all()) {
+    if (peer.level < cluster::kOwnLevel) names["manager"].push_back(peer.address);
+  }
+  for (const pb::Node& node : records.nodes) {
+    if (node.level() < cluster::kOwnLevel) names["node"].push_back(node.name());
+  }
+  for (const auto& [name, host] : records.hosts) {
+    if (host.level() < cluster::kOwnLevel) names["host"].push_back(name);
+  }
+  std::vector<std::string> texts;
+  texts.reserve(names.size());
+  for (auto& [role, some] : names) texts.push_back(names_text(role, std::move(some)));
+  return texts;
+}
+
+}  // namespace
+
+void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers) {
+  if (status.level() >= cluster::kOwnLevel) {
+    for (const Peers::Peer& peer : peers.all()) {
+      if (!peer.up || peer.level >= cluster::kOwnLevel) continue;
+      add(status, pb::Problem::WARNING, fmt::format("the manager at {} cannot serve", peer.address),
+          "it runs an older millpond than the rest of the cluster", "upgrade it, and restart it");
+    }
+    return;
+  }
+  const std::string what = "the upgrade is not complete" + consequence_of(status.level());
+  if (const std::vector<std::string> behind = programs_behind(records, peers); !behind.empty()) {
+    add(status, pb::Problem::WARNING, what, fmt::format("it waits for {}", fmt::join(behind, "; ")),
+        "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "
+        "`host remove`; for a manager, delete its table from the others' configurations, and "
+        "restart them");
+  } else {
+    add(status, pb::Problem::WARNING, what, "it waits for the keystore to be made",
+        "start the nodes, and see that a manager has a master key");
+  }
+}
+
+}  // namespace millpond::manager

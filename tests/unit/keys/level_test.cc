@@ -1,0 +1,128 @@
+// The real roles, in a cluster that an earlier release founded and whose last old host is down.
+#include <gmock/gmock.h>
+
+#include "protocol/cluster/level.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/meta/keys.h"
+#include "sim/cluster/audit.h"
+
+namespace millpond::keys {
+namespace {
+
+class ClusterLevel : public testing::TestWithParam<int> {
+ protected:
+  ClusterLevel() {
+    sim::hold_back_upgrade(stage, cluster::kOldestLevel);
+    world.run_for(10s);
+  }
+
+  static sim::Plan make_plan() {
+    sim::Plan plan{};
+    plan.copies = 2;
+    plan.nodes = 3;
+    plan.hosts = 1;
+    plan.managers = 2;
+    plan.log_bytes = 4 * kMiB;
+    plan.pool_bytes = 64 * kMiB;
+    plan.cache_bytes = kMiB;
+    plan.host_bytes = 64 * kMiB;
+    plan.repair_delay = 1min;
+    return plan;
+  }
+
+  template <class Request, class Reply>
+  Reply call(rpc::Method<Request, Reply> method, Request request = {}) {
+    rpc::Caller& first = stage.network.peer(cluster.manager_addresses()[0]);
+    return world.run(stage.process, first.call(method, std::move(request), 20s));
+  }
+  // As a host that starts now is told.
+  uint32_t level() {
+    pb::Pulse pulse;
+    pulse.set_want_view(true);
+    return call(cluster::kPulse, pulse).view().level();
+  }
+  std::string problems() {
+    std::string text;
+    const pb::ClusterStatus status = call(admin::kStatus);
+    for (const pb::Problem& each : status.problems()) text += each.what() + ": " + each.why() + "\n";
+    return text;
+  }
+  void remove_old_host() {
+    pb::MemberRequest request;
+    request.set_name("old");
+    world.run(stage.process, stage.admin.call(admin::kRemoveHost, request));
+    world.run_for(10s);
+  }
+  void cut_power() {
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+  }
+  void start(const std::vector<sim::Member*>& members) {
+    for (sim::Member* member : members) cluster.start(*member);
+    world.run_for(10s);
+  }
+  // Of the stored value.
+  int version_of(const std::string& key) {
+    return cluster.store().save().keys.at(key).back().value.value_or("?").front();
+  }
+
+  sim::World world{static_cast<uint64_t>(GetParam())};
+  const sim::Plan plan = make_plan();
+  sim::Stage stage{world, plan};
+  sim::Cluster& cluster = stage.cluster;
+  const std::vector<sim::Member*> managers = cluster.members(sim::Role::kManager);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ClusterLevel, testing::Range(1, 4));
+
+TEST_P(ClusterLevel, OutlastsMetadataFromBeforeTheUpgrade) {
+  sim::MemoryStore::Copy old = cluster.store().save();
+  ASSERT_EQ(level(), cluster::kOldestLevel);
+  remove_old_host();
+  ASSERT_EQ(level(), cluster::kOwnLevel);
+  cut_power();
+  cluster.store().put_back(std::move(old));
+  start(cluster.members());
+  EXPECT_EQ(level(), cluster::kOwnLevel);
+}
+
+TEST_P(ClusterLevel, IsKnownToAManagerThatStartsWhileAnotherIsAway) {
+  remove_old_host();
+  for (sim::Member* manager : managers) manager->process.kill();
+  start({managers[0]});
+  EXPECT_EQ(level(), cluster::kOwnLevel);
+}
+
+TEST_P(ClusterLevel, IsSaidToWaitForWhatHoldsItBack) {
+  EXPECT_THAT(problems(), testing::HasSubstr("their plain names: it waits for host old"));
+  for (sim::Member* manager : managers) manager->process.kill();
+  start({managers[0]});
+  remove_old_host();
+  EXPECT_THAT(problems(), testing::ContainsRegex("not encrypted.*waits for manager manager1:1"));
+  start({managers[1]});
+  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("upgrade")));
+}
+
+TEST_P(ClusterLevel, DoesNotBeginEncryptionUntilThereAreKeys) {
+  for (sim::Member* manager : managers) manager->master_key.reset();
+  world.run_for(3s);
+  remove_old_host();
+  EXPECT_EQ(level(), cluster::kAttachmentsLevel);
+  EXPECT_THAT(problems(), testing::HasSubstr("not encrypted: it waits for the keystore"));
+  managers[1]->master_key = sim::true_master_key();
+  world.run_for(10s);
+  EXPECT_EQ(level(), cluster::kOwnLevel);
+}
+
+TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
+  world.run_for(20s);
+  pb::CreateDiskRequest request;
+  request.set_name("later");
+  request.set_size(kMiB);
+  world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
+  EXPECT_EQ(version_of((meta::disk_names() / "later").text), 1);
+  EXPECT_EQ(version_of(meta::cluster_key().text), 1);
+  remove_old_host();
+  EXPECT_EQ(version_of(meta::cluster_key().text), 4);
+}
+
+}  // namespace
+}  // namespace millpond::keys
