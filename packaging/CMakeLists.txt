@@ -36,7 +36,8 @@ function(install_unit role description)
 endfunction()
 
 install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes" "ReadWritePaths=/etc/millpond/certs")
-install_unit(manager "manager" "PrivateDevices=yes")
+# The manager itself may not write to /etc.
+install_unit(manager "manager" "PrivateDevices=yes" "ExecStartPre=-+millpond key pin")
 # The shell has a kill of its own. The program of that name is in procps, which may be missing.
 # A node that stops moves data from its log to its pool, and gives up by itself if that stalls.
 install_unit(node "storage node" "ExecReload=sh -c 'kill -HUP $MAINPID'" "CPUWeight=900"

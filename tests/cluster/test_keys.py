@@ -2,7 +2,12 @@
 
 import os
 import re
+import resource
+import signal
+import subprocess
 from pathlib import Path
+
+import pytest
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from test_upgrade import old, sizes  # noqa: F401
@@ -53,9 +58,53 @@ def test_the_recovery_key_puts_a_missing_or_wrong_master_key_right(cluster: Clus
 
     assert [kept.read_text() for kept in cluster.dir.glob("master.key.*")] == [other]
     assert not any(key.strip() in cluster.log(name) for name in cluster.processes())
-    for name in ("manager0", "host0"):
-        limits = Path(f"/proc/{cluster.processes()[name]['pid']}/limits").read_text()
-        assert re.search(r"Max core file size +0 ", limits)
+
+
+@pytest.mark.parametrize("role", ["manager", "host"])
+def test_a_crash_leaves_no_core_file_whatever_the_limit(cluster: Cluster, role: str) -> None:
+    """A handler that the kernel pipes cores to is bound by no limit."""
+    cluster.kill(name := f"{role}0")
+    words = [MILLPOND, "--config", str(cluster.config), role, "--name", name]
+    with subprocess.Popen(words, cwd=cluster.dir, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr
+        next(line for line in process.stderr if re.search("listens at|serves NBD", line))
+        most = resource.getrlimit(resource.RLIMIT_CORE)[1]
+        resource.prlimit(process.pid, resource.RLIMIT_CORE, (most, most))
+        process.send_signal(signal.SIGABRT)
+        ending = os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+    assert ending and ending.si_code == os.CLD_KILLED
+
+
+def test_a_derived_master_key_outlasts_its_source(old: Cluster) -> None:  # noqa: F811
+    cluster, data = old, os.urandom(MIB)
+    cluster.down()
+    cluster.program = MILLPOND
+    cluster.up()
+    wait_for_keystore(cluster)
+    cluster.create("d", "1M")
+    cluster.write("d", 0, data)
+    cluster.down()
+    for file in cluster.dir.glob("certs/client.*"):
+        file.unlink()
+    cluster.up()
+    assert_same(cluster.read("d"), data)
+
+
+def test_no_keystore_is_made_from_the_key_that_every_machine_has(
+    old: Cluster,  # noqa: F811
+) -> None:
+    cluster = old
+    cluster.down()
+    cluster.program = MILLPOND
+    own_etcd = cluster.dir / "own-etcd.toml"
+    own_etcd.write_text('[cluster]\netcd_endpoints = ["e:1"]\n[manager.m]\naddress = "m:1"\n')
+    run(MILLPOND, "--config", own_etcd, "key", "pin")
+    cluster.start(*cluster.processes())
+    wait_until(lambda: "comes from cluster.key" in problems(cluster), lambda: problems(cluster))
+    assert "disks are not encrypted" in problems(cluster)
+    restore(cluster, key := os.urandom(32).hex())
+    wait_for_keystore(cluster)
+    assert cluster.cli("key", "show").stdout.strip() == key
 
 
 def test_an_upgraded_cluster_gets_keys_and_tells_of_them(old: Cluster) -> None:  # noqa: F811
@@ -75,7 +124,7 @@ def test_an_upgraded_cluster_gets_keys_and_tells_of_them(old: Cluster) -> None: 
     cluster.down()
     for member in cluster.processes("etcd"):
         cluster.cli("metadata", "restore", backup, "--name", member)
-    for file in cluster.dir.glob("certs/client.*"):
+    for file in (*cluster.dir.glob("certs/client.*"), cluster.dir / "master.key"):
         file.unlink()
     cluster.cli("dev", "up", cluster.dir, status=None)
     wait_until(lambda: "millpond key restore" in problems(cluster), lambda: problems(cluster))

@@ -84,7 +84,8 @@ Task<> KeyService::create() {
   const bool is_due = was_asked_ || std::max(overview_.level(), overview_.programs_level()) >= cluster::kRacksLevel;
   copies_.offer({});
   std::optional<std::string> keystore = copies_.commonest();
-  if (!keystore || (keystore->empty() && !(is_due && *master_))) co_return;
+  const bool may_make_one = is_due && *master_ && !(*master_)->is_on_every_machine;
+  if (!keystore || (keystore->empty() && !may_make_one)) co_return;
   if (keystore->empty()) keystore = keys::first_keystore((*master_)->secret);
   co_await change_record([&](pb::KeystoreRecord& stored) {
     if (!stored.digest().empty()) return false;
@@ -116,6 +117,9 @@ void KeyService::note_trouble() {
              !record().digest().empty() && own != record().master()) {
     trouble = fmt::format("its master key has the fingerprint {:016x}, and the cluster's {:016x}",
                           own, record().master());
+  } else if (record().digest().empty() && (*master_)->is_on_every_machine && copies_.commonest() == "") {
+    trouble = "there is none yet, and its master key comes from cluster.key, which every machine has: make "
+              "a recovery key for all managers with `openssl rand -hex 32`";
   }
   if (trouble != trouble_ && !trouble.empty()) {
     spdlog::error("this manager cannot open the keystore, since {}", trouble);
@@ -215,6 +219,11 @@ void KeyService::describe(pb::ClusterStatus& status) const {
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",
         "if none of it is wanted, retire those nodes one at a time, and add them again blank");
+  }
+  if (trouble_.empty() && *master_ && (*master_)->is_on_every_machine) {
+    add(status, pb::Problem::WARNING, "any machine's files give the master key",
+        "it was derived from cluster.key",
+        "once every manager's machine has master.key, stop all roles and replace cluster.key");
   }
   if (trouble_.empty() && *master_ && (*master_)->is_derived && !record().master_was_shown()) {
     add(status, pb::Problem::WARNING, "the recovery key has not been saved",

@@ -9,9 +9,10 @@ namespace millpond::manager {
 
 struct MasterKey {
   packing::Secret secret{};
-  // It comes from another secret of a cluster that was set up without one, so no operator has been
-  // told to keep it.
+  // The cluster was set up without one, so it may come from another secret, and no operator has
+  // been told to keep it.
   bool is_derived = false;
+  bool is_on_every_machine = false;  // the cluster's key gives it
 };
 
 // Throws if it cannot be read. It may block, and is called on any thread.

@@ -53,6 +53,12 @@ void restore_key(Context& context, const std::string& file) {
              config.master_key.file.string());
 }
 
+void pin_key(const config::Config& config) {
+  if (config.master_key.fallback.empty() || exists(config.master_key.file)) return;
+  config::pin_master_key(config.master_key);
+  setup::give_tree_to_owner_of(config.master_key.fallback, config.master_key.file);
+}
+
 }  // namespace
 
 void add_key_commands(CLI::App& app, Context& context) {
@@ -67,6 +73,10 @@ void add_key_commands(CLI::App& app, Context& context) {
                   {"key restore recovery.key"});
   restore.add_option("FILE", file, "The recovery key; by default standard input")->type_name("");
   restore.callback([&] { restore_key(context, file); });
+
+  add_command(family, "pin", "Give a derived master key its own file, as a manager's start does",
+              {"key pin"})
+      .callback([&] { pin_key(context.config()); });
 }
 
 }  // namespace millpond::cli

@@ -4,6 +4,7 @@
 #include "tools/cli/roles.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <cstring>
@@ -111,13 +112,8 @@ Task<std::vector<monitor::Member>> only(monitor::Member member, Env& /*env*/) {
   co_return {std::move(member)};
 }
 
-// A core file would hold keys. The hard limit stays, so `prlimit` can allow one.
-void forbid_core_files() {
-  rlimit limit{};
-  getrlimit(RLIMIT_CORE, &limit);
-  limit.rlim_cur = 0;
-  setrlimit(RLIMIT_CORE, &limit);
-}
+// A core file would hold keys. No limit on its size binds a handler such as systemd-coredump.
+void forbid_core_files() { CHECK(prctl(PR_SET_DUMPABLE, 0) == 0); }
 
 // Runs a role with its metrics, and its page if it has one.
 void run_monitored(Context& context, monitor::Options options,
@@ -162,6 +158,11 @@ void run_manager(Context& context, const std::string& name) {
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
   forbid_core_files();
+  try {
+    config::pin_master_key(config.master_key);
+  } catch (const Error& error) {
+    spdlog::warn("the master key has no file of its own ({}): run `millpond key pin`", error.what());
+  }
   os::prefer_huge_pages();
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return serve_manager(network, config.etcd, manager.options);

@@ -134,6 +134,7 @@ class Loader {
   // etcd may be.
   void read_master_key(const Section& cluster) {
     config_.master_key.file = cluster.path("master_key_file", kMasterKeyFile);
+    config_.master_key.cluster_key = config_.key_file;
     if (cluster.has("master_key_file")) return;
     config_.master_key.fallback =
         config_.etcd_members.empty() ? config_.key_file : config_.etcd.credentials.key;

@@ -24,6 +24,27 @@ bool holds_key(const std::filesystem::path& file, const packing::Secret& key) {
   }
 }
 
+packing::Secret derive_from(const std::filesystem::path& file) {
+  std::string secret = os::read_private_file(file);
+  std::erase_if(secret, absl::ascii_isspace);
+  if (secret.size() < 2 * sizeof(packing::Secret)) {
+    throw Error(Code::kInvalid, "{} holds no key", file.string());
+  }
+  return keys::derive(bytes_in(secret), "master");
+}
+
+bool gives_key(const std::filesystem::path& file, const packing::Secret& key) {
+  try {
+    return derive_from(file) == key;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool falls_back(const MasterKeyFiles& files) {
+  return !files.fallback.empty() && !may_exist(files.file);
+}
+
 }  // namespace
 
 void create_master_key(const MasterKeyFiles& files) {
@@ -31,13 +52,22 @@ void create_master_key(const MasterKeyFiles& files) {
 }
 
 manager::MasterKey load_master_key(const MasterKeyFiles& files) {
-  if (files.fallback.empty() || may_exist(files.file)) return {tls::Key::load(files.file).bytes};
-  std::string secret = os::read_private_file(files.fallback);
-  std::erase_if(secret, absl::ascii_isspace);
-  if (secret.size() < 2 * sizeof(packing::Secret)) {
-    throw Error(Code::kInvalid, "{} holds no key", files.fallback.string());
+  const packing::Secret secret =
+      falls_back(files) ? derive_from(files.fallback) : tls::Key::load(files.file).bytes;
+  return {.secret = secret,
+          .is_derived = !files.fallback.empty(),
+          .is_on_every_machine = gives_key(files.cluster_key, secret)};
+}
+
+void pin_master_key(const MasterKeyFiles& files) {
+  if (!falls_back(files)) return;
+  const packing::Secret secret = derive_from(files.fallback);
+  try {
+    tls::Key{secret}.save(files.file);
+  } catch (const Error&) {
+    // Managers may share a folder.
+    if (!holds_key(files.file, secret)) throw;
   }
-  return {.secret = keys::derive(bytes_in(secret), "master"), .is_derived = true};
 }
 
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key) {

@@ -13,6 +13,7 @@ struct MasterKeyFiles {
   std::filesystem::path file;
   // In a cluster that was set up without that file: the secret that stands in for it.
   std::filesystem::path fallback;
+  std::filesystem::path cluster_key;
 };
 
 // For a new cluster only. It keeps one that is there.
@@ -20,6 +21,9 @@ void create_master_key(const MasterKeyFiles& files);
 
 // Throws as tls::Key::load does.
 manager::MasterKey load_master_key(const MasterKeyFiles& files);
+
+// Gives a derived key its own file, so that it outlasts the secret that it came from.
+void pin_master_key(const MasterKeyFiles& files);
 
 // Returns where it has moved a file that held anything else, or an empty path.
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key);
