@@ -5,7 +5,6 @@ import re
 import resource
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 

@@ -38,7 +38,7 @@ std::vector<std::string> programs_behind(const Roster::Records& records, const P
 void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers) {
   if (status.level() >= cluster::kOwnLevel) {
     for (const Peers::Peer& peer : peers.all()) {
-      if (!peer.up || peer.level >= cluster::kOwnLevel) continue;
+      if (!peer.up || peer.level == 0 || peer.level >= cluster::kOwnLevel) continue;
       add(status, pb::Problem::WARNING, fmt::format("the manager at {} cannot serve", peer.address),
           "it runs an older millpond than the rest of the cluster", "upgrade it, and restart it");
     }

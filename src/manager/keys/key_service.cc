@@ -81,7 +81,8 @@ Task<> KeyService::run() {
 // The metadata may be older than the keystore, so the nodes are asked first. A host that asks for a
 // key has seen the level, which this manager may not know while another is away.
 Task<> KeyService::create() {
-  const bool is_due = was_asked_ || std::max(overview_.level(), overview_.programs_level()) >= cluster::kRacksLevel;
+  const bool is_due =
+      was_asked_ || std::max(overview_.level(), overview_.programs_level()) >= cluster::kRacksLevel;
   copies_.offer({});
   std::optional<std::string> keystore = copies_.commonest();
   const bool may_make_one = is_due && *master_ && !(*master_)->is_on_every_machine;
@@ -117,9 +118,12 @@ void KeyService::note_trouble() {
              !record().digest().empty() && own != record().master()) {
     trouble = fmt::format("its master key has the fingerprint {:016x}, and the cluster's {:016x}",
                           own, record().master());
-  } else if (record().digest().empty() && (*master_)->is_on_every_machine && copies_.commonest() == "") {
-    trouble = "there is none yet, and its master key comes from cluster.key, which every machine has: make "
-              "a recovery key for all managers with `openssl rand -hex 32`";
+  } else if (record().digest().empty() && (*master_)->is_on_every_machine &&
+             copies_.commonest() == "") {
+    trouble =
+        "there is none yet, and its master key comes from cluster.key, which every machine has: "
+        "make "
+        "a recovery key for all managers with `openssl rand -hex 32`";
   }
   if (trouble != trouble_ && !trouble.empty()) {
     spdlog::error("this manager cannot open the keystore, since {}", trouble);
@@ -188,7 +192,13 @@ Task<pb::DerivedKeys> KeyService::derive(pb::KeyNames names) {
 
 Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
   co_await roster_.refresh(kLongestWait);
-  if (record().digest().empty()) co_return {};
+  if (record().digest().empty()) {
+    const bool has_one = master_ && *master_ && !(*master_)->is_on_every_machine;
+    if (!has_one || request.master() == keys::fingerprint_of((*master_)->secret)) co_return {};
+    throw Error(Code::kNoKey,
+                "the manager at {} has another master key, and no keystore says yet which is right",
+                peers_.self().address);
+  }
   if (request.master() != record().master()) {
     throw Error(Code::kNoKey,
                 "that is not this cluster's recovery key: its fingerprint is {:016x}, and the "

@@ -25,8 +25,13 @@ std::optional<Record> record_in(const pb::Entry& entry, const meta::Prefix<Recor
 
 }  // namespace
 
-OldPrograms::OldPrograms(rpc::Network& network, meta::Store& store, Roster& roster, Overview& overview)
-    : network_(network), meta_{network.env(), store}, roster_(roster), overview_(overview), tasks_(network.env()) {
+OldPrograms::OldPrograms(rpc::Network& network, meta::Store& store, Roster& roster,
+                         Overview& overview)
+    : network_(network),
+      meta_{network.env(), store},
+      roster_(roster),
+      overview_(overview),
+      tasks_(network.env()) {
   tasks_.spawn(watch());
   tasks_.spawn(keep_level_on_record());
 }
@@ -61,7 +66,8 @@ void OldPrograms::check(const Run& run) const {
 void OldPrograms::check_level(std::string_view role, const std::string& name,
                               uint32_t level) const {
   if (level >= cluster::kOwnLevel) return;
-  if (roster_.records().revision == 0) throw Error(Code::kUnavailable, "the manager has just started");
+  if (roster_.records().revision == 0)
+    throw Error(Code::kUnavailable, "the manager has just started");
   const uint32_t reached = overview_.level();
   if (level < reached && reached > cluster::kOldestLevel) {
     throw Error(Code::kInvalid,

@@ -318,12 +318,14 @@ uint32_t Overview::level() const {
       std::max({head_.level(), record.level(), record.has_keystore() ? cluster::kRacksLevel : 0});
   // Metadata that has gone back may be from before an upgrade.
   for (const auto& [node, report] : liveness_.last_pool_reports()) {
-    if (report.sight().cluster() == record.id()) reached = std::max(reached, report.sight().level());
+    if (report.sight().cluster() == record.id())
+      reached = std::max(reached, report.sight().level());
   }
   const bool is_unknown = record.deletion_stopped() && liveness_.last_pool_reports().empty();
   if (reached >= cluster::kOwnLevel || is_unknown) return reached;
   // Encryption begins only once there are keys to give.
-  const uint32_t most = reached >= cluster::kRacksLevel ? cluster::kOwnLevel : cluster::kAttachmentsLevel;
+  const uint32_t most =
+      reached >= cluster::kRacksLevel ? cluster::kOwnLevel : cluster::kAttachmentsLevel;
   return std::clamp(programs_level(), reached, most);
 }
 

@@ -164,6 +164,7 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
   Witness witness(service->drive(), place.meta, plan.cleared);
+  co_await witness.recall();
   // Opening the log raises its format, and another cluster could then not take the drive back.
   if (service->has_older_format()) co_await service->join(place.directory);
   OpenPool open{*service, listener->address(), witness};
@@ -279,7 +280,11 @@ Task<> Drive::finish_settling() const {
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {
-  return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
+  return pool_.call(env_, [](OpenPool& pool) {
+    pb::PoolReport report = pool.service.report();
+    *report.mutable_sight() = pool.witness.sight();
+    return report;
+  });
 }
 
 }  // namespace millpond::node

@@ -1,7 +1,7 @@
 // What a program can read, as one number that rises with each new format or message. Nodes and
 // hosts state theirs in their records, and managers in their pulses. ClusterView.level rises to
-// the least of them all, running or not, and never falls: the cluster's record and the nodes' drives
-// keep it. Nothing is written in a form of a higher level than its readers have.
+// the least of them all, running or not, and never falls: the cluster's record and the nodes'
+// drives keep it. Nothing is written in a form of a higher level than its readers have.
 #pragma once
 
 #include <cstdint>

@@ -161,7 +161,8 @@ void run_manager(Context& context, const std::string& name) {
   try {
     config::pin_master_key(config.master_key);
   } catch (const Error& error) {
-    spdlog::warn("the master key has no file of its own ({}): run `millpond key pin`", error.what());
+    spdlog::warn("the master key has no file of its own ({}): run `millpond key pin`",
+                 error.what());
   }
   os::prefer_huge_pages();
   run_monitored(context, monitored, [&](rpc::Network& network) {

@@ -202,7 +202,8 @@ void hold_back_upgrade(Stage& stage, uint32_t level) {
   };
   put(meta::cluster_key().text, cluster);
   put((meta::hosts() / old.name()).text, old);
-  if (level >= cluster::kAttachmentsLevel) std::ranges::for_each(*commit.mutable_puts(), meta::add_checksum);
+  if (level >= cluster::kAttachmentsLevel)
+    std::ranges::for_each(*commit.mutable_puts(), meta::add_checksum);
   CHECK(store.commit_now(commit).applied());
 }
 

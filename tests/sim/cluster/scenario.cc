@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "sim/checker/checker.h"
 #include "protocol/cluster/level.h"
+#include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/cache_faults.h"
 #include "sim/cluster/drill.h"

@@ -3,6 +3,8 @@
 
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/keys/keystore.h"
+#include "protocol/keys/methods.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 
@@ -44,7 +46,8 @@ class ClusterLevel : public testing::TestWithParam<int> {
   std::string problems() {
     std::string text;
     const pb::ClusterStatus status = call(admin::kStatus);
-    for (const pb::Problem& each : status.problems()) text += each.what() + ": " + each.why() + "\n";
+    for (const pb::Problem& each : status.problems())
+      text += each.what() + ": " + each.why() + "\n";
     return text;
   }
   void remove_old_host() {
@@ -52,9 +55,6 @@ class ClusterLevel : public testing::TestWithParam<int> {
     request.set_name("old");
     world.run(stage.process, stage.admin.call(admin::kRemoveHost, request));
     world.run_for(10s);
-  }
-  void cut_power() {
-    for (sim::Member* member : cluster.members()) member->process.cut_power();
   }
   void start(const std::vector<sim::Member*>& members) {
     for (sim::Member* member : members) cluster.start(*member);
@@ -78,7 +78,7 @@ TEST_P(ClusterLevel, OutlastsMetadataFromBeforeTheUpgrade) {
   ASSERT_EQ(level(), cluster::kOldestLevel);
   remove_old_host();
   ASSERT_EQ(level(), cluster::kOwnLevel);
-  cut_power();
+  for (sim::Member* member : cluster.members()) member->process.kill();
   cluster.store().put_back(std::move(old));
   start(cluster.members());
   EXPECT_EQ(level(), cluster::kOwnLevel);
@@ -110,6 +110,14 @@ TEST_P(ClusterLevel, DoesNotBeginEncryptionUntilThereAreKeys) {
   managers[1]->master_key = sim::true_master_key();
   world.run_for(10s);
   EXPECT_EQ(level(), cluster::kOwnLevel);
+}
+
+TEST_P(ClusterLevel, LetsNoOtherKeyReplaceAManagersBeforeThereIsAKeystore) {
+  pb::MasterKeyCheck request;
+  request.set_master(fingerprint_of(sim::true_master_key()));
+  call(kCheckMasterKey, request);
+  request.set_master(fingerprint_of(Secret{9}));
+  EXPECT_THROW(call(kCheckMasterKey, request), Error);
 }
 
 TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
