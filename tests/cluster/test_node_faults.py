@@ -85,4 +85,6 @@ def test_only_an_operator_accepts_a_loss(cluster: Cluster) -> None:
     assert "accept-loss" in cluster.cli("status").stdout
 
     cluster.cli("disk", "accept-loss", "lost")
-    assert cluster.read("lost", host="host1") == bytes(4096)
+    with pytest.raises(nbd.Error):
+        cluster.open("lost", "host1")
+    assert cluster.read(cluster.attach("lost", "host1", "--token"), host="host1") == bytes(4096)
