@@ -34,7 +34,9 @@ Task<> Suspects::refresh(meta::Client meta) {
   for (const auto& [disk, revision] : listed) {
     for (const pb::Epoch& epoch : disk.epochs()) {
       for (const pb::Member& member : epoch.members()) {
-        if (member.node() == node_ && member.boot() != boot_) disks.insert(disk.id());
+        if (member.node() == node_ && member.boot() != boot_ && !member.needless()) {
+          disks.insert(disk.id());
+        }
       }
     }
   }

@@ -1,7 +1,7 @@
 // Which disks may have had records in a part of the log that was found damaged at the start.
 // Belongs to the log's thread.
 //
-// Only earlier boots wrote there, so only a disk with an epoch that names an earlier boot of this
+// Only earlier boots wrote there, so only a disk with an epoch that needs an earlier boot of this
 // node can miss anything. Owners replace such epochs, and the damage then stops mattering.
 #pragma once
 
