@@ -99,6 +99,19 @@ std::optional<Bytes> Window::data(const Entry& entry) const {
   return data;
 }
 
+bool Window::has_damaged_header(uint64_t position, Generation generation) const {
+  if (!holds(position, sizeof(Header)) || header_at(position)) return false;
+  const auto header = load<Header>(bytes_, position - start_);
+  const std::array fits{header.secret == secret_, header.position == position,
+                        header.generation == generation};
+  return std::ranges::count(fits, true) >= 2;
+}
+
+std::vector<Listing> Window::unchecked_table(uint64_t position, uint32_t count) const {
+  return load_all<Listing>(
+      ByteSpan(bytes_).subspan(position - start_ + sizeof(Header), count * sizeof(Listing)));
+}
+
 void Window::put_table(Header header, uint64_t table_position, std::span<const Listing> listings) {
   const ByteSpan table(reinterpret_cast<const uint8_t*>(listings.data()), listings.size_bytes());
   header.secret = secret_;

@@ -131,6 +131,11 @@ class Window {
   std::optional<std::vector<Listing>> summary_table(const Header& header) const;
   std::optional<Bytes> data(const Entry& entry) const;  // as it is stored
 
+  // Whether a header there fails its checksum, but is recognisably of this use of the chunk.
+  bool has_damaged_header(uint64_t position, Generation generation) const;
+  // The first listings of the batch at `position`, which may be any bytes.
+  std::vector<Listing> unchecked_table(uint64_t position, uint32_t count) const;
+
   // For whoever allocated the bytes. `header` needs only what the arguments do not tell.
   // A batch starts the window, and its size is returned. Sets each listing's sector, and pads
   // its data.

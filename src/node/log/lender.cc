@@ -30,10 +30,25 @@ void Lender::recognise(const Listing& listing) {
   space_.pin(found->second.chunk);
 }
 
+void Lender::keep_if_needed(ChunkId chunk, bool is_damaged) {
+  kept_.push_back({chunk, is_damaged});
+  space_.pin(chunk);
+}
+
+void Lender::free_unneeded() {
+  if (kept_.empty() || held_.contains(kEveryChunk)) return;
+  const bool lacks_pins = !missing().empty();
+  std::erase_if(kept_, [&](const Kept& kept) {
+    if (kept.is_damaged && lacks_pins) return false;
+    space_.unpin(kept.chunk);
+    return true;
+  });
+}
+
 Pins Lender::missing() const {
   Pins pins;
   for (const auto& [pin, held] : held_) {
-    if (held.chunk == kNoChunk) pins.push_back(pin);
+    if (held.chunk == kNoChunk && pin != kEveryChunk) pins.push_back(pin);
   }
   return pins;
 }
@@ -81,6 +96,7 @@ void Lender::give_back(const Pins& pins) {
     if (found->second.chunk != kNoChunk) space_.unpin(found->second.chunk);
     held_.erase(found);
   }
+  free_unneeded();
 }
 
 }  // namespace millpond::logstore

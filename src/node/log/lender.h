@@ -5,6 +5,9 @@
 // generation, and the name and place of the last record that its segment needs there. So a start
 // finds a pin again only if the chunk is as it was, up to that record: a wiped, old or reused log
 // has none.
+//
+// What a start cannot match to a pin may still be needed. So it keeps its damaged chunks while any
+// pin is missing, and all its chunks while the pool holds kEveryChunk.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -15,6 +18,8 @@
 namespace millpond::logstore {
 
 using Pins = std::vector<uint64_t>;
+// Stands for pins that the pool could not read.
+inline constexpr uint64_t kEveryChunk = 0;
 
 class Lender {
  public:
@@ -45,6 +50,9 @@ class Lender {
 
   // Recovery calls this for every record of a chunk, while it holds that chunk.
   void recognise(const Listing& listing);
+  // And this for the chunk itself. It calls free_unneeded after the last.
+  void keep_if_needed(ChunkId chunk, bool is_damaged);
+  void free_unneeded();
   // Those that recovery did not find.
   Pins missing() const;
 
@@ -63,6 +71,10 @@ class Lender {
     ChunkId chunk = kNoChunk;  // until it is found
     uint32_t count = 0;
   };
+  struct Kept {
+    ChunkId chunk;
+    bool is_damaged;
+  };
 
   uint64_t pin_of(const Listing& listing) const;
 
@@ -72,6 +84,7 @@ class Lender {
   bool lends_ = true;
   const Index& index_;
   absl::flat_hash_map<uint64_t, Held> held_;
+  std::vector<Kept> kept_;
 };
 
 }  // namespace millpond::logstore

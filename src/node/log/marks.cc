@@ -57,6 +57,13 @@ Listing Marks::take_due(ChunkId chunk) {
   return {key.disk, key.epoch, {.mark = mark.seq, .zero = 1, .torn = key.torn}};
 }
 
+std::vector<Marks::Key> Marks::keys() const {
+  std::vector<Key> keys;
+  keys.reserve(marks_.size());
+  for (const auto& [key, mark] : marks_) keys.push_back(key);
+  return keys;
+}
+
 void Marks::describe(DiskId disk, pb::SurveyReply& reply) const {
   for (auto at = marks_.lower_bound({disk}); at != marks_.end() && at->first.disk == disk; ++at) {
     pb::RecordName& last = at->first.torn ? *reply.add_torn() : *reply.add_acknowledged();

@@ -40,6 +40,7 @@ class Marks {
   // The caller writes it to `chunk`.
   Listing take_due(ChunkId chunk);
 
+  std::vector<Key> keys() const;
   void describe(DiskId disk, pb::SurveyReply& reply) const;
   // The disks with a mark that nobody has stated since the last call.
   std::vector<DiskId> take_unstated();

@@ -25,6 +25,7 @@ struct Scan {
   std::vector<std::pair<uint64_t, uint64_t>> torn;  // start and end of the others passed over
   bool has_torn_batch = false;                      // whose header is good
   std::vector<Listing> dropped;                     // what the tables of those list
+  std::vector<Listing> illegible;  // what is left of tables that are bad, or under a bad header
 };
 
 std::vector<Header> batch_headers(const Window& chunk) {
@@ -62,7 +63,12 @@ Scan scan(const Window& chunk, Generation generation, bool newest) {
     if (!(table && verify(chunk, *table)) && header.position >= durable_end) {
       probe("log.torn_tail");
       scan.has_torn_batch = true;
-      if (table) scan.dropped.insert(scan.dropped.end(), table->begin(), table->end());
+      if (table) {
+        std::ranges::copy(*table, back_inserter(scan.dropped));
+      } else {
+        std::ranges::copy(chunk.unchecked_table(header.position, header.count),
+                          back_inserter(scan.illegible));
+      }
       continue;
     }
     if (header.position != scan.end) {
@@ -78,6 +84,12 @@ Scan scan(const Window& chunk, Generation generation, bool newest) {
     scan.gap = true;
     scan.end = durable_end;
   }
+  const auto look_for_remains = [&](uint64_t at) {
+    if (!chunk.has_damaged_header(at, generation)) return;
+    std::ranges::copy(chunk.unchecked_table(at, 1), back_inserter(scan.illegible));
+  };
+  look_for_remains(scan.end);
+  for (const auto& [start, end] : scan.torn) look_for_remains(start);
   return scan;
 }
 
@@ -111,6 +123,7 @@ class Recovery {
   Task<> load_closed(ChunkId chunk, Generation generation);
   void load(ChunkId chunk, const std::vector<Listing>& listings);
   void report_damage(ChunkId chunk);
+  void doubt_every_epoch();
 
   Env& env_;
   Device& device_;
@@ -121,15 +134,16 @@ class Recovery {
   std::vector<std::optional<Generation>> generations_;  // the highest that each chunk shows
   Header latest_{.damaged = 1};                         // of the highest generation
   std::set<uint64_t> bad_blocks_;
+  std::vector<Listing> illegible_;  // as in Scan
   Generation floor_ = 1;
   uint32_t prepared_ = 0;
-  bool damaged_ = false;
+  std::set<ChunkId> damaged_;
 };
 
 void Recovery::report_damage(ChunkId chunk) {
   probe("log.damage");
   spdlog::error("log chunk {} is damaged: its records now depend on their other copies", chunk);
-  damaged_ = true;
+  damaged_.insert(chunk);
 }
 
 // What a start does not find is free to be written over, so it waits for errors to pass. A few
@@ -222,7 +236,7 @@ Task<> Recovery::rewrite_summary(const Scan& tail, ChunkId chunk) {
   const uint64_t end = layout_.end_of(chunk);
   Window summary = device_.allocate(end - framed_bytes(tail.listings.size()), end);
   Header header = *tail.last;
-  header.damaged |= damaged_;
+  header.damaged |= !damaged_.empty();
   summary.put_summary(header, tail.listings, summary.start());
   co_await device_.write(summary);
 }
@@ -247,6 +261,7 @@ Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
     for (const auto& [disk, epoch, entry] : tail.dropped) {
       if (!entry.is_mark() && !entry.copied) index_.marks().raise({disk, epoch, true}, entry.seq);
     }
+    std::ranges::copy(tail.illegible, back_inserter(illegible_));
     co_await cover(tail, chunk);
     if (!tail.last || tail.last->next >= prepared_) {
       co_return Head{chunk, generation, tail.end, tail.listings};
@@ -267,6 +282,7 @@ void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
       lender_.recognise(listing);
     }
   }
+  lender_.keep_if_needed(chunk, damaged_.contains(chunk));
 }
 
 Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
@@ -281,6 +297,18 @@ Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
   space_.open(chunk, generation);
   load(chunk, *listings);
   space_.close(chunk);
+}
+
+// A last batch whose table cannot be believed may have held any record.
+void Recovery::doubt_every_epoch() {
+  probe("log.torn_table");
+  Marks& marks = index_.marks();
+  std::vector<Marks::Key> known = marks.keys();
+  for (const Listing& listing : illegible_) known.push_back({listing.disk, listing.epoch});
+  for (const auto& [id, disk] : index_.disks()) {
+    for (const auto& [epoch, entries] : disk.epochs) known.push_back({id, epoch});
+  }
+  for (const Marks::Key& key : known) marks.raise({key.disk, key.epoch, true}, UINT64_MAX);
 }
 
 Task<Recovered> Recovery::run() {
@@ -309,10 +337,12 @@ Task<Recovered> Recovery::run() {
   }
   space_.open(head.chunk, head.generation);
   load(head.chunk, head.listings);
+  lender_.free_unneeded();
+  if (!illegible_.empty()) doubt_every_epoch();
   Generation unbroken_from = head.generation;
   while (used.contains(unbroken_from - 1)) --unbroken_from;
-  co_return Recovered{std::move(head), damaged_ || latest_.damaged != 0, unbroken_from,
-                      latest_.generation == 0 && !damaged_};
+  co_return Recovered{std::move(head), !damaged_.empty() || latest_.damaged != 0, unbroken_from,
+                      latest_.generation == 0 && damaged_.empty()};
 }
 
 }  // namespace

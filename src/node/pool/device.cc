@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "node/drive/salvage.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
@@ -18,6 +19,12 @@ constexpr int64_t kDestagePerUpkeep = 9;
 
 Device::Device(Env& env, drive::WatchedFile& file, Pace pace)
     : env_(env), file_(file), throttle_(env, std::move(pace)) {}
+
+Task<Bytes> Device::salvage_blocks(Run run) {
+  const Bytes bytes = Bytes::allocate_aligned(run.count * kBlockBytes);
+  co_await drive::salvage_into(file_, run.first * kBlockBytes, bytes);
+  co_return bytes;
+}
 
 Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   bytes_written_ += bytes.size();

@@ -36,6 +36,8 @@ class Device {
   Task<Bytes> read_blocks(Run run) {
     return file_.read(run.first * kBlockBytes, run.count * kBlockBytes);
   }
+  // A block that cannot be read is zeros.
+  Task<Bytes> salvage_blocks(Run run);
   Task<> write_blocks(uint64_t first, Bytes bytes);
   // It waits while the file system has no room.
   Task<> rewrite_blocks(uint64_t first, Bytes bytes);

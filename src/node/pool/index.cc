@@ -104,9 +104,7 @@ bool Index::audit_page(uint64_t number, ByteSpan sides) {
 
 Task<uint64_t> Index::audit(uint64_t& first) {
   const uint64_t count = std::min(kAuditPages, pages_.size() - first);
-  const Result<Bytes> all =
-      co_await attempt(device_.read_blocks({index_block(first, 0), 2 * count}));
-  const Bytes bytes = all.value_or(Bytes::zeros(2 * count * kBlockBytes));
+  const Bytes bytes = co_await device_.salvage_blocks({index_block(first, 0), 2 * count});
   uint64_t bad = 0;
   for (uint64_t i = 0; i < count; ++i) {
     bad += audit_page(first++, ByteSpan(bytes).subspan(2 * i * kBlockBytes)) ? 1 : 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "node/drive/salvage.h"
 #include "node/pool/table.h"
 #include "protocol/log/packing.h"
 #include "protocol/pool/unreadable.h"
@@ -17,30 +18,43 @@ constexpr uint64_t kLongestGap = 32 * kKiB;
 constexpr uint64_t kLongestGather = 512 * kKiB;
 constexpr size_t kGathersAtOnce = 8;
 
-// Blocks of a segment as it is stored, in one buffer.
-Task<Bytes> read_stored(File& file, const Runs& runs, uint64_t first, uint64_t count) {
+// Blocks of a segment as it is stored, in one buffer. One that cannot be read is zeros, and sets
+// `failed`.
+Task<Bytes> read_stored(File& file, const Runs& runs, uint64_t first, uint64_t count,
+                        bool& failed) {
   const Bytes buffer = Bytes::allocate_aligned(count * kBlockBytes);
   uint64_t at = 0;
   for (const Run& run : runs) {
     const uint64_t from = std::max(first, at);
     const uint64_t to = std::min(first + count, at + run.count);
     if (from < to) {
-      co_await file.read_into(
-          (run.first + from - at) * kBlockBytes,
-          buffer.slice((from - first) * kBlockBytes, (to - from) * kBlockBytes));
+      const Bytes part = buffer.slice((from - first) * kBlockBytes, (to - from) * kBlockBytes);
+      const uint64_t offset = (run.first + from - at) * kBlockBytes;
+      if (!co_await drive::salvage_into(file, offset, part)) failed = true;
     }
     at += run.count;
   }
   co_return buffer;
 }
 
+Task<Bytes> salvage_table(File& file, const Location& location, bool& failed) {
+  return read_stored(file, location.runs, 0, table_blocks(location.form, location.blocks), failed);
+}
+
+// The location keeps it, if all of it could be read.
+Task<Bytes> load_table(File& file, const Location& location, bool& failed) {
+  const Bytes table = co_await salvage_table(file, location, failed);
+  if (!failed) location.table = table;
+  co_return table;
+}
+
 Task<pool::SealedRun> read_interleaved(File& file, const Location& location, uint32_t slot,
-                                       uint32_t count) {
+                                       uint32_t count, bool& failed) {
   constexpr uint64_t kRecordBytes = sizeof(pool::Seal) + kBlockBytes;
   const uint64_t begin = slot * kRecordBytes;
   const uint64_t first = begin / kBlockBytes;
   const uint64_t end = ceil_div(begin + count * kRecordBytes, kBlockBytes);
-  const Bytes stored = co_await read_stored(file, location.runs, first, end - first);
+  const Bytes stored = co_await read_stored(file, location.runs, first, end - first, failed);
   pool::SealedRun run{Bytes::allocate(count * sizeof(pool::Seal)),
                       Bytes::allocate(count * kBlockBytes)};
   for (size_t i = 0; i < count; ++i) {
@@ -57,15 +71,15 @@ Bytes seals_in(const Bytes& table, uint32_t slot, uint32_t count) {
 }
 
 Task<pool::SealedRun> read_aligned(Env& env, File& file, const Location& location, uint32_t slot,
-                                   uint32_t count) {
-  Task<Bytes> data = read_stored(file, location.runs, seal_blocks(location.blocks) + slot, count);
+                                   uint32_t count, bool& failed) {
+  Task<Bytes> data =
+      read_stored(file, location.runs, seal_blocks(location.blocks) + slot, count, failed);
   if (location.blocks == 1) co_return {Bytes::copy(bytes_of(location.only_seal)), co_await data};
   if (!location.table.empty()) co_return {seals_in(location.table, slot, count), co_await data};
   std::vector<Task<Bytes>> reads;
-  reads.push_back(read_table(file, location));
+  reads.push_back(load_table(file, location, failed));
   reads.push_back(std::move(data));
   std::vector<Bytes> both = co_await gather(env, std::move(reads));
-  location.table = both[0];
   co_return {seals_in(both[0], slot, count), std::move(both[1])};
 }
 
@@ -85,25 +99,24 @@ struct Spot {
 };
 
 // Zeros for what is not there. A table that is not this segment's may name any place.
-Task<Bytes> read_around(Files files, const Runs& runs, bool is_own, uint64_t start, uint64_t end) {
+Task<Bytes> read_around(Files files, const Runs& runs, bool is_own, uint64_t start, uint64_t end,
+                        bool& failed) {
   if (is_own && end <= blocks_of(runs) * kBlockBytes) {
     co_return co_await read_stored(files.pool, runs, start / kBlockBytes,
-                                   (end - start) / kBlockBytes);
+                                   (end - start) / kBlockBytes, failed);
   }
   if (!is_own && files.log != nullptr && end <= files.log->size()) {
-    co_return co_await files.log->read(start, end - start);
+    const Bytes bytes = Bytes::allocate_aligned(end - start);
+    if (!co_await drive::salvage_into(*files.log, start, bytes)) failed = true;
+    co_return bytes;
   }
   co_return Bytes::zeros(end - start);
 }
 
-// One part of the log that cannot be read costs only its own blocks.
 Task<> read_spots(Files files, const Runs& runs, std::span<const Spot> spots, bool& failed) {
   const uint64_t start = round_down(spots.front().position, kBlockBytes);
   const uint64_t end = round_up(std::ranges::max(spots, {}, &Spot::end).end(), kBlockBytes);
-  const Result<Bytes> read =
-      co_await attempt(read_around(files, runs, spots.front().is_own, start, end));
-  failed |= !read;
-  const Bytes bytes = read ? *read : Bytes::zeros(end - start);
+  const Bytes bytes = co_await read_around(files, runs, spots.front().is_own, start, end, failed);
   Bytes unpacked;
   uint64_t unpacked_from = 0;
   for (const Spot& spot : spots) {
@@ -176,8 +189,8 @@ std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t 
 
 Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& location, uint32_t slot,
                                      uint32_t count, bool& failed) {
-  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
-  const Bytes table = location.table;
+  Bytes table = location.table;
+  if (table.empty()) table = co_await load_table(files.pool, location, failed);
   pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
   co_await gather_spots(env, files, location.runs, find_spots(location, table, slot, run.data),
                         failed);
@@ -187,8 +200,8 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
 // A slot for which the table is damaged comes out as a plain block of zeros.
 Task<pool::SealedRun> read_packed(Env& env, Files files, const Location& location, uint32_t slot,
                                   uint32_t count, bool& failed) {
-  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
-  const Bytes table = location.table;
+  Bytes table = location.table;
+  if (table.empty()) table = co_await load_table(files.pool, location, failed);
   const auto find = [&](uint32_t i) {
     return stretches_in(table, location.form, location.blocks, slot + i);
   };
@@ -204,9 +217,9 @@ Task<pool::SealedRun> read_packed(Env& env, Files files, const Location& locatio
   const uint64_t end = start + run.start(count);
   if (is_unbroken && end <= blocks_of(location.runs) * kBlockBytes) {
     const uint64_t first = start / kBlockBytes;
-    run.data =
-        (co_await read_stored(files.pool, location.runs, first, ceil_div(end, kBlockBytes) - first))
-            .slice(start % kBlockBytes, end - start);
+    const Bytes stored = co_await read_stored(files.pool, location.runs, first,
+                                              ceil_div(end, kBlockBytes) - first, failed);
+    run.data = stored.slice(start % kBlockBytes, end - start);
     co_return run;
   }
   run.data = Bytes::allocate(end - start);
@@ -232,30 +245,26 @@ Task<pool::SealedRun> read_unchecked(Env& env, Files files, const Location& loca
   if (is_packed(location.form)) return read_packed(env, files, location, slot, count, failed);
   if (is_scattered(location.form)) return read_scattered(env, files, location, slot, count, failed);
   if (location.form == Form::kInterleaved && location.blocks > 1) {
-    return read_interleaved(files.pool, location, slot, count);
+    return read_interleaved(files.pool, location, slot, count, failed);
   }
-  return read_aligned(env, files.pool, location, slot, count);
+  return read_aligned(env, files.pool, location, slot, count, failed);
 }
 
 }  // namespace
 
 Task<Bytes> read_table(File& pool, const Location& location) {
-  return read_stored(pool, location.runs, 0, table_blocks(location.form, location.blocks));
+  bool failed = false;
+  const Bytes table = co_await salvage_table(pool, location, failed);
+  if (failed) throw Error(Code::kIo, "a segment's table cannot be read");
+  co_return table;
 }
 
 Task<BlocksRead> read_blocks(Env& env, Files files, const Location& location, pool::Address address,
                              uint32_t count) {
   CHECK(address.slot + count <= location.blocks);
-  BlocksRead read;
   bool failed = false;
-  try {
-    read.run = co_await read_unchecked(env, files, location, address.slot, count, failed);
-  } catch (const Error&) {
-    probe("poolstore.read_error");
-    failed = true;
-    read.run = {Bytes::zeros(count * sizeof(pool::Seal)), Bytes::allocate(count * kBlockBytes)};
-    std::fill_n(read.run.data.mutable_data(), read.run.data.size(), 0);
-  }
+  BlocksRead read{co_await read_unchecked(env, files, location, address.slot, count, failed)};
+  if (failed) probe("poolstore.read_error");
   const pool::Seal bad = failed ? pool::kUnreadableSeal : pool::Seal();
   for (uint32_t i = 0; i < count; ++i) {
     if (is_intact(address + i, read.run.seal(i), read.run.block(i))) continue;

@@ -125,7 +125,8 @@ Task<Mender::Outcome> Mender::restore(Order order) {
   if (own) {
     haul.blocks = co_await read_own(order.name, order.blocks);
     if (haul.blocks.empty()) co_return Outcome::kGone;
-    if (is_complete(haul.blocks) && !store_.is_hollow(order.name)) {
+    const bool has_bad_table = co_await store_.has_bad_table(order.name);
+    if (is_complete(haul.blocks) && !store_.is_hollow(order.name) && !has_bad_table) {
       if (!has_lost_sectors(haul.blocks)) {
         store_.forget_flaw(order.name);
         co_return Outcome::kWhole;
@@ -204,8 +205,8 @@ Task<> Mender::catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegmen
                .accept_damage = request.accept_damage(),
                .awaits_unreadable = request.awaits_unreadable()}));
   pb::CatchUpReply& reply = slice.reply;
-  if (!restored && restored.error().code() == Code::kNoSpace && request.scrub() && !had_copy) {
-    *reply.add_uncopied() = name_of(segment.id);
+  if (!restored && restored.error().code() == Code::kNoSpace && request.scrub()) {
+    *(had_copy ? reply.add_damaged() : reply.add_uncopied()) = name_of(segment.id);
     co_return;
   }
   const Outcome outcome = unwrap(restored);
@@ -351,7 +352,8 @@ Task<> Mender::scrub(Duration period) {
         co_await pacer.pass(std::max(next[0].bytes(), kMinTransferBytes),
                             std::max(rate, kMinScrubBytesPerSecond));
         const pool::SealedBlocks blocks = co_await read_own(name, next[0].blocks);
-        if (!is_complete(blocks) || has_lost_sectors(blocks)) {
+        if (!is_complete(blocks) || has_lost_sectors(blocks) ||
+            co_await store_.has_bad_table(name)) {
           probe("poolstore.scrub_found_damage");
           suspect(name);
         }

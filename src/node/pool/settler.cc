@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "node/pool/pacer.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -53,6 +54,13 @@ Duration Settler::least_age() const {
   return policy_.mode() == Mode::kQuiet && !policy_.is_urgent() ? kLeastAge : 0s;
 }
 
+// Such a segment is settled at once, even with bad blocks: the log must not wait for a partner.
+bool Settler::cannot_wait(const Name& name) const {
+  const auto flaw = store_.flaws().find(name);
+  return store_.unsettled().at(name).holds_whole_log() ||
+         (flaw != store_.flaws().end() && flaw->second.is_hopeless);
+}
+
 std::vector<Name> Settler::due() {
   const Time now = env_.now();
   std::erase_if(put_off_, [&](const auto& entry) { return entry.second <= now; });
@@ -61,7 +69,8 @@ std::vector<Name> Settler::due() {
   for (const auto& [name, segment] : store_.unsettled()) {
     const bool is_ripe = now - segment.since >= wait;
     // One with a flaw is the mender's, but it may be whole, and a stop cannot wait to hear.
-    if (is_ripe && !put_off_.contains(name) && (finishing_ || !store_.flaws().contains(name))) {
+    const bool is_due = is_ripe && (finishing_ || !store_.flaws().contains(name));
+    if ((is_due || cannot_wait(name)) && !put_off_.contains(name)) {
       by_age.emplace_back(segment.since, name);
     }
   }
@@ -79,7 +88,7 @@ Task<> Settler::settle(Name name, Semaphore::Permit reading) {
       co_await store_.read(name.address(), store_.blocks_in(name));
   reading = {};
   if (!blocks || !store_.unsettled().contains(name)) co_return;
-  if (!is_complete(*blocks)) {
+  if (!is_complete(*blocks) && (!cannot_wait(name) || pool::any_unreadable(*blocks))) {
     probe("poolstore.settling_found_damage");
     if (finishing_) found_bad_.insert(name);
     co_return suspect_(name);

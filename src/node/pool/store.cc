@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration kFullFileSystemRetry = 5s;
 constexpr int kTriesAfterError = 3;
-constexpr uint32_t kFailedReadsInARow = 4;
 constexpr size_t kDropBatch = 256;
 constexpr Duration kIdleSpacePeriod = 30s;
 constexpr uint64_t kDiscardBlocks = 64 * kMiB / kBlockBytes;
@@ -144,21 +143,7 @@ std::vector<pool::StoredSegment> Store::list(const Name& from, size_t limit) con
   return segments;
 }
 
-// One bad sector fails a whole read, and should cost only its own block.
 Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint32_t count) {
-  std::optional<pool::SealedBlocks> blocks = co_await read_once(address, count);
-  if (!blocks || count == 1 || is_hollow({address.group, address.segment})) co_return blocks;
-  for (uint32_t i = 0, failures = 0; i < count && failures < kFailedReadsInARow; ++i) {
-    if (!pool::is_unreadable((*blocks)[i].seal)) continue;
-    const std::optional<pool::SealedBlocks> one = co_await read_once(address + i, 1);
-    if (!one) co_return std::nullopt;
-    (*blocks)[i] = one->front();
-    failures = pool::any_unreadable(*one) ? failures + 1 : 0;
-  }
-  co_return blocks;
-}
-
-Task<std::optional<pool::SealedBlocks>> Store::read_once(pool::Address address, uint32_t count) {
   const Name name{address.group, address.segment};
   while (true) {
     const std::shared_ptr<const Location> location = locate(name);
@@ -202,6 +187,7 @@ Task<> Store::put(NewSegment segment) {
   if (needed > space_.free_blocks() ||
       (growth > 0 &&
        used_bytes() + growth * kBlockBytes > std::min(segment.fill_limit, capacity_bytes()))) {
+    if (segment.replace && co_await mend_in_place(segment)) co_return;
     throw Error(Code::kNoSpace, "the pool in {} is full", path_);
   }
   Runs runs = space_.allocate(needed, is_confined());
@@ -391,6 +377,7 @@ Task<> Store::release_when_durable(Taken all, Runs runs, Promise<> done) {
     done.fail(synced.error());
     co_return;
   }
+  const Semaphore::Permit unwritten = co_await stored_at_rest_.acquire();
   for (const Slot slot : all.slots) index_.release(slot);
   for (const Run& run : runs) space_.warm.add(run);
   spare(all.pins);

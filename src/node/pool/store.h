@@ -39,7 +39,9 @@ class Store {
 
   // A scattered segment.
   struct Unsettled {
-    Pins pins;
+    bool holds_whole_log() const { return pins == Pins{logstore::kEveryChunk}; }
+
+    Pins pins;  // only kEveryChunk, if its table was bad at the start
     uint64_t reserved_blocks = 0;
     Time since;
   };
@@ -95,7 +97,7 @@ class Store {
   }
   const std::map<Name, Unsettled>& unsettled() const { return unsettled_; }
   uint64_t unsettled_bytes() const { return reserved_blocks_ * kBlockBytes; }
-  // Of all of them.
+  // Of all of them, including those that the catalog may lack.
   Pins pins() const;
   // See Throttle.
   void expect_settling(uint64_t speed) { device_.expect_settling(speed); }
@@ -106,6 +108,9 @@ class Store {
   // Gives a flaw to the segments with one of these pins, which the log lacks. Returns how many.
   size_t note_hollow(const Pins& missing);
   bool is_hollow(const Name& name) const;
+  // Whether the next start would not find a scattered segment's pins, though its blocks may be
+  // sound.
+  Task<bool> has_bad_table(Name name);
   // Returns once it is durable, if the pool takes writes.
   Task<> note_flaw(Name name);
   void set_hopeless(const Name& name, bool is_hopeless);
@@ -153,9 +158,10 @@ class Store {
   bool adopt_mark(Slot slot);
   Task<uint64_t> audit_pages(uint64_t& first);
   Task<> mark_flaw(Name name);
-  Task<> load_pins(Name name, Slots& abandoned);
+  Task<> load_pins(Name name);
+  Task<bool> mend_in_place(NewSegment segment);
+  Task<bool> write_over_bad_blocks(NewSegment segment);
   void fail(std::string_view why);
-  Task<std::optional<pool::SealedBlocks>> read_once(pool::Address address, uint32_t count);
   Location location_of(const Slots& slots) const;
   uint64_t counted_for(const Slots& slots) const;
   pool::StoredSegment describe(const Slots& slots) const;
@@ -216,7 +222,8 @@ class Store {
   uint64_t awaited_ = 0;  // of the segments that are being written
 
   Semaphore superblock_at_rest_;
-  Semaphore index_at_rest_;  // held from a write of the index to its sync, and by an audit
+  Semaphore index_at_rest_;   // held from a write of the index to its sync, and by an audit
+  Semaphore stored_at_rest_;  // held while a segment is mended in place, so its space is not reused
   uint64_t syncs_wanted_ = 0;
   uint64_t syncs_begun_ = 0;
   uint64_t syncs_done_ = 0;

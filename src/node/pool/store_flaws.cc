@@ -1,8 +1,10 @@
-// Damage in a store: what it remembers of segments that it does not hold whole, and the search for
-// it in what only a start reads.
+// Damage in a store: what it remembers of segments that it does not hold whole, the search for it
+// in what only a start reads, and mending where there is no room.
 #include <absl/container/flat_hash_set.h>
 
+#include "node/drive/twins.h"
 #include "node/pool/store.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
 
@@ -23,6 +25,49 @@ size_t Store::note_hollow(const Pins& missing) {
 bool Store::is_hollow(const Name& name) const {
   const auto found = flaws_.find(name);
   return found != flaws_.end() && found->second.is_hollow;
+}
+
+Task<bool> Store::has_bad_table(Name name) {
+  if (!unsettled_.contains(name)) co_return false;
+  const std::shared_ptr<const Location> location = locate(name);
+  const Result<Bytes> table = co_await attempt(read_table(*file_, *location));
+  co_return unsettled_.contains(name) &&
+      !(table && pins_in(*table, location->form, location->blocks, name.segment));
+}
+
+// False unless the whole segment has the shape of the copy that is stored.
+Task<bool> Store::mend_in_place(NewSegment segment) {
+  const Promise<bool> done;
+  tasks_.spawn(relay(write_over_bad_blocks(std::move(segment)), done));
+  co_return co_await done.get();
+}
+
+// It writes only the blocks of the device that differ, since a power cut may tear them.
+Task<bool> Store::write_over_bad_blocks(NewSegment segment) {
+  const Semaphore::Permit alone = co_await stored_at_rest_.acquire();
+  const std::shared_ptr<const Location> location = locate(segment.name);
+  if (!location || segment.has_holes() || location->form != segment.form() ||
+      blocks_of(location->runs) != segment.stored() ||
+      describe(segment.name).has_plain_blocks() != segment.has_plain_blocks()) {
+    co_return false;
+  }
+  const std::vector<Bytes> image = segment.image();
+  Bytes rest = flatten(Rope(image.begin(), image.end()));
+  for (const Run& run : location->runs) {
+    const Bytes found = co_await device_.salvage_blocks(run);
+    for (uint64_t i = 0; i < run.count; ++i, rest = rest.slice(kBlockBytes)) {
+      const Bytes wanted = rest.slice(0, kBlockBytes);
+      if (found.slice(i * kBlockBytes, kBlockBytes) == wanted) continue;
+      co_await device_.write_blocks(run.first + i, drive::block_of(wanted));
+    }
+  }
+  co_await barrier();
+  probe("poolstore.mended_in_place");
+  const std::shared_ptr<const Location> now = locate(segment.name);
+  if (now && now->serial == location->serial && !has_lost_sectors(segment.blocks)) {
+    forget_flaw(segment.name);
+  }
+  co_return true;
 }
 
 Task<> Store::note_flaw(Name name) {

@@ -82,7 +82,7 @@ Task<> Store::recover() {
   }
   std::vector<Task<>> tables;
   tables.reserve(unsettled_.size());
-  for (const auto& [name, segment] : unsettled_) tables.push_back(load_pins(name, abandoned));
+  for (const auto& [name, segment] : unsettled_) tables.push_back(load_pins(name));
   co_await run_all(env_, std::move(tables), kTablesAtOnce);
   for (const Slot slot : marks) {
     if (!adopt_mark(slot)) abandoned.push_back(slot);
@@ -103,29 +103,24 @@ Task<> Store::recover() {
   tasks_.spawn(keep_spare_space());
 }
 
-// Without its pins a scattered segment is of no use, and must not count as a copy.
-Task<> Store::load_pins(Name name, Slots& abandoned) {
+// A bad table may still lead to sound blocks, anywhere in the log.
+Task<> Store::load_pins(Name name) {
   const std::shared_ptr<const Location> location = locate(name);
-  const Result<Bytes> table =
+  const Result<Bytes> read =
       co_await patiently(env_, [&] { return read_table(*file_, *location); });
-  if (!table && failure_.empty()) {
-    fail(fmt::format("a segment's table cannot be read: {}", table.error().what()));
-  }
-  if (auto pins =
-          table ? pins_in(*table, location->form, location->blocks, name.segment) : std::nullopt) {
-    const uint64_t stored = blocks_of(location->runs);
-    add_to_catalog(take_from_catalog(name).slots,
-                   counted_blocks(*table, location->form, location->blocks, stored) - stored,
-                   std::move(*pins));
-    co_return;
-  }
-  probe("poolstore.table_damaged");
-  std::ranges::copy(take_from_catalog(name).slots, std::back_inserter(abandoned));
-  for (const Run& run : location->runs) space_.warm.add(run);
+  if (!read && failure_.empty()) fail(read.error().what());
+  const Bytes table = read.value_or(Bytes::zeros(table_bytes(location->form, location->blocks)));
+  const std::optional<Pins> pins = pins_in(table, location->form, location->blocks, name.segment);
+  if (!pins) probe("poolstore.table_damaged");
+  const uint64_t stored = blocks_of(location->runs);
+  add_to_catalog(take_from_catalog(name).slots,
+                 counted_blocks(table, location->form, location->blocks, stored) - stored,
+                 pins.value_or(Pins{logstore::kEveryChunk}));
 }
 
 Pins Store::pins() const {
   Pins all;
+  if (!knows_all_segments_) all.push_back(logstore::kEveryChunk);
   for (const auto& [name, segment] : unsettled_) {
     all.insert(all.end(), segment.pins.begin(), segment.pins.end());
   }

@@ -88,15 +88,21 @@ Task<NodeId> owner_of(File& file) {
 }
 
 Task<std::string> read_keystore(File& file) {
+  Result<std::string> none;
+  bool never_had_one = false;
   for (const uint64_t home : kSuperblockHomes) {
     const Result<Bytes> block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
-    if (!block) continue;
+    if (!block) {
+      none = std::unexpected(block.error());
+      continue;
+    }
+    never_had_one |= *block == image_of(load<Superblock>(*block), {});
     const auto header = load<KeystoreHeader>(*block, kKeystoreOffset);
     if (header.bytes == 0 || header.bytes > kMostKeystoreBytes) continue;
     const Bytes keystore = block->slice(kKeystoreStart, header.bytes);
     if (checksum(keystore) == header.checksum) co_return std::string(keystore.text());
   }
-  co_return {};
+  co_return never_had_one ? std::string() : unwrap(std::move(none));
 }
 
 Task<> write_superblock(File& file, Superblock superblock, std::string keystore) {

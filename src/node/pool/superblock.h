@@ -22,7 +22,7 @@ Task<NodeId> owner_of(File& file);
 // The cluster's keystore follows each superblock, in its block. See docs/formats/keys.md.
 inline constexpr size_t kKeystoreOffset = 128;
 inline constexpr size_t kMostKeystoreBytes = kBlockBytes - kKeystoreOffset - 8;
-// Empty unless one of the two copies is sound.
+// Empty unless one of the two copies is sound. Throws kIo if that may be one that cannot be read.
 Task<std::string> read_keystore(File& file);
 
 Task<> write_superblock(File& file, Superblock superblock, std::string keystore);

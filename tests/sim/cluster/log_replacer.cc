@@ -12,8 +12,9 @@ LogReplacer::LogReplacer(Env& env, Cluster& cluster, admin::Client& admin)
 }
 
 bool LogReplacer::waits(const Member& node, size_t drive) {
-  if (left_waiting.contains(&node) || node.log(drive).allocated_bytes() > 0 ||
-      node.pool(drive).allocated_bytes() == 0) {
+  // A format that a power cut has undone leaves zeros that take space.
+  const bool is_blank = node.log(drive).peek(0, kBlockBytes) == Bytes::zeros(kBlockBytes);
+  if (left_waiting.contains(&node) || !is_blank || node.pool(drive).allocated_bytes() == 0) {
     return false;
   }
   return std::ranges::any_of(cluster_.store().records(meta::nodes()), [&](const pb::Node& record) {

@@ -35,6 +35,7 @@ Task<> Nemesis::run() {
                               &Nemesis::wipe,
                               &Nemesis::restore_old_copy,
                               &Nemesis::rot,
+                              &Nemesis::damage_and_check,
                               &Nemesis::io_errors,
                               &Nemesis::read_errors_in_rebuild,
                               &Nemesis::mount_late,

@@ -61,6 +61,7 @@ class Nemesis {
   Task<> wipe();
   Task<> restore_old_copy();
   Task<> rot();
+  Task<> damage_and_check();
   Task<> io_errors();
   Task<> read_errors_in_rebuild();
   Task<> mount_late();

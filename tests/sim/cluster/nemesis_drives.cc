@@ -1,8 +1,10 @@
 // Faults that cost a node its data, and changes to the set of nodes.
 #include <spdlog/spdlog.h>
 
+#include "node/pool/superblock.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/stored_tables.h"
 
 namespace millpond::sim {
 
@@ -13,6 +15,23 @@ constexpr int kMaxDrivesAdded = 2;
 constexpr Duration kPollInterval = 500ms;
 // Longer than it takes the managers to notice that a node has gone or restarted.
 constexpr Duration kNoticeTime = 4s;
+
+// Most of a pool is data, so its own records get an even chance each.
+std::optional<uint64_t> pick_in_pool(Drive& pool, Random& random) {
+  const uint64_t home = poolstore::kSuperblockHomes.at(random.below(2)) * kBlockBytes;
+  std::vector<std::optional<uint64_t>> places{
+      pool.pick_byte(), home + random.below(sizeof(poolstore::Superblock)),
+      home + poolstore::kKeystoreOffset + random.below(64),
+      poolstore::kFirstIndexBlock * kBlockBytes + random.below(2 * kBlockBytes)};
+  for (const bool scattered : {false, true}) {
+    std::vector<StoredTable> tables = tables_in(pool);
+    std::erase_if(tables, [&](const auto& table) { return is_scattered(table.form) != scattered; });
+    if (tables.empty()) continue;
+    const StoredTable& table = random.pick(tables);
+    places.emplace_back(table.offset + random.below(table.bytes));
+  }
+  return random.pick(places);
+}
 
 }  // namespace
 
@@ -122,6 +141,51 @@ Task<> Nemesis::rot() {
     }
     co_await hold();
   }
+}
+
+// After a clean `check` the power fails, and any one node is lost.
+Task<> Nemesis::damage_and_check() {
+  Member* node = victim();
+  if (node == nullptr) co_return;
+  const size_t which = random_.below(node->drives.size());
+  const std::vector<pb::Node> known = cluster_.store().records(meta::nodes());
+  const bool is_formatted =
+      std::ranges::count(known, node->drives[which].name, &pb::Node::name) > 0;
+  std::set<Drive*> has_bad_superblock;
+  for (int spots = is_formatted ? random_.one_of({1, 4, 12}) : 0; spots > 0; --spots) {
+    const bool in_log = random_.chance(0.3);
+    Drive& drive = in_log ? node->log(which) : node->pool(which);
+    const std::optional<uint64_t> at = in_log ? drive.pick_byte() : pick_in_pool(drive, random_);
+    if (!at || !drive.is_open()) continue;
+    if (*at < 4 * kBlockBytes && !has_bad_superblock.insert(&drive).second) continue;
+    const bool flips = random_.chance(0.6);
+    spdlog::warn("fault: byte {} of the {} of {} {}", *at, in_log ? "log" : "pool",
+                 node->drives[which].name, flips ? "rots" : "cannot be read");
+    if (flips) {
+      drive.flip_bit(*at);
+    } else {
+      drive.bad_blocks.insert(*at / kBlockBytes);
+    }
+  }
+  for (bool is_clean = false; !is_clean;) {
+    co_await stage_.env.sleep(kPollInterval);
+    const auto report = co_await attempt(stage_.admin.call(admin::kCheck, {}));
+    const auto status = co_await attempt(stage_.admin.call(admin::kStatus, {}));
+    if (stage_.calm) {
+      // A pool that has started with an unreadable index only reads, for as long as that lasts.
+      node->pool(which).bad_blocks.clear();
+      co_return;
+    }
+    is_clean = report && report->faults().empty() && status && status->health() == "ok" &&
+               std::ranges::all_of(status->nodes(), &pb::NodeStatus::up);
+  }
+  probe("sim.damage_checked");
+  node->damaged = false;
+  --victims_;
+  std::vector<Task<>> faults;
+  if (!node->struck) faults.push_back(outage({node}, true));
+  faults.push_back(wipe());
+  co_await run_all(stage_.env, std::move(faults));
 }
 
 Task<> Nemesis::io_errors() {

@@ -37,7 +37,9 @@ class Drive::Handle final : public File {
     drive_.counts_.bytes_read += size;
     co_await world_.sleep(drive_.time_on_medium(size) + world_.random().draw(drive_.read_latency));
     if (world_.random().chance(drive_.read_error_rate)) throw Error(Code::kIo, "a read failed");
-    if (drive_.bad_byte >= offset && drive_.bad_byte < offset + size) {
+    const auto bad = drive_.bad_blocks.lower_bound(offset / kBlockBytes);
+    if ((drive_.bad_byte >= offset && drive_.bad_byte < offset + size) ||
+        (bad != drive_.bad_blocks.end() && *bad * kBlockBytes < offset + size)) {
       throw Error(Code::kIo, "a sector is bad");
     }
     if (drive_.misread_byte >= offset && drive_.misread_byte < offset + size) {
@@ -182,6 +184,7 @@ uint64_t Drive::apply(const Write& write) {
     const uint64_t index = (write.offset + at) / kBlockBytes;
     durable_.blocks.try_emplace(index);
     durable_.unwritten.erase(index);
+    bad_blocks.erase(index);
     // A crowd writes gigabytes of a few blocks, which are each kept once.
     const Bytes block = write.bytes.slice(at, kBlockBytes);
     Bytes& alike = last_stored_[*block.data()];
@@ -276,6 +279,7 @@ Drive::Image Drive::save() const {
 void Drive::restore(Image image) {
   CHECK(holder_ == nullptr);
   durable_ = std::move(image);
+  bad_blocks.clear();
   unsynced_.clear();
 }
 
@@ -291,7 +295,7 @@ void Drive::flip_bit(uint64_t offset, int bit) {
   data = with_bit_flipped(data, offset % kBlockBytes, bit);
 }
 
-std::optional<uint64_t> Drive::rot() {
+std::optional<uint64_t> Drive::pick_byte() {
   std::vector<uint64_t> candidates;
   for (const auto& [index, data] : durable_.blocks) {
     if (!data.empty()) candidates.push_back(index);
@@ -300,8 +304,12 @@ std::optional<uint64_t> Drive::rot() {
   Random& random = world_.random();
   const uint64_t start = random.pick(candidates) * kBlockBytes;
   // Headers lie at the start of a block, and the rest of it is often padding.
-  const uint64_t offset = start + random.below(random.chance(0.5) ? 64 : kBlockBytes);
-  flip_bit(offset, static_cast<int>(random.below(8)));
+  return start + random.below(random.chance(0.5) ? 64 : kBlockBytes);
+}
+
+std::optional<uint64_t> Drive::rot() {
+  const std::optional<uint64_t> offset = pick_byte();
+  if (offset) flip_bit(*offset, static_cast<int>(world_.random().below(8)));
   return offset;
 }
 

@@ -62,7 +62,9 @@ class Drive {
   // The present contents, at once and at any alignment.
   Bytes peek(uint64_t offset, size_t size) const;
   void flip_bit(uint64_t offset, int bit = 0);
-  // Flips one bit in a block that holds data, and returns its offset, if there is such a block.
+  // A byte of a block that holds data, if there is such a block.
+  std::optional<uint64_t> pick_byte();
+  // Flips one bit of such a byte, and returns its offset.
   std::optional<uint64_t> rot();
 
   const Counts& counts() const { return counts_; }
@@ -76,8 +78,9 @@ class Drive {
   uint64_t write_speed = 0;
   std::shared_ptr<Medium> medium;  // a further limit, if there is one
   double read_error_rate = 0;
-  uint64_t bad_byte = UINT64_MAX;      // every read that covers it fails
-  uint64_t misread_byte = UINT64_MAX;  // the next read that covers it gives it wrong
+  uint64_t bad_byte = UINT64_MAX;        // every read that covers it fails
+  uint64_t misread_byte = UINT64_MAX;    // the next read that covers it gives it wrong
+  absl::btree_set<uint64_t> bad_blocks;  // by number; each cannot be read until it is written
   // Covers syncs too. A failed write may have happened in part, and a failed sync loses data.
   double write_error_rate = 0;
   // The file system is full: a write to a block that takes no space yet fails.

@@ -1,5 +1,6 @@
 // Destage by reference: a clone's blocks stay in the logs, and are there whatever befalls them.
 #include "sim/cluster/audit.h"
+#include "sim/cluster/stored_tables.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -58,6 +59,33 @@ class Scattered : public Site {
   void replace_both_logs() {
     for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
     world.run_for(10s);
+  }
+
+  // Where in the pool of `first` the table of the clone's segment begins.
+  uint64_t table_offset() {
+    const std::vector<sim::StoredTable> tables = sim::tables_in(first->pool());
+    return std::ranges::find(tables, kBlocks, &sim::StoredTable::slots)->offset;
+  }
+  // In the position of the first slot's second piece, which it does not have.
+  void rot_table() { first->pool().flip_bit(table_offset() + 20 * kBlocks); }
+  // Until the logs have wrapped, `first` has the only copy.
+  void lose_the_partner_and_restart(const std::function<void()>& meanwhile) {
+    second->process.kill();
+    restart(*first, meanwhile);
+    world.run_for(3s);
+    load.spawn(keep_logs_busy());
+    wrap_logs();
+    load.cancel();
+    world.run_for(5s);
+  }
+  uint64_t count_readable() {
+    wipe(*second);
+    world.run_for(1min);
+    const std::unique_ptr<Client> reader = open(1, "c@written");
+    std::vector<Client::Ticket> reads(kBlocks);
+    for (uint64_t block = 0; block < kBlocks; ++block) reads[block] = reader->send_read(3 * block);
+    world.run_for(2min);
+    return std::ranges::count_if(reads, std::bind_front(&Client::has_succeeded, reader.get()));
   }
 
   void remove_clone() {
@@ -319,6 +347,62 @@ TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
   wrap_logs();
   expect_written(1);
   EXPECT_EQ(hollow(), 0);
+}
+
+TEST_P(Scattered, ALogFreesNothingWhileItsPoolCannotReadItsIndexOrATable) {
+  write_clone();
+  destage();
+  const uint64_t index = poolstore::kFirstIndexBlock;
+  lose_the_partner_and_restart([&] {
+    first->pool().bad_blocks = {index, index + 1};
+    if (GetParam() == 1) first->pool().bad_blocks = {table_offset() / kBlockBytes};
+  });
+  restart(*first, [&] { first->pool().bad_blocks.clear(); });
+  EXPECT_EQ(count_readable(), kBlocks);
+  EXPECT_EQ(hollow(), 0);
+}
+
+TEST_P(Scattered, CheckMendsRotInATableThatSpoilsNoBlock) {
+  write_clone();
+  destage();
+  rot_table();
+  EXPECT_EQ(command(admin::kCheck, {}).mended(), 1);
+}
+
+TEST_P(Scattered, AStartKeepsTheBlocksOfASegmentWhoseTableHasRotted) {
+  write_clone();
+  destage();
+  lose_the_partner_and_restart([&] { rot_table(); });
+  EXPECT_EQ(count_readable(), kBlocks);
+}
+
+TEST_P(Scattered, ARottenSealInTheLastCopyCostsOneBlockAndNoRoomInTheLog) {
+  write_clone();
+  destage();
+  lose_the_partner_and_restart([&] { first->pool().flip_bit(table_offset() + 8); });
+  EXPECT_TRUE(client->succeeds(client->send_write(0, 1, 64)));
+  EXPECT_EQ(count_readable(), kBlocks - 1);
+}
+
+TEST_P(Scattered, ADamagedChunkIsKeptForTheSoundBlocksInIt) {
+  write_clone();
+  const Bytes last = as_stored(3 * (kBlocks - 1), clone->read_bytes(3 * (kBlocks - 1)), "c");
+  destage();
+  lose_the_partner_and_restart([&] {
+    const size_t at = first->log().peek(0, plan.log_bytes).text().find(last.text());
+    ASSERT_NE(at, std::string::npos);
+    // Its record, and the header of its batch.
+    first->log().flip_bit(at + 20);
+    const auto begins_batch = [&](uint64_t block) {
+      return millpond::load<logstore::Header>(first->log().peek(block, kBlockBytes)).position ==
+             block;
+    };
+    uint64_t batch = round_down(at, kBlockBytes);
+    while (!begins_batch(batch)) batch -= kBlockBytes;
+    first->log().flip_bit(batch);
+  });
+  ASSERT_EQ(hollow(), 1);
+  EXPECT_EQ(count_readable(), kBlocks - 1);
 }
 
 TEST_P(Scattered, ADriveStartsWithABadSectorInItsLog) {

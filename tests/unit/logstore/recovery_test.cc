@@ -232,6 +232,25 @@ TEST_F(DamageTest, ButNotOnceTheLogHasBeenQuiet) {
   }
 }
 
+TEST_F(DamageTest, RotInTheLastBatchsHeaderOrTableLeavesItsEpochInDoubt) {
+  append_through(3);
+  const uint64_t batch = position_of({.seq = 3}) - kBlockBytes;
+  node.cut_power();
+  const sim::Drive::Image image = drive().save();
+  for (uint64_t at = 0; at < sizeof(Header) + sizeof(Listing); at += 4) {
+    node.cut_power();
+    drive().restore(image);
+    drive().flip_bit(batch + at);
+    for (int boot = 0; boot < 2; ++boot) {
+      restart();
+      const pb::SurveyReply reply = survey(1);
+      ASSERT_EQ(reply.torn_size(), 1) << at;
+      EXPECT_GE(reply.torn(0).seq(), 3);
+      world.run_for(200ms);
+    }
+  }
+}
+
 TEST_F(DamageTest, ABadSectorWhereNothingWasWrittenIsNoDamage) {
   append_through(3);
   drive().bad_byte = position_of({.seq = 3}) + 8 * kBlockBytes;

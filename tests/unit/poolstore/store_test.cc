@@ -369,12 +369,12 @@ TEST_F(StoreTest, ALocationThatIsOutOfDateGivesNothingOfTheNextSegment) {
 
 TEST(Store, ReadErrorsAtAStartFreeNothing) {
   int failed_starts = 0;
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
     Machine machine(seed);
     machine.open();
     for (uint32_t number = 0; number < 100; ++number) ASSERT_TRUE(machine.put(number, 2));
     machine.close();
-    machine.drive.read_error_rate = 0.1 + 0.025 * static_cast<double>(seed);
+    machine.drive.read_error_rate = 0.1 + 0.025 * static_cast<double>(seed % 20);
     auto opened = machine.run(attempt(Store::open(machine.process.env(), "pool", machine.bytes)));
     machine.drive.read_error_rate = 0;
     if (opened) {

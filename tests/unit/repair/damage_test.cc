@@ -1,5 +1,6 @@
 // Copies that are damaged or cannot be read, while their partners are away, lost or rebuilding.
 #include "node/pool/format.h"
+#include "sim/cluster/stored_tables.h"
 #include "unit/pool/rig.h"
 #include "unit/probe_count.h"
 
@@ -125,6 +126,30 @@ TEST_F(BadCopies, CheckOutwaitsAPoolThatIsBehind) {
   for (int i = 0; i < 2; ++i) host.spawn(write_slowly(*this));
   world.run_for(1s);
   EXPECT_THAT(check().problems, IsEmpty());
+}
+
+TEST_F(BadCopies, UnreadableSectorsInBothCostOnlyTheirOwnBlocks) {
+  contents = pool::packed_content_of;
+  start_cluster(2);
+  write(64);
+  for (uint64_t i = 0; i < 12; ++i) {
+    sim::Drive& drive = nodes[i / 6].drive();
+    drive.bad_blocks.insert(sim::tables_in(drive).at(0).offset / kBlockBytes + 1 + i + i / 6 * 2);
+  }
+  EXPECT_THAT(check().damaged, IsEmpty());
+  expect_all_copies();
+}
+
+TEST_F(BadCopies, AFullPoolMendsThem) {
+  for (int i = 0; i < 2; ++i) add_node(8 * kMiB);
+  start_cluster(2);
+  const Written large = write(pool::kMaxSegmentBlocks);
+  write(256);
+  for (uint32_t i = 0; i < 2; ++i) corrupt(nodes[i], large, 3 + i);
+  EXPECT_THAT(check().problems, IsEmpty());
+  wait_until_whole();
+  expect_all_copies();
+  expect_all_after_losing(nodes[1]);
 }
 
 TEST_F(BadCopies, CheckMendsTheIndex) {
