@@ -49,6 +49,10 @@ Task<> give_back_when_late(Env& env, Semaphore::Permit /*memory*/) {
   co_await env.sleep(kPatience);
 }
 
+Time when_quiet_is_due(Env& env) {
+  return env.now() + kLeastAge + Duration(env.random() % kLeastAge.count());
+}
+
 double fill_of(const Tail& tail) {
   return std::max(static_cast<double>(tail.size()) / kMostTailRecords,
                   static_cast<double>(tail.written_bytes()) / kMostTailBytes);
@@ -85,7 +89,7 @@ void Destager::on_record() {
   last_record_ = context_.env.now();
   if (oldest_due_ == kNever) {
     oldest_record_ = last_record_;
-    oldest_due_ = last_record_ + kLeastAge + Duration(context_.env.random() % kLeastAge.count());
+    oldest_due_ = when_quiet_is_due(context_.env);
     wake_.notify_all();
   } else if (is_pressing()) {
     wake_.notify_all();
@@ -117,6 +121,7 @@ bool Destager::is_pressing() const {
 }
 
 Time Destager::due_at() const {
+  if (!has_work()) return straight_.floor_lags() ? floor_due_ : kNever;
   if (tail_.size() > 0 && context_.pool_guard.wants_destage()) return oldest_record_ + kIdleTime;
   if (tail_.written_bytes() + tail_.zeroed_bytes() < kWorthIdleDestage) return oldest_due_;
   return std::min(oldest_due_, last_record_ + kIdleTime);
@@ -125,9 +130,10 @@ Time Destager::due_at() const {
 Task<> Destager::run() {
   Env& env = context_.env;
   Backoff backoff(kLeastRetryPause, kMostRetryPause);
+  if (straight_.floor_lags()) floor_due_ = when_quiet_is_due(env);
   while (!tenure_.has_ended()) {
     if (!is_pressing() && env.now() < due_at()) {
-      co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : kNever);
+      co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : due_at());
       continue;
     }
     const std::shared_ptr<const LayerView> view = stack_.view();
@@ -137,6 +143,7 @@ Task<> Destager::run() {
     failing_since_ = done ? kNever : std::min(failing_since_, env.now());
     met_stale_ = !done && (met_stale_ || done.error().code() == Code::kStale);
     if (done) {
+      floor_due_ = env.now() + kLeastAge;
       backoff.reset();
       continue;
     }

@@ -103,6 +103,7 @@ class Destager {
   std::optional<Error> failure_;
   Time failing_since_ = kNever;
   Time oldest_due_ = kNever;
+  Time floor_due_;
   Time oldest_record_;
   Time last_record_;
   Time log_is_short_until_ = Time::min();

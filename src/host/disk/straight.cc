@@ -145,6 +145,16 @@ std::optional<log::Record> Straight::take_pointer(Draft& draft, Seq seq) {
   return draft.pointer_;
 }
 
+void Straight::inherit(Seq last) {
+  floor_.inherit(last);
+  const pb::Disk& disk = tenure_.record();
+  if (log::term_of(disk.epochs(0).id()) != disk.term()) {
+    floor_.inherit_unfinished(stack_.filling().record.term());
+  }
+}
+
+bool Straight::floor_lags() const { return floor_.spares_unfinished(stack_.filling().record); }
+
 void Straight::raise_floor(const pb::Disk& disk, pb::Layer& layer) {
   floor_.note_destaged(tenure_.record().destaged());
   floor_.raise(disk, layer, next_.counter);

@@ -53,7 +53,9 @@ class Straight {
   Straight(Context& context, const Tenure& tenure, const Stack& stack)
       : context_(context), tenure_(tenure), stack_(stack), tasks_(context.env) {}
 
-  void inherit(Seq last) { floor_.inherit(last); }
+  void inherit(Seq last);
+  // Whether the floor needs a destage, even of nothing, to pass what an earlier owner left.
+  bool floor_lags() const;
 
   // For a move to another loop, while it is idle.
   using Names = std::pair<pool::SegmentId, StraightFloor>;

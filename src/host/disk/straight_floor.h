@@ -4,6 +4,7 @@
 // The end of a term does not make such a segment garbage. Only the layer's straight floor does.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <set>
 
@@ -16,6 +17,11 @@ class StraightFloor {
  public:
   // The records up to `last` come from a takeover.
   void inherit(Seq last) { inherited_ = last; }
+  // The owner before this term of the layer may have left segments unfinished.
+  void inherit_unfinished(uint32_t term) { unfinished_before_ = term; }
+  bool spares_unfinished(const pb::Layer& filling) const {
+    return filling.straight_term() < std::min(unfinished_before_, filling.term());
+  }
 
   // Between these two, a write may make segments from `counter` on, and number a pointer to one.
   void begin_write(uint32_t counter) { writing_.insert(counter); }
@@ -38,6 +44,7 @@ class StraightFloor {
   };
 
   Seq inherited_ = 0;
+  uint32_t unfinished_before_ = 0;
   std::multiset<uint32_t> writing_;
   std::deque<Pointer> pointers_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "node/drive/wiping.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -138,6 +139,7 @@ class Recovery {
   Generation floor_ = 1;
   uint32_t prepared_ = 0;
   std::set<ChunkId> damaged_;
+  std::set<ChunkId> torn_;  // or rotten in a last batch
 };
 
 void Recovery::report_damage(ChunkId chunk) {
@@ -262,6 +264,7 @@ Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
       if (!entry.is_mark() && !entry.copied) index_.marks().raise({disk, epoch, true}, entry.seq);
     }
     std::ranges::copy(tail.illegible, back_inserter(illegible_));
+    if (tail.has_torn_batch || !tail.illegible.empty()) torn_.insert(chunk);
     co_await cover(tail, chunk);
     if (!tail.last || tail.last->next >= prepared_) {
       co_return Head{chunk, generation, tail.end, tail.listings};
@@ -282,7 +285,7 @@ void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
       lender_.recognise(listing);
     }
   }
-  lender_.keep_if_needed(chunk, damaged_.contains(chunk));
+  lender_.keep_if_needed(chunk, damaged_.contains(chunk) || torn_.contains(chunk));
 }
 
 Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
@@ -312,6 +315,7 @@ void Recovery::doubt_every_epoch() {
 }
 
 Task<Recovered> Recovery::run() {
+  const bool untouched = co_await drive::is_untouched(device_.drive());
   co_await find_generations();
   if (prepared_ == 0) {
     co_await device_.prepare(0);
@@ -342,7 +346,7 @@ Task<Recovered> Recovery::run() {
   Generation unbroken_from = head.generation;
   while (used.contains(unbroken_from - 1)) --unbroken_from;
   co_return Recovered{std::move(head), !damaged_.empty() || latest_.damaged != 0, unbroken_from,
-                      latest_.generation == 0 && damaged_.empty()};
+                      latest_.generation == 0 && damaged_.empty(), untouched};
 }
 
 }  // namespace

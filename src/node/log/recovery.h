@@ -36,6 +36,7 @@ struct Recovered {
   bool damaged = false;
   Generation unbroken_from = 1;  // no chunk of this generation or a later one has been given up
   bool blank = false;            // no batch was found, and no damage
+  bool untouched = false;        // see drive::is_untouched
 };
 
 // Fills `space` and `index`, which are empty, restores the pins, and leaves the head's chunk open.

@@ -1,13 +1,17 @@
 #include "node/log/wiper.h"
 
+#include "node/drive/wiping.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::logstore {
 namespace {
 
+constexpr Duration kBusyFor = 500ms;  // after an append
 // Closing a chunk is one long write, for which an append would have to wait.
-constexpr Duration kIdleBeforeWiping = 500ms;
 constexpr int kRestPerWipe = 4;
+constexpr int kRestPerWipeWhenBusy = 30;
+// A chunk that is closed early stays in use for its few records, and a full log slows its guests.
+constexpr double kMostFillWhenBusy = 0.5;
 
 }  // namespace
 
@@ -35,7 +39,7 @@ Task<> Wiper::free_next_chunk() {
   }
 }
 
-Task<> Wiper::run() {
+Task<> Wiper::wipe_chunks() {
   for (; unexamined_ > 0; --unexamined_) {
     const Time began = env_.now();
     if (co_await may_be_plain(unexamined_ - 1)) writer_.note_plain(unexamined_ - 1);
@@ -44,22 +48,51 @@ Task<> Wiper::run() {
   const auto is_plain = [this](std::optional<ChunkId> chunk) {
     return chunk && writer_.plain_chunks().contains(*chunk);
   };
-  for (Duration rest = kIdleBeforeWiping;;) {
-    const uint64_t added = space_.added_bytes();
-    co_await env_.sleep(std::exchange(rest, kIdleBeforeWiping));
+  uint64_t added = space_.added_bytes();
+  Time busy_until = env_.now();
+  for (Duration rest = kBusyFor;;) {
+    co_await env_.sleep(std::exchange(rest, kBusyFor));
+    const Time began = env_.now();
+    if (std::exchange(added, space_.added_bytes()) != space_.added_bytes())
+      busy_until = began + kBusyFor;
+    const bool is_busy = began < busy_until;
     const Writer::Landed head = writer_.landed();
-    if (space_.added_bytes() != added) continue;
     if (!is_plain(head.chunk) && !is_plain(writer_.next_free())) {
       co_await free_next_chunk();
       continue;
     }
+    if (is_busy && space_.fill() > kMostFillWhenBusy) continue;
     probe("log.chunk_wiped");
-    const Time began = env_.now();
     co_await writer_.close_head();
-    if (writer_.landed().generation != head.generation && space_.added_bytes() == added) {
-      rest = kRestPerWipe * (env_.now() - began);
+    if (writer_.landed().generation != head.generation) {
+      rest = (is_busy ? kRestPerWipeWhenBusy : kRestPerWipe) * (env_.now() - began);
     }
   }
+}
+
+Task<> Wiper::wipe_past_the_chunks() {
+  File& file = device_.drive();
+  const uint64_t end = round_down(file.size(), kBlockBytes);
+  for (uint64_t at = device_.layout().start_of(device_.layout().chunks); at < end; at += kMiB) {
+    const Time began = env_.now();
+    if (co_await drive::zero_out(file, at, std::min(kMiB, end - at)) > 0) co_await file.sync();
+    co_await env_.sleep(kRestPerWipe * (env_.now() - began));
+  }
+}
+
+// The chunks for which a full file system has no room are holes.
+Task<> Wiper::wipe_older_data() {
+  while (!co_await attempt(wipe_past_the_chunks())) co_await env_.sleep(5s);
+  while (uint64_t{space_.prepared()} * device_.layout().chunk_bytes < space_.capacity_bytes()) {
+    co_await env_.sleep(kBusyFor);
+  }
+  may_hold_older_data_ = false;
+}
+
+Task<> Wiper::run() {
+  TaskGroup older(env_);
+  if (may_hold_older_data_) older.spawn(wipe_older_data());
+  co_await wipe_chunks();
 }
 
 }  // namespace millpond::logstore

@@ -37,6 +37,7 @@ Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered s
       head_(std::move(start.head)),
       damaged_(start.damaged),
       began_blank_(start.blank),
+      began_untouched_(start.untouched),
       report_(std::move(report)),
       tasks_(env) {
   if (any_plain(head_.listings)) note_plain(head_.chunk);

@@ -76,6 +76,7 @@ class Writer {
   // Returns once a batch says so, or at once if the log has no room for one.
   Task<> clear_damage();
   bool began_blank() const { return began_blank_; }
+  bool began_untouched() const { return began_untouched_; }
 
  private:
   // Each lane keeps its order, and has its own share of a batch.
@@ -127,6 +128,7 @@ class Writer {
   absl::btree_set<ChunkId> plain_chunks_;
   bool damaged_;
   const bool began_blank_;
+  const bool began_untouched_;
   bool is_vouched_for_ = false;  // a batch says that every record before it is durable
   Generation written_floor_ = 0;
   bool batch_wanted_ = false;  // even an empty one

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/drive/salvage.h"
+#include "node/drive/wiping.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
@@ -29,6 +30,12 @@ Task<Bytes> Device::salvage_blocks(Run run) {
 Task<> Device::write_blocks(uint64_t first, Bytes bytes) {
   bytes_written_ += bytes.size();
   return file_.write(first * kBlockBytes, std::move(bytes), File::Durability::kAtNextSync);
+}
+
+Task<> Device::zero_out(Run run) {
+  const uint64_t written =
+      co_await drive::zero_out(file_, run.first * kBlockBytes, run.count * kBlockBytes);
+  bytes_written_ += written;
 }
 
 Task<> Device::rewrite_blocks(uint64_t first, Bytes bytes) {

@@ -39,6 +39,8 @@ class Device {
   // A block that cannot be read is zeros.
   Task<Bytes> salvage_blocks(Run run);
   Task<> write_blocks(uint64_t first, Bytes bytes);
+  // See drive::zero_out.
+  Task<> zero_out(Run run);
   // It waits while the file system has no room.
   Task<> rewrite_blocks(uint64_t first, Bytes bytes);
   Task<> sync() { return file_.sync(); }

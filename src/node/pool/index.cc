@@ -139,6 +139,15 @@ Task<> Index::grow() {
   }
 }
 
+Task<bool> Index::wipe_unused(uint64_t& first) {
+  const Semaphore::Permit alone = co_await growing_.acquire();
+  first = std::max(first, pages_.size());
+  const uint64_t count = std::min(kLoadPages, max_pages_ - first);
+  if (count > 0) co_await device_.zero_out({index_block(first, 0), 2 * count});
+  first += count;
+  co_return count > 0;
+}
+
 Task<Slots> Index::take(size_t count) {
   while (free_.size() < count) {
     const Semaphore::Permit alone = co_await growing_.acquire();

@@ -53,6 +53,10 @@ class Index {
   // unsynced.
   Task<uint64_t> audit(uint64_t& first);
 
+  // Zeroes a stretch of the pages that the table has not grown into, from `first`, which it moves
+  // on. False if none is left.
+  Task<bool> wipe_unused(uint64_t& first);
+
  private:
   struct Page {
     std::array<Entry, kEntriesPerPage> entries;

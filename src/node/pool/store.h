@@ -187,9 +187,9 @@ class Store {
 
   void note_plain(const Name& name, Plain plain);
   void forget_plain(const Name& name);
-  void find_plain();
+  Task<> find_plain();
   Task<> rule_out_pages();
-  Task<> zero_out(Run run);
+  Task<> rest_from_wiping(Time began);
   Task<> wipe_free_space(uint64_t spoiled);
 
   uint64_t data_blocks() const;

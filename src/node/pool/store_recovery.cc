@@ -32,7 +32,7 @@ Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t si
   const Superblock superblock = co_await open_or_format(env, *file, path, std::move(id_if_new));
   std::unique_ptr<Store> store(
       new Store(env, std::move(path), std::move(file), superblock, std::move(pace)));
-  store->keystore_ = co_await read_keystore(*store->file_);
+  store->keystore_ = co_await read_keystore(env, *store->file_);
   co_await store->recover();
   co_return store;
 }
@@ -87,7 +87,7 @@ Task<> Store::recover() {
   for (const Slot slot : marks) {
     if (!adopt_mark(slot)) abandoned.push_back(slot);
   }
-  find_plain();
+  co_await find_plain();
   if (!failure_.empty()) co_return;
   knows_all_segments_ = true;
 

@@ -2,6 +2,7 @@
 // is written over, and its superblock says so.
 #include <spdlog/spdlog.h>
 
+#include "node/drive/wiping.h"
 #include "node/pool/store.h"
 #include "runtime/base/probe.h"
 
@@ -27,10 +28,11 @@ void Store::forget_plain(const Name& name) {
   if (const auto taken = plain_.extract(name)) plain_blocks_ -= taken.mapped().blocks;
 }
 
-// At a start. A pool with a salt lies where another did.
-void Store::find_plain() {
-  is_wiped_ = superblock_.is_wiped != 0 || (index_.size() == 0 && superblock_.salt == 0);
-  if (is_wiped_) return;
+// At a start.
+Task<> Store::find_plain() {
+  is_wiped_ =
+      superblock_.is_wiped != 0 || (index_.size() == 0 && co_await drive::is_untouched(*file_));
+  if (is_wiped_) co_return;
   for (const auto& [name, slots] : catalog_) {
     const pool::StoredSegment segment = describe(slots);
     if (!segment.has_plain_blocks()) continue;
@@ -44,6 +46,7 @@ Task<> Store::rule_out_pages() {
     const Name name = plain_.begin()->first;
     const Time began = env_.now();
     const std::optional<pool::SealedBlocks> first = co_await read(name.address(), 1);
+    if (first && !is_complete(*first)) co_await note_flaw(name);
     if (!first || !is_complete(*first) || !plain_.contains(name)) co_return;
     plain_[name].may_be_pages = false;
     if (first->front().seal.tag() >= pool::kPageTag) forget_plain(name);
@@ -51,16 +54,9 @@ Task<> Store::rule_out_pages() {
   }
 }
 
-// A discard may leave the bytes readable. Reading first spares holes, and the drive.
-Task<> Store::zero_out(Run run) {
-  const Result<Bytes> found = co_await attempt(device_.read_blocks(run));
-  const Bytes zeros = Bytes::zeros(kBlockBytes);
-  for (uint64_t first = 0, end = 0; first < run.count; first = ++end) {
-    while (end < run.count && (!found || found->slice(end * kBlockBytes, kBlockBytes) != zeros))
-      ++end;
-    if (end == first) continue;
-    co_await device_.write_blocks(run.first + first, Bytes::zeros((end - first) * kBlockBytes));
-  }
+Task<> Store::rest_from_wiping(Time began) {
+  const int rest = device_.log_is_busy() ? kRestPerWipeWhenBusy : kRestPerWipe;
+  co_await env_.sleep(std::min<Duration>(rest * (env_.now() - began), 1s));
 }
 
 // What is taken meanwhile is written over by its new segment.
@@ -76,14 +72,17 @@ Task<> Store::wipe_free_space(uint64_t spoiled) {
     home->remove(run);
     least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
     discarding_blocks_ = run.count;
-    const Result<> zeroed = co_await attempt(zero_out(run));
+    const Result<> zeroed = co_await attempt(device_.zero_out(run));
     home->add(run);
     discarding_blocks_ = 0;
     alone = {};
     unwrap(zeroed);
     next = run.end();
-    const int rest = device_.log_is_busy() ? kRestPerWipeWhenBusy : kRestPerWipe;
-    co_await env_.sleep(std::min<Duration>(rest * (env_.now() - began), 1s));
+    co_await rest_from_wiping(began);
+  }
+  uint64_t page = 0;
+  for (Time began = env_.now(); co_await index_.wipe_unused(page); began = env_.now()) {
+    co_await rest_from_wiping(began);
   }
   co_await barrier();
   if (wipes_spoiled_ != spoiled) co_return;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "node/drive/twins.h"
+#include "node/pool/device.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/blank.h"
@@ -87,11 +88,12 @@ Task<NodeId> owner_of(File& file) {
   co_return unwrap(std::move(none));
 }
 
-Task<std::string> read_keystore(File& file) {
+Task<std::string> read_keystore(Env& env, File& file) {
   Result<std::string> none;
   bool never_had_one = false;
   for (const uint64_t home : kSuperblockHomes) {
-    const Result<Bytes> block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
+    const Result<Bytes> block =
+        co_await patiently(env, [&] { return file.read(home * kBlockBytes, kBlockBytes); });
     if (!block) {
       none = std::unexpected(block.error());
       continue;
@@ -156,7 +158,7 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
   }
   if (!first || !second || first->checksum != second->checksum) {
     probe("poolstore.superblock_mended");
-    const std::string keystore = co_await read_keystore(file);
+    const std::string keystore = co_await read_keystore(env, file);
     co_await write_copy(file, kSuperblockHomes[first ? 1 : 0], superblock, keystore);
   }
   co_return superblock;

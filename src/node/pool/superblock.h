@@ -23,7 +23,7 @@ Task<NodeId> owner_of(File& file);
 inline constexpr size_t kKeystoreOffset = 128;
 inline constexpr size_t kMostKeystoreBytes = kBlockBytes - kKeystoreOffset - 8;
 // Empty unless one of the two copies is sound. Throws kIo if that may be one that cannot be read.
-Task<std::string> read_keystore(File& file);
+Task<std::string> read_keystore(Env& env, File& file);
 
 Task<> write_superblock(File& file, Superblock superblock, std::string keystore);
 // Writes the copies that differ from it, and returns how many did.

@@ -115,6 +115,21 @@ TEST_P(StraightWrites, OneOutlastsDrivesThatAreMountedLate) {
   EXPECT_EQ(open(1, "new")->read(0), 1);
 }
 
+TEST_P(StraightWrites, OneThatADeadHostLeftUnfinishedIsDeletedThoughTheDiskStaysIdle) {
+  const auto used = [&] {
+    world.run_for(3min);
+    return command(admin::kStatus, {}).pool().used_bytes();
+  };
+  begin_stream();
+  delay_destage(20ms);
+  client->send_write(0, 1, kLarge);
+  world.run_for(5ms);
+  host(0).kill();
+  const uint64_t while_idle = used();
+  detach(/*force=*/true);
+  EXPECT_EQ(used(), while_idle);
+}
+
 TEST_P(StraightWrites, OneThatComesJustBeforeAGoodbyeIsKept) {
   begin_stream();
   write_straight(1);

@@ -1,5 +1,6 @@
 // Records of pieces in a node's log.
 #include "rig.h"
+#include "sim/world/erased_drive.h"
 
 namespace millpond::logstore {
 namespace {
@@ -82,6 +83,35 @@ TEST(Wiping, DoesNotWaitForAQuietDisksPackedRecord) {
   EXPECT_FALSE(all.text().contains(make_record({.seq = 1}, kSectorBytes).data.text()));
   rig.restart();
   EXPECT_EQ(rig.fetch_one({.disk = 2}).data.slice(0, quiet.data.size()), quiet.data);
+}
+
+TEST(Wiping, EndsUnderATrickleOfWrites) {
+  Rig rig(16 * kMiB);
+  rig.start();
+  for (Seq seq = 1; seq <= 160; ++seq) rig.append({.seq = seq}, 64 * kKiB);
+  rig.release(1, 160);
+  rig.put_disk(2);
+  rig.start_wiping();
+  for (Seq seq = 1; seq <= 200; ++seq) {
+    ASSERT_EQ(rig.append_record(make_pieces({2, seq}, kBlockBytes, 100)), log::Verdict::kDurable);
+    rig.world.run_for(100ms);
+  }
+  EXPECT_FALSE(rig.report().unwiped());
+  const Bytes all = rig.drive().peek(0, rig.options.size_if_new);
+  for (Seq seq = 1; seq <= 160; seq += 3) {
+    ASSERT_FALSE(all.text().contains(make_record({.seq = seq}, kSectorBytes).data.text()));
+  }
+}
+
+TEST(Wiping, LeavesNothingOfWhatADriveHeldBeforeItWasFormatted) {
+  // Its last chunk ends 300 KiB before it does.
+  Rig rig(4 * kMiB + 60 * kKiB);
+  rig.drive().restore(sim::erased_at_both_ends(rig.options.size_if_new, 'S'));
+  rig.drive().write_latency = {50ms, 50ms};
+  rig.start();
+  rig.start_wiping();
+  rig.world.run_until([&] { return !rig.report().unwiped(); });
+  EXPECT_FALSE(rig.drive().peek(0, rig.options.size_if_new).text().contains("SSSSSSSS"));
 }
 
 TEST(Pieces, OweThePoolTheirOwnSizeAndAWholeBlockForEachPartOfOne) {

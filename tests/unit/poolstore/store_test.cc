@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/world/erased_drive.h"
 #include "sim/world/world.h"
 #include "unit/pool/contents.h"
 
@@ -182,6 +183,19 @@ TEST_F(PackedStoreTest, WipesFreeSpaceOnceItsLastPlainDataHasGone) {
   EXPECT_TRUE(is_complete(*run(store->read(name_of(9).address(), 1))));
 }
 
+TEST(Store, WipesWhatADriveHeldBeforeItWasFormatted) {
+  Machine machine;
+  machine.drive.restore(sim::erased_at_both_ends(machine.bytes, 'S'));
+  machine.contents = pool::packed_content_of;
+  machine.open();
+  ASSERT_TRUE(machine.put(1, 2));
+  machine.process.spawn(machine.store->keep_wiped());
+  machine.world.run_until([&] { return machine.store->is_wiped(); });
+  EXPECT_FALSE(machine.drive.peek(0, machine.bytes).text().contains("SSSSSSSS"));
+  machine.open();
+  EXPECT_TRUE(machine.holds(1, 2));
+}
+
 TEST(Store, FormatsAndOpensTerabytesWithLittleIo) {
   Machine machine(1, 8 * kTiB);
   machine.open();
@@ -245,6 +259,27 @@ TEST_F(StoreTest, MendsEitherSuperblock) {
     open();
     EXPECT_EQ(store->id(), id);
   }
+}
+
+TEST_F(StoreTest, KeepsAKeystoreWhoseOnlySoundCopyCannotBeRead) {
+  pb::KeystoreCopy offer;
+  offer.set_keystore("wrapped keys");
+  run(store->offer_keystore(offer));
+  close();
+  drive.flip_bit(kSuperblockHomes[0] * kBlockBytes + kKeystoreOffset + 10);
+  drive.bad_byte = kSuperblockHomes[1] * kBlockBytes;
+  EXPECT_FALSE(run(attempt(Store::open(process.env(), "pool", bytes))));
+  drive.bad_byte = UINT64_MAX;
+  open();
+  EXPECT_EQ(run(store->offer_keystore({})).keystore(), offer.keystore());
+}
+
+TEST_F(StoreTest, AnAuditWritesOnlyTheSideOfTheIndexThatCannotBeRead) {
+  ASSERT_TRUE(put(1, 2));
+  drive.bad_blocks = {index_block(1, 0)};
+  const uint64_t writes = drive.counts().writes;
+  EXPECT_EQ(run(store->audit()), 1);
+  EXPECT_EQ(drive.counts().writes, writes + 1);
 }
 
 TEST_F(StoreTest, DoesNotCallADamagedPoolForeign) {
