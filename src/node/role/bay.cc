@@ -25,9 +25,7 @@ Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number
 }
 
 Task<> Bay::run_once(Threads threads) {
-  if (const auto& check = surroundings_.options.before_opening) {
-    co_await surroundings_.env.offload(std::bind_front(check, options_));
-  }
+  if (const auto& check = surroundings_.options.before_opening) co_await check(options_);
   co_await run_->drive.run(threads.log, threads.pool);
 }
 

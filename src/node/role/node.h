@@ -47,8 +47,8 @@ struct Options {
   uint64_t cache_bytes = kGiB;
   bool commit_memory = false;  // at the start, and not as the cache fills
   uint64_t destage_limit = 0;  // bytes a second written to each pool; zero for no limit
-  // Called off the node's threads before each start of a drive, which it can refuse by throwing.
-  std::function<void(const DriveOptions&)> before_opening;
+  // Awaited before each start of a drive, which it can refuse by throwing.
+  std::function<Task<>(const DriveOptions&)> before_opening;
 };
 
 // What may be asked of a running node.

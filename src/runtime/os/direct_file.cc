@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "runtime/io/part.h"
+#include "runtime/os/file_calls.h"
 #include "runtime/os/files.h"
 #include "runtime/os/write_buffers.h"
 
@@ -27,6 +28,7 @@ struct Opened {
   uint64_t size = 0;
   uint64_t start = 0;
   bool may_block = false;
+  DeviceLoad* load = nullptr;
 };
 
 // A file system that cannot refuse to wait, such as FUSE, would hold up the loop in io_uring.
@@ -38,8 +40,14 @@ bool always_waits(const Descriptor& fd, off_t end) {
 
 Opened measure(Descriptor fd, const std::string& path) {
   const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
+  // A read would wait to write the time of access. Only the file's owner can spare it that.
+  fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NOATIME);
   const bool may_block = always_waits(fd, size);
-  return {.fd = std::move(fd), .size = round_down(size, kBlockBytes), .may_block = may_block};
+  DeviceLoad& load = DeviceLoad::under(fd);
+  return {.fd = std::move(fd),
+          .size = round_down(size, kBlockBytes),
+          .may_block = may_block,
+          .load = &load};
 }
 
 void create_if_missing(const std::string& path, uint64_t size) {
@@ -91,7 +99,7 @@ Opened open_again(const std::string& name, int access) {
   if (part->offset > whole.size || part->size > whole.size - part->offset) {
     throw Error(Code::kInvalid, "{} is shorter than it was", path);
   }
-  return {std::move(whole.fd), part->size, part->offset, whole.may_block};
+  return {std::move(whole.fd), part->size, part->offset, whole.may_block, whole.load};
 }
 
 // The lock lasts until the last write of an earlier handle has landed.
@@ -142,7 +150,7 @@ class DirectFile final : public File {
         fd_(share(std::move(opened.fd), opened.may_block)),
         size_(opened.size),
         start_(opened.start),
-        may_block_(opened.may_block) {}
+        calls_(loop, *opened.load, opened.may_block) {}
 
   uint64_t size() const override { return size_; }
 
@@ -173,8 +181,7 @@ class DirectFile final : public File {
   }
 
   Task<> sync() override {
-    const ssize_t result =
-        co_await loop_.driver().perform({.kind = FileCall::Kind::kSync, .fd = fd_});
+    const ssize_t result = co_await calls_.perform({.kind = FileCall::Kind::kSync, .fd = fd_});
     if (result < 0) throw failed(-result, "sync");
   }
 
@@ -189,7 +196,7 @@ class DirectFile final : public File {
 
   Task<std::optional<Footprint>> footprint() override {
     const auto found = std::make_shared<std::optional<Footprint>>();
-    co_await loop_.blocking().run([fd = fd_, found] { *found = footprint_of(*fd); });
+    co_await calls_.on_a_thread([fd = fd_, found] { *found = footprint_of(*fd); });
     co_return *found;
   }
 
@@ -205,7 +212,7 @@ class DirectFile final : public File {
     check_range(action, offset, size);
     if (size == 0) co_return;
     const auto error = std::make_shared<int>(0);
-    co_await loop_.blocking().run([fd = fd_, mode, offset = start_ + offset, size, error] {
+    co_await calls_.on_a_thread([fd = fd_, mode, offset = start_ + offset, size, error] {
       if (fallocate(fd->get(), mode | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                     static_cast<off_t>(size)) != 0) {
         *error = errno;
@@ -216,13 +223,11 @@ class DirectFile final : public File {
 
   Task<> transfer(std::string_view action, FileCall call) {
     call.offset += start_;
-    call.may_block = may_block_;
     // Writes are noted by the node's WatchedFile, which the simulator runs too.
     std::optional<TimedWait> timed;
     if (call.kind == FileCall::Kind::kRead) timed.emplace(loop_, Wait{.queue = Queue::kDriveRead});
     while (!call.buffer.empty()) {
-      const ssize_t result = co_await loop_.driver().perform(call);
-      // io_uring passes on the EAGAIN of a busy device, where a system call would have waited.
+      const ssize_t result = co_await calls_.perform(call);
       if (result == -EINTR || result == -EAGAIN) {
         co_await loop_.sleep(1ms);
         continue;
@@ -251,7 +256,7 @@ class DirectFile final : public File {
   std::shared_ptr<const Descriptor> fd_;
   uint64_t size_;
   uint64_t start_;  // of a Part
-  bool may_block_;
+  FileCalls calls_;
   bool lost_its_end_ = false;
   std::optional<WriteBuffers> buffers_;  // most files never need them
 };

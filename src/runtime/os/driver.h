@@ -6,7 +6,6 @@
 
 #include "runtime/os/socket.h"
 #include "runtime/os/strain.h"
-#include "runtime/os/workers.h"
 
 namespace millpond::os {
 
@@ -18,7 +17,7 @@ struct FileCall {
   std::shared_ptr<const Descriptor> fd;
   uint64_t offset = 0;
   Bytes buffer;
-  bool may_block = false;  // even if the kernel is asked not to
+  std::shared_ptr<void> load = {};  // its part of a DeviceLoad
 };
 
 class Driver {
@@ -33,8 +32,8 @@ class Driver {
   virtual std::shared_ptr<Socket> adopt(Descriptor fd) = 0;
   // As os::wait_ready.
   Task<int> wait_ready(int fd, int events);
-  // A count of bytes, or a negated errno.
-  virtual Task<ssize_t> perform(FileCall call) = 0;
+  // A count of bytes, or a negated errno. That is EAGAIN if it cannot start without waiting.
+  virtual Task<ssize_t> try_transfer(FileCall call) = 0;
 
  private:
   // Returns when `fd` may be ready.
@@ -43,6 +42,6 @@ class Driver {
 
 // Throws if the kernel is older than 6.1 or refuses.
 std::unique_ptr<Driver> make_uring_driver(const Scheduler& scheduler, const Strain& strain);
-std::unique_ptr<Driver> make_epoll_driver(const Scheduler& scheduler, Workers& blocking);
+std::unique_ptr<Driver> make_epoll_driver(const Scheduler& scheduler);
 
 }  // namespace millpond::os

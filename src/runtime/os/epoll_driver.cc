@@ -132,27 +132,9 @@ class Alarm final : private Descriptor, private Watch {
   Time set_for_ = kNever;
 };
 
-ssize_t perform_now(FileCall& call) {
-  const int fd = call.fd->get();
-  const iovec buffer{call.buffer.mutable_data(), call.buffer.size()};
-  const auto offset = static_cast<off_t>(call.offset);
-  switch (call.kind) {
-    case FileCall::Kind::kRead:
-      return or_errno(preadv(fd, &buffer, 1, offset));
-    case FileCall::Kind::kWrite:
-      return or_errno(pwritev(fd, &buffer, 1, offset));
-    case FileCall::Kind::kDurableWrite:
-      return or_errno(pwritev2(fd, &buffer, 1, offset, RWF_DSYNC));
-    case FileCall::Kind::kSync:
-      return or_errno(fdatasync(fd));
-  }
-  std::unreachable();
-}
-
 class EpollDriver final : public Driver {
  public:
-  EpollDriver(const Scheduler& scheduler, Workers& blocking)
-      : scheduler_(scheduler), blocking_(blocking) {}
+  explicit EpollDriver(const Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Sockets are served once a turn, so a busy one cannot starve the others.
   void turn(Time deadline) override {
@@ -177,12 +159,7 @@ class EpollDriver final : public Driver {
     co_await readiness.arrived.wait();
   }
 
-  Task<ssize_t> perform(FileCall call) override {
-    const auto result = std::make_shared<ssize_t>();
-    co_await blocking_.run(
-        [result, call = std::move(call)]() mutable { *result = perform_now(call); });
-    co_return *result;
-  }
+  Task<ssize_t> try_transfer(FileCall /*call*/) override { co_return -EAGAIN; }
 
  private:
   // The agenda ends the loans from the arena before any socket receives again.
@@ -192,7 +169,6 @@ class EpollDriver final : public Driver {
   }
 
   const Scheduler& scheduler_;
-  Workers& blocking_;
   Descriptor epoll_{must(epoll_create1(EPOLL_CLOEXEC), "set up", "epoll")};
   Alarm alarm_{epoll_.get()};
   Arena arena_;
@@ -201,8 +177,8 @@ class EpollDriver final : public Driver {
 
 }  // namespace
 
-std::unique_ptr<Driver> make_epoll_driver(const Scheduler& scheduler, Workers& blocking) {
-  return std::make_unique<EpollDriver>(scheduler, blocking);
+std::unique_ptr<Driver> make_epoll_driver(const Scheduler& scheduler) {
+  return std::make_unique<EpollDriver>(scheduler);
 }
 
 }  // namespace millpond::os

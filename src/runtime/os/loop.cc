@@ -20,7 +20,9 @@ namespace millpond::os {
 
 namespace {
 
-constexpr size_t kMaxBlockingThreads = 64;
+// Each hung file keeps some: see FileCalls.
+constexpr size_t kMaxBlockingThreads = 8192;
+constexpr Duration kBlockingPatience = 1s;  // at the loop's end
 // A thread that takes the core for this long shows that the machine has none to spare for polling.
 constexpr Duration kContested = 500us;
 constexpr Duration kRestFromPolling = 50ms;
@@ -51,7 +53,7 @@ Loop::Loop(Backend backend)
     : backend_(backend == Backend::kEpoll ? Backend::kEpoll : Backend::kIoUring),
       mailbox_(std::make_shared<Mailbox>([this] { mail_has_come_.ring(); })),
       background_("background", background_threads(), Workers::Priority::kBackground),
-      blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal),
+      blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal, kBlockingPatience),
       helpers_("helper", background_threads(), Workers::Priority::kNormal) {
   try {
     if (backend != Backend::kEpoll) driver_ = make_uring_driver(*this, strain_);
@@ -60,7 +62,7 @@ Loop::Loop(Backend backend)
     spdlog::debug("using epoll: {}", error.what());
     backend_ = Backend::kEpoll;
   }
-  if (!driver_) driver_ = make_epoll_driver(*this, blocking_);
+  if (!driver_) driver_ = make_epoll_driver(*this);
 }
 
 Loop::~Loop() { mailbox_->close(); }

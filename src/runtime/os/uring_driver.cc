@@ -129,25 +129,14 @@ struct Awaited final : Ring::Operation {
   Condition completed;
 };
 
-void prepare_file_call(io_uring_sqe* entry, FileCall& call) {
-  // Pinning and mapping the pages of a larger transfer would hold up the loop.
-  constexpr size_t kMaxInlineBytes = kMiB;
+void prepare_transfer(io_uring_sqe* entry, FileCall& call) {
   const int fd = call.fd->get();
-  const size_t size = std::min<size_t>(call.buffer.size(), kGiB);
-  switch (call.kind) {
-    case FileCall::Kind::kRead:
-      io_uring_prep_read(entry, fd, call.buffer.mutable_data(), size, call.offset);
-      break;
-    case FileCall::Kind::kWrite:
-    case FileCall::Kind::kDurableWrite:
-      io_uring_prep_write(entry, fd, call.buffer.data(), size, call.offset);
-      if (call.kind == FileCall::Kind::kDurableWrite) entry->rw_flags = RWF_DSYNC;
-      break;
-    case FileCall::Kind::kSync:
-      io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
-      break;
+  if (call.kind == FileCall::Kind::kRead) {
+    io_uring_prep_read(entry, fd, call.buffer.mutable_data(), call.buffer.size(), call.offset);
+  } else {
+    io_uring_prep_write(entry, fd, call.buffer.data(), call.buffer.size(), call.offset);
   }
-  if (size > kMaxInlineBytes || call.may_block) entry->flags |= IOSQE_ASYNC;
+  entry->rw_flags = RWF_NOWAIT | (call.kind == FileCall::Kind::kDurableWrite ? RWF_DSYNC : 0);
 }
 
 class UringDriver final : public Driver {
@@ -176,12 +165,11 @@ class UringDriver final : public Driver {
     co_await poll->completed.wait();
   }
 
-  Task<ssize_t> perform(FileCall call) override {
+  Task<ssize_t> try_transfer(FileCall call) override {
     const auto operation = Awaited::make();
     operation->call = std::move(call);
     files_waiting_ = true;
-    ring_.start(*operation,
-                [&](io_uring_sqe* entry) { prepare_file_call(entry, operation->call); });
+    ring_.start(*operation, [&](io_uring_sqe* entry) { prepare_transfer(entry, operation->call); });
     co_await operation->completed.wait();
     co_return operation->result;
   }

@@ -2,13 +2,13 @@
 // none. All calls belong to the loop's thread.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
-#include <list>
-#include <mutex>
+#include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
+#include "runtime/base/units.h"
 #include "runtime/io/task.h"
 #include "runtime/os/descriptor.h"
 
@@ -18,9 +18,9 @@ class Workers {
  public:
   enum class Priority : uint8_t { kNormal, kBackground };
 
-  Workers(const char* name, size_t limit, Priority priority)
-      : name_(name), limit_(limit), priority_(priority) {}
-  // Drops the jobs that have not started, and waits for the others.
+  Workers(const char* name, size_t limit, Priority priority, std::optional<Duration> patience = {});
+  // Drops the jobs that have not started, and waits for the others. After `patience` it leaves them
+  // to their threads, and never frees what they own.
   ~Workers();
 
   // Rethrows what `work` throws. `work` is destroyed on the loop's thread, and does not start once
@@ -28,29 +28,20 @@ class Workers {
   Task<> run(std::function<void()> work);
 
   // The loop calls collect() whenever this is readable.
-  int fd() const { return doorbell_.fd(); }
+  int fd() const;
   void collect();
 
  private:
   struct Job;
-  using Jobs = std::list<std::shared_ptr<Job>>;
+  struct Shared;
 
   // False if there is no thread, and none can start.
   bool submit(std::shared_ptr<Job> job);
-  void work();
 
-  const char* name_;
   size_t limit_;
-  Priority priority_;
-  Doorbell doorbell_;
+  std::optional<Duration> patience_;
   std::vector<std::thread> threads_;
-
-  std::mutex mutex_;  // guards the rest
-  std::condition_variable wanted_;
-  Jobs queued_;
-  Jobs finished_;
-  size_t idle_ = 0;
-  bool stopping_ = false;
+  std::unique_ptr<Shared> shared_;  // with the threads
 };
 
 }  // namespace millpond::os

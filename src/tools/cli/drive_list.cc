@@ -4,9 +4,8 @@
 
 #include <thread>
 
+#include "runtime/os/blocking.h"
 #include "runtime/os/os.h"
-#include "tools/cli/role_startup.h"
-#include "tools/config/lasting.h"
 
 namespace millpond::cli {
 namespace {
@@ -23,22 +22,6 @@ void note_unmet_sizes(node::DriveOptions& drive) {
   };
   check("log_size", drive.log_path, drive.log_bytes);
   check("pool_size", drive.pool_path, drive.pool_bytes);
-}
-
-// What fails here fails again when the drive is opened, and then stops only that drive.
-void prepare(std::vector<node::DriveOptions>& drives, bool is_alone) {
-  for (node::DriveOptions& drive : drives) {
-    try {
-      for (const std::string& path : {drive.log_path, drive.pool_path}) {
-        config::require_no_missing_device(path);
-        make_parent(path);
-      }
-    } catch (const Error& error) {
-      if (is_alone) throw;
-      spdlog::warn("{}", error.what());
-    }
-    note_unmet_sizes(drive);
-  }
 }
 
 // A look cannot be cancelled, so nothing waits for its thread.
@@ -65,9 +48,8 @@ std::vector<node::DriveOptions> examined_drives(const config::Config& listed,
   const config::Config config = config::parse(
       listed.text, listed.file, {.drives = false, .caches = false, .named_drives = names});
   std::vector drives = config::find_own(config, config.nodes, "node", node).drives;
-  const bool is_alone = drives.size() == 1;
   std::erase_if(drives, [&](const auto& drive) { return !names.contains(drive.name); });
-  prepare(drives, is_alone);
+  std::ranges::for_each(drives, note_unmet_sizes);
   return drives;
 }
 
@@ -136,6 +118,14 @@ Task<> DriveList::take_late() {
 }
 
 Task<> DriveList::examine(config::Config config) {
+  for (Duration patience = kLookPatience; !co_await try_to_examine(config, patience);
+       patience *= 2) {
+    spdlog::warn("a drive's file system is slow to answer");
+  }
+}
+
+// False if a file system has begun to hang since its own look.
+Task<bool> DriveList::try_to_examine(const config::Config& config, Duration patience) {
   const node::Options listed = config::find_own(config, config.nodes, "node", name_);
   std::map<std::string, Answered> late;
   for (const node::DriveOptions& drive : listed.drives) late[drive.name] = look_at(drive);
@@ -146,8 +136,13 @@ Task<> DriveList::examine(config::Config config) {
       return each.second->load() && prompt.insert(each.first).second;
     });
   }
-  std::vector<node::DriveOptions> drives =
-      co_await compute(env_, std::bind_front(examined_drives, config, name_, prompt));
+  const auto found = std::make_shared<std::vector<node::DriveOptions>>();
+  const auto examine_all = [=, name = name_] { *found = examined_drives(config, name, prompt); };
+  const auto examined =
+      co_await attempt(with_timeout(env_, patience, attempt(os::run_blocking(env_, examine_all))));
+  if (!examined) co_return false;
+  unwrap(*examined);
+  std::vector<node::DriveOptions> drives = std::move(*found);
   for (const auto& [name, answered] : late) {
     spdlog::warn("drive {} waits for its file system, which does not answer", name);
     const auto known = std::ranges::find(drives_, name, &node::DriveOptions::name);
@@ -155,6 +150,7 @@ Task<> DriveList::examine(config::Config config) {
   }
   drives_ = std::move(drives);
   late_ = std::move(late);
+  co_return true;
 }
 
 }  // namespace millpond::cli

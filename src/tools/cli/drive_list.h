@@ -31,6 +31,7 @@ class DriveList {
   Task<> reload();
   Task<> take_late();
   Task<> examine(config::Config config);
+  Task<bool> try_to_examine(const config::Config& config, Duration patience);
 
   Env& env_;
   config::Config config_;

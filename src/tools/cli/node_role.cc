@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "runtime/os/blocking.h"
 #include "tools/cli/drive_list.h"
+#include "tools/cli/role_startup.h"
 #include "tools/config/lasting.h"
 
 namespace millpond::cli {
@@ -22,9 +24,12 @@ std::string note_of_mounts(const std::filesystem::path& config_file,
                                                                   : drive.pool_path + ".mounts";
 }
 
-void check_places(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
-  config::require_outlasting_boot(drive.log_path, config_file);
-  config::require_outlasting_boot(drive.pool_path, config_file);
+void prepare_places(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
+  for (const std::string& path : {drive.log_path, drive.pool_path}) {
+    config::require_no_missing_device(path);
+    make_parent(path);
+    config::require_outlasting_boot(path, config_file);
+  }
   try {
     config::require_mounted({drive.log_path, drive.pool_path}, note_of_mounts(config_file, drive));
   } catch (const Error& error) {
@@ -37,7 +42,10 @@ void check_places(const std::filesystem::path& config_file, const node::DriveOpt
 
 Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
                   Remote<node::Controls> controls) {
-  options.before_opening = std::bind_front(check_places, config.file);
+  options.before_opening = [&env = network.env(),
+                            file = config.file](const node::DriveOptions& drive) {
+    return os::run_blocking(env, std::bind_front(prepare_places, file, drive));
+  };
   DriveList list(network.env(), std::move(config), options.name);
   co_await list.read();
   options.drives = list.drives();

@@ -25,6 +25,10 @@ std::atomic<int> planted_for_watches = 0;
 std::atomic<int> planted_for_locks = 0;
 std::atomic<int> planted_for_names = 0;
 
+constexpr off_t kHungOffset = 777 * millpond::kBlockBytes;
+std::atomic<bool> drive_hangs = false;  // in reads from there
+std::atomic<int> reads_by_threads = 0;
+
 constexpr std::string_view kUnanswered = "unanswered.invalid";
 std::counting_semaphore<> name_server_returns(0);
 constexpr std::string_view kAnsweredLate = "late.invalid";
@@ -53,6 +57,8 @@ decltype(getgrnam_r) __real_getgrnam_r;
 int __real_flock(int fd, int operation);
 
 ssize_t __wrap_preadv(int fd, const iovec* vectors, int count, off_t offset) {
+  ++reads_by_threads;
+  if (offset == kHungOffset) drive_hangs.wait(true);
   return fails(planted_for_reads) ? -1 : __real_preadv(fd, vectors, count, offset);
 }
 ssize_t __wrap_pwritev2(int fd, const iovec* vectors, int count, off_t offset, int flags) {
@@ -112,6 +118,54 @@ Task<> transfer_despite_errors(Env& env) {
 }
 
 TEST(PassingErrors, FailNoTransferOfAFile) { run(transfer_despite_errors, Backend::kEpoll); }
+
+void end_the_hang() {
+  drive_hangs = false;
+  drive_hangs.notify_all();
+}
+
+Task<> read_one_block(File& file, uint64_t offset) { co_await file.read(offset, kBlockBytes); }
+
+// Their callers give up, as those of a node's reads do.
+Task<> leave_hung_reads(Env& env) {
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "hung", 4 * kMiB);
+  drive_hangs = true;
+  const int before = reads_by_threads;
+  for (int round = 0; round < 10 || reads_by_threads == before; ++round) {
+    TaskGroup reads(env);
+    for (int i = 0; i < 100; ++i) reads.spawn(read_one_block(*file, kHungOffset));
+    co_await env.sleep(10ms);
+  }
+  EXPECT_LT(reads_by_threads - before, 100);
+}
+
+Task<> use_a_file_beside_a_hung_one(Env& env) {
+  const absl::Cleanup end = end_the_hang;
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "sound", kMiB);
+  co_await leave_hung_reads(env);
+  EXPECT_EQ(co_await error_of(with_timeout(env, 60s, read_one_block(*file, 0))), std::nullopt);
+}
+
+TEST(HungFiles, HoldUpNoOther) { run(use_a_file_beside_a_hung_one, Backend::kEpoll); }
+
+TEST(HungFiles, HoldUpNoExit) {
+  auto program = std::async(std::launch::async, [] { run(leave_hung_reads, Backend::kEpoll); });
+  EXPECT_EQ(program.wait_for(60s), std::future_status::ready);
+  end_the_hang();
+}
+
+// The loop would sleep in the kernel until the queue had room.
+LOOP_TEST(HungFiles, WhatADevicesQueueCannotHoldIsLeftToThreads) {
+  const ScratchDirectory directory;
+  const auto file = co_await env.open(directory / "file", kMiB);
+  const int before = reads_by_threads;
+  TaskGroup reads(env);
+  for (int i = 0; i < 4096; ++i) reads.spawn(read_one_block(*file, 0));
+  co_await reads.join();
+  EXPECT_GT(reads_by_threads, before);
+}
 
 Task<> talk_despite_errors(Env& env) {
   const auto [client, server] = co_await connect_pair(env);

@@ -1,0 +1,99 @@
+#include "runtime/os/file_calls.h"
+
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <map>
+
+namespace millpond::os {
+namespace {
+
+constexpr uint64_t kThreadsPerFile = 32;
+// A longer transfer may take several places in a device's queue.
+constexpr uint64_t kBytesPerRequest = 128 * kKiB;
+constexpr uint64_t kUsualQueueDepth = 64;
+constexpr uint64_t kGreatestQueueDepth = 4096;
+
+uint64_t queue_depth(dev_t device) {
+  // The second is for a partition.
+  for (const char* queue : {"queue", "../queue"}) {
+    std::ifstream setting(
+        fmt::format("/sys/dev/block/{}:{}/{}/nr_requests", major(device), minor(device), queue));
+    if (uint64_t depth = 0; setting >> depth) return std::min(depth, kGreatestQueueDepth);
+  }
+  return kUsualQueueDepth;
+}
+
+// Counts a call among its device's requests until the last copy of the result is gone.
+std::shared_ptr<void> add_load(DeviceLoad& load, const FileCall& call) {
+  const uint64_t requests = ceil_div(call.buffer.size(), kBytesPerRequest);
+  load.requests += requests;
+  return {&load, [requests](DeviceLoad* of) { of->requests -= requests; }};
+}
+
+ssize_t perform_now(FileCall& call) {
+  const int fd = call.fd->get();
+  const iovec buffer{call.buffer.mutable_data(), call.buffer.size()};
+  const auto offset = static_cast<off_t>(call.offset);
+  switch (call.kind) {
+    case FileCall::Kind::kRead:
+      return preadv(fd, &buffer, 1, offset);
+    case FileCall::Kind::kWrite:
+      return pwritev(fd, &buffer, 1, offset);
+    case FileCall::Kind::kDurableWrite:
+      return pwritev2(fd, &buffer, 1, offset, RWF_DSYNC);
+    case FileCall::Kind::kSync:
+      return fdatasync(fd);
+  }
+  std::unreachable();
+}
+
+}  // namespace
+
+DeviceLoad& DeviceLoad::under(const Descriptor& file) {
+  static auto& mutex = *new std::mutex;
+  static auto& loads = *new std::map<dev_t, DeviceLoad>;
+  struct stat status{};
+  must(fstat(file.get(), &status), "examine", "an open file");
+  const dev_t device = S_ISBLK(status.st_mode) ? status.st_rdev : status.st_dev;
+  // The rest is left to the file system, and to other processes.
+  const uint64_t limit = queue_depth(device) / 2;
+  const std::lock_guard lock(mutex);
+  return loads.try_emplace(device, limit).first->second;
+}
+
+FileCalls::FileCalls(Loop& loop, DeviceLoad& load, bool may_block)
+    : loop_(loop),
+      load_(load),
+      may_block_(may_block),
+      threads_(std::make_shared<Semaphore>(kThreadsPerFile)) {}
+
+Task<ssize_t> FileCalls::perform(FileCall call) {
+  // Pinning and mapping the pages of a larger transfer would hold up the loop.
+  constexpr size_t kMaxInlineBytes = kMiB;
+  call.load = add_load(load_, call);
+  if (!may_block_ && call.kind != FileCall::Kind::kSync && call.buffer.size() <= kMaxInlineBytes &&
+      load_.requests <= load_.limit) {
+    const ssize_t result = co_await loop_.driver().try_transfer(call);
+    // The last two come from a file system that cannot promise that for writes to its page cache.
+    if (result != -EAGAIN && result != -EOPNOTSUPP && result != -EINVAL) co_return result;
+  }
+  const auto result = std::make_shared<ssize_t>();
+  co_await on_a_thread([result, call = std::move(call)]() mutable {
+    const ssize_t done = perform_now(call);
+    *result = done < 0 ? -errno : done;
+  });
+  co_return *result;
+}
+
+Task<> FileCalls::on_a_thread(std::function<void()> work) {
+  using Turn = std::pair<std::shared_ptr<Semaphore>, Semaphore::Permit>;
+  Semaphore::Permit permit = co_await threads_->acquire();
+  auto turn = std::make_shared<Turn>(threads_, std::move(permit));
+  co_await loop_.blocking().run([turn = std::move(turn), work = std::move(work)] { work(); });
+}
+
+}  // namespace millpond::os

@@ -1,0 +1,42 @@
+// The system calls on one open file, made so that its drive can hang and hold up nothing else.
+//
+// The loop starts only the transfers that need not wait. All others go to its blocking threads, of
+// which one file can take only a few. io_uring's own workers will not do: they are few, and they
+// take the writes to different files one at a time if their inodes have the same hash.
+#pragma once
+
+#include <atomic>
+
+#include "runtime/io/sync.h"
+#include "runtime/os/loop.h"
+
+namespace millpond::os {
+
+// What the whole process has asked of one device, in requests. A file system puts whoever finds the
+// device's queue full to sleep, even if it was asked not to wait.
+struct DeviceLoad {
+  // It lasts as long as the process. This call may wait.
+  static DeviceLoad& under(const Descriptor& file);
+
+  uint64_t limit = 0;
+  std::atomic<uint64_t> requests = 0;
+};
+
+class FileCalls {
+ public:
+  // `may_block` if the file system cannot refuse to wait.
+  FileCalls(Loop& loop, DeviceLoad& load, bool may_block);
+
+  // A count of bytes, or a negated errno.
+  Task<ssize_t> perform(FileCall call);
+  // For other calls. See Workers::run.
+  Task<> on_a_thread(std::function<void()> work);
+
+ private:
+  Loop& loop_;
+  DeviceLoad& load_;
+  bool may_block_;
+  std::shared_ptr<Semaphore> threads_;  // shared with the calls, which may outlive the file
+};
+
+}  // namespace millpond::os
