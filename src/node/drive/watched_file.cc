@@ -73,7 +73,16 @@ Task<> WatchedFile::rewrite(uint64_t offset, Bytes bytes, Durability durability)
 }
 
 Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
-  if (refused_ || !failure_.empty()) co_return false;
+  co_return !refused_ && failure_.empty() && co_await write_on_trial(block, std::move(bytes));
+}
+
+Task<bool> WatchedFile::works_again() {
+  if (!co_await attempt(file_->read(round_down(size(), kBlockBytes) - kBlockBytes, kBlockBytes)))
+    co_return false;
+  co_return co_await write_on_trial(kTrialBlock, Bytes::zeros(kBlockBytes));
+}
+
+Task<bool> WatchedFile::write_on_trial(uint64_t block, Bytes bytes) {
   const Waits::Timing timing(writes_);
   ++trying_;
   const absl::Cleanup tried = [this] {
@@ -82,10 +91,12 @@ Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
   };
   const Result<> result =
       co_await attempt(file_->write(block * kBlockBytes, std::move(bytes), Durability::kOnReturn));
-  if (result || result.error().code() == Code::kNoSpace) co_return result.has_value();
+  if (result || result.error().code() == Code::kNoSpace || !failure_.empty()) {
+    co_return result.has_value();
+  }
   probe("drive.trial_write_failed");
   failure_ = result.error().what();
-  spdlog::error("a drive takes no more writes until this node restarts: {}", failure_);
+  spdlog::error("a drive takes no more writes until it is started again: {}", failure_);
   co_return false;
 }
 

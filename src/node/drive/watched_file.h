@@ -44,6 +44,9 @@ class WatchedFile final : public File {
   // Answers cluster::kTryDrive.
   Task<pb::Echo> try_now(pb::Echo request);
 
+  // Whether it takes a write and can be read to its end, whatever has failed before.
+  Task<bool> works_again();
+
   bool is_stalled() const;
   // Why a trial write failed. It may have taken the error of an earlier write, so from then on
   // every write and sync fails too.
@@ -75,6 +78,7 @@ class WatchedFile final : public File {
  private:
   Task<> timed(Task<> operation);
   Task<bool> try_write(uint64_t block, Bytes bytes);
+  Task<bool> write_on_trial(uint64_t block, Bytes bytes);
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();

@@ -49,6 +49,7 @@ class Service::State {
     const uint64_t superblocks = co_await storage_->device.audit();
     co_return superblocks + co_await auditor_.audit();
   }
+  drive::WatchedFile& drive() const { return storage_->device.drive(); }
   Task<> keep_wiped() { return wiper_.run(); }
   Task<> catch_up(meta::Client meta);
   Task<> fence_before(uint32_t leap, meta::Client meta);
@@ -356,6 +357,7 @@ Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Service::~Service() = default;
 
 pb::LogReport Service::report() { return state_->report(); }
+drive::WatchedFile& Service::drive() const { return state_->drive(); }
 Task<uint64_t> Service::audit() { return state_->audit(); }
 Task<> Service::keep_wiped() { return state_->keep_wiped(); }
 Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "node/drive/watched_file.h"
 #include "node/log/lender.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
@@ -31,6 +32,7 @@ class Service {
   ~Service();
 
   pb::LogReport report();
+  drive::WatchedFile& drive() const;
 
   // Frees the records that stopped counting while the node was down. Until then a restarted log may
   // look full, so call it before owners hear of this boot.

@@ -334,7 +334,7 @@ void Writer::fail(const Error& error) {
   if (!failure_.empty()) return;
   probe("log.failed");
   failure_ = error.what();
-  spdlog::error("the log takes no more writes until this node restarts: {}", failure_);
+  spdlog::error("the log takes no more writes until its drive is started again: {}", failure_);
   space_.changed().notify_all();
 }
 

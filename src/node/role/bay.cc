@@ -3,10 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
-#include "runtime/io/backoff.h"
 
 namespace millpond::node {
 namespace {
+
+// Before a drive that has failed is tried. It doubles, since each failure starts a rebuild.
+constexpr Duration kLeastRecoveryPause = 30s;
+constexpr Duration kMostRecoveryPause = 1h;
+constexpr Duration kRecoveryLookEvery = 5s;
 
 template <class Report>
 bool shows_failure(const Report& report) {
@@ -20,13 +24,34 @@ Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number
     : surroundings_(surroundings),
       options_(std::move(options)),
       number_(number),
+      recoveries_(kLeastRecoveryPause, kMostRecoveryPause),
       task_(surroundings.env) {
   task_.spawn(keep_running(threads, stopped));
 }
 
+// What a failed sync has dropped is unknown, so only a start can make the drive count again.
+Task<> Bay::await_recovery() {
+  Env& env = surroundings_.env;
+  const Time started = env.now();
+  while (!run_->needs_restart) {
+    co_await env.sleep(kRecoveryLookEvery);
+    if (run_->drive.is_registered()) is_recovering_ = false;
+  }
+  if (env.now() > started + kMostRecoveryPause) recoveries_.reset();
+  co_await env.sleep(recoveries_.next());
+  while (!(co_await attempt(run_->drive.works_again())).value_or(false)) {
+    co_await env.sleep(kRecoveryLookEvery);
+  }
+}
+
+// Returns if the drive has failed, and works again.
 Task<> Bay::run_once(Threads threads) {
   if (const auto& check = surroundings_.options.before_opening) co_await check(options_);
-  co_await run_->drive.run(threads.log, threads.pool);
+  const Promise<> ended;
+  TaskGroup tasks(surroundings_.env);
+  tasks.spawn(relay(run_->drive.run(threads.log, threads.pool), ended));
+  tasks.spawn(relay(await_recovery(), ended));
+  co_await ended.get();
 }
 
 Task<> Bay::keep_running(Threads threads, Condition& stopped) {
@@ -34,7 +59,14 @@ Task<> Bay::keep_running(Threads threads, Condition& stopped) {
   for (Backoff backoff(100ms, 5s);; co_await backoff.wait(env)) {
     run_ = std::make_unique<Run>(surroundings_, options_, number_);
     const Result<> result = co_await attempt(run_once(threads));
-    CHECK(!result);
+    if (result) {
+      probe("node.drive_recovered");
+      spdlog::warn("drive {} works again, and is started again", options_.name);
+      is_recovering_ = true;
+      error_.reset();
+      run_.reset();
+      continue;
+    }
     const Error* before = stopped_by();
     if (before == nullptr || before->what() != std::string_view(result.error().what())) {
       probe("node.drive_stopped");
@@ -71,10 +103,12 @@ void Bay::report(pb::Heartbeat& heartbeat, bool with_pool) {
   if (!run_) return;
   if (std::optional<pb::LogReport> log = run_->log.take()) {
     run_->log_failed = shows_failure(*log);
+    run_->needs_restart |= !log->failure().empty();
     *(heartbeat.has_log() ? heartbeat.add_more_logs() : heartbeat.mutable_log()) = std::move(*log);
   }
   if (std::optional<pb::PoolReport> pool = run_->pool.take(); pool && with_pool) {
     run_->pool_failed = shows_failure(*pool);
+    run_->needs_restart |= !pool->failure().empty();
     *(heartbeat.has_pool() ? heartbeat.add_more_pools() : heartbeat.mutable_pool()) =
         std::move(*pool);
   }

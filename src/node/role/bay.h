@@ -3,6 +3,7 @@
 
 #include "node/role/drive.h"
 #include "node/role/poll.h"
+#include "runtime/io/backoff.h"
 
 namespace millpond::node {
 
@@ -22,6 +23,8 @@ class Bay {
   const Drive* drive() const { return run_ ? &run_->drive : nullptr; }
   // Why it last stopped, unless it has joined the cluster since.
   const Error* stopped_by() const;
+  // Whether it has stopped, other than while it was being started again after a failure.
+  bool cannot_start() const { return stopped_by() != nullptr && !is_recovering_; }
   // Whether it has stopped, or its device takes no writes or hangs.
   bool has_failed() const;
 
@@ -39,9 +42,11 @@ class Bay {
     Poll<pb::PoolReport> pool;
     bool log_failed = false;
     bool pool_failed = false;
+    bool needs_restart = false;  // its log or its pool takes no more writes
   };
 
   Task<> run_once(Threads threads);
+  Task<> await_recovery();
   Task<> keep_running(Threads threads, Condition& stopped);
 
   const Surroundings& surroundings_;
@@ -49,6 +54,8 @@ class Bay {
   uint32_t number_;
   std::unique_ptr<Run> run_;
   std::optional<Error> error_;
+  Backoff recoveries_;
+  bool is_recovering_ = false;
   TaskGroup task_;
 };
 

@@ -279,6 +279,11 @@ Task<> Drive::finish_settling() const {
   co_await pool_.call(env_, [](OpenPool& pool) { return pool.service.finish_settling(); });
 }
 
+Task<bool> Drive::works_again() const {
+  const auto tries = [](auto& open) { return open.service.drive().works_again(); };
+  co_return co_await pool_.call(env_, tries) && co_await log_.call(env_, tries);
+}
+
 Task<pb::PoolReport> Drive::pool_report() const {
   return pool_.call(env_, [](OpenPool& pool) {
     pb::PoolReport report = pool.service.report();

@@ -38,6 +38,8 @@ class Drive {
   Task<pb::LogReport> log_report() const;
   Task<pb::PoolReport> pool_report() const;
   Task<> finish_settling() const;
+  // Whether both its files can be read and written now.
+  Task<bool> works_again() const;
 
  private:
   struct Plan;

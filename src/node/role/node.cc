@@ -123,7 +123,7 @@ class Process final : public Controls {
     co_await start_shards();
     set_drives(options_.drives);
     const Remote<Controls>::Home home(controls, env_, *this);
-    const auto has_stopped = [](const auto& each) { return each.second.stopped_by() != nullptr; };
+    const auto has_stopped = [](const auto& each) { return each.second.cannot_start(); };
     while (options_.awaits_more_drives || !std::ranges::all_of(bays_, has_stopped)) {
       co_await drive_stopped_.wait();
     }

@@ -88,7 +88,8 @@ TEST_P(Health, NamesAPoolThatTakesNoDataSinceItsDriveFailedForAMoment) {
   first->pool().write_error_rate = 1;
   ASSERT_TRUE(eventually(is_named));
   first->pool().write_error_rate = 0;
-  world.run_for(1min);
+  // Its node starts it again after 30 s.
+  world.run_for(25s);
   EXPECT_EQ(health(), "degraded");
   EXPECT_THAT(problems(), HasSubstr(is(first, "down: its drive has failed")));
   restart(*first);

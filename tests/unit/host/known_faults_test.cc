@@ -41,17 +41,6 @@ class KnownFaults : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
 
-TEST_P(KnownFaults, APoolWhoseDriveFailedForAMomentRecoversUnaided) {
-  const auto is_failed = [&] {
-    return command(admin::kStatus, {}).DebugString().contains("its drive has failed");
-  };
-  first->pool().write_error_rate = 1;
-  ASSERT_TRUE(eventually(is_failed));
-  first->pool().write_error_rate = 0;
-  world.run_for(5min);
-  expect_to_fail("the pool takes data again", !is_failed());
-}
-
 // Its log is then like that of a registered node that has had no write.
 TEST_P(KnownFaults, ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided) {
   sim::Member& late = cluster.add(sim::Role::kNode);

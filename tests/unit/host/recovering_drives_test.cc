@@ -1,0 +1,45 @@
+// A drive that has failed is used again once it works, and not before.
+#include "node/pool/format.h"
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class RecoveringDrives : public Site {
+ protected:
+  bool is_failed() {
+    return command(admin::kStatus, {}).DebugString().contains("its drive has failed");
+  }
+  void expect_recovery() {
+    ASSERT_TRUE(eventually([&] { return recovered() == 1; }, 1min));
+    world.run_for(5s);
+    world.run(stage.process, sim::await_health(stage));
+    second->process.kill();
+    client->write(0, 1);
+  }
+
+  const ProbeCount recovered{"node.drive_recovered"};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveringDrives, kSeeds);
+
+TEST_P(RecoveringDrives, OneWhoseWritesFailedIsStartedAgainOnceTheyWork) {
+  sim::Drive& drive = GetParam() == 1 ? first->log() : first->pool();
+  drive.write_error_rate = 1;
+  world.run_for(2min);
+  ASSERT_TRUE(is_failed());
+  EXPECT_EQ(recovered(), 0) << "a start that fails would end its reads too";
+  drive.write_error_rate = 0;
+  expect_recovery();
+}
+
+TEST_P(RecoveringDrives, SoIsOneThatCouldNotReadItsIndex) {
+  restart(*first, [&] { first->pool().bad_blocks = {poolstore::kFirstIndexBlock}; });
+  ASSERT_TRUE(eventually([&] { return is_failed(); }));
+  first->pool().bad_blocks.clear();
+  expect_recovery();
+}
+
+}  // namespace
+}  // namespace millpond::host
