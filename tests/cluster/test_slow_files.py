@@ -18,16 +18,19 @@ def loops_in_the_file_system(pid: int) -> set[str]:
         try:
             # In this order, since a new worker bears its maker's name for a moment.
             place, name = (task / "wchan").read_text(), (task / "comm").read_text().strip()
-        except OSError:  # A worker of io_uring has ended.
+        except OSError:  # The thread has ended.
             continue
-        if name.startswith(("log", "pool", "shard")) and "fuse" in place:
+        if name.startswith(("log", "pool", "shard", "iou-wrk")) and "fuse" in place:
             found.add(f"{name} in {place}")
     return found
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs FUSE")
 def test_no_loop_waits_for_a_file(cluster: Cluster) -> None:
-    """One that did would miss heartbeats, and its node would be called down."""
+    """One that did would miss heartbeats, and its node would be called down.
+
+    A worker of io_uring that did would hold up the writes to some other files.
+    """
     cluster.kill(*NODES)
     layers = [WriteCache(cluster.dir / name) for name in NODES]
     try:

@@ -1,12 +1,12 @@
 #include "runtime/os/file_calls.h"
 
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <map>
+#include <mutex>
+
+#include "runtime/os/block_device.h"
 
 namespace millpond::os {
 namespace {
@@ -16,16 +16,6 @@ constexpr uint64_t kThreadsPerFile = 32;
 constexpr uint64_t kBytesPerRequest = 128 * kKiB;
 constexpr uint64_t kUsualQueueDepth = 64;
 constexpr uint64_t kGreatestQueueDepth = 4096;
-
-uint64_t queue_depth(dev_t device) {
-  // The second is for a partition.
-  for (const char* queue : {"queue", "../queue"}) {
-    std::ifstream setting(
-        fmt::format("/sys/dev/block/{}:{}/{}/nr_requests", major(device), minor(device), queue));
-    if (uint64_t depth = 0; setting >> depth) return std::min(depth, kGreatestQueueDepth);
-  }
-  return kUsualQueueDepth;
-}
 
 // Counts a call among its device's requests until the last copy of the result is gone.
 std::shared_ptr<void> add_load(DeviceLoad& load, const FileCall& call) {
@@ -58,11 +48,11 @@ DeviceLoad& DeviceLoad::under(const Descriptor& file) {
   static auto& loads = *new std::map<dev_t, DeviceLoad>;
   struct stat status{};
   must(fstat(file.get(), &status), "examine", "an open file");
-  const dev_t device = S_ISBLK(status.st_mode) ? status.st_rdev : status.st_dev;
+  const uint64_t depth = queue_setting(status, "nr_requests").value_or(kUsualQueueDepth);
   // The rest is left to the file system, and to other processes.
-  const uint64_t limit = queue_depth(device) / 2;
+  const uint64_t limit = std::min(depth, kGreatestQueueDepth) / 2;
   const std::lock_guard lock(mutex);
-  return loads.try_emplace(device, limit).first->second;
+  return loads.try_emplace(device_of(status), limit).first->second;
 }
 
 FileCalls::FileCalls(Loop& loop, DeviceLoad& load, bool may_block)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "runtime/os/block_device.h"
 #include "runtime/os/blocking.h"
 #include "tools/cli/drive_list.h"
 #include "tools/cli/role_startup.h"
@@ -27,6 +28,7 @@ std::string note_of_mounts(const std::filesystem::path& config_file,
 void prepare_places(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
   for (const std::string& path : {drive.log_path, drive.pool_path}) {
     config::require_no_missing_device(path);
+    os::require_small_sectors(path);
     make_parent(path);
     config::require_outlasting_boot(path, config_file);
   }

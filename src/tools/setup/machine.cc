@@ -10,6 +10,7 @@
 #include "node/role/division.h"
 #include "runtime/base/address.h"
 #include "runtime/base/wording.h"
+#include "runtime/os/block_device.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/endpoint.h"
 #include "tools/config/config.h"
@@ -145,6 +146,7 @@ void require_fit_places(const fs::path& file, const Machine& machine, bool runs_
   for (const fs::path& store :
        machine.drives.empty() ? std::vector{machine.log, machine.pool} : machine.drives) {
     config::require_no_missing_device(store);
+    os::require_small_sectors(store.empty() ? machine.data : store);
     config::require_lasting(store.empty() ? machine.data : store, file);
   }
 }
