@@ -22,6 +22,9 @@ constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kLongestRelease = 2s;
 constexpr uint64_t kWindowBytes = 32 * kMiB;
+// While guests are busy, no copy is queued behind one that has waited this long. Such a queue would
+// take a tenth of a slow pool's time for a minute after settling had been given up.
+constexpr Duration kLongestQueue = 300ms;
 // Segments that are being read. Guests' writes may have to wait behind their requests.
 constexpr uint64_t kReadIfQuiet = 64;
 constexpr uint64_t kReadIfBusy = 2;
@@ -94,8 +97,8 @@ Task<> Settler::settle(Name name, Semaphore::Permit reading) {
     co_return suspect_(name);
   }
   const uint64_t bytes = store_.describe(name).bytes();
-  ++storing_;
-  const absl::Cleanup stored = [this] { --storing_; };
+  const auto since = storing_.insert(env_.now());
+  const absl::Cleanup stored = [&] { storing_.erase(since); };
   co_await store_.put({.name = name,
                        .group_version = store_.groups().at(name.group).version,
                        .blocks = std::move(*blocks),
@@ -121,7 +124,7 @@ Task<> Settler::finish() {
     const uint64_t settled = settled_;
     const uint64_t written = store_.bytes_written();
     co_await env_.sleep(kRound);
-    if (settled_ != settled || (storing_ > 0 && store_.bytes_written() != written)) {
+    if (settled_ != settled || (!storing_.empty() && store_.bytes_written() != written)) {
       progressed = env_.now();
     }
     if (std::ranges::none_of(store_.unsettled(), can_be_settled)) break;
@@ -152,6 +155,7 @@ Task<> Settler::run() {
       if (!store_.unsettled().contains(name)) continue;
       const uint64_t bytes = store_.describe(name).bytes();
       const bool is_free = finishing_ || policy_.mode() == Mode::kQuiet;
+      if (!is_free && !storing_.empty() && env_.now() > *storing_.begin() + kLongestQueue) break;
       co_await pacer.pass(bytes, is_free ? 0 : policy_.speed());
       Semaphore::Permit room = co_await window.acquire(bytes);
       Semaphore::Permit reading =

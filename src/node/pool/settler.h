@@ -47,7 +47,7 @@ class Settler {
   std::map<Name, Time> put_off_;  // until then, after a failure
   std::set<Name> found_bad_;      // since `finish` began
   uint64_t settled_ = 0;          // bytes
-  int storing_ = 0;
+  std::multiset<Time> storing_;   // when each copy that the store is writing was given to it
   bool finishing_ = false;
 };
 
