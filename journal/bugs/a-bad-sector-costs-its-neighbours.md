@@ -12,6 +12,9 @@ audit took 16 pages for bad at once. An unreadable keystore passed for none.
 **Fix.** `drive::salvage_into` repeats a read by the device's blocks, for guests' reads, the mender and the audit. It gives up only if the
 drive's first block fails too. A start that may have missed the keystore fails, and is tried again.
 
+The simulator then showed that a start reads unused pages of the index, which no audit did. A bad sector there failed the pool after a
+clean `check`. An audit now writes over it: see `AnAuditMendsTheUnusedPagesThatAStartReads`.
+
 **Cost.** A long stretch of bad sectors is now read to its end.
 
 **Tests.** `BadCopies.UnreadableSectorsInBothCostOnlyTheirOwnBlocks`, `StoreTest.AnAuditWritesOnlyTheSideOfTheIndexThatCannotBeRead` and

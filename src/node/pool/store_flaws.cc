@@ -130,6 +130,9 @@ Task<uint64_t> Store::audit() {
       if (round == 0) mended += bad;
     }
   }
+  // A start looks this far past the last page that is in use.
+  uint64_t unused = 0;
+  for (int stretch = 0; stretch < 2; ++stretch) co_await index_.wipe_unused(unused);
   co_return mended;
 }
 

@@ -282,6 +282,14 @@ TEST_F(StoreTest, AnAuditWritesOnlyTheSideOfTheIndexThatCannotBeRead) {
   EXPECT_EQ(drive.counts().writes, writes + 1);
 }
 
+TEST_F(StoreTest, AnAuditMendsTheUnusedPagesThatAStartReads) {
+  ASSERT_TRUE(put(1, 2));
+  drive.bad_blocks = {index_block(40, 0)};
+  run(store->audit());
+  open();
+  EXPECT_EQ(store->failure(), "");
+}
+
 TEST_F(StoreTest, DoesNotCallADamagedPoolForeign) {
   close();
   for (const uint64_t home : kSuperblockHomes) drive.flip_bit(home * kBlockBytes + 30);
