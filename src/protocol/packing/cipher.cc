@@ -9,9 +9,11 @@ namespace {
 
 using CipherHandle = std::unique_ptr<gcry_cipher_handle, decltype(&gcry_cipher_close)>;
 
+// As the program starts, since libgcrypt opens files here, and aborts if no descriptor is left.
+const bool kIsReady = gcry_check_version("1.10.0") != nullptr &&
+                      gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
+
 CipherHandle open_cipher() {
-  static const bool kIsReady = gcry_check_version("1.10.0") != nullptr &&
-                               gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
   gcry_cipher_hd_t handle = nullptr;
   CHECK(kIsReady &&
         gcry_cipher_open(&handle, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0) == 0);
