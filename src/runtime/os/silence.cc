@@ -20,17 +20,17 @@ void keep_asking(int socket) {
 
 Task<> until_silent(Scheduler& scheduler, int socket, Duration limit) {
   constexpr int kTries = 3;
-  for (Duration silence{};;) {
-    co_await scheduler.sleep(std::max(limit - silence, limit / 50));
+  for (;;) {
     tcp_info info{};
     socklen_t size = sizeof info;
     getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-    silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
+    const Duration silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
     // The probes are those of keep-alive or of a full window, and any answer clears their count.
     // That of resendings is cleared only once the peer takes the data, which a stopped one may not.
     const bool resent_in_vain = info.tcpi_last_data_sent * 1ms < silence;
     const int tries = info.tcpi_probes + (resent_in_vain ? info.tcpi_retransmits : 0);
     if (silence >= limit && tries >= kTries) co_return;
+    co_await scheduler.sleep(std::max(limit - silence, limit / 50));
   }
 }
 

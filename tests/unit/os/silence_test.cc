@@ -55,6 +55,15 @@ LOOP_TEST(Silence, IsNoticedWithDataInFlight) {
   EXPECT_TRUE(co_await falls_silent(env, *server, 60s));
 }
 
+// As when a connection has moved to another thread.
+LOOP_TEST(Silence, CountsFromBeforeItWasWatchedFor) {
+  const auto [client, server] = co_await connect_pair(env);
+  if (!vanish(*client)) co_return;
+  server->write(Bytes::zeros(1));
+  EXPECT_TRUE(co_await falls_silent(env, *server, 60s));
+  EXPECT_TRUE(co_await falls_silent(env, *server, kShortSilence / 2));
+}
+
 LOOP_TEST(Silence, IsNotThatOfAPeerWhichOnlyStopsReading) {
   const auto [client, server] = co_await connect_pair(env);
   const Bytes bytes = noise(64 * kMiB, 1);
