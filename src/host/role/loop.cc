@@ -54,9 +54,11 @@ Loop::Loop(rpc::Network& network, cluster::Uplink& uplink, std::shared_ptr<Commo
     context.cache.use_own(
         cache.emplace(network, context.directory, context.meta, context.pool, context.chains));
     common_->blocks = &context.pool.cache();
+    common_->keys = &context.keys;
     return;
   }
   context.cache.use_shared(*common_->blocks);
+  context.keys.share_keys(*common_->keys);
   // Its renewals must not vouch for the host: see Loops::vouch.
   context.links.set_session(network.env().random() | 1);
   context.links.set_resting(true);

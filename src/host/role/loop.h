@@ -21,9 +21,10 @@ struct Common {
   const std::shared_ptr<Places> places = std::make_shared<Places>(options.loops);
   const std::shared_ptr<nbd::RequestMemory> requests = std::make_shared<nbd::RequestMemory>();
   const std::vector<Remote<Loop>> loops = std::vector<Remote<Loop>>(options.loops.most);
-  // These two are the first loop's.
+  // These are the first loop's.
   const Remote<cluster::Uplink> uplink;
   pool::ExtentCache* blocks = nullptr;
+  const keys::Ring* keys = nullptr;
 };
 
 class Loop {

@@ -14,8 +14,9 @@ constexpr int kMostInOneCall = 2048;
 Ring::Ring(meta::Client meta) : meta_{meta.env, meta.store, kPatience}, fetching_(meta.env) {}
 
 const packing::Key* Ring::find(packing::KeyName name) const {
-  const auto found = keys_.find(name);
-  return found == keys_.end() ? nullptr : &found->second;
+  const std::lock_guard lock(known_->mutex);
+  const auto found = known_->keys.find(name);
+  return found == known_->keys.end() ? nullptr : &found->second;
 }
 
 bool Ring::want(packing::KeyName name) {
@@ -72,7 +73,8 @@ Result<> Ring::keep(const pb::KeyName& asked, const pb::DerivedKey& given) {
         Error(Code::kNoKey, "{} cannot be had: {}", describe(key.name), given.refusal()));
   }
   std::ranges::copy(given.secret(), key.secret.begin());
-  keys_.emplace(key.name, key);
+  const std::lock_guard lock(known_->mutex);
+  known_->keys.emplace(key.name, key);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// The keys that one thread has been given.
+// The keys that a process has been given, and one thread's way to fetch more.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -8,6 +8,7 @@
 
 #include "protocol/meta/client.h"
 #include "protocol/packing/key.h"
+#include "runtime/base/mutex.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 
@@ -17,6 +18,9 @@ namespace millpond::keys {
 class Ring {
  public:
   explicit Ring(meta::Client meta);
+
+  // Before any other call. From now on each has every key that the other fetches, on any thread.
+  void share_keys(const Ring& other) { known_ = other.known_; }
 
   // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
   const packing::Key* find(packing::KeyName name) const;
@@ -29,12 +33,17 @@ class Ring {
   Task<packing::Keys> get(std::vector<packing::KeyName> names);
 
  private:
+  struct Known {
+    Mutex mutex;
+    absl::node_hash_map<packing::KeyName, packing::Key> keys;
+  };
+
   Task<> fetch_wanted();
   Task<pb::DerivedKeys> ask(pb::KeyNames names);
   Result<> keep(const pb::KeyName& asked, const pb::DerivedKey& given);
 
   meta::Client meta_;
-  absl::node_hash_map<packing::KeyName, packing::Key> keys_;
+  std::shared_ptr<Known> known_ = std::make_shared<Known>();
   std::map<packing::KeyName, Promise<>> wanted_;
   TaskGroup fetching_;
 };

@@ -242,6 +242,18 @@ TEST_P(SeveralLoops, ClonesOnAllLoopsFetchTheirImageOnce) {
   EXPECT_EQ(after.cache().memory_bytes() - before.memory_bytes(), 32 * kBlockBytes);
 }
 
+TEST_P(SeveralLoops, ACloneOnAFurtherLoopReadsItsImageWithoutAManager) {
+  create("golden");
+  open(2, "golden", newcomer())->write(5, 4);
+  snapshot("golden@v1");
+  make_clone("golden@v1", "a");
+  const auto clone = open(0, "a", newcomer());
+  manager().kill();
+  const ProbeCount passed_on("cache.read_through_first_loop");
+  EXPECT_EQ(clone->read(5), 4);
+  EXPECT_EQ(passed_on(), 1);
+}
+
 TEST_P(SeveralLoops, ALoopWithNoDisksRestsAndItsCountsRemain) {
   ASSERT_TRUE(moves_to(1));
   client->write(0, 1);
