@@ -65,6 +65,8 @@ Task<> Heap::touch_top() {
 
 void prefer_huge_pages() { huge_pages = true; }
 
+void share_one_heap() { mallopt(M_ARENA_MAX, 1); }
+
 Task<> commit_heap(Env& env, uint64_t bytes) {
   bytes = std::min(bytes, kGiB);  // the allocator's settings are ints
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(bytes + kLargestKept));

@@ -14,7 +14,7 @@ namespace millpond::os {
 
 // The first touch of a page costs microseconds, and many times that if a hypervisor must find
 // memory for it. So the main thread's heap grows in large steps, and a worker touches each step
-// ahead of the loop. Belongs to the main thread, since only its allocations move the program break.
+// ahead of the loop. Belongs to the main thread, whose heap ends at the program break.
 class Heap {
  public:
   explicit Heap(Scheduler& scheduler);
@@ -41,6 +41,10 @@ class Heap {
 // default, because a first touch can then take 17 ms: turn it on where no guest waits for the
 // thread. See journal/control-plane.md.
 void prefer_huge_pages();
+
+// Threads that start from now on use the main thread's heap. With heaps of their own, as glibc
+// gives them, each would keep its own peak, since none can use what another has freed.
+void share_one_heap();
 
 // Grows the main thread's heap by `bytes` that are touched in the background and never given back,
 // for a process that has the memory to itself. Returns once they are touched.

@@ -138,6 +138,7 @@ void run_node(Context& context, const std::string& name) {
 }
 
 void run_host(Context& context, const std::string& name) {
+  os::share_one_heap();
   host::Options options = assume(context.config(), context.config().hosts, "host", name);
   if (!options.remote_address.empty()) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
