@@ -109,13 +109,15 @@ Task<> Appender::wait_for(Seq seq) {
   if (seq > acknowledged_) check_running();
 }
 
-Task<> Appender::wait_for_lease() {
-  uint64_t least_renewal = 0;
-  if (links_.confirms_reads()) {
-    least_renewal = links_.renewals() + 1;
-    for (const Member& member : members_) member.link->renew_now();
-  }
-  while (!has_lease() || lease_.renewal < least_renewal) {
+uint64_t Appender::ask_to_confirm() {
+  if (!links_.confirms_reads()) return 0;
+  for (const Member& member : members_) member.link->confirm(disk_);
+  return links_.renewals() + 1;
+}
+
+Task<> Appender::wait_for_lease(uint64_t least_renewal) {
+  const TimedWait timed(links_.env(), {.queue = Queue::kLease, .disk = disk_});
+  while (!has_lease() || !is_granted(least_renewal)) {
     check_running();
     co_await leased_.wait();
   }
@@ -142,7 +144,7 @@ std::optional<pb::Mark> Appender::mark() const {
 void Appender::on_lease(const NodeLink& link, Lease lease) {
   const size_t index = index_of(link);
   if (index == members_.size() || members_[index].boot != link.boot()) return;
-  members_[index].lease = lease;
+  members_[index].lease = std::ranges::max(members_[index].lease, lease, {}, &Lease::renewal);
   update_lease();
 }
 

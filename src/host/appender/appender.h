@@ -51,12 +51,14 @@ class Appender : private Tenant {
   // number.
   Seq append(log::Record record);
 
-  // Both throw kFenced once stopped.
+  // These throw kFenced once stopped.
   Task<> wait_for(Seq seq);
-  Task<> wait_for_lease();
+  Task<> wait_for_lease(uint64_t least_renewal);
+  Task<> wait_for_lease() { return wait_for_lease(ask_to_confirm()); }
   bool has_lease() const { return !stopped_ && links_.env().now() < lease_.until; }
-  // Whether a read that comes now need not call wait_for_lease().
-  bool may_read_at_once() const { return has_lease() && !links_.confirms_reads(); }
+  // Gives the renewal that must be granted before a read that has just come is answered.
+  uint64_t ask_to_confirm();
+  bool is_granted(uint64_t renewal) const { return lease_.renewal >= renewal; }
 
   // Gives up the unacknowledged records and the lease, for good.
   void stop();

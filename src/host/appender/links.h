@@ -115,7 +115,7 @@ class Links {
 
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
-  bool confirms_reads_ = false;
+  bool confirms_reads_ = true;
   bool rests_ = false;
   std::vector<const pb::NodeView*> ranked_;
   uint64_t ranked_edition_ = 0;  // of the directory

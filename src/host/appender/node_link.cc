@@ -17,6 +17,14 @@ constexpr double kLaterThanRivalBy = 4;
 constexpr double kUsualLateShareIfCrowded = 0.06;
 // Allows this host's clock to run a tenth slower than the node's.
 constexpr Duration kUsableLease = log::kLease * 9 / 10;
+// On a slow link, a read that waited for the confirmation before its own would take twice as long.
+constexpr Duration kConfirmationsOverlapAfter = 20ms;
+
+void add_tenure(pb::RenewRequest& request, DiskId disk, const Tenant& tenant) {
+  pb::Tenure& tenure = *request.add_disks();
+  tenure.set_disk(disk);
+  tenure.set_term(tenant.term());
+}
 
 }  // namespace
 
@@ -33,6 +41,7 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
       line_(shared.network, shared.session, shared.ticks, events([this] { on_reconnect(); })),
       tasks_(env()) {
   tasks_.spawn(keep_renewing());
+  tasks_.spawn(keep_confirming());
 }
 
 NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
@@ -121,38 +130,79 @@ Task<> NodeLink::keep_renewing() {
   }
 }
 
-Task<> NodeLink::renew() {
+void NodeLink::confirm(DiskId disk) {
+  unconfirmed_.insert(disk);
+  confirmation_due_.notify_all();
+}
+
+Task<> NodeLink::keep_confirming() {
+  for (;;) {
+    while (unconfirmed_.empty()) co_await confirmation_due_.wait();
+    const auto answered = std::make_shared<Condition>();
+    tasks_.spawn(send_confirmation(answered));
+    co_await answered->wait_until(env().now() + kConfirmationsOverlapAfter);
+  }
+}
+
+Task<> NodeLink::send_confirmation(std::shared_ptr<Condition> answered) {
+  pb::RenewRequest request = empty_request();
+  for (const DiskId disk : std::exchange(unconfirmed_, {})) {
+    const auto found = shared_.tenants.find(disk);
+    if (found != shared_.tenants.end()) add_tenure(request, disk, *found->second);
+  }
+  const Lease lease = next_lease();
+  const Result<pb::RenewReply> reply = co_await attempt(call(request));
+  if (!reply || reply->boot() != boot_) co_return renew_now();
+  answered->notify_all();
+  grant(request, *reply, lease);
+}
+
+// A log takes these from every request.
+pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
+  request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
+                            shared_.reaches_pool());
+  return request;
+}
+
+Lease NodeLink::next_lease() {
+  return {.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
+}
+
+Task<pb::RenewReply> NodeLink::call(const pb::RenewRequest& request) {
+  pb::RenewReply reply =
+      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
+  if (reply.node() == node_ && reply.boot().size() == log::kBootIdBytes) co_return reply;
+  throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
+}
+
+Task<> NodeLink::renew() {
+  pb::RenewRequest request = empty_request();
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
-  request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
-                            shared_.reaches_pool());
   for (const auto& [disk, tenant] : shared_.tenants) {
     if (!tenant->uses(*this)) continue;
-    pb::Tenure& tenure = *request.add_disks();
-    tenure.set_disk(disk);
-    tenure.set_term(tenant->term());
+    add_tenure(request, disk, *tenant);
     if (std::optional<pb::Mark> mark = tenant->mark()) *request.add_marks() = std::move(*mark);
   }
-  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
-  const pb::RenewReply reply =
-      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
-  if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
-    throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
-  }
+  const Lease lease = next_lease();
+  const pb::RenewReply reply = co_await call(request);
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   log_id_ = reply.log();
   accepting_ = reply.accepting();
   if (reply.window() != 0) window_ = reply.window();
   heard_ = env().now();
-  const admission::Grant grant{
+  const admission::Grant credits{
       .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
-  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
+  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : credits);
+  grant(request, reply, lease);
+}
 
+void NodeLink::grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease) {
   const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
     const auto found = shared_.tenants.find(tenure.disk());
     const bool same = found != shared_.tenants.end() && found->second->term() == tenure.term();

@@ -5,6 +5,8 @@
 // of their own too, and so pass that queue.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -70,6 +72,8 @@ class NodeLink {
   bool append(ByteSpan preamble, const Bytes& data, bool is_light);
   void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
+  // Renews that disk's lease soon, in one small message with the others that wait for this.
+  void confirm(DiskId disk);
 
  private:
   Env& env() const { return shared_.network.env(); }
@@ -77,6 +81,12 @@ class NodeLink {
 
   Task<> keep_renewing();
   Task<> renew();
+  Task<> keep_confirming();
+  Task<> send_confirmation(std::shared_ptr<Condition> answered);
+  pb::RenewRequest empty_request() const;
+  Lease next_lease();
+  Task<pb::RenewReply> call(const pb::RenewRequest& request);
+  void grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease);
   Line::Events events(std::function<void()> reconnected);
   void on_ack(const log::Ack& ack);
   void on_reconnect();
@@ -93,6 +103,8 @@ class NodeLink {
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;
+  absl::btree_set<DiskId> unconfirmed_;
+  Condition confirmation_due_;
 
   double late_share_ = 0;
   Standing standing_{50ms, 10s};

@@ -87,13 +87,13 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
     co_await turnstile_.admit_read(length, position);
     request.note_admitted();
   }
-  if (!appender_->may_read_at_once()) {
-    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
-    co_await appender_->wait_for_lease();
-  }
-  Rope data = co_await reading_.read(offset, length);
-  request.finish(length);
-  co_return data;
+  const uint64_t renewal = appender_->ask_to_confirm();
+  if (!has_lease()) co_await appender_->wait_for_lease(renewal);
+  // The logs answer meanwhile. An error waits for them too: a new owner may have freed the blocks.
+  Result<Rope> data = co_await attempt(reading_.read(offset, length));
+  if (!appender_->is_granted(renewal)) co_await appender_->wait_for_lease(renewal);
+  if (data) request.finish(length);
+  co_return unwrap(std::move(data));
 }
 
 Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {

@@ -30,10 +30,9 @@ struct Options {
   uint64_t memory_bytes = kGiB;
   bool commit_memory = false;  // at the start, and not as the cache fills
   // A read waits for lease renewals that were sent after it came, so it is fresh even if this
-  // machine's clock has stood still. It is off because each read, cached or not, then costs a round
-  // trip to the logs. Turn it on where a host is a VM that may be paused with its clock. See
+  // machine's clock has stood still. Off, a cached read saves a round trip to the logs. See
   // journal/bugs/a-host-whose-clock-stood-still-reads-old-bytes.md.
-  bool confirm_reads = false;
+  bool confirm_reads = true;
   std::string cache_path;  // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};

@@ -11,6 +11,13 @@
 namespace millpond::host {
 
 struct LoopOptions {
+  // So that even a small host with two disks runs them side by side, and soon moves them.
+  void spread_for_tests() {
+    most = std::max<size_t>(most, 3);
+    disks = 1;
+    calm = 2s;
+  }
+
   size_t most = 1;
   // A loop takes this many before the next is used, however quiet they are: they may boot together.
   size_t disks = 32;

@@ -225,9 +225,10 @@ class Loader {
     }
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
-    host.confirm_reads = section.flag("confirm_reads", false);
+    host.confirm_reads = section.flag("confirm_reads", host.confirm_reads);
     const size_t usual_loops = host::most_loops_for(os::usable_cores(), host.memory_bytes);
     host.loops.most = section.integer("loops", static_cast<int64_t>(usual_loops), 1, 64);
+    if (std::getenv("MILLPOND_TEST_LOOPS") != nullptr) host.loops.spread_for_tests();
     read_cache(section, host);
     config_.hosts.push_back(std::move(host));
   }

@@ -209,6 +209,7 @@ Task<> Cluster::run_role(Member& member) {
                           .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
                           .cache_bytes = plan_.host_cache_bytes};
     options.open_by_name = plan_.open_by_name;
+    options.confirm_reads = plan_.confirm_reads;
     options.loops = {
         .most = 1 + plan_.more_loops, .disks = 1 + plan_.more_disks_a_loop, .calm = 1s};
     if (plan_.restlessness > 0) {

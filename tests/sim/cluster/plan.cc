@@ -68,6 +68,7 @@ Plan Plan::draw(Random& random) {
   plan.more_loops = random.one_of({0, 1, 2, 3});
   plan.more_disks_a_loop = random.one_of({0, 0, 1});
   plan.restlessness = random.one_of({0.0, 0.1, 0.9});
+  plan.confirm_reads = random.chance(0.6);
   return plan;
 }
 

@@ -35,6 +35,7 @@ struct Plan {
   Duration repair_delay;
   bool pool_may_fill;
   bool open_by_name = true;
+  bool confirm_reads = true;
 
   bool upgrades = false;  // hosts begin to pack only during the chaos
   bool drill;             // one timed fault, instead of all that follows

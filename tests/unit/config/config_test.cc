@@ -142,6 +142,10 @@ TEST(Config, RefusesACacheWhereANodeStoresData) {
               testing::ThrowsMessage<Error>(HasSubstr("cache: node a stores data there")));
 }
 
+TEST(Config, HasHostsConfirmReadsByDefault) {
+  EXPECT_TRUE(Draft(kFile, kSample).parse().hosts[0].confirm_reads);
+}
+
 TEST(Config, GivesAHostThatSystemdRunsACacheFile) {
   EXPECT_EQ(Draft(kFile, kSample).parse().hosts[0].cache_path, "");
   setenv("STATE_DIRECTORY", "/var/lib/millpond", 1);

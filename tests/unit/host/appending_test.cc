@@ -7,7 +7,23 @@ namespace {
 using Appending = Site;
 INSTANTIATE_TEST_SUITE_P(Seeds, Appending, kSeeds);
 
-TEST_P(Appending, AWriteWaitsForItsSecondCopy) {
+TEST_P(Appending, AWriteIsNotReadBeforeItsSecondCopy) {
+  for (const sim::Member* node : {second, spare}) delay_writes(node->log(), 500ms);
+  const Client::Ticket write = client->send_write(0, 1);
+  EXPECT_FALSE(client->succeeds(write, 100ms));
+  EXPECT_EQ(client->read(0), 0);
+  EXPECT_TRUE(client->succeeds(write));
+  EXPECT_EQ(client->read(0), 1);
+}
+
+// Only such a host answers a read while two of its logs are silent.
+class AppendingUnconfirmed : public Site {
+ protected:
+  AppendingUnconfirmed() : Site(256 * kMiB, 4 * kMiB, true, /*confirm_reads=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AppendingUnconfirmed, kSeeds);
+
+TEST_P(AppendingUnconfirmed, AWriteWaitsForItsSecondCopy) {
   second->process.pause();
   spare->process.pause();
   const Client::Ticket write = client->send_write(0, 1);

@@ -1,5 +1,4 @@
 // What is still promised when a machine's clock or memory misleads it.
-#include "host/role/host.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
@@ -9,24 +8,9 @@ namespace {
 
 class Assumptions : public Site {
  protected:
-  Task<> serve_with_confirmed_reads() {
-    rpc::Network network(host(0).env(), cluster.handshake());
-    co_await serve(network,
-                   {.name = host(0).name(),
-                    .managers = cluster.manager_addresses(),
-                    .address = host(0).name() + ":1",
-                    .socket = sim::Cluster::socket_of(host(0).name()),
-                    .memory_bytes = plan.host_bytes,
-                    .confirm_reads = true},
-                   {});
-  }
-  void confirm_reads() {
-    host(0).kill();
-    host(0).spawn(serve_with_confirmed_reads());
-    world.run_for(5s);
-    attach(0, /*force=*/true);
-    client = open(0);
-  }
+  explicit Assumptions(bool confirm_reads = true)
+      : Site(256 * kMiB, 4 * kMiB, true, confirm_reads) {}
+
   // Meanwhile another host takes the disk, and writes.
   void stop_the_clock() {
     client->write(0, 1);
@@ -46,7 +30,13 @@ class Assumptions : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Assumptions, kSeeds);
 
-TEST_P(Assumptions, AHostWhoseClockStoodStillTakesNoWriteAndReadsForOneLeaseAtMost) {
+class UnconfirmedReads : public Assumptions {
+ protected:
+  UnconfirmedReads() : Assumptions(/*confirm_reads=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnconfirmedReads, kSeeds);
+
+TEST_P(UnconfirmedReads, AHostWhoseClockStoodStillTakesNoWriteAndReadsForOneLeaseAtMost) {
   stop_the_clock();
   const Client::Ticket write = client->send_write(1, 3);
   world.run_for(1s);
@@ -54,8 +44,7 @@ TEST_P(Assumptions, AHostWhoseClockStoodStillTakesNoWriteAndReadsForOneLeaseAtMo
   EXPECT_FALSE(client->has_succeeded(write));
 }
 
-TEST_P(Assumptions, OneThatConfirmsReadsGivesNoStaleRead) {
-  confirm_reads();
+TEST_P(Assumptions, AHostWhoseClockStoodStillAnswersNothing) {
   stop_the_clock();
   const Client::Ticket read = client->send_read(0);
   const Client::Ticket status = client->send_block_status(0);
@@ -66,10 +55,25 @@ TEST_P(Assumptions, OneThatConfirmsReadsGivesNoStaleRead) {
 }
 
 TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {
-  confirm_reads();
   client->write(0, 1);
   first->process.pause();
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(client->succeeds(client->send_read(0), 5ms));
+}
+
+TEST_P(Assumptions, ConfirmingAReadCostsNoMoreOnAHostWithManyDisks) {
+  const auto bytes_for_reads = [&] {
+    uint64_t bytes = 0;
+    spare->process.on_received = [&](const Bytes& received) { bytes += received.size(); };
+    for (int i = 0; i < 200; ++i) client->read(0);
+    spare->process.on_received = nullptr;
+    return bytes;
+  };
+  const uint64_t alone = bytes_for_reads();
+  for (int i = 0; i < 40; ++i) {
+    create(fmt::format("other{}", i));
+    open(0, fmt::format("other{}", i))->write(0, 1);
+  }
+  EXPECT_LT(bytes_for_reads(), 2 * alone);
 }
 
 // The node's lost future is played by a heartbeat with a number that it has yet to reach.

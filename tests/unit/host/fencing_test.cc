@@ -7,9 +7,12 @@
 namespace millpond::host {
 namespace {
 
+// Leases alone must suffice while clocks run, so only the later seeds confirm reads.
 class Fencing : public Site {
  protected:
-  Fencing() { client->write(0, 1); }
+  Fencing() : Site(256 * kMiB, 4 * kMiB, true, /*confirm_reads=*/GetParam() > 3) {
+    client->write(0, 1);
+  }
 
   // As early as can be. The old owner is to be out of the manager's reach.
   void take_over() {
@@ -32,7 +35,7 @@ class Fencing : public Site {
 
   std::unique_ptr<Client> successor;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Fencing, kSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, Fencing, testing::Range(1, 7));
 
 TEST_P(Fencing, AnIsolatedOwnerAnswersNothing) {
   wires.isolate(host(0));

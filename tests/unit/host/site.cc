@@ -11,7 +11,8 @@
 namespace millpond::host {
 namespace {
 
-sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name) {
+sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name,
+                     bool confirm_reads) {
   sim::Plan plan{};
   plan.copies = 2;
   plan.nodes = plan.hosts = 3;
@@ -22,6 +23,7 @@ sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name)
   plan.host_bytes = 64 * kMiB;
   plan.repair_delay = 1min;
   plan.open_by_name = open_by_name;
+  plan.confirm_reads = confirm_reads;
   return plan;
 }
 
@@ -110,8 +112,8 @@ int Client::read(uint64_t block) {
   return *data.data();
 }
 
-Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name)
-    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes, open_by_name)) {
+Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name, bool confirm_reads)
+    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes, open_by_name, confirm_reads)) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");

@@ -66,7 +66,7 @@ class Site : public testing::TestWithParam<int> {
   static constexpr uint64_t kDiskBlocks = 1024;
 
   explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB,
-                bool open_by_name = true);
+                bool open_by_name = true, bool confirm_reads = true);
 
   sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
