@@ -1,5 +1,6 @@
 """Run with `/usr/bin/python3 -m pytest tests/cluster`. $MILLPOND names the program to test."""
 
+import os
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -9,6 +10,8 @@ pytest.register_assert_rewrite("clients", "cluster")
 
 from clients import Clients  # noqa: E402
 from cluster import Cluster  # noqa: E402
+
+os.environ["MILLPOND_TEST_LOOPS"] = "1"
 
 SMALL: dict[str, object] = {
     "log_size": "128M",

@@ -2,11 +2,16 @@
 
 from typing import Callable
 
+import pytest
+
 from cluster import Cluster
 from watching import fetch, setting
 
 
-def test_a_host_with_several_loops_is_one_host(make_cluster: Callable[..., Cluster]) -> None:
+def test_a_host_with_several_loops_is_one_host(
+    make_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("MILLPOND_TEST_LOOPS")
     cluster = make_cluster()
     text = cluster.config.read_text()
     cluster.config.write_text(text.replace("[host.host0]\n", "[host.host0]\nloops = 3\n"))

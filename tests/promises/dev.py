@@ -37,6 +37,7 @@ class DevPond(Pond):
         self.ports: dict[str, list[int]] = {}
         self.retired: str | None = None  # A node that is not part of the cluster now.
         self.racks = 0  # Over which each role is spread. With none, each node is a failure domain.
+        self.environment = dict(os.environ)  # Of the processes that `start` starts.
         self._options: list[str] = []
         self._pids: dict[str, int] = {}
         self._left: dict[str, float] = {}  # When each that is away was last surely there.
@@ -125,7 +126,8 @@ class DevPond(Pond):
             program = self.release if self.release and name in self.outdated else self.program
             starter = subprocess.Popen(
                 [program, "dev", "start", self.folder, name], stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL, group=self.group(name) if self.marked else None)
+                stderr=subprocess.DEVNULL, env=self.environment,
+                group=self.group(name) if self.marked else None)
             self._starters.append(starter)
             while name not in self._pids:
                 ended = starter.poll() is not None

@@ -63,6 +63,8 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
     pond = DevPond(plan.program, folder / "pond", Recorder(folder / "record.jsonl"), marked=cuts,
                    volatile=can_mount() and not plan.full_size)
     pond.release = plan.upgrade_from
+    if not plan.timed and not plan.full_size:
+        pond.environment["MILLPOND_TEST_LOOPS"] = "1"
     if plan.racks:
         pond.racks, shape = shape.nodes, Shape(shape.copies, NODES_A_RACK * shape.nodes)
     # With the node that is absent.

@@ -67,7 +67,8 @@ Task<SealedRuns> CachedReader::read_with(
   SealedRuns runs;
   for (uint32_t done = 0; (done += cache_->find(address + done, count - done, runs)) < count;) {
     const Address at = address + done;
-    uint32_t wanted = cache_->gap(at, count - done).count;
+    auto [held, wanted] = cache_->gap(at, count - done);
+    if (held > 0) continue;  // another thread has just inserted them
     const auto next = first_load_past(at);
     if (next != loads_.end() && (*next)->first() <= at) {
       const uint32_t skip = at.slot - (*next)->first().slot;

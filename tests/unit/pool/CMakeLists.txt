@@ -1,1 +1,1 @@
-millpond_test(pool node_shard manager_repair sim_world)
+millpond_test(pool node_shard manager_repair runtime_os sim_world)
