@@ -24,6 +24,12 @@ Attendance::Attendance(Env& env, const Options& options)
   }
 }
 
+Task<> Attendance::Attendee::ask() {
+  Result<Membership::List> list = co_await attempt(membership.list());
+  up = list.has_value();
+  if (list) roll = std::move(list->members);
+}
+
 Task<> Attendance::Attendee::ask_for_links() {
   id = 0;
   leads = false;
@@ -65,7 +71,21 @@ Task<std::vector<meta::Store::Member>> Attendance::call_all() {
       if (attendees_[i].is_cut_from(other)) members[i].unreached.push_back(other.address);
     }
   }
+  add_forgotten_voters(members);
   co_return members;
+}
+
+// One that has left the configuration, but not etcd, still counts toward the quorum.
+void Attendance::add_forgotten_voters(std::vector<meta::Store::Member>& members) const {
+  std::set<std::string> present;
+  for (const Attendee& attendee : attendees_) {
+    if (attendee.id == 0) return;
+    present.insert(std::to_string(attendee.id));
+    for (const uint64_t id : attendee.links) present.insert(std::to_string(id));
+  }
+  for (const Membership::Member& each : attendees_.front().roll) {
+    if (!each.is_learner && !present.contains(each.id)) members.push_back({.address = each.peer});
+  }
 }
 
 Task<meta::Store::Member> Attendance::call(Attendee& attendee) {

@@ -25,7 +25,7 @@ class Attendance {
           http(env, credentials, {}),
           search(env) {}
 
-    Task<> ask() { up = (co_await attempt(membership.list())).has_value(); }
+    Task<> ask();
     Task<> ask_for_links();
     bool is_cut_from(const Attendee& other) const;
 
@@ -34,13 +34,15 @@ class Attendance {
     Http http;
     uint64_t id = 0;  // zero unless its links are known
     bool leads = false;
-    std::set<uint64_t> links;  // the members that it is connected to
-    bool up = true;            // when it was last asked
-    TaskGroup search;          // the one question to it while it is down
+    std::vector<Membership::Member> roll;  // as it last gave it
+    std::set<uint64_t> links;              // the members that it is connected to
+    bool up = true;                        // when it was last asked
+    TaskGroup search;                      // the one question to it while it is down
   };
 
   Task<std::vector<meta::Store::Member>> call_all();
   Task<meta::Store::Member> call(Attendee& attendee);
+  void add_forgotten_voters(std::vector<meta::Store::Member>& members) const;
 
   Env& env_;
   std::deque<Attendee> attendees_;

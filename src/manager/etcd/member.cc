@@ -191,10 +191,17 @@ class Starter {
   }
 
   RollCall& roll_call(rpc::Network& network) {
-    return roll_call_ ? *roll_call_ : roll_call_.emplace(network, options_, shelf_.log());
+    if (roll_call_) return *roll_call_;
+    called_without_log_ = !shelf_.has_log();
+    return roll_call_.emplace(network, options_, shelf_.log());
   }
 
   Task<Start> try_to_prepare(rpc::Network& network) {
+    // Its file system has been mounted since.
+    if (roll_call_ && called_without_log_ && shelf_.has_log()) {
+      roll_call_.reset();
+      known_cluster_ = shelf_.cluster();
+    }
     const Start from_disk{arguments("new", options_.members)};
     if (others_.empty()) {
       if (shelf_.has_log() || options_.founding) co_return from_disk;
@@ -280,6 +287,7 @@ class Starter {
   Shelf shelf_;
   uint64_t known_cluster_ = 0;
   bool was_listed_ = false;
+  bool called_without_log_ = false;
   Time uncompared_since_ = kNever;
   std::deque<Membership> others_;
   std::optional<RollCall> roll_call_;

@@ -1,0 +1,50 @@
+"""Members of etcd that are not where, or what, the configuration says."""
+
+import os
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from cluster import Cluster, run, wait_until
+from ports import free_ports
+
+
+def test_members_find_data_that_is_mounted_late(make_cluster: Callable[..., Cluster]) -> None:
+    cluster, late = make_cluster(etcd=3), ("etcd1", "etcd2")
+    cluster.create("kept")
+    cluster.kill("etcd0", *late)
+    for name in late:
+        (cluster.dir / name / "member").rename(cluster.dir / f"{name}.unmounted")
+    cluster.start("etcd0", *late)
+    wait_until(lambda: all("it has no data" in cluster.log(name) for name in late), "their waits")
+    for name in late:
+        (cluster.dir / f"{name}.unmounted").rename(cluster.dir / name / "member")
+    wait_until(lambda: "kept" in cluster.cli("disk", "ls", status=None).stdout, "the metadata")
+
+
+def test_health_counts_a_voter_that_has_left_the_configuration(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(etcd=3)
+    cluster.wait_for_health("ok")
+    address = f"127.0.0.1:{free_ports(1)}"
+    cluster.etcdctl("member", "add", "former", f"--peer-urls=https://{address}")
+    wait_until(lambda: f"{address} is down, so no further" in str(cluster.status()), "the problem")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a network")
+@pytest.mark.parametrize("command", ["backup --from-stopped", "restore --name"])
+def test_a_folder_is_not_taken_for_that_of_another_machines_member(
+    cluster: Cluster, tmp_path: Path, command: str
+) -> None:
+    if "restore" in command:
+        cluster.cli("metadata", "backup", tmp_path / "db")
+    cluster.down()
+    here = cluster.settings()["etcd"]["etcd0"]["peer_address"]
+    cluster.config.write_text(cluster.config.read_text().replace(here, "192.0.2.1:7405"))
+    # With no network, nothing is sent to that address.
+    alone = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    said = run(*alone, cluster.program, "metadata", *command.split(), "etcd0", tmp_path / "db",
+               env=cluster.env, status=1).stderr
+    assert "run this on the machine of etcd0" in said
