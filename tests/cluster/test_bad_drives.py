@@ -44,6 +44,7 @@ def test_many_hung_drives_stop_no_reload(
         reload(*names)
         reload(*names, "sound")
         wait_until(lambda: is_up(cluster, "node0.sound"), "the sound drive")
+        assert cluster.processes()["node0"]["pid"] == pid
 
 
 def test_a_device_with_large_sectors_is_refused(cluster: Cluster, tmp_path: Path) -> None:

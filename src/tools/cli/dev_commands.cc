@@ -39,7 +39,7 @@ void up(Context& context, const std::string& dir, const dev::Layout& layout) {
 void list(const Context& context, const std::string& dir) {
   Json json = Json::array();
   Table table({"NAME", "ROLE", ">PID", "DIR"});
-  for (const dev::Process& process : dev::processes(dev::load(dir))) {
+  for (const dev::Process& process : dev::processes(dev::load_listed(dir))) {
     json.push_back({{"name", process.name},
                     {"role", process.role},
                     {"pid", or_null(process.pid.value_or(0))},

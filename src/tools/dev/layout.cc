@@ -186,18 +186,12 @@ class Planner {
   config::Draft draft_;
 };
 
-}  // namespace
-
-uint64_t host_memory_share(size_t hosts) {
-  return std::clamp(round_down(config::machine_memory() / 2 / hosts, 256 * kMiB), kGiB, 8 * kGiB);
-}
-
-config::Config load(const fs::path& dir) {
+config::Config load_examined(const fs::path& dir, config::Examined examined) {
   if (!fs::exists(dir / kFileName)) {
     throw Error(Code::kNotFound, "{0} holds no cluster: `millpond dev up {0}` makes one",
                 dir.string());
   }
-  config::Config config = config::load(dir / kFileName);
+  config::Config config = config::load(dir / kFileName, std::move(examined));
   if (!config.manager_addresses.front().starts_with(kLoopback)) {
     throw Error(Code::kInvalid,
                 "{} was not made by `millpond dev up`: its manager is not on loopback",
@@ -206,6 +200,18 @@ config::Config load(const fs::path& dir) {
   // Sockets may lie there, and a reboot empties /tmp.
   user_directory();
   return config;
+}
+
+}  // namespace
+
+uint64_t host_memory_share(size_t hosts) {
+  return std::clamp(round_down(config::machine_memory() / 2 / hosts, 256 * kMiB), kGiB, 8 * kGiB);
+}
+
+config::Config load(const fs::path& dir) { return load_examined(dir, {}); }
+
+config::Config load_listed(const fs::path& dir) {
+  return load_examined(dir, {.drives = false, .caches = false});
 }
 
 config::Config lay_out(const fs::path& dir, const Layout& layout) {

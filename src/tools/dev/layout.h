@@ -32,6 +32,8 @@ uint64_t host_memory_share(size_t hosts);
 
 // Throws kNotFound if `dir` holds no cluster, and kInvalid if it holds one of several machines.
 config::Config load(const std::filesystem::path& dir);
+// The same with no look at a drive or a cache, whose file system may hang.
+config::Config load_listed(const std::filesystem::path& dir);
 
 // Writes the configuration, keys and certificates of a new cluster in `dir`, or grows and adjusts
 // the one that is there. Throws kInvalid for a change that an existing cluster cannot take.

@@ -221,7 +221,7 @@ bool start(const fs::path& dir, const std::string& name, const OnWait& on_wait) 
 }
 
 void down(const fs::path& dir) {
-  const config::Config config = load(dir);
+  const config::Config config = load_listed(dir);
   const os::Descriptor lock = process::lock_directory(dir);
   stop(processes(config));
 }
