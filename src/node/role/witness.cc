@@ -92,7 +92,7 @@ Task<> Witness::recall() {
   const Result<Bytes> block =
       co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   sight_ = block ? decode(*block) : pb::Sight();
-  if (!(co_await attempt(poolstore::read_keystore(pool_))).value_or("").empty()) {
+  if (!(co_await attempt(poolstore::read_keystore(meta_.env, pool_))).value_or("").empty()) {
     sight_.set_level(std::max(sight_.level(), cluster::kRacksLevel));
   }
 }
