@@ -13,8 +13,9 @@ it formats the pool and joins. The log is only read for this.
 
 **Cost.** With a blank pool and an unused log, a start reads the log's first chunk, and one block of each other.
 
-**What remains.** A node that stops between clearing that mark and its registration, and loses its pool, still waits. Its log is the same as that of a registered node that has had no write,
-whose pool may hold data, so only a new mark in the log's format could tell them apart, and that mark too would come before or after the commit.
-The other way round, a registered node's log has the mark for some seconds after it was replaced. If it stops then, loses its pool too, and the metadata has gone back unnoticed to before it joined, it passes for new.
+**A node that stopped between clearing that mark and its registration** still waited, until 0.8.1. Its log is the same as that of a registered node that has had no write,
+whose pool may hold data, and any new mark would come before or after the commit too. So it now asks the others: it joins once every listed node has served for 15 s, and none has disputed the metadata.
 
-**Tests.** `BlankPool.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided`. `KnownFaults.ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided` is expected to fail.
+**What remains.** A registered node's log has the mark for some seconds after it was replaced. If it stops then, loses its pool too, and the metadata has gone back unnoticed to before it joined, it passes for new.
+
+**Tests.** `BlankPool.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided`. `ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided`, which was expected to fail before.

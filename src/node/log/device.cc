@@ -180,12 +180,13 @@ Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
 }
 
 // A log begins in its first chunk, all of which is searched, in case its first batch has rotted.
-Task<bool> Device::is_unused(Env& env, std::string path, uint64_t size_if_new) {
+Task<Device::Use> Device::use_of(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
   const Superblock superblock = superblock_in(co_await read_front(*file));
-  if (!superblock.intact()) co_return false;
+  if (!superblock.intact()) co_return Use::kUsed;
   check_usable(superblock, path, file->size(), superblock.node);
   const Layout layout = superblock.layout;
+  Use use = Use::kUnused;
   for (ChunkId chunk = 0; chunk < layout.chunks; ++chunk) {
     const uint64_t start = layout.start_of(chunk);
     const uint64_t bytes = chunk == 0 ? layout.chunk_bytes : kBlockBytes;
@@ -193,10 +194,11 @@ Task<bool> Device::is_unused(Env& env, std::string path, uint64_t size_if_new) {
     for (uint64_t at = start; at < window.end(); at += kBlockBytes) {
       const std::optional<Header> header = window.batch_header(at);
       if (!header || header->generation == 0) continue;
-      if (header->generation > 1 || header->count > 0 || header->damaged == 0) co_return false;
+      if (header->generation > 1 || header->count > 0) co_return Use::kUsed;
+      if (header->damaged == 0) use = Use::kEmpty;
     }
   }
-  co_return true;
+  co_return use;
 }
 
 Task<Window> Device::read(uint64_t start, uint64_t end) {

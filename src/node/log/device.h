@@ -23,9 +23,10 @@ class Device {
   static Task<bool> is_blank(Env& env, std::string path, uint64_t size_if_new);
   // The node whose log it holds, or zero.
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
-  // Whether it holds a log that has had no record, and has never been found to lack none, as a new
-  // node's is when it registers. Writes nothing.
-  static Task<bool> is_unused(Env& env, std::string path, uint64_t size_if_new);
+  // A log with no record is kUnused until it is found to lack none, as when a new node registers.
+  enum class Use : uint8_t { kUnused, kEmpty, kUsed };
+  // Writes nothing.
+  static Task<Use> use_of(Env& env, std::string path, uint64_t size_if_new);
 
   const Layout& layout() const { return layout_; }
   // Tells this log from others that its node has had. Never zero.

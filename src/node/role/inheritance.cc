@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kPingTimeout = 1s;
 constexpr Duration kRetryPause = 500ms;
+constexpr Duration kTimeToDispute = 15s;
 
 enum class Verdict : uint8_t {
   kInherits,
@@ -24,6 +25,7 @@ enum class Verdict : uint8_t {
   kWaitsForPartners,
   kWaitsForMetadata,
   kIsUnlisted,
+  kIsUnknownToAll,  // unlisted, and every listed node runs and so could dispute the metadata
   kIsAlone
 };
 
@@ -58,7 +60,6 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
     co_return Verdict::kWaitsForMetadata;
   }
   const auto self = co_await reader.get(meta::nodes() / name);
-  if (!self || self->record.id() != id) co_return Verdict::kIsUnlisted;
   const auto groups = co_await reader.list(meta::groups());
   std::set<NodeId> others;
   std::set<NodeId> serving;
@@ -69,6 +70,10 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
     pings.push_back(note_if_serving(network, node, serving));
   }
   co_await run_all(network.env(), std::move(pings));
+  if (!self || self->record.id() != id) {
+    co_return !others.empty() && serving == others ? Verdict::kIsUnknownToAll
+                                                   : Verdict::kIsUnlisted;
+  }
 
   Verdict verdict = Verdict::kInherits;
   for (const auto& [group, revision] : groups) {
@@ -94,7 +99,7 @@ std::string obstacle(Verdict verdict, const std::string& log) {
            "keep " +
            log;
   }
-  const char* why = verdict == Verdict::kIsUnlisted
+  const char* why = verdict == Verdict::kIsUnlisted || verdict == Verdict::kIsUnknownToAll
                         ? "the metadata does not list its log's node: correct the paths, or put "
                           "back the pool or the newest metadata"
                     : verdict == Verdict::kIsAlone
@@ -111,14 +116,22 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
   if (id == 0) co_return 0;
-  const bool is_new =
-      (co_await attempt(logstore::Device::is_unused(env, options.log_path, options.log_bytes)))
-          .value_or(false);
+  using Use = logstore::Device::Use;
+  const Use use =
+      (co_await attempt(logstore::Device::use_of(env, options.log_path, options.log_bytes)))
+          .value_or(Use::kUsed);
+  Time undisputed_since = kNever;
   for (Verdict told = Verdict::kInherits;; co_await env.sleep(kRetryPause)) {
     const Verdict verdict = (co_await attempt(ask_partners(network, meta, options.name, id)))
                                 .value_or(Verdict::kWaitsForMetadata);
     if (verdict == Verdict::kInherits) break;
-    if (verdict == Verdict::kIsUnlisted && is_new) co_return id;
+    const bool is_unknown = verdict == Verdict::kIsUnknownToAll;
+    if (use == Use::kUnused && (is_unknown || verdict == Verdict::kIsUnlisted)) co_return id;
+    undisputed_since = is_unknown ? std::min(undisputed_since, env.now()) : kNever;
+    if (use == Use::kEmpty && is_unknown) {
+      if (env.now() >= undisputed_since + kTimeToDispute) co_return id;
+      continue;
+    }
     if (verdict == Verdict::kAsksAgain || std::exchange(told, verdict) == verdict) continue;
     if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
     spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));

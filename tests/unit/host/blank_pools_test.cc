@@ -1,4 +1,5 @@
 // A node that starts with a blank pool and its log, while the metadata is not the newest.
+#include "node/log/format.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 
@@ -43,6 +44,23 @@ TEST_P(BlankPool, ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided) {
   wires.rejoin(late.process);
   world.run_for(10s);
   EXPECT_EQ(command(admin::kStatus, {}).nodes_size(), 4);
+  EXPECT_TRUE(status_of(late).up());
+}
+
+// Its log is then like that of a registered node that has had no write.
+TEST_P(BlankPool, ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided) {
+  sim::Member& late = cluster.add(sim::Role::kNode);
+  const auto is_cleared = [&](uint64_t batch) {
+    const auto header = load<logstore::Header>(
+        late.log().peek(logstore::Layout::kFirstChunkAt + batch * kBlockBytes, kBlockBytes));
+    return header.generation != 0 && header.damaged == 0;
+  };
+  for (int i = 0; i < 100'000 && !is_cleared(0) && !is_cleared(1); ++i) world.run_for(20us);
+  wires.isolate(late.process);
+  world.run_for(1s);
+  restart(late, [&] { late.pool().wipe(); });
+  wires.rejoin(late.process);
+  world.run_for(30s);
   EXPECT_TRUE(status_of(late).up());
 }
 

@@ -1,5 +1,4 @@
 // Open bugs. The last line of each test states what should hold, and is expected to fail.
-#include "node/log/format.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
@@ -40,27 +39,6 @@ class KnownFaults : public Site {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
-
-// Its log is then like that of a registered node that has had no write.
-TEST_P(KnownFaults, ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided) {
-  sim::Member& late = cluster.add(sim::Role::kNode);
-  const auto is_cleared = [&](uint64_t batch) {
-    const auto header = load<logstore::Header>(
-        late.log().peek(logstore::Layout::kFirstChunkAt + batch * kBlockBytes, kBlockBytes));
-    return header.generation != 0 && header.damaged == 0;
-  };
-  for (int i = 0; i < 100'000 && !is_cleared(0) && !is_cleared(1); ++i) world.run_for(20us);
-  wires.isolate(late.process);
-  world.run_for(1s);
-  restart(late, [&] { late.pool().wipe(); });
-  wires.rejoin(late.process);
-  world.run_for(2min);
-  const auto has_joined = [&] { return cluster.store().records(meta::nodes()).size() == 4; };
-  const bool joined_unaided = has_joined();
-  wipe(late);
-  ASSERT_TRUE(eventually(has_joined));
-  expect_to_fail("it joins", joined_unaided);
-}
 
 // The trial succeeds, and the import then fails for a cause of its own, with status 1.
 TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails) {
