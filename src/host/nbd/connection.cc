@@ -38,8 +38,8 @@ Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
     : commons_(commons),
       stream_(std::move(stream)),
       remote_(remote),
-      read_allowance_(commons.limits, commons.memory->for_reads),
-      write_allowance_(commons.limits, commons.memory->for_writes),
+      read_allowance_(commons.scheduler, commons.limits, commons.memory->for_reads),
+      write_allowance_(commons.scheduler, commons.limits, commons.memory->for_writes),
       mutations_(commons.scheduler),
       inspections_(commons.scheduler),
       watchers_(commons.scheduler),
@@ -128,12 +128,31 @@ Task<> Connection::converse() {
       co_return dynamic_cast<Referral&>(*referral).follow(pack());
     }
     watchers_.spawn(cut_off_once_revoked());
+    join_client();
     co_await receive();
   } catch (const Error& error) {
     spdlog::debug("an NBD connection ends: {}", error.what());
     if (opened_) close();
   }
   advance(Phase::kFinishing);
+}
+
+void Connection::join_client() {
+  const Peer& peer = terms_.peer;
+  const Commons::ClientKey key{terms_.info.id, peer.process.pid, peer.address};
+  std::shared_ptr<Commons::Client> client;
+  if (terms_.info.read_only && peer.process.pid == 0) {
+    // Readers whose processes cannot be seen may all be different VMs.
+    client = std::make_shared<Commons::Client>();
+  } else if (client = commons_.clients[key].lock(); !client) {
+    client.reset(new Commons::Client, [&clients = commons_.clients, key](Commons::Client* gone) {
+      clients.erase(key);
+      delete gone;
+    });
+    commons_.clients[key] = client;
+  }
+  read_allowance_.set_client({client, &client->for_reads});
+  write_allowance_.set_client({client, &client->for_writes});
 }
 
 // Returns when the client says goodbye.

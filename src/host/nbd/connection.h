@@ -5,6 +5,9 @@
 // answered as they finish.
 #pragma once
 
+#include <map>
+#include <tuple>
+
 #include "host/nbd/allowance.h"
 #include "host/nbd/handshake.h"
 #include "host/nbd/protocol.h"
@@ -15,11 +18,18 @@ namespace millpond::nbd {
 
 // What the connections of one server share.
 struct Commons {
+  struct Client {
+    ClientMemory for_reads;
+    ClientMemory for_writes;
+  };
+  using ClientKey = std::tuple<uint64_t, uint32_t, std::string>;  // export, pid, and TCP address
+
   Scheduler& scheduler;
   Exports& exports;
   const Limits limits;
   const std::shared_ptr<RequestMemory> memory;
   SerialWriter serial_writer{};
+  std::map<ClientKey, std::weak_ptr<Client>> clients{};
 };
 
 class Connection {
@@ -51,6 +61,7 @@ class Connection {
   void cut_off();
 
   Task<> converse();
+  void join_client();
   Task<> receive();
   Waiter next_chance() { return paused_ ? pause_changed_.wait() : stream_->arrival(); }
   Task<> refuse(Request request, Bytes reply);

@@ -231,7 +231,8 @@ class Handshake {
     Condition changed;
     TaskGroup tasks(scheduler_);
     tasks.spawn(watch_for_end(has_left, changed));
-    tasks.spawn(deliver(exports_.open(std::move(name), stream_.peer()), opened, changed));
+    terms_.peer = stream_.peer();
+    tasks.spawn(deliver(exports_.open(std::move(name), terms_.peer), opened, changed));
     while (!has_left && !opened) co_await changed.wait();
     if (has_left) throw Error(Code::kUnavailable, "the client left");
     if (!*opened) throw rejection_for(opened->error());

@@ -9,6 +9,7 @@ namespace millpond::nbd {
 // What a client and the server agreed on.
 struct Terms {
   ExportInfo info;
+  Peer peer;
   bool structured_replies = false;
   // The contexts of block status.
   bool allocation = false;

@@ -2,7 +2,6 @@
 #include "protocol/log/record.h"
 #include "protocol/packing/piece.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -169,16 +168,18 @@ TEST_P(HostBuffers, AReplyThatIsNotTakenDoesNotKeepTheWriteThatItCameFrom) {
   EXPECT_TRUE(client->succeeds(read));
 }
 
-// Each connection may have one request of 256 KiB, whatever the others hold.
 TEST_P(HostBuffers, TheWritesOfManyConnectionsStayWithinTheHostsMemory) {
   constexpr uint32_t kBlocks = 64;
   std::vector<std::unique_ptr<Client>> clients(plan.host_bytes / (kBlocks * kBlockBytes) + 16);
   for (auto& each : clients) each = open(0);
   for (sim::Member* node : nodes()) node->process.kill();
   const Bytes data = Bytes::copy(std::string(kBlocks * kBlockBytes, 'x'));
-  for (auto& each : clients) each->send_bytes(0, data);
+  Client::Ticket write = 0;
+  for (auto& each : clients) write = each->send_bytes(0, data);
   world.run_for(1s);
-  expect_to_fail("it holds no more than its setting", most_kept <= plan.host_bytes);
+  EXPECT_LE(most_kept, plan.host_bytes / 4);
+  for (sim::Member* node : nodes()) cluster.start(*node);
+  for (auto& each : clients) EXPECT_TRUE(each->succeeds(write));
 }
 
 TEST_P(HostBuffers, AWriteThatNoLogCanReadBackForAMomentIsNotCalledLost) {

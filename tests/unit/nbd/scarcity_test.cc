@@ -14,6 +14,7 @@ class ScarcityTest : public ServerTest {
   // Each has writes that are being slowed, and replies that it does not take.
   ScarcityTest() {
     start(Limits::within(kBudget));
+    other.info.id = disk.info.id + 1;
     disk.writes_held = true;
     hoarders.reserve(kHoarders);
     for (size_t i = 0; i < kHoarders; ++i) {
@@ -75,6 +76,16 @@ TEST_F(ScarcityTest, RepliesThatNobodyTakesCountAsMemory) {
   }
   // Some of each one's replies are in its socket.
   EXPECT_LE(other.read_bytes, kBudget + kStalled * 2 * kPieceBytes);
+}
+
+TEST_F(ScarcityTest, AClientGetsNoMoreMemoryByMakingMoreConnections) {
+  for (int i = 0; i < 200; ++i)
+    hoarders.emplace_back(open()).write(0, std::string(kPieceBytes, 'w'));
+  world.run_for(1s);
+  EXPECT_LE(disk.waiting_write_bytes, kBudget / 2 + kPieceBytes);
+  EXPECT_EQ(open("other").call(kCmdWrite, 0, kLong).error, 0);
+  disk.release_writes();
+  EXPECT_EQ(hoarders.back().reply().error, 0);
 }
 
 TEST_F(ScarcityTest, NoOtherReplyComesInTheMiddleOfOneInPieces) {
