@@ -23,6 +23,8 @@
 
 namespace millpond::disk {
 
+class SnapshotReader;
+
 // Memory for records that are acknowledged and not yet destaged.
 struct TailMemory {
   uint64_t limit = 0;
@@ -108,6 +110,7 @@ struct Context {
   map::Chains chains;
   std::set<LayerId> destaged;          // some layers whose whole chains are known to be in the pool
   std::map<DiskId, Time> acceptances;  // when each order to accept a loss lapses
+  std::vector<SnapshotReader*> snapshot_readers;  // that are open
   cache::CacheLink cache;
   TailMemory& tails;
   MetadataCalls metadata_calls;

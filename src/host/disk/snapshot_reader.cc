@@ -4,6 +4,31 @@
 #include "protocol/meta/catalog.h"
 
 namespace millpond::disk {
+namespace {
+
+// A snapshot that has been removed needs no reload, and neither does a reader that is destroyed.
+Task<> try_reload(SnapshotReader& reader, std::map<LayerId, Revision> layers, auto /*until_done*/) {
+  // The first may only join one that began before the change.
+  for (int tries = 0; tries < 2 && reader.view()->below.predates(layers); ++tries) {
+    co_await attempt(reader.reload(reader.view()));
+  }
+}
+
+}  // namespace
+
+Task<> SnapshotReader::open() {
+  co_await reload(nullptr);
+  context_.snapshot_readers.push_back(this);
+}
+
+Task<> SnapshotReader::catch_up(Context& context, std::map<LayerId, Revision> layers) {
+  std::vector<Promise<>> reloads;
+  for (SnapshotReader* reader : context.snapshot_readers) {
+    absl::Cleanup tell = [done = reloads.emplace_back()] { done.set(); };
+    reader->catching_up_.spawn(try_reload(*reader, layers, std::move(tell)));
+  }
+  for (const Promise<>& done : reloads) co_await done.get();
+}
 
 Task<meta::Reader> SnapshotReader::named() const {
   meta::Reader reader(context_.meta);

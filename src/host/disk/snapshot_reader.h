@@ -17,10 +17,14 @@ class SnapshotReader {
     snapshot_.set_layer(layer);
   }
 
+  ~SnapshotReader() { std::erase(context_.snapshot_readers, this); }
+
   const pb::Snapshot& record() const { return snapshot_; }
 
   // Waits until the snapshot is destaged.
-  Task<> open() { return reload(nullptr); }
+  Task<> open();
+  // Has every open reader pick up the cleaner's changes to these layers.
+  static Task<> catch_up(Context& context, std::map<LayerId, Revision> layers);
   // A reader at a revision at which the snapshot exists. Like every call here, it throws kNotFound
   // once the snapshot has been removed.
   Task<meta::Reader> named() const;
@@ -38,6 +42,7 @@ class SnapshotReader {
   std::function<Task<meta::Reader>()> pin_;
   std::shared_ptr<const LayerView> view_;
   Semaphore reloading_;
+  TaskGroup catching_up_{context_.env};
 };
 
 }  // namespace millpond::disk

@@ -67,6 +67,9 @@ Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
 
 // A disk that changed loops meanwhile could be missed by both.
 Task<Rope> Dispatch::catch_up(Bytes news) {
+  const auto changed = rpc::decode<pb::LayersChanged>(news);
+  co_await disk::SnapshotReader::catch_up(first_.context,
+                                          {changed.revisions().begin(), changed.revisions().end()});
   const Semaphore::Permit still = co_await loops_.stop_moves();
   const auto tell = [news](Loop& loop) {
     return loop.orders.router().calls.at(cleaner::kLayersChanged.id)(news);

@@ -97,7 +97,6 @@ Task<> CensusTaker::read_all(meta::Reader& reader) {
   for (const auto& [id, absorber] : census_.absorbers) touched_.insert(id);
   census_ = {};
   users_.clear();
-  addresses_.clear();
   const auto take = [this](auto method) { return std::bind_front(method, this); };
   co_await reader.scan_entries(meta::layers().text, take(&CensusTaker::put_layer));
   co_await reader.scan_entries(meta::hosts().text, take(&CensusTaker::take_host));
@@ -188,9 +187,9 @@ void CensusTaker::take_disk(const pb::Entry& entry) {
 
 // Returns whether its address has changed.
 bool CensusTaker::take_host(const pb::Entry& entry) {
-  const auto old = addresses_.extract(entry.key());
+  const auto old = census_.hosts.extract(entry.key());
   if (entry.revision() == 0) return !old.empty();
-  const std::string& address = addresses_[entry.key()] = decode<pb::Host>(entry).address();
+  const std::string& address = census_.hosts[entry.key()] = decode<pb::Host>(entry).address();
   return old.empty() || old.mapped() != address;
 }
 
@@ -214,8 +213,8 @@ void CensusTaker::mark_top(const User& disk, bool is_top) {
   const auto found = census_.layers.find(disk.top);
   if (found == census_.layers.end()) return;
   Census::Layer& layer = found->second;
-  const auto host = addresses_.find((meta::hosts() / disk.host).text);
-  const std::string owner = is_top && host != addresses_.end() ? host->second : "";
+  const auto host = census_.hosts.find((meta::hosts() / disk.host).text);
+  const std::string owner = is_top && host != census_.hosts.end() ? host->second : "";
   if (std::exchange(layer.owner, owner) != owner) touched_.insert(disk.top);
   layer.is_top = is_top;
   layer.can_clean =

@@ -47,6 +47,7 @@ struct Census {
   std::string broken_link;        // a record that names a layer which has none, if there is one
   std::map<LayerId, Layer> layers;
   absl::flat_hash_map<LayerId, LayerId> absorbers;
+  std::map<std::string, std::string> hosts;  // their addresses, by their keys
 };
 
 using LayerSet = std::set<LayerId>;
@@ -98,7 +99,6 @@ class CensusTaker {
   LayerSet touched_;
   bool has_missed_ = false;                       // a layer that was looked for, in this update
   absl::flat_hash_map<std::string, User> users_;  // by key
-  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
 };
 
 Task<Census> take_census(meta::Client meta);

@@ -41,8 +41,12 @@ Task<> Herald::begin_round(const Census& census, const std::function<bool(LayerI
       (*news[top->owner].mutable_revisions())[at->record.id()] = at->revision;
     }
   }
-  co_await tell_all(std::move(news));
-  if (silent_.empty()) announced_ = census.revision;
+  pb::LayersChanged all;
+  for (const LayerId id : untold_) {
+    if (census.find(id)->in_use) (*all.mutable_revisions())[id] = census.find(id)->revision;
+  }
+  co_await tell_all(std::move(news), std::move(all));
+  if (unheard_.empty()) announced_ = census.revision;
 }
 
 Task<> Herald::announce(LayerId layer, Revision revision) {
@@ -51,17 +55,23 @@ Task<> Herald::announce(LayerId layer, Revision revision) {
   for (const Census::Layer* top : attached_above(*census_, {layer})) {
     (*news[top->owner].mutable_revisions())[layer] = revision;
   }
-  co_await tell_all(std::move(news));
+  pb::LayersChanged all;
+  (*all.mutable_revisions())[layer] = revision;
+  co_await tell_all(std::move(news), std::move(all));
   if (spares(layer)) throw Error(Code::kUnavailable, "a host has not heard of the change");
 }
 
-Task<> Herald::tell_all(ByHost news) {
+Task<> Herald::tell_all(ByHost owners, pb::LayersChanged everyone) {
+  ByHost news = owners;
+  for (const auto& [key, host] : census_->hosts) {
+    if (!everyone.revisions().empty()) news[host].MergeFrom(everyone);
+  }
   std::vector<Task<>> calls;
   for (auto& [host, its_news] : news) {
     if (!silent_.contains(host)) calls.push_back(tell(host, its_news));
   }
   co_await run_all(network_.env(), std::move(calls), kHostsAtOnce);
-  for (const auto& [host, its_news] : news) {
+  for (const auto& [host, its_news] : owners) {
     if (!silent_.contains(host)) continue;
     for (const auto& [layer, revision] : its_news.revisions()) unheard_.insert(layer);
   }

@@ -4,6 +4,9 @@
 //
 // So those segments stay while a host does not answer, unless the pool needs the room. It reads
 // right in either case.
+//
+// Nothing records which hosts read a snapshot. So all are told of it, but only owners are waited
+// for.
 #pragma once
 
 #include <functional>
@@ -32,13 +35,13 @@ class Herald {
  private:
   using ByHost = std::map<std::string, pb::LayersChanged>;
 
-  Task<> tell_all(ByHost news);
+  Task<> tell_all(ByHost owners, pb::LayersChanged everyone);
   Task<> tell(std::string host, pb::LayersChanged news);
 
   rpc::Network& network_;
   const Census* census_ = nullptr;
   LayerSet untold_;
-  Revision announced_ = 0;        // every host has heard of the changes up to here
+  Revision announced_ = 0;        // every owner has heard of the changes up to here
   std::set<std::string> silent_;  // in this round
   LayerSet unheard_;              // whose changes those have missed
   bool is_room_needed_ = false;

@@ -16,24 +16,41 @@ class MovedBlocks : public Site {
     snapshot("d@image");
     make_clone("d@image", "clone");
   }
+  void move_what_the_image_shows() {
+    const ProbeCount orders("cleaner.by_manager");
+    pb::RemoveRequest removal;
+    removal.add_names("d@old");
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+    world.run_for(40s);
+    ASSERT_GE(orders(), 2U) << "a merge, and a move of what is left of the older segment";
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MovedBlocks, kSeeds);
 
 TEST_P(MovedBlocks, AreReadWhileNoManagerAnswers) {
   clone_the_second_snapshot();
   const std::unique_ptr<Client> guest = open(1, "clone");
-
-  const ProbeCount orders("cleaner.by_manager");
-  pb::RemoveRequest removal;
-  removal.add_names("d@old");
-  admin::require_success(command(admin::kRemoveSnapshots, removal));
-  world.run_for(40s);
-  ASSERT_GE(orders(), 2U) << "a merge, and a move of what is left of the older segment";
-
+  move_what_the_image_shows();
   manager().kill();
   EXPECT_EQ(guest->read(200), 1);
   EXPECT_EQ(guest->read(100), 2);
   EXPECT_EQ(client->read(201), 1);
+}
+
+TEST_P(MovedBlocks, AreReadFromASnapshotWhileNoManagerAnswers) {
+  clone_the_second_snapshot();
+  const std::unique_ptr<Client> reader = open(1, "d@image");
+  move_what_the_image_shows();
+  manager().kill();
+  EXPECT_EQ(reader->read(200), 1);
+}
+
+TEST_P(MovedBlocks, ShouldStayForASnapshotsReaderThatNoManagerReaches) {
+  clone_the_second_snapshot();
+  const std::unique_ptr<Client> reader = open(1, "d@image");
+  wires.cut(host(1), manager());
+  move_what_the_image_shows();
+  expect_to_fail("it reads on", reader->succeeds(reader->send_read(200)));
 }
 
 TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
