@@ -83,6 +83,8 @@ A host that ran as `nobody` read the pid file, which libvirt makes with mode 644
 
 ## Memory images
 
+[Vouching](vouching-for-saves.md) has since replaced what this section describes.
+
 A memory image from `virsh snapshot-create --memspec` has the stamp of a VM that ran on. It was refused while that VM ran, and passed once it had stopped. Its XML is that of a
 later save, libvirt calls no hook when it is taken, and the hook `restore` is not told the file.
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -115,6 +116,15 @@ class Machine:
             self.stop_service()
             self.start_service()
 
+    @contextlib.contextmanager
+    def replaced_hook(self, script: str) -> Iterator[None]:
+        own = self.hook.read_text()
+        self.hook.write_text(f"#!/bin/sh\n{script}")
+        try:
+            yield
+        finally:
+            self.hook.write_text(own)
+
     def start_libvirt(self) -> None:
         command = ["unshare", "--mount", "--uts", "sh", "-c", START, str(self.root)]
         self.daemon = subprocess.Popen(command, env=self.env)
@@ -142,9 +152,12 @@ class Machine:
     def pid(self) -> int:
         return int((self.root / "qemu/vm.pid").read_text())
 
-    def wait_for_stamp(self) -> None:
-        stamp = f'pid="{self.pid()}"'
-        wait_until(lambda: stamp in self.virsh("dumpxml", "vm"), f"the stamp on {self.host}")
+    def wait_for_stamp(self, serial: int = 0) -> None:
+        def is_stamped() -> bool:
+            found = re.search(rf'pid="{self.pid()}".* serial="(\d+)"', self.virsh("dumpxml", "vm"))
+            return found is not None and int(found[1]) >= serial
+
+        wait_until(is_stamped, f"the stamp on {self.host}")
 
     def wait_for_work(self, stamp: bool = True) -> None:
         before = len(self.console())

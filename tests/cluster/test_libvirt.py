@@ -21,6 +21,9 @@ Machines = tuple[Machine, Machine]
 # The end of the guest's loop, and what makes it idle.
 HALT_AND_REPEAT, HALT_FOR_EVER = b"\xf4\xeb", b"\xf4\xeb\xfd"
 SOURCE = f"<source protocol='nbd' name='{{}}'><host transport='unix' socket='{SOCKET}'/></source>"
+LENIENT_HOOK = """
+[ "$2" != start ] || sed "s|</source>|<reconnect delay='1'/>&|" | millpond libvirt hook start
+"""
 
 
 def plain_device(name: str, target: str) -> str:
@@ -285,7 +288,13 @@ def test_every_kind_of_disk_follows_its_vm(
         disk += "<backingStore/></backingStore>"
     disk += "<target dev='vdb' bus='virtio'/></disk>" if disk else ""
     a.virsh("destroy", "vm")
-    boot(machines, domain_xml(device_xml(shared_cluster, vm) + disk, firmware), tmp_path)
+    xml = domain_xml(device_xml(shared_cluster, vm) + disk, firmware)
+    if firmware:
+        (tmp_path / "new.xml").write_text(xml)
+        assert "would lose UEFI variables" in a.virsh("create", tmp_path / "new.xml", status=1)
+    # One that 0.8.0 has booted goes on.
+    with a.replaced_hook(LENIENT_HOOK) if firmware else contextlib.nullcontext():
+        boot(machines, xml, tmp_path)
     a.migrate(b)
     b.wait_for_work()
     # QEMU writes all the firmware's variables as it resumes, before libvirt ends the migration.
@@ -432,16 +441,6 @@ def expect_image_refused(machine: Machine, image: Path) -> None:
     assert "it is a memory image" in machine.virsh("restore", image, "--paused", status=1)
 
 
-@contextlib.contextmanager
-def voiding_of_stamps(machine: Machine) -> Iterator[None]:
-    def count() -> int:
-        return (machine.root / "service.log").read_text().count("stamps of the VM vm: done")
-
-    before = count()
-    yield
-    wait_until(lambda: count() > before, "the service's word to the host")
-
-
 def test_a_memory_image_of_a_vm_that_ran_on_is_not_restored(
     machines: Machines, vm: str, tmp_path: Path
 ) -> None:
@@ -474,18 +473,17 @@ def test_a_memory_image_is_not_restored_after_a_stop_that_no_hook_saw(
 ) -> None:
     """As when the machine loses its power."""
     a, b = machines
-    with voiding_of_stamps(a):
+    with a.frozen_service(), a.replaced_hook(""):
         copy_memory(a, tmp_path / "memory")
-    a.wait_for_work()
-    a.hook.chmod(0o644)
-    try:
+        a.wait_for_work()
         a.kill_qemu()
-    finally:
-        a.hook.chmod(0o755)
     expect_image_refused(b, tmp_path / "memory")
 
 
-@pytest.mark.parametrize("end", ["destroyed", "saved with no service", "saved after its return"])
+ENDS = ["destroyed", "saved with no service", "saved while it hangs", "saved after its return"]
+
+
+@pytest.mark.parametrize("end", ENDS)
 def test_a_memory_image_that_the_service_missed_is_not_restored(
     machines: Machines, vm: str, tmp_path: Path, end: str
 ) -> None:
@@ -494,11 +492,14 @@ def test_a_memory_image_that_the_service_missed_is_not_restored(
         copy_memory(a, tmp_path / "memory")
         a.wait_for_work()
         if end == "saved after its return":
-            with voiding_of_stamps(a):
-                a.service.send_signal(signal.SIGCONT)
+            a.service.send_signal(signal.SIGCONT)
+            a.wait_for_stamp(serial=1)
         elif end == "saved with no service":
             a.stop_service()
         a.virsh(*(["destroy", "vm"] if end == "destroyed" else ["save", "vm", tmp_path / "save"]))
+        if end == "saved while it hangs":
+            a.service.send_signal(signal.SIGCONT)
+            expect_image_refused(a, tmp_path / "memory")
     expect_image_refused(a, tmp_path / "memory")
     if end == "saved after its return":
         a.virsh("restore", tmp_path / "save")
@@ -651,6 +652,7 @@ def test_a_save_with_no_stamp_is_restored_only_if_that_is_allowed(
     a.virsh("destroy", "vm")
     with a.frozen_service():
         a.virsh("start", "vm")
+        assert "has no stamp" in a.migrate(machines[1], status=1)
         a.virsh("managedsave", "vm")
     assert "has no stamp" in a.virsh("start", "vm", status=1)
     a.millpond("libvirt", "allow-resume", "vm")
@@ -686,7 +688,7 @@ def test_a_vm_runs_on_through_an_upgrade(tmp_path: Path, then: str) -> None:
         a.hook.chmod(0o755)
         # The package is installed, and the host is still the old one.
         assert "in use on host0" in b.virsh("start", "vm", status=1)
-        assert "still runs Millpond 0.6.0" in a.migrate(b, status=1)
+        assert "still runs an earlier release" in a.migrate(b, status=1)
 
         cluster.program = MILLPOND
         for name in cluster.processes():

@@ -14,9 +14,18 @@ Task<pb::Disk> read_disk(meta::Client meta, std::string name) {
   co_return (co_await meta::find_disk(reader, std::move(name))).record;
 }
 
+Task<std::optional<pb::Disk>> read_disk_if_any(meta::Client meta, std::string name) {
+  if (name.contains('@')) co_return std::nullopt;
+  Result<pb::Disk> disk = co_await attempt(read_disk(meta, std::move(name)));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return std::nullopt;
+  co_return unwrap(std::move(disk));
+}
+
 bool is_for_vm(const pb::Attachment& attachment, const std::string& host,
                const pb::VmOrder& order) {
-  return attachment.client().host() == host && attachment.pid_file() == order.pid_file();
+  return attachment.client().host() == host &&
+         (order.id().empty() ? attachment.pid_file() == order.pid_file()
+                             : attachment.client().id() == order.id());
 }
 
 // The VM's own, once its process has opened it.
@@ -28,9 +37,11 @@ const pb::Attachment* find_in_use(const pb::Disk& disk, const std::string& host,
   return nullptr;
 }
 
+// A printed name is not the hook's to end.
 void erase_unused(pb::Disk& disk, const std::string& host, const pb::VmOrder& order) {
   meta::erase_attachments(disk, [&](const pb::Attachment& attachment) {
-    return is_for_vm(attachment, host, order) && !meta::is_in_use(disk, attachment);
+    return order.id().empty() && is_for_vm(attachment, host, order) &&
+           !meta::is_in_use(disk, attachment);
   });
 }
 
@@ -42,26 +53,41 @@ void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
   if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
 }
 
-// Only the source of a migration is still active by now. `stopped` are the others that may resume.
-void check_fits(const pb::Disk& disk, const pb::VmOrder& order, const meta::Processes& stopped) {
-  if (!order.has_resumes()) return;
-  const auto is_it = std::bind_front(meta::is_same_process, std::cref(order.resumes()));
-  const auto is_source = [&](const pb::Attachment& attachment) {
-    return order.migrating() && meta::is_active(disk, attachment) &&
-           is_it(attachment.client().process());
+// A VM of 0.6.0 has no stamp, and nor has one of 0.8.0 that opens only printed names.
+void check_has_source(const pb::Disk& disk, const pb::VmOrder& order) {
+  const auto is_source = [&](const pb::Attachment& each) {
+    const bool is_old = order.id().empty() ? meta::came_by_name(each) && order.resumes().pid() == 0
+                                           : each.first_serial() != meta::kNoSerial;
+    if (is_old) return meta::is_active(disk, each);
+    return meta::is_live(disk, each) && !meta::is_pending(disk, each.migration()) &&
+           order.resumes().pid() != 0 && meta::is_same_process(meta::vm_of(each), order.resumes());
   };
-  if (std::ranges::any_of(disk.attachments(), is_source)) return;
-  if (const auto listed = std::ranges::find_if(stopped, is_it); listed != stopped.end()) {
-    if (order.resumes().serial() >= listed->serial()) return;
+  if (!order.has_resumes() || std::ranges::any_of(disk.attachments(), is_source)) return;
+  if (order.resumes().pid() == 0) {
     throw Error(Code::kExists,
-                "this VM may have written disk {} after this memory was taken: it is a memory "
-                "image and no save, or millpond-libvirt was not running",
+                "this VM has no stamp to check against disk {}: see that millpond-libvirt runs on "
+                "its machine",
                 disk.name());
   }
-  probe("host.unfit_memory_refused");
-  throw Error(Code::kExists,
-              "disk {} has been written, reset, rolled back or replaced since this VM last used it",
+  throw Error(Code::kExists, "disk {} has been written, reset or replaced, or taken from this VM",
               disk.name());
+}
+
+void note_stamp(pb::Attachment& attachment, const pb::VmOrder& order) {
+  attachment.clear_stamp();
+  if (order.has_resumes() || order.has_stamp()) {
+    *attachment.mutable_stamp() = order.has_resumes() ? order.resumes() : order.stamp();
+  }
+  attachment.set_must_fit(order.has_resumes() && !order.migrating());
+}
+
+// The one that is to follow `vm`, or zero.
+uint64_t migration_of(const pb::Disk& disk, const pb::Process& vm) {
+  const uint64_t id = disk.migration().id();
+  const pb::Attachment* destination = meta::find_destination(disk, id);
+  const bool follows = destination != nullptr && destination->has_stamp() &&
+                       meta::is_same_process(destination->stamp(), vm);
+  return follows && meta::is_pending(disk, id) ? id : 0;
 }
 
 // Gives the id of the attachment, which for a tool may be an earlier one's.
@@ -157,6 +183,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
+  note_stamp(attachment, order);
   Result<pb::VmAttached> attached = co_await attempt(try_attach_vm(order, attachment, pid));
   if (!attached && attached.error().code() == Code::kBusy && order.migrating()) {
     // The source may have been between two connections, so that the disk seemed free.
@@ -202,10 +229,12 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
     const meta::LastRecord last = disks_.last_record(record);
     check_still_named(record, order);
     check_in_time(order, pid);
-    clear_the_way(record, host, false, silent, last);
-    check_room_for(record, attachment, last);
-    check_fits(record, order, meta::stopped_vms(record, last));
-    if (order.has_running()) meta::forget_stops(record, order.running());
+    // Another disk may refuse the VM, so this one is taken from nobody until QEMU opens it.
+    pb::Disk cleared = record;
+    clear_the_way(cleared, host, false, silent, last);
+    check_room_for(cleared, attachment, last);
+    if (order.migrating()) check_has_source(cleared, order);
+    if (attachment.must_fit()) check_fits(cleared, attachment.stamp(), last);
     erase_unused(record, host, order);
     meta::add_attachment(record, attachment);
   });
@@ -235,13 +264,36 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
     }
     check_still_named(record, order);
     check_in_time(order, pid);
-    check_fits(record, order, /*stopped=*/{});
+    check_has_source(record, order);
     erase_unused(record, host, order);
     meta::begin_migration(record, id, attachment);
   };
   const auto record = co_await disks_.edit(disk.id(), clients_.tidying(begin), true);
   if (!record) throw meta::no_such_disk(order.name());
   co_await nudge_owner(network_, context_.meta, *record);
+}
+
+Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, uint32_t pid) {
+  check_order(order);
+  const pb::Disk disk = co_await read_disk(context_.meta, order.name());
+  const Places::Hold hold = disks_.hold(disk.id());
+  co_await clients_.await_departures(disk.id());
+  const auto expect = [=, this](pb::Disk& record) {
+    check_in_time(order, pid);
+    if (order.migrating()) check_has_source(record, order);
+    for (pb::Attachment& own : *record.mutable_attachments()) {
+      if (!is_for_vm(own, context_.host, order)) continue;
+      if (meta::state_of(record, own) != pb::Attachment::IDLE) break;
+      note_stamp(own, order);
+      own.set_unconfirmed(order.migrating() && meta::is_pending(record, own.migration()));
+      if (own.must_fit()) check_fits(record, own.stamp(), disks_.last_record(record).value_or(0));
+      return;
+    }
+    if (!order.has_resumes()) return;
+    throw Error(Code::kExists, "this VM's name of disk {} has ended, or is in use", record.name());
+  };
+  co_await disks_.edit(disk.id(), clients_.tidying(expect), true);
+  co_return {};
 }
 
 Task<> Attaching::confirm_vm(pb::VmOrder order) {
@@ -251,24 +303,40 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   const Places::Hold hold = disks_.hold(disk.id());
   const pb::Attachment* own = find_in_use(disk, context_.host, order);
   if (own == nullptr) co_return;
-  if (order.has_arrived() && !meta::is_same_process(order.arrived(), own->client().process())) {
+  if (order.has_arrived() && !meta::is_same_process(order.arrived(), meta::vm_of(*own))) {
     co_return;
   }
   if (own->unconfirmed()) co_await disks_.take_by_migration(disk.id(), own->migration());
   clients_.note_confirmed(disk.id(), own->client());
 }
 
-// The VM may have stopped by now, and a snapshot may have copied the list.
-Task<> Attaching::void_stamps(pb::VmOrder order) {
-  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
-  if (order.name().contains('@')) co_return;
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  const DiskId id = unwrap(disk).id();
-  const Places::Hold hold = disks_.hold(id);
-  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
-  co_await disks_.edit(id, raise);
-  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
+Task<pb::PendingMigration> Attaching::keep_vm(pb::VmOrder order) {
+  std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
+  if (disk && order.migration() != 0) {
+    const Places::Hold hold = disks_.hold(disk->id());
+    const auto cancel = [order](pb::Disk& record) { meta::call_off(record, order.migration()); };
+    disk = co_await disks_.edit(disk->id(), cancel, true);
+  }
+  pb::PendingMigration pending;
+  if (disk) pending.set_id(migration_of(*disk, order.running()));
+  co_return pending;
+}
+
+// A snapshot may have copied the list since the VM stopped.
+Task<> Attaching::vouch_for_vm(pb::VmOrder order) {
+  if (order.stamp().pid() == 0 && order.running().pid() == 0) {
+    throw Error(Code::kInvalid, "the order names no process");
+  }
+  std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
+  if (!disk) co_return;
+  const Places::Hold hold = disks_.hold(disk->id());
+  const auto vouch = [this, order](pb::Disk& record) {
+    if (order.has_running()) return meta::forget_heir(record, order.running());
+    meta::vouch_for(record, order.stamp(), disks_.last_record(record));
+  };
+  disk = co_await disks_.edit(disk->id(), clients_.tidying(vouch), true);
+  if (!disk || order.has_running()) co_return;
+  co_await meta::vouch_in_snapshots(context_.meta, *disk, order.stamp());
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
@@ -277,9 +345,8 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
   if (!path.snapshot.empty()) {
     co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());
   }
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  if (!disk) throw Error(disk.error());
+  const std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
+  if (!disk) co_return;
   const Places::Hold hold = disks_.hold(disk->id());
   if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));

@@ -19,8 +19,10 @@ class Attaching {
   uint32_t pid_of(const pb::VmOrder& order) const {
     return context_.env.read_pid_file(order.pid_file());
   }
+  Task<pb::VmAttached> expect_vm(pb::VmOrder order, uint32_t pid);
   Task<> confirm_vm(pb::VmOrder order);
-  Task<> void_stamps(pb::VmOrder order);
+  Task<pb::PendingMigration> keep_vm(pb::VmOrder order);
+  Task<> vouch_for_vm(pb::VmOrder order);
   Task<> release_vm(pb::VmOrder order);
 
  private:

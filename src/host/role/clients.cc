@@ -76,6 +76,7 @@ void Clients::Use::note_parting(nbd::Parting parting) {
   const bool may_return =
       kind == pb::Attachment::RELAYED || (kind == pb::Attachment::VM && parting == kHungUp);
   presence_->is_unsure = false;
+  presence_->is_lost = leaves && parting == kLost;
   presence_->outcome = !leaves ? Outcome::kStays : may_return ? Outcome::kIdle : Outcome::kLetsGo;
   if (!leaves) presence_->sockets.erase(socket_);
 }
@@ -177,6 +178,15 @@ void Clients::tidy(pb::Disk& disk) const {
     const bool is_next = attachment.state() == pb::Attachment::NEXT;
     // An idle destination would miss its confirmation, so a VM that may come back stays next.
     if (is_next && outcome == Outcome::kIdle && attachment.kind() == pb::Attachment::VM) continue;
+    // An outage of its network says nothing of whether its VM has moved.
+    const std::shared_ptr<Presence> presence = find(disk.id(), client);
+    if (presence && presence->is_lost && attachment.role() != pb::Attachment::READER) {
+      attachment.set_is_lost(true);
+    }
+    if (is_next && attachment.is_lost()) {
+      attachment.set_state(pb::Attachment::IDLE);
+      continue;
+    }
     if (is_next || (outcome == Outcome::kLetsGo && !is_reused)) {
       gone.push_back(client);
       if (client.has_process()) *unpinned.Add() = client.process();
@@ -382,9 +392,12 @@ Task<> Clients::require_unused(pb::UnusedOrder order) {
     return whereabouts(id, attachment.client()) == pb::Whereabouts::CONNECTED;
   };
   const auto excuse = [this, order, is_connected](pb::Disk& record) {
+    const pb::Attachment* source = meta::find_resumable_source(record, order.migration());
     for (pb::Attachment& each : *record.mutable_attachments()) {
       if (each.client().host() == context_.host && meta::is_active(record, each) &&
-          !is_connected(each) && meta::is_among(each.client(), order.askers())) {
+          !is_connected(each) &&
+          (meta::is_among(each.client(), order.askers()) ||
+           (&each == source && !meta::may_run(context_.env, each)))) {
         meta::make_idle(record, each, disks_.last_record(record));
       }
     }

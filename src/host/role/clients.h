@@ -22,6 +22,7 @@ class Clients {
     Outcome outcome = Outcome::kStays;  // once it has no connection
     std::set<uint64_t> sockets;         // its ends of the connections that we have not cut
     bool is_unsure = false;             // the commit that opens its attachment may be on its way
+    bool is_lost = false;               // it is relayed, and has vanished
     bool wrote = false;
     bool refused = false;
   };

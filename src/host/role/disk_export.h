@@ -74,8 +74,14 @@ class DiskExport : public nbd::Export {
   }
   Task<> as_writer(Task<> change) {
     if (owned_->yielded()) return refuse<void>();
+    if (owned_->giving_way > 0) return once_decided(std::move(change));
+    ++owned_->writes_asked;
     writes_ = writes_ || clients_.try_begin_writing(*use_, *owned_);
     return writes_ ? std::move(change) : once_writer(std::move(change));
+  }
+  Task<> once_decided(Task<> change) {
+    while (owned_->giving_way > 0) co_await owned_->changed.wait();
+    co_await as_writer(std::move(change));
   }
   Task<> once_writer(Task<> change) {
     co_await clients_.begin_writing(*use_, owned_);

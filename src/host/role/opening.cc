@@ -4,6 +4,7 @@
 #include <array>
 
 #include "protocol/meta/migration.h"
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -166,17 +167,32 @@ void displace_others(pb::Disk& disk, const pb::Client& client, Seq last) {
   }
 }
 
+// The disk may have been written since libvirt's hook looked at it.
+void take_stamp(pb::Disk& disk, pb::Attachment& attachment, Seq last) try {
+  if (attachment.must_fit()) check_fits(disk, attachment.stamp(), last);
+  const pb::Process& vm = meta::vm_of(attachment);
+  if (attachment.has_stamp() && !meta::is_same_process(attachment.stamp(), vm)) {
+    meta::note_heir(disk, attachment.stamp(), vm);
+  }
+  attachment.clear_stamp();
+  attachment.clear_must_fit();
+} catch (const Error& error) {
+  throw Error(Code::kDenied, "{}", error.what());
+}
+
 void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
   meta::make_idle(disk, attachment, last);
   const bool may_write = may_become_writer(attachment, last);
   const bool is_first = find_writer(disk) == nullptr;
+  const bool is_back = attachment.is_lost();
+  attachment.clear_is_lost();
   attachment.set_state(pb::Attachment::ACTIVE);
   if (!may_write) return attachment.set_role(pb::Attachment::READER);
   attachment.set_unwritten_at(last);
   if (opens_as_writer(attachment)) {
     // Ending others moves it.
     const pb::Client client = attachment.client();  // NOLINT(performance-unnecessary-copy-*)
-    meta::cancel_migration(disk);
+    if (!is_back) meta::cancel_migration(disk);
     displace_others(disk, client, last);
   } else if (is_first) {
     attachment.set_role(pb::Attachment::WRITER);
@@ -245,6 +261,21 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
   throw in_use(disk, host, rival, /*connected=*/rival->client().has_process());
 }
 
+void check_fits(const pb::Disk& disk, const pb::Process& stamp, meta::LastRecord last) {
+  for (const pb::Process& listed : meta::stopped_vms(disk, last)) {
+    if (!meta::is_same_process(listed, stamp)) continue;
+    if (stamp.serial() >= listed.serial()) return;
+    throw Error(Code::kExists,
+                "this VM may have written disk {} after this memory was taken: it is a memory "
+                "image and no save, or millpond-libvirt has not reported a save with that disk",
+                disk.name());
+  }
+  probe("host.unfit_memory_refused");
+  throw Error(Code::kExists,
+              "disk {} has been written, reset, rolled back or replaced since this VM last used it",
+              disk.name());
+}
+
 std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const std::string& host, bool active) {
   std::set<std::string> hosts;
   for (const pb::Attachment& other : disk.attachments()) {
@@ -274,19 +305,26 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
   }
   if (!visits) {
     if (is_idle && !last) throw Error(Code::kStale, "the disk's log has not been recovered");
-    clear_the_way(disk, caller.host, !is_idle, silent, last);
+    clear_the_way(disk, caller.host, !is_idle || own.is_lost(), silent, last);
   }
   check_room_for(disk, own, last);
   auto* found = const_cast<pb::Attachment*>(find_named(disk, caller));
   pb::Attachment& attachment = found != nullptr ? (*found = own) : meta::add_attachment(disk, own);
   if (attachment.route().empty()) attachment.set_route(route_of(caller.peer));
   attachment.clear_went_back();
+  if (visits) attachment.clear_is_lost();
+  attachment.set_first_serial(meta::kNoSerial);
+  attachment.clear_peer();
+  if (!own.client().has_process() && caller.peer.process.pid != 0) {
+    *attachment.mutable_peer() = meta::to_record(caller.peer.process);
+  }
   if (is_idle) {
     attachment.set_program(printable(caller.peer.program));
     if (visits) {
       attachment.set_state(pb::Attachment::NEXT);
       *disk.mutable_migration()->mutable_client() = own.client();
     } else {
+      take_stamp(disk, attachment, *last);
       activate(disk, attachment, *last);
     }
   }

@@ -33,9 +33,11 @@ pb::Attachment find_for(const pb::Disk& disk, const Caller& caller);
 bool takes_one_connection(const pb::Attachment& attachment);
 // Throws kBusy if another client on its host keeps `attachment` from being opened.
 void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta::LastRecord last);
+// Throws kExists unless the memory that has `stamp` fits the disk.
+void check_fits(const pb::Disk& disk, const pb::Process& stamp, meta::LastRecord last);
 
-// The other hosts whose clients keep a client on `host` out. Only one that is active already may
-// pass a migration's destination.
+// The other hosts whose clients keep a client on `host` out. Only one that is active already, or
+// was until it vanished, may pass a migration's destination.
 std::set<std::string> hosts_in_the_way(const pb::Disk& disk, const std::string& host, bool active);
 // Ends those clients' attachments. Throws kStale unless their hosts are all silent.
 void clear_the_way(pb::Disk& disk, const std::string& host, bool active, const Silent& silent,

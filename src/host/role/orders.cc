@@ -46,11 +46,18 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kRequireUnused, &Orders::require_unused);
   handle(control::kDisconnect, &Orders::disconnect);
   handle(control::kConfirmVm, &Orders::confirm_vm);
-  handle(control::kVoidStamps, &Orders::void_stamps);
+  handle(control::kVouchForVm, &Orders::vouch_for_vm);
   handle(control::kReleaseVm, &Orders::release_vm);
   router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
     const uint32_t pid = attaching_.pid_of(order);
     return despite_lost_races([this, order, pid] { return attaching_.attach_vm(order, pid); });
+  });
+  router_.on(control::kExpectVm, [this](const pb::VmOrder& order) {
+    const uint32_t pid = attaching_.pid_of(order);
+    return despite_lost_races([this, order, pid] { return attaching_.expect_vm(order, pid); });
+  });
+  router_.on(control::kKeepVm, [this](const pb::VmOrder& order) {
+    return despite_lost_races([this, order] { return attaching_.keep_vm(order); });
   });
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
@@ -112,8 +119,8 @@ Task<pb::Done> Orders::confirm_vm(pb::VmOrder order) {
   co_return {};
 }
 
-Task<pb::Done> Orders::void_stamps(pb::VmOrder order) {
-  co_await despite_lost_races([&] { return attaching_.void_stamps(order); });
+Task<pb::Done> Orders::vouch_for_vm(pb::VmOrder order) {
+  co_await despite_lost_races([&] { return attaching_.vouch_for_vm(order); });
   co_return {};
 }
 

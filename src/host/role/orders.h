@@ -21,7 +21,7 @@ class Orders {
   Task<pb::Done> require_unused(pb::UnusedOrder order);
   Task<pb::Done> disconnect(pb::RefreshOrder order);
   Task<pb::Done> confirm_vm(pb::VmOrder order);
-  Task<pb::Done> void_stamps(pb::VmOrder order);
+  Task<pb::Done> vouch_for_vm(pb::VmOrder order);
   Task<pb::Done> release_vm(pb::VmOrder order);
   Task<pb::Done> snapshot(pb::SnapshotOrder order);
   Task<pb::Cleaned> clean(pb::Cleaning order);

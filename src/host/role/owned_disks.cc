@@ -1,5 +1,6 @@
 #include "host/role/owned_disks.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "host/disk/obstacles.h"
@@ -19,6 +20,7 @@ constexpr Duration kLookForSilenceEvery = 400ms;
 constexpr Duration kCutPatience = 500ms;
 constexpr Duration kAbandonedFor = 5s;
 constexpr Duration kRetryPause = 10ms;
+constexpr Duration kSourcePatience = 10s;
 constexpr Duration kBetweenLooksAtAnImage = 5s;
 constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 
@@ -173,6 +175,23 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::visited(DiskId disk, uint64_t migra
   co_return owned;
 }
 
+// Only its own host can tell whether a source has stopped, and a failover may have moved the disk.
+Task<> OwnedDisks::ask_absent_source(DiskId disk, uint64_t migration) {
+  pb::UnusedOrder question;
+  question.set_migration(migration);
+  for (Result<Silent> answer;;) {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    const auto seen = co_await reader.get(meta::disks() / disk);
+    const auto* source = seen ? meta::find_resumable_source(seen->record, migration) : nullptr;
+    if (source == nullptr || source->client().host() == seen->record.owner()) co_return;
+    // Only now, since it may have been about another client.
+    unwrap(answer);
+    answer = co_await attempt(
+        ask_about_clients(network_, uplink_, seen->record, {source->client().host()}, question));
+    if (answer) co_return;
+  }
+}
+
 Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint64_t migration,
                                                                Promise<> unwanted) {
   // An owner that gives way has done this. One that is silent, or of 0.6.0, has not.
@@ -182,27 +201,62 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_migration(migration);
+  co_await despite_lost_races([&] { return ask_absent_source(disk, migration); });
   const std::shared_ptr<OwnedDisk> owned = co_await attach(order, {std::move(unwanted), finish});
   co_await see_through(owned, owned->disk->refresh());
   co_await see_through(owned, owned->disk->update(finish));
   co_return owned;
 }
 
+// The destination has arrived, so a source that writes has been resumed.
+Task<> OwnedDisks::await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t migration) {
+  Env& env = context_.env;
+  const uint64_t writes = owned->writes_asked;
+  for (const Time deadline = env.now() + kSourcePatience; env.now() < deadline;) {
+    const pb::Attachment* source = meta::find_resumable_source(owned->disk->record(), migration);
+    if (source == nullptr || source->client().host() != context_.host) co_return;
+    if (owned->writes_asked != writes) {
+      probe("host.source_went_on");
+      co_await owned->disk->update(
+          [migration](pb::Disk& disk) { meta::call_off(disk, migration); });
+      throw meta::migration_over(owned->disk->record());
+    }
+    if (owned->disk->has_ended() || !meta::may_run(env, *source)) co_return;
+    co_await env.sleep(kRetryPause);
+  }
+  throw Error(Code::kBusy,
+              "the VM may still run on {}: either its migration has failed, or millpond-libvirt "
+              "does not run there",
+              context_.host);
+}
+
 // The commit decides between this and a cancellation. It ends the source's attachment, so that the
 // source cannot reconnect and take the disk back before the destination has claimed it.
+Task<> OwnedDisks::commit_giving_way(std::shared_ptr<OwnedDisk> owned,
+                                     const pb::DetachOrder& order) {
+  disk::Disk& disk = *owned->disk;
+  co_await await_handover(owned, order.migration());
+  const int holds =
+      meta::find_resumable_source(disk.record(), order.migration()) != nullptr ? 1 : 0;
+  owned->giving_way += holds;
+  const absl::Cleanup decided = [&] {
+    owned->giving_way -= holds;
+    owned->changed.notify_all();
+  };
+  co_await disk.amend([&](pb::Disk& record) {
+    meta::check_not_withdrawn(record, withdrawals_of(order));
+    meta::finish_migration(record, order.migration(), disk.numbered());
+  });
+  if (owned->serving()) co_return owned->enter(OwnedDisk::State::kYielding);
+  co_await owned->until_serving_or_over();
+  throw Error(Code::kStale, "the disk was leaving {}", context_.host);
+}
+
 Task<> OwnedDisks::give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order) {
   // The destination's host commits its opening without a word to the owner.
   co_await owned->disk->refresh();
-  co_await owned->disk->amend([&](pb::Disk& record) {
-    meta::check_not_withdrawn(record, withdrawals_of(order));
-    meta::finish_migration(record, order.migration(), owned->disk->numbered());
-  });
-  if (!owned->serving()) {
-    co_await owned->until_serving_or_over();
-    throw Error(Code::kStale, "the disk was leaving {}", context_.host);
-  }
+  co_await commit_giving_way(owned, order);
   probe("host.gave_way");
-  owned->enter(OwnedDisk::State::kYielding);
   const Result<> done = co_await attempt(owned->disk->detach({}, {}, /*for_host=*/true));
   if (!owned->disk->has_ended()) abandon(*owned->disk);
   unwrap(done);

@@ -88,6 +88,9 @@ class OwnedDisks {
   Task<> see_through(std::shared_ptr<OwnedDisk> owned, Task<> call);
 
  private:
+  Task<> ask_absent_source(DiskId disk, uint64_t migration);
+  Task<> await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t migration);
+  Task<> commit_giving_way(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
   Task<> give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order);
   Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
   Task<bool> abandon_unopened(const pb::DetachOrder& order);

@@ -229,12 +229,24 @@ Task<bool> plan(Context& context, std::vector<Wanted>& all) {
   co_return true;
 }
 
+// Other commands end the attachments of a silent host. A detach is no reason to cut a VM off.
+void require_no_waiting_vm(const pb::Disk& disk) {
+  for (const pb::Attachment& each : disk.attachments()) {
+    if (!meta::is_in_use(disk, each) || meta::kind_of(each) == pb::Attachment::TOOL) continue;
+    throw Error(Code::kBusy,
+                "{} has disk {} on {}, which is down, and may go on once that is back. To cut it "
+                "off, run `millpond disk detach {} --force`",
+                meta::client_text(each), disk.name(), each.client().host(), disk.name());
+  }
+}
+
 Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& outcome,
                       bool& begun) {
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
   if (!force && !co_await check_unused(context, reader, disk)) co_return false;
+  if (!force) require_no_waiting_vm(disk);
   if (!disk.owner().empty() && force) {
     const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kCutOff;
     outcome.set_warning(co_await release_by_force(context, disk, clients, begun));
@@ -247,6 +259,11 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
     if (force) meta::cut_off(record, seen_in(seen));
   });
+}
+
+Task<> disconnect_if_up(Context& context, std::string host, pb::RefreshOrder order) {
+  co_await attempt(
+      with_timeout(context.env(), 1s, context.hosts.order(host, control::kDisconnect, order)));
 }
 
 Task<bool> try_disconnect(Context& context, pb::Disk seen) {
@@ -265,6 +282,12 @@ Task<bool> try_disconnect(Context& context, pb::Disk seen) {
     }
     co_await context.hosts.order(host, control::kDisconnect, order);
   }
+  // A connection can outlast its attachment, as a migration's source does.
+  std::vector<Task<>> others;
+  for (const auto& [host, record] : context.roster.records().hosts) {
+    if (!hosts.contains(host)) others.push_back(disconnect_if_up(context, host, order));
+  }
+  co_await run_all(context.env(), std::move(others));
   co_return true;
 }
 

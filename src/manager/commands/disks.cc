@@ -81,7 +81,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   co_await meta::forget_stops_in_snapshots(context.meta, disk.id());
   meta::Transaction transaction(context.meta);
   meta::end_attachments(disk);
-  meta::forget_stops(disk);
+  disk.clear_stopped_vms();
   meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());

@@ -110,13 +110,14 @@ void let_tokens_return(pb::Disk& disk, const std::string& host) {
 
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
   const auto cancel = [migration = seen.migration().id()](pb::Disk& disk) {
-    if (disk.migration().id() == migration) meta::cancel_migration(disk);
-    if (const pb::Attachment* moved = meta::find_destination(disk, migration)) {
-      throw Error(Code::kBusy,
-                  "disk {} has already moved to {}, so its source cannot go on. Keep the VM that "
-                  "runs there",
-                  disk.name(), moved->client().host());
-    }
+    std::string moved_to = disk.migration().moved_to();
+    meta::call_off(disk, migration);
+    // A host of 0.8.0 leaves only this sign.
+    if (const auto* moved = meta::find_destination(disk, migration))
+      moved_to = moved->client().host();
+    if (moved_to.empty()) return;
+    throw Error(Code::kBusy, "disk {} has already moved to {}, so its source cannot go on",
+                disk.name(), moved_to);
   };
   co_return co_await try_change(context, co_await finish_if_moved(context, seen), cancel);
 }

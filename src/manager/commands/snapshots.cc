@@ -224,8 +224,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   begin_incarnation(disk, intent);
-  if (target.snapshot.disk() == disk.id())
-    meta::set_stopped_vms(disk, target.snapshot.stopped_vms());
+  if (target.snapshot.disk() == disk.id()) meta::roll_back_stops(disk, target.snapshot);
   co_await set_origin(reader, disk, target);
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);

@@ -31,12 +31,19 @@ inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522};
 // From a VM's own machine, before its process starts or plugs the disk. It may be repeated. Throws
 // kBusy if the disk is in use, and kExists if it has changed since the VM that is to be resumed.
 inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523};
-// The VM has moved here. Returns once the disk is its own, or at once if it was not next.
+// Likewise, for a VM that is to load its memory, and whose attachment has been made by a command.
+inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kExpectVm{0x0526};
+// The VM has moved here. Returns once the disk is its own, or at once if it was not next. Throws
+// kBusy while its source may run.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524};
 // The VM has exited, or never started. Ends only an attachment that has its pid file.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
-// No memory of the process `resumes` fits the disk if its stamp has a lower serial.
-inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f};
+// The VM `running` has not left this host. Calls off `migration`, and gives one that still awaits
+// it.
+inline constexpr rpc::Method<pb::VmOrder, pb::PendingMigration> kKeepVm{0x0527};
+// No memory carries `stamp` but the save in which its VM stopped. Or, with `running` instead: no
+// memory of that VM carries the stamp that it started with. 0.8.0 used 0x052f for the opposite.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVouchForVm{0x0528};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};

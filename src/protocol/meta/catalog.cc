@@ -191,7 +191,7 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   // A VM that has only hung up may come back and write on.
   for (const pb::Process& vm : stopped_vms(disk, std::nullopt)) {
     const auto may_return = [&](const pb::Attachment& attachment) {
-      return is_live(disk, attachment) && is_same_process(attachment.client().process(), vm);
+      return is_live(disk, attachment) && is_same_process(vm_of(attachment), vm);
     };
     if (std::ranges::none_of(disk.attachments(), may_return)) *snapshot.add_stopped_vms() = vm;
   }

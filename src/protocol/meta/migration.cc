@@ -48,9 +48,26 @@ bool may_be_source(const pb::Attachment& active, const pb::Attachment& next) {
 
 bool has_source(const pb::Disk& disk, const pb::Attachment& next) {
   return std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& other) {
-    return other.client().host() != next.client().host() && is_active(disk, other) &&
-           may_be_source(other, next);
+    if (other.client().host() == next.client().host()) return false;
+    return is_active(disk, other) ? may_be_source(other, next)
+                                  : is_live(disk, other) && other.is_lost();
   });
+}
+
+const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migration) {
+  const pb::Attachment* next = find_destination(disk, migration);
+  if (next == nullptr || !next->unconfirmed()) return nullptr;
+  for (const pb::Attachment& other : disk.attachments()) {
+    if (is_active(disk, other) && may_be_source(other, *next) && !other.pid_file().empty()) {
+      return &other;
+    }
+  }
+  return nullptr;
+}
+
+bool may_run(const Env& env, const pb::Attachment& source) {
+  return !env.has_other_link(handover_file(source.pid_file())) &&
+         env.age_of(from_record(source.client().process()));
 }
 
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination) {
@@ -68,7 +85,9 @@ void cancel_migration(pb::Disk& disk) {
   end_attachments(disk, [&](const pb::Attachment& attachment) {
     return is_pending(disk, attachment.migration());
   });
-  if (disk.has_migration()) disk.mutable_migration()->clear_to();
+  if (!disk.has_migration()) return;
+  disk.mutable_migration()->clear_to();
+  disk.mutable_migration()->clear_moved_to();
 }
 
 void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last) {
@@ -79,9 +98,11 @@ void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last) {
   end_attachments(
       disk, [&](const pb::Attachment& other) { return !is_same(other.client(), client); }, last);
   disk.mutable_migration()->clear_to();
+  disk.mutable_migration()->set_moved_to(client.host());
   pb::Attachment& next = *find_attachment(disk, client);
   next.set_state(pb::Attachment::ACTIVE);
   next.clear_unconfirmed();
+  next.clear_stamp();
   next.clear_unwritten_at();
   if (next.role() == pb::Attachment::READER) return;
   next.set_role(pb::Attachment::WRITER);

@@ -24,12 +24,22 @@ bool awaits_client_by_name(const pb::Disk& disk, int64_t now);
 bool may_be_source(const pb::Attachment& active, const pb::Attachment& next);
 // Whether a client that `next` is to follow may still be using the disk.
 bool has_source(const pb::Disk& disk, const pb::Attachment& next);
+// The source of an unconfirmed destination, if libvirt runs that too. It may be resumed though the
+// destination has arrived, so it is ended only while its machine shows that it has stopped.
+const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migration);
+// It shows that by this link to the status in which libvirt says so. libvirt replaces the status
+// before it resumes a VM, which leaves the link as that file's only one.
+inline std::string handover_file(const std::string& pid_file) { return pid_file + ".handover"; }
+bool may_run(const Env& env, const pb::Attachment& source);
 
 // All three call off any earlier migration.
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);
 void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,
                              int64_t now_there);
 void cancel_migration(pb::Disk& disk);
+inline void call_off(pb::Disk& disk, uint64_t migration) {
+  if (is_pending(disk, migration)) cancel_migration(disk);
+}
 // Makes the destination active, unless it is already, and ends all other attachments. Throws
 // migration_over if there is none.
 void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last);

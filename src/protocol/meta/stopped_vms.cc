@@ -9,6 +9,7 @@ namespace millpond::meta {
 namespace {
 
 constexpr int kMostStoppedVms = 64;
+constexpr size_t kListedIdBytes = 4;
 
 // Whether that changed it.
 bool remove_from(Processes& list, const std::optional<pb::Process>& vm) {
@@ -18,12 +19,17 @@ bool remove_from(Processes& list, const std::optional<pb::Process>& vm) {
   return list.size() != before;
 }
 
-// Likewise.
-bool raise_serial(Processes& list, const pb::Process& vm) {
+pb::Process* find_stop(Processes& list, const pb::Process& vm) {
   const auto found = std::ranges::find_if(list, std::bind_front(is_same_process, std::cref(vm)));
-  if (found == list.end() || found->serial() >= vm.serial()) return false;
-  found->set_serial(vm.serial());
-  return true;
+  return found == list.end() ? nullptr : &*found;
+}
+
+void set_stopped_vms(pb::Disk& disk, Processes processes) {
+  disk.clear_stopped_vms();
+  if (processes.empty()) return;
+  if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
+  disk.mutable_stopped_vms()->set_incarnation(disk.intent());
+  *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
 }
 
 Task<> change_in_snapshots(Client meta, DiskId disk, std::function<bool(Processes&)> change) {
@@ -39,6 +45,10 @@ Task<> change_in_snapshots(Client meta, DiskId disk, std::function<bool(Processe
 
 }  // namespace
 
+const pb::Process& vm_of(const pb::Attachment& attachment) {
+  return attachment.has_peer() ? attachment.peer() : attachment.client().process();
+}
+
 Processes stopped_vms(const pb::Disk& disk, LastRecord last) {
   const auto has_written = [&](const pb::Attachment& attachment) {
     return attachment.incarnation() == disk.intent() && may_have_written(attachment, last);
@@ -48,25 +58,24 @@ Processes stopped_vms(const pb::Disk& disk, LastRecord last) {
   return is_void ? Processes() : disk.stopped_vms().processes();
 }
 
-void set_stopped_vms(pb::Disk& disk, Processes processes) {
-  disk.clear_stopped_vms();
-  if (processes.empty()) return;
-  if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
-  disk.mutable_stopped_vms()->set_incarnation(disk.intent());
-  *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
-}
-
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
   if (attachment.incarnation() != disk.intent()) return;
   Processes processes = stopped_vms(disk, last);
   // One that came by name may be a VM that has run since 0.6.0.
-  const bool may_be_vm = attachment.kind() == pb::Attachment::VM ||
+  const bool may_be_vm = kind_of(attachment) != pb::Attachment::TOOL ||
                          (came_by_name(attachment) && may_have_written(attachment, last));
-  const pb::Client& client = attachment.client();
-  if (may_be_vm && client.has_process() && !attachment.went_back() &&
-      !is_among(client, processes)) {
-    (*processes.Add() = client.process()).set_serial(attachment.first_serial());
+  const pb::Process& vm = vm_of(attachment);
+  if (may_be_vm && vm.pid() != 0 && !attachment.went_back()) {
+    remove_from(processes, vm);
+    pb::Process& listed = *processes.Add() = vm;
+    listed.set_serial(attachment.first_serial());
+    listed.set_attachment(attachment.client().id().substr(0, kListedIdBytes));
   }
+  // The VM has not written if the one whose stamp it inherited is still listed.
+  const auto is_unspent = [&](const pb::InheritedStamp& each) {
+    return is_same_process(each.heir(), vm) && find_stop(processes, each.stamp()) != nullptr;
+  };
+  if (std::ranges::any_of(disk.inherited_stamps(), is_unspent)) forget_heir(disk, vm);
   set_stopped_vms(disk, std::move(processes));
 }
 
@@ -83,26 +92,56 @@ void note_went_back(pb::Disk& disk) {
   disk.clear_stopped_vms();
 }
 
-void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm) {
-  if (disk.has_stopped_vms()) remove_from(*disk.mutable_stopped_vms()->mutable_processes(), vm);
-}
-
 Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm) {
   return change_in_snapshots(
       meta, disk, [vm = std::move(vm)](Processes& list) { return remove_from(list, vm); });
 }
 
-void void_stamps(pb::Disk& disk, const pb::Process& vm) {
-  if (disk.has_stopped_vms()) raise_serial(*disk.mutable_stopped_vms()->mutable_processes(), vm);
+void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last) {
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
-    if (!is_same_process(attachment.client().process(), vm)) continue;
-    attachment.set_first_serial(std::max(attachment.first_serial(), vm.serial()));
+    if (!is_same_process(vm_of(attachment), stamp)) continue;
+    attachment.set_first_serial(stamp.serial());
+    // Nothing else may show that a relayed client has exited.
+    if (attachment.has_peer() && is_active(disk, attachment)) make_idle(disk, attachment, last);
+    attachment.clear_peer();
+  }
+  if (!disk.has_stopped_vms()) return;
+  if (pb::Process* listed = find_stop(*disk.mutable_stopped_vms()->mutable_processes(), stamp)) {
+    listed->set_serial(stamp.serial());
   }
 }
 
-Task<> void_stamps_in_snapshots(Client meta, DiskId disk, pb::Process vm) {
-  return change_in_snapshots(
-      meta, disk, [vm = std::move(vm)](Processes& list) { return raise_serial(list, vm); });
+// A snapshot may list the VM from a time when it had only been cut off.
+Task<> vouch_in_snapshots(Client meta, pb::Disk disk, pb::Process stamp) {
+  const pb::Process* last = find_stop(*disk.mutable_stopped_vms()->mutable_processes(), stamp);
+  if (last == nullptr) co_return;
+  co_await change_in_snapshots(meta, disk.id(), [last](Processes& list) {
+    pb::Process* listed = find_stop(list, *last);
+    if (listed == nullptr || listed->attachment() != last->attachment()) return false;
+    *listed = *last;
+    return true;
+  });
+}
+
+void note_heir(pb::Disk& disk, const pb::Process& stamp, const pb::Process& heir) {
+  auto& all = *disk.mutable_inherited_stamps();
+  if (all.size() >= kMostStoppedVms) all.erase(all.begin());
+  pb::InheritedStamp& added = *all.Add();
+  *added.mutable_stamp() = stamp;
+  *added.mutable_heir() = heir;
+}
+
+void forget_heir(pb::Disk& disk, const pb::Process& heir) {
+  auto& all = *disk.mutable_inherited_stamps();
+  const auto is_its = [&](const auto& each) { return is_same_process(each.heir(), heir); };
+  all.erase(std::remove_if(all.begin(), all.end(), is_its), all.end());
+}
+
+void roll_back_stops(pb::Disk& disk, const pb::Snapshot& snapshot) {
+  Processes processes = snapshot.stopped_vms();
+  for (const pb::InheritedStamp& each : disk.inherited_stamps())
+    remove_from(processes, each.stamp());
+  set_stopped_vms(disk, std::move(processes));
 }
 
 }  // namespace millpond::meta

@@ -1,6 +1,9 @@
 // Whose saved memory fits a disk. A VM's caches and journals fit only the contents that it left, so
 // the record lists the VMs that have let go since the last write. Writes commit nothing: the list
 // is void while a writer may have written, and is cleared when that writer lets go.
+//
+// A VM may have run on from a copy of its memory. So it is listed with none of its stamps, until
+// its machine vouches for the one that it was saved with.
 #pragma once
 
 #include "protocol/meta/attachments.h"
@@ -8,8 +11,13 @@
 
 namespace millpond::meta {
 
+// As the first serial that fits.
+inline constexpr uint32_t kNoSerial = UINT32_MAX;
+
+// The process that would be listed for it. Empty if there is none.
+const pb::Process& vm_of(const pb::Attachment& attachment);
+
 Processes stopped_vms(const pb::Disk& disk, LastRecord last);
-void set_stopped_vms(pb::Disk& disk, Processes processes);
 // For an attachment that is ceasing to be active.
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
@@ -18,14 +26,18 @@ void note_doubt(pb::Disk& disk);
 // The disk is older than its clients knew it, so none of them may go on, and no save fits it.
 void note_went_back(pb::Disk& disk);
 
-// These take one VM off the lists, or all if none is given. The second throws kStale if a snapshot
-// changes meanwhile.
-void forget_stops(pb::Disk& disk, const std::optional<pb::Process>& vm = {});
+// Takes one VM off the lists, or all if none is given. Throws kStale if a snapshot changes
+// meanwhile.
 Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm = {});
 
-// The VM has run on from any memory that carries a stamp before that of `vm`. The second throws as
-// above.
-void void_stamps(pb::Disk& disk, const pb::Process& vm);
-Task<> void_stamps_in_snapshots(Client meta, DiskId disk, pb::Process vm);
+// Makes `stamp` fit. The second, for the record that the first has left, throws as above.
+void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last);
+Task<> vouch_in_snapshots(Client meta, pb::Disk disk, pb::Process stamp);
+
+// Until a VM has a stamp of its own, copies of its memory carry the one that it started with. So no
+// rollback makes that fit again, unless the VM turns out to have made no copy, or no write.
+void note_heir(pb::Disk& disk, const pb::Process& stamp, const pb::Process& heir);
+void forget_heir(pb::Disk& disk, const pb::Process& heir);
+void roll_back_stops(pb::Disk& disk, const pb::Snapshot& snapshot);
 
 }  // namespace millpond::meta

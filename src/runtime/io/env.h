@@ -137,6 +137,8 @@ class Env : public Scheduler {
   virtual bool is_open(uint64_t socket) const = 0;
   // The pid that a file of this machine holds, or zero.
   virtual uint32_t read_pid_file(const std::string& path) const = 0;
+  // Whether a file of this machine has another hard link.
+  virtual bool has_other_link(const std::string& path) const = 0;
 
   // An address is "HOST:PORT", or the path of a unix socket if it starts with '/'. A unix socket is
   // private to its owner, and to `group` if one is named.

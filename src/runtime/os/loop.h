@@ -39,6 +39,7 @@ class Loop final : public Env {
   }
   bool is_open(uint64_t socket) const override { return os::is_open(socket); }
   uint32_t read_pid_file(const std::string& path) const override { return os::read_pid_file(path); }
+  bool has_other_link(const std::string& path) const override { return os::has_other_link(path); }
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;

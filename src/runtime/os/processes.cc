@@ -119,6 +119,11 @@ uint32_t read_pid_file(const std::string& path) {
   return pid;
 }
 
+bool has_other_link(const std::string& path) {
+  struct stat file{};
+  return stat(path.c_str(), &file) == 0 && file.st_nlink > 1;
+}
+
 std::optional<Duration> age_of(const ProcessName& process, Time now) {
   const auto pid = static_cast<pid_t>(process.pid);
   if (process.boot != this_boot() || (kill(pid, 0) != 0 && errno == ESRCH)) return {};

@@ -29,6 +29,7 @@ Peer peer_of(int socket);
 std::optional<Duration> age_of(const ProcessName& process, Time now);
 bool is_open(uint64_t socket);
 uint32_t read_pid_file(const std::string& path);
+bool has_other_link(const std::string& path);
 // This process, its parent, and so on.
 std::vector<ProcessName> lineage();
 

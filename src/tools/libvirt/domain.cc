@@ -6,8 +6,10 @@
 #include <array>
 #include <fstream>
 #include <pugixml.hpp>
+#include <sstream>
 
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/catalog.h"
 #include "runtime/base/error.h"
 #include "runtime/os/processes.h"
 
@@ -18,9 +20,10 @@ void add_sources(pugi::xml_node layer, NbdDisk disk, std::vector<NbdDisk>& disks
   if (layer.empty()) return;
   const pugi::xml_node source = layer.child("source");
   const pugi::xml_node host = source.find_child_by_attribute("host", "transport", "unix");
-  if (std::string_view(source.attribute("protocol").value()) == "nbd" && !host.empty()) {
+  if (std::string_view(source.attribute("protocol").value()) == "nbd") {
     disk.name = source.attribute("name").value();
     disk.socket = host.attribute("socket").value();
+    disk.reconnects = source.child("reconnect").attribute("delay").as_uint() > 0;
     disks.push_back(disk);
   }
   add_sources(source.child("dataStore"), disk, disks);
@@ -63,14 +66,6 @@ Domain read_domain(pugi::xml_node root) {
   return domain;
 }
 
-bool was_started_with_incoming(pid_t pid) {
-  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
-  for (std::string word; std::getline(file, word, '\0');) {
-    if (word == "-incoming") return true;
-  }
-  return false;
-}
-
 // A migration that is failing may show any job or none, so only the state can tell.
 bool shows_a_run(std::string_view state, std::string_view reason) {
   constexpr std::array kPauses{"user", "ioerror", "watchdog", "post-copy", "post-copy failed"};
@@ -88,16 +83,33 @@ Job read_job(pugi::xml_node status) {
   return job == "snapshot" ? Job::kSnapshot : Job::kOther;
 }
 
+// A source whose `virsh migrate` was killed near the end stays paused, with no job.
+bool shows_a_handover(pugi::xml_node status) {
+  const std::string_view phase = status.child("job").attribute("phase").value();
+  const std::string_view reason = status.attribute("reason").value();
+  if (read_job(status) == Job::kNone)
+    return reason == "migration" || reason.starts_with("post-copy");
+  return read_job(status) == Job::kMigrationOut && !phase.empty() && phase != "begin3" &&
+         phase != "confirm3_cancelled";
+}
+
 std::filesystem::path run_file(const std::string& name, const char* extension) {
   return std::filesystem::weakly_canonical(kRunDirectory) / (name + extension);
 }
 
 }  // namespace
 
+bool NbdDisk::has_printed_name() const try {
+  return !meta::parse_export_name(name).id.empty();
+} catch (const Error&) {
+  return false;
+}
+
 bool NbdDisk::is_served_at(const std::string& path) const {
   std::error_code unreadable;
   const auto real = std::filesystem::weakly_canonical(socket, unreadable);
-  return !real.empty() && real == std::filesystem::weakly_canonical(path, unreadable);
+  return !socket.empty() && !real.empty() &&
+         real == std::filesystem::weakly_canonical(path, unreadable);
 }
 
 Domain parse_domain(const std::string& xml) {
@@ -121,39 +133,70 @@ std::string Stamp::xml() const {
   return text + "</process>";
 }
 
-std::optional<RunningVm> find_running(const std::string& name) {
+std::string Domain::xml() const {
   pugi::xml_document document;
-  if (!document.load_file(run_file(name, ".xml").c_str())) return std::nullopt;
-  const pugi::xml_node status = document.child("domstatus");
-  const pid_t pid = status.attribute("pid").as_int();
-  const std::optional<os::ProcessStat> stat = os::stat_of(pid);
-  if (!stat) return std::nullopt;
-  RunningVm vm{.domain = read_domain(status.child("domain")),
-               .process = {},
-               .has_loaded_memory = was_started_with_incoming(pid),
-               .job = read_job(status),
-               .has_run = shows_a_run(status.attribute("state").value(),
-                                      status.attribute("reason").value())};
-  vm.process.set_boot(os::this_boot());
-  vm.process.set_pid(pid);
-  vm.process.set_started(stat->started);
-  return vm;
+  pugi::xml_node root = document.append_child("domain");
+  root.append_child("name").text() = name.c_str();
+  if (stamp) {
+    const std::string text = stamp->xml();
+    pugi::xml_node metadata = root.append_child("metadata");
+    metadata.append_buffer(text.data(), text.size());
+    metadata.first_child().append_attribute("xmlns") = kStampNamespace;
+  }
+  pugi::xml_node devices = root.append_child("devices");
+  for (const NbdDisk& disk : disks) {
+    pugi::xml_node source = devices.append_child("disk").append_child("source");
+    source.append_attribute("protocol") = "nbd";
+    source.append_attribute("name") = disk.name.c_str();
+    pugi::xml_node host = source.append_child("host");
+    host.append_attribute("transport") = "unix";
+    host.append_attribute("socket") = disk.socket.c_str();
+  }
+  std::ostringstream text;
+  document.save(text);
+  return text.str();
 }
 
-std::optional<uint32_t> RunningVm::serial() const {
+std::optional<Status> read_status(const std::filesystem::path& file) {
+  pugi::xml_document document;
+  if (!document.load_file(file.c_str()) || document.child("domstatus").empty()) return std::nullopt;
+  const pugi::xml_node root = document.child("domstatus");
+  const std::string_view state = root.attribute("state").value();
+  const pugi::xml_node loads_by_monitor =
+      root.child("qemuCaps").find_child_by_attribute("flag", "name", "snapshot-internal-qmp");
+  Status status{.domain = read_domain(root.child("domain")),
+                .process = {},
+                .job = read_job(root),
+                .job_began = root.child("job").attribute("asyncStarted").as_ullong(),
+                .has_run = shows_a_run(state, root.attribute("reason").value()),
+                .has_handed_over = state == "paused" && shows_a_handover(root)};
+  status.may_have_reverted = state == "paused" && status.domain.stamp && !loads_by_monitor.empty();
+  const pid_t pid = root.attribute("pid").as_int();
+  status.process.set_boot(os::this_boot());
+  status.process.set_pid(pid);
+  if (const auto stat = os::stat_of(pid)) status.process.set_started(stat->started);
+  return status;
+}
+
+std::optional<Status> find_running(const std::string& name) {
+  std::optional<Status> status = read_status(status_file_of(name));
+  return status && status->process.started() != 0 ? status : std::nullopt;
+}
+
+std::optional<uint32_t> Status::serial() const {
   if (!domain.stamp || !meta::is_same_process(domain.stamp->process, process)) return std::nullopt;
   return domain.stamp->process.serial();
 }
 
-std::optional<Job> find_last_job(const Domain& domain) {
-  pugi::xml_document document;
-  document.load_file(run_file(domain.name, ".xml").c_str());
-  const pugi::xml_node status = document.child("domstatus");
-  if (!domain.stamp || domain.stamp->process.pid() != status.attribute("pid").as_uint()) {
-    return std::nullopt;
+bool has_argument(const pb::Process& qemu, std::string_view argument) {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", qemu.pid()));
+  for (std::string word; std::getline(file, word, '\0');) {
+    if (word == argument) return true;
   }
-  return read_job(status);
+  return false;
 }
+
+std::filesystem::path status_file_of(const std::string& name) { return run_file(name, ".xml"); }
 
 // libvirt escapes this file's name as it would XML, though not its neighbours'.
 std::filesystem::path pid_file_of(const std::string& name) {

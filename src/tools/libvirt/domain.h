@@ -16,13 +16,16 @@ namespace millpond::libvirt {
 inline constexpr const char* kRunDirectory = "/run/libvirt/qemu";
 inline constexpr const char* kStampNamespace = "urn:millpond:stamp";
 
-// An export of an NBD server on a unix socket, which need not be a host's.
+// An export of an NBD server, which need not be a host's.
 struct NbdDisk {
   std::string target;  // "vda"; empty for the firmware's variables
   std::string name;
-  std::string socket;
+  std::string socket;  // empty if it is reached by TCP
   bool read_only = false;
+  bool reconnects = false;  // QEMU keeps its requests while the server is away
 
+  // Whether it is the name of an attachment, as `disk attach` prints it.
+  bool has_printed_name() const;
   bool is_served_at(const std::string& path) const;
 };
 
@@ -31,7 +34,7 @@ using Snapshots = std::map<std::string, uint64_t>;
 
 // Names one run of a VM, in its live XML. A save and a migration carry it along with the memory.
 struct Stamp {
-  pb::Process process;    // whose serial rises after each memory image
+  pb::Process process;    // whose serial rises after each copy of its memory
   Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
 
   // The element of kStampNamespace that parse_domain() reads.
@@ -43,6 +46,9 @@ struct Domain {
   std::string uuid;
   std::vector<NbdDisk> disks;  // with those that back another
   std::optional<Stamp> stamp;
+
+  // From which parse_domain() gets the name, the stamp, and each disk's name and socket.
+  std::string xml() const;
 };
 
 // Throws kInvalid unless `xml` describes a VM.
@@ -51,21 +57,27 @@ Domain parse_domain(const std::string& xml);
 // What libvirt is doing with a VM. A start is a boot or a restore.
 enum class Job : uint8_t { kNone, kStart, kMigrationIn, kMigrationOut, kSave, kSnapshot, kOther };
 
-struct RunningVm {
+// A VM at one instant.
+struct Status {
   Domain domain;
-  pb::Process process;
-  bool has_loaded_memory = false;  // its QEMU was started with -incoming, and did not boot
+  pb::Process process;  // which does not tell when it started once it has exited
   Job job = Job::kNone;
+  uint64_t job_began = 0;
   bool has_run = false;  // its guest runs here, or is paused as only one that has arrived can be
+  bool has_handed_over = false;  // it is paused, and a migration's destination may run in its place
+  bool may_have_reverted = false;  // QEMU's arguments would not show that it has loaded a snapshot
 
   // Nothing until it has a stamp of its own.
   std::optional<uint32_t> serial() const;
+  bool may_leave() const { return job == Job::kMigrationOut || has_handed_over; }
 };
 
+// Nothing unless the file holds one.
+std::optional<Status> read_status(const std::filesystem::path& file);
 // Nothing unless it has a process.
-std::optional<RunningVm> find_running(const std::string& name);
-// For the hook `stopped`: the job in which the VM stopped. Nothing unless its stamp is its own.
-std::optional<Job> find_last_job(const Domain& domain);
+std::optional<Status> find_running(const std::string& name);
+bool has_argument(const pb::Process& qemu, std::string_view argument);
+std::filesystem::path status_file_of(const std::string& name);
 std::filesystem::path pid_file_of(const std::string& name);
 
 }  // namespace millpond::libvirt

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "tools/libvirt/notes.h"
+#include "tools/libvirt/saves.h"
 #include "tools/libvirt/vm_disks.h"
 
 namespace millpond::libvirt {
@@ -12,6 +13,10 @@ namespace {
 constexpr const char* kBoot = "boot";
 constexpr const char* kRestore = "restore";
 constexpr const char* kMigrate = "migrate";
+
+// How long the end of a save, and a restore, wait for the host to have the save's voucher.
+constexpr Duration kSavePatience = 5s;
+constexpr Duration kRestorePatience = 20s;
 
 // The ways for which its disks are rightly attached, and why it is refused if it came another way.
 struct Verdict {
@@ -55,12 +60,24 @@ std::string attach(const VmDisks& disks, const Domain& domain, const Memory& mem
   return attached.in_use;
 }
 
-Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
-  if (!domain.stamp && disks.has_writable()) {
-    throw Error(Code::kExists,
-                "this save has no stamp to check against its disks: it was made under Millpond "
-                "0.6.0, or while millpond-libvirt was not running");
+void check_xml_is_the_saves(const Domain& domain) {
+  for (const Domain& save : read_open_saves()) {
+    if (save.uuid == domain.uuid && way_text(kRestore, save) != way_text(kRestore, domain)) {
+      throw Error(Code::kExists,
+                  "this XML has another stamp than its save: begin with what `virsh "
+                  "save-image-dumpxml` prints");
+    }
   }
+}
+
+Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
+  check_xml_is_the_saves(domain);
+  if (!domain.stamp) {
+    throw Error(Code::kExists,
+                "this save has no stamp to check against its disks: it was made under an earlier "
+                "release, or while millpond-libvirt was not running");
+  }
+  await_vouchers(*domain.stamp, kRestorePatience);
   attach(disks, domain, {.resumes = domain.stamp});
   return {{kRestore, kBoot}, "a restore of this VM was begun meanwhile: try again"};
 } catch (const Error& error) {
@@ -69,10 +86,10 @@ Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
               with_advice(error.what(), "Boot it afresh, with `virsh start --force-boot`", domain));
 }
 
-// A VM of 0.6.0 has no stamp, and nor has one whose disks are being copied in from files.
 Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool checks) try {
-  const std::string in_use =
-      attach(disks, domain, {.migrating = true, .resumes = checks ? domain.stamp : std::nullopt});
+  Memory memory{.migrating = true};
+  if (checks) memory.resumes = domain.stamp.value_or(Stamp());
+  const std::string in_use = attach(disks, domain, memory);
   if (in_use.empty())
     return {{kMigrate, kBoot}, "a migration of this VM was begun meanwhile: try again"};
   return {{kMigrate}, in_use + ". Stop its client there, and try again"};
@@ -80,14 +97,16 @@ Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool ch
   if (error.code() != Code::kExists) throw;
   const std::string refusal =
       with_advice(error.what(), "Start the VM afresh, instead of moving it", domain);
-  // It may be a boot after all, from XML that has kept an old stamp.
+  // It may be a boot after all, if no disk is another's. Attached so, it takes none that is.
   disks.release();
+  std::string obstacle;
   try {
-    attach(disks, domain);
-  } catch (const Error&) {
-    throw Error(Code::kExists, "{}", refusal);
+    obstacle = attach(disks, domain, {.migrating = true});
+  } catch (const Error& another) {
+    obstacle = another.what();
   }
-  return {{kBoot}, refusal};
+  if (obstacle.empty()) return {{kBoot}, refusal};
+  throw Error(Code::kExists, "{}. Nor can it boot here: {}", refusal, obstacle);
 }
 
 Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
@@ -97,11 +116,20 @@ Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
   if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
+  if (checks) disks.check_firmware();
   attach(disks, domain);
-  if (!checks || !disks.has_writable()) return {{kBoot, kRestore, kMigrate}};
-  return {{kBoot},
-          with_advice("this VM's memory was loaded with no check against its disks",
-                      "Repeat the command", domain)};
+  if (!checks) return {{kBoot, kRestore, kMigrate}};
+  // No hook announces `virsh snapshot-revert`. Only snapshots can fit memory that is no save.
+  try {
+    if (!disks.are_all_snapshots()) {
+      throw Error(Code::kExists, "this VM's memory was loaded with no check against its disks");
+    }
+    check_snapshots(noted_snapshots(domain.name), domain.stamp.value_or(Stamp()));
+    return {{kBoot, kRestore, kMigrate}};
+  } catch (const Error& error) {
+    return {{kBoot},
+            with_advice(error.what(), "Boot it afresh, or repeat a restore or migration", domain)};
+  }
 }
 
 void start(const VmDisks& disks, const Domain& domain) {
@@ -111,24 +139,31 @@ void start(const VmDisks& disks, const Domain& domain) {
   verdict_note(domain.name).leave(text + "\n" + verdict.refusal);
 }
 
-void check_started(const Domain& domain) {
+void check_started(const VmDisks& disks, const Domain& domain) {
   const std::optional<std::string> verdict = verdict_note(domain.name).take();
-  const std::optional<RunningVm> vm = find_running(domain.name);
+  const std::optional<Status> vm = find_running(domain.name);
   if (!verdict || !vm) {
     throw Error(Code::kNotFound, "the start of {} has left no {}: try again", domain.name,
                 vm ? "note" : fmt::format("process in {}", kRunDirectory));
   }
   const char* way = kBoot;
-  if (vm->has_loaded_memory) way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
+  if (has_argument(vm->process, "-incoming") || has_argument(vm->process, "-loadvm") ||
+      vm->may_have_reverted) {
+    way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
+  } else {
+    disks.check_firmware();
+  }
   const size_t end = verdict->find('\n');
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
 }
 
-// The service voids the stamp of each memory image that it sees. This is for those that it missed.
 void note_stopped(const VmDisks& disks, const Domain& domain) {
-  const std::optional<Job> job = find_last_job(domain);
-  const bool lives_on = job == Job::kMigrationOut || (job == Job::kSave && is_service_running());
-  if (domain.stamp && job && !lives_on) disks.void_all_stamps(domain.stamp->process);
+  const std::optional<Status> last = read_status(status_file_of(domain.name));
+  if (!domain.stamp || !last || !last->serial()) return;
+  if (last->job == Job::kSave) Voucher{Voucher::Kind::kRequested, domain}.store();
+  // The service may have missed the failure of a migration.
+  if (!last->may_leave()) disks.keep_stopped(domain.stamp->process);
+  if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 
 }  // namespace
@@ -140,7 +175,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
     // Not at `prepare`, when libvirt has yet to read which disks back a file.
     start(disks, domain);
   } else if (operation == "started") {
-    check_started(domain);
+    check_started(disks, domain);
   } else if (operation == "stopped") {
     note_stopped(disks, domain);
   } else if (operation == "release") {
@@ -155,8 +190,8 @@ void run_hook(const config::Config& config, const std::string& operation, const 
 
 void allow_resume(const std::string& vm) { allowance_note(vm).leave(""); }
 
-pb::Process require_running(const std::string& vm) {
-  if (const std::optional<RunningVm> running = find_running(vm)) return running->process;
+Status require_running(const std::string& vm) {
+  if (std::optional<Status> running = find_running(vm)) return *std::move(running);
   throw Error(Code::kNotFound,
               "libvirt runs no VM {} on this machine, as far as {} shows this user", vm,
               kRunDirectory);
@@ -166,7 +201,18 @@ void attach_to_running(const config::Config& config, const std::string& vm, cons
   if (disk.name.contains('@')) return;  // a snapshot's printed name opens it
   const VmDisks disks(config, {.name = vm, .disks = {disk}});
   if (disks.empty()) throw Error(Code::kInvalid, "no host of this machine serves {}", disk.socket);
-  disks.attach_to_running(require_running(vm));
+  const Status running = require_running(vm);
+  const bool is_plugged = std::ranges::any_of(running.domain.disks, [&](const NbdDisk& each) {
+    return each.name == disk.name && each.is_served_at(disk.socket);
+  });
+  try {
+    disks.attach_to_running(running.process, is_plugged);
+  } catch (const Error& error) {
+    if (error.code() != Code::kExists) throw;
+    throw Error(Code::kExists,
+                "{}. Unplug its old drive with `virsh detach-disk`, or start the VM afresh",
+                error.what());
+  }
 }
 
 }  // namespace millpond::libvirt

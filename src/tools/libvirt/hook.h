@@ -21,7 +21,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
 void allow_resume(const std::string& vm);
 
 // Throws kNotFound unless `vm` runs on this machine.
-pb::Process require_running(const std::string& vm);
+Status require_running(const std::string& vm);
 // For a disk that is about to be plugged into such a VM.
 void attach_to_running(const config::Config& config, const std::string& vm, const NbdDisk& disk);
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "runtime/base/units.h"
@@ -31,6 +32,7 @@ std::vector<std::string> lines_of(const std::string& text) {
 }
 
 bool is_listening(const std::string& path) {
+  if (path.empty()) return true;  // only QEMU can try a server that it reaches by TCP
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof(address.sun_path) - 1);
   const os::Descriptor fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -52,28 +54,21 @@ std::vector<std::string> awaited(const std::string& vm, const std::vector<std::s
   if (!blames_user && !state.starts_with("paused (I/O error)")) return {};
   const std::vector<NbdDisk> disks = parse_domain(ask({"dumpxml", vm})).disks;
   const std::vector<std::string> errors = lines_of(ask({"domblkerror", vm}));
-  std::vector<std::string> found;
   // A migration carries the pause over, but not which disk failed. If the trouble is not ours, the
   // VM pauses again and says so.
-  if (errors.empty() || errors.front() == "No errors found") {
-    std::ranges::copy_if(sockets, std::back_inserter(found), [&](const std::string& each) {
-      return std::ranges::any_of(disks,
-                                 [&](const NbdDisk& disk) { return disk.is_served_at(each); });
-    });
-    if (found.empty() || user_paused(vm, /*libvirt_says_so=*/true)) return {};
-    return found;
+  const bool is_unknown = errors.empty() || errors.front() == "No errors found";
+  std::set<std::string> unexplained(errors.begin(), errors.end());
+  std::vector<std::string> found;
+  for (const NbdDisk& disk : disks) {
+    const auto is_there = std::bind_front(&NbdDisk::is_served_at, &disk);
+    if (!disk.has_printed_name() && std::ranges::none_of(sockets, is_there)) continue;
+    const std::string error = disk.target + ": unspecified error";
+    if (is_unknown || std::ranges::count(errors, error) != 0) found.push_back(disk.socket);
+    unexplained.erase(error);
   }
-  for (const std::string& line : errors) {
-    const auto socket = std::ranges::find_if(sockets, [&](const std::string& each) {
-      return std::ranges::any_of(disks, [&](const NbdDisk& disk) {
-        return line == disk.target + ": unspecified error" && disk.is_served_at(each);
-      });
-    });
-    if (socket == sockets.end()) return {};
-    found.push_back(*socket);
-  }
+  if (found.empty() || (!is_unknown && !unexplained.empty())) return {};
   // Last, since libvirt marks a VM whose QEMU has been asked as tainted.
-  if (found.empty() || user_paused(vm, blames_user)) return {};
+  if (user_paused(vm, blames_user || is_unknown)) return {};
   return found;
 }
 

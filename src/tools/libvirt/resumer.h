@@ -10,8 +10,8 @@
 namespace millpond::libvirt {
 
 // Watches the libvirt that `virsh` reaches by default, through its restarts, for ever. A VM is left
-// paused if a user paused it, or a disk that failed is not served at one of `sockets` or has no
-// space.
+// paused if a user paused it, or a disk that failed has no space, or has neither a token nor one of
+// `sockets`.
 [[noreturn]] void resume_vms(const std::vector<std::string>& sockets);
 
 }  // namespace millpond::libvirt

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
@@ -26,7 +28,7 @@ const host::Options* host_of(const config::Config& config, const NbdDisk& disk) 
   return found;
 }
 
-// Nothing from a host of 0.6.0, which does not know the order.
+// Nothing from a host of an earlier release, which does not know the order.
 template <class Reply>
 Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Options& host,
                                           rpc::Method<pb::VmOrder, Reply> method,
@@ -49,10 +51,13 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
 
 Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
                   Attached& attached) {
-  const auto reply = co_await send_patiently(network, host, control::kAttachVm, order);
+  if (!order.id().empty() && !order.migrating() && !order.has_resumes() && !order.has_stamp())
+    co_return;
+  const auto reply = co_await send_patiently(
+      network, host, order.id().empty() ? control::kAttachVm : control::kExpectVm, order);
   // Such a host opens a disk to any VM that boots.
   if (!reply && (order.migrating() || order.has_resumes())) {
-    throw Error(Code::kInvalid, "the host {} still runs Millpond 0.6.0: restart it", host.name);
+    throw Error(Code::kInvalid, "the host {} still runs an earlier release: restart it", host.name);
   }
   if (!reply) co_return;
   if (reply->is_next()) {
@@ -66,10 +71,17 @@ Task<> without_reply(Task<T> call) {
   co_await call;
 }
 
-Task<> void_on_one(rpc::Network& network, const host::Options& host, pb::VmOrder order) {
-  if (!co_await send_patiently(network, host, control::kVoidStamps, std::move(order))) {
-    throw Error(Code::kInvalid, "the host {} still runs an earlier release: restart it", host.name);
+// The status is read after the migration is known, so that a later one is never called off.
+Task<> keep_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
+                std::string vm) {
+  const auto pending = co_await send_patiently(network, host, control::kKeepVm, order);
+  if (!pending || pending->id() == 0) co_return;
+  const std::optional<Status> status = read_status(status_file_of(vm));
+  if (!status || status->process.pid() != order.running().pid() || status->may_leave()) {
+    throw Error(Code::kStale, "it may be migrating again");
   }
+  order.set_migration(pending->id());
+  co_await send_patiently(network, host, control::kKeepVm, order);
 }
 
 Task<> with_network(Env& env, const rpc::Handshake& handshake,
@@ -80,48 +92,85 @@ Task<> with_network(Env& env, const rpc::Handshake& handshake,
 
 }  // namespace
 
-VmDisks::VmDisks(const config::Config& config, const Domain& domain) : config_(config) {
+void check_snapshots(const Snapshots& snapshots, const Stamp& stamp) {
+  for (const auto& [name, id] : snapshots) {
+    if (!stamp.snapshots.contains(name)) {
+      throw Error(Code::kExists, "nothing shows which snapshot this VM knew as {}", name);
+    }
+    if (stamp.snapshots.at(name) != id) {
+      throw Error(Code::kExists, "snapshot {} has been replaced since this VM opened it", name);
+    }
+  }
+}
+
+VmDisks::VmDisks(const config::Config& config, const Domain& domain)
+    : config_(config), vm_(domain.name), stamp_(domain.stamp) {
   for (const NbdDisk& disk : domain.disks) {
     const host::Options* host = host_of(config, disk);
-    if (host == nullptr || disk.name.contains('~')) continue;
+    const std::string id = disk.has_printed_name() ? meta::parse_export_name(disk.name).id : "";
+    const std::string name = id.empty() ? disk.name : disk.name.substr(0, disk.name.find('~'));
+    if (host == nullptr && !id.empty()) remote_ = name;
+    if ((host == nullptr && id.empty()) || name.contains('~')) continue;
+    if (disk.target.empty() && !disk.reconnects) impatient_firmware_ = name;
+    if (host == nullptr) continue;
     const auto same = std::ranges::find_if(disks_, [&](const Disk& each) {
-      return each.host == host && each.order.name() == disk.name;
+      return each.host == host && each.order.name() == name && each.order.id() == id;
     });
-    const bool read_only = disk.read_only || disk.name.contains('@');
+    const bool read_only = disk.read_only || name.contains('@');
     if (same != disks_.end()) {
       same->order.set_read_only(same->order.read_only() && read_only);
       continue;
     }
     pb::VmOrder& order = disks_.emplace_back(host).order;
-    order.set_name(disk.name);
+    order.set_name(name);
+    order.set_id(id);
     order.set_pid_file(pid_file_of(domain.name));
     order.set_read_only(read_only);
   }
 }
 
-bool VmDisks::has_writable() const {
-  return std::ranges::any_of(disks_, [](const Disk& disk) { return !disk.order.read_only(); });
+bool VmDisks::are_all_snapshots() const {
+  return remote_.empty() && std::ranges::all_of(disks_, [](const Disk& disk) {
+           return disk.order.name().contains('@');
+         });
+}
+
+// QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.
+void VmDisks::check_firmware() const {
+  if (impatient_firmware_.empty()) return;
+  throw Error(
+      Code::kInvalid,
+      "a restart of the host would lose UEFI variables on disk {0}, since QEMU would not "
+      "wait for it. Add <reconnect delay='300'/> to the <source> of <nvram>. Before libvirt "
+      "9.2, use a file instead, which `millpond disk export {0} FILE` makes",
+      impatient_firmware_);
 }
 
 Attached VmDisks::attach(const Memory& memory) const {
+  // A migration's destination has a name from `disk migrate`, which only follows its source.
+  if (memory.resumes && !memory.migrating && !remote_.empty()) {
+    throw Error(Code::kExists,
+                "disk {} is not on a host's own socket, so no save can be checked against it",
+                remote_);
+  }
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
     disk.order.set_migrating(memory.migrating);
+    if (stamp_) *disk.order.mutable_stamp() = stamp_->process;
     if (memory.resumes) *disk.order.mutable_resumes() = memory.resumes->process;
     return attach_one(network, *disk.host, disk.order, attached);
   });
-  if (!memory.resumes) return attached;
-  for (const auto& [name, id] : memory.resumes->snapshots) {
-    const auto now = attached.snapshots.find(name);
-    if (now == attached.snapshots.end() || now->second == id) continue;
-    throw Error(Code::kExists, "snapshot {} has been replaced since this VM opened it", name);
+  // If a disk has let in a VM with no stamp, that is of 0.6.0, which noted no snapshots.
+  if (memory.resumes && (stamp_ || are_all_snapshots())) {
+    check_snapshots(attached.snapshots, *memory.resumes);
   }
   return attached;
 }
 
-void VmDisks::attach_to_running(const pb::Process& process) const {
+void VmDisks::attach_to_running(const pb::Process& process, bool is_plugged) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
+    if (is_plugged) (*disk.order.mutable_resumes() = process).set_serial(meta::kNoSerial);
     return without_reply(send_patiently(network, *disk.host, control::kAttachVm, disk.order));
   });
 }
@@ -133,26 +182,35 @@ void VmDisks::confirm(const pb::Process& process) const {
   });
 }
 
-void VmDisks::void_stamps(const pb::Process& process) const {
+void VmDisks::keep(const pb::Process& process) const {
   for_each([&](rpc::Network& network, Disk disk) {
-    *disk.order.mutable_resumes() = process;
-    return void_on_one(network, *disk.host, disk.order);
+    *disk.order.mutable_running() = process;
+    return keep_one(network, *disk.host, disk.order, vm_);
   });
 }
 
-void VmDisks::void_all_stamps(pb::Process process) const {
-  process.set_serial(UINT32_MAX);
-  send_once(control::kVoidStamps, process);
+void VmDisks::keep_stopped(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_running() = process;
+    return without_reply(attempt(with_timeout(network.env(), kReleaseTimeout,
+                                              keep_one(network, *disk.host, disk.order, vm_))));
+  });
 }
 
-void VmDisks::release() const { send_once(control::kReleaseVm); }
-
-void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method,
-                        const pb::Process& resumes) const {
+// A host of 0.8.0 needs no voucher.
+void VmDisks::vouch(const Voucher& voucher) const {
   for_each([&](rpc::Network& network, Disk disk) {
-    *disk.order.mutable_resumes() = resumes;
-    return without_reply(
-        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
+    const bool is_saved = voucher.kind == Voucher::Kind::kSaved;
+    *(is_saved ? disk.order.mutable_stamp() : disk.order.mutable_running()) =
+        stamp_.value_or(Stamp()).process;
+    return without_reply(send_patiently(network, *disk.host, control::kVouchForVm, disk.order));
+  });
+}
+
+void VmDisks::release() const {
+  for_each([&](rpc::Network& network, const Disk& disk) {
+    return without_reply(attempt(
+        network.peer(disk.host->address).call(control::kReleaseVm, disk.order, kReleaseTimeout)));
   });
 }
 

@@ -9,14 +9,15 @@
 #include "protocol/control/host.pb.h"
 #include "runtime/rpc/network.h"
 #include "tools/config/config.h"
-#include "tools/libvirt/domain.h"
+#include "tools/libvirt/vouchers.h"
 
 namespace millpond::libvirt {
 
 // Whose memory a VM starts with.
 struct Memory {
   bool migrating = false;
-  std::optional<Stamp> resumes{};  // none if it boots, or is not to be checked
+  // None if it boots, or is not to be checked. Empty if the memory has no stamp.
+  std::optional<Stamp> resumes{};
 };
 
 struct Attached {
@@ -24,24 +25,30 @@ struct Attached {
   Snapshots snapshots;
 };
 
+// Throws kExists unless they are those that the VM of `stamp` was given.
+void check_snapshots(const Snapshots& snapshots, const Stamp& stamp);
+
 class VmDisks {
  public:
-  // Those that `domain` opens by their plain names. A printed name has an attachment of its own.
+  // Not those with a snapshot's printed name, which opens nothing else.
   VmDisks(const config::Config& config, const Domain& domain);
 
-  bool empty() const { return disks_.empty(); }
-  // Whether any is a disk, and no snapshot, that it may write.
-  bool has_writable() const;
+  bool empty() const { return disks_.empty() && remote_.empty(); }
+  bool are_all_snapshots() const;
+  // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
+  void check_firmware() const;
 
-  // These four wait a little for a host that is restarting. The first throws as control::kAttachVm
-  // does, also for a snapshot that has been replaced.
+  // These five wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // does, also for a snapshot that has been replaced, or a disk that cannot be checked.
   Attached attach(const Memory& memory) const;
-  void attach_to_running(const pb::Process& process) const;
+  // `is_plugged`: the VM has a drive for it already, and so knows its contents.
+  void attach_to_running(const pb::Process& process, bool is_plugged) const;
   void confirm(const pb::Process& process) const;
-  // Those before the serial of `process`.
-  void void_stamps(const pb::Process& process) const;
-  // For a VM that has stopped with no save. A host that is away is not waited for.
-  void void_all_stamps(pb::Process process) const;
+  // Calls off the migrations that it has not followed. Throws kStale if it begins another.
+  void keep(const pb::Process& process) const;
+  void vouch(const Voucher& voucher) const;
+  // As keep, for a VM that has stopped. A host that is away is not waited for.
+  void keep_stopped(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;
 
@@ -51,12 +58,15 @@ class VmDisks {
     pb::VmOrder order;
   };
 
-  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {}) const;
   // For all the disks at once. Each is tried, and then the first failure is thrown.
   void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
 
   const config::Config& config_;
+  std::string vm_;
+  std::optional<Stamp> stamp_;
   std::vector<Disk> disks_;
+  std::string remote_;  // one that is reached by TCP or through a proxy
+  std::string impatient_firmware_;
 };
 
 }  // namespace millpond::libvirt

@@ -1,99 +1,44 @@
 #include "tools/libvirt/watcher.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/inotify.h>
 #include <unistd.h>
 
-#include <array>
-#include <cstring>
-#include <deque>
 #include <future>
 #include <map>
 #include <thread>
 
-#include "protocol/meta/attachments.h"
+#include "protocol/meta/migration.h"
+#include "runtime/os/files.h"
 #include "tools/libvirt/notes.h"
 #include "tools/libvirt/resumer.h"
+#include "tools/libvirt/statuses.h"
 #include "tools/libvirt/virsh.h"
 #include "tools/libvirt/vm_disks.h"
+#include "tools/libvirt/vouchers.h"
 
 namespace millpond::libvirt {
 namespace {
 
-// libvirt saves a VM's status at least six times in a snapshot. So if the service sees none of
-// those, it finds this many changes at once, just before or just after one of its looks.
-constexpr int kGap = 3;
-
-// How often the status of each has changed, by name.
-using Changes = std::map<std::string, int>;
-
-// Which VMs libvirt has saved a new status for. Its own events come later, and only at the end of
-// a start, when a save may already have begun.
-class StatusChanges {
- public:
-  // Waits for at most a second. At first, and after a loss of events, it gives kGap for every VM.
-  Changes next() {
-    Changes names;
-    // With IN_MOVED_FROM between them, the kernel merges no two changes into one event.
-    const int watch = inotify_add_watch(fd_.get(), kRunDirectory, IN_MOVE | IN_DELETE);
-    bool missed = watch != std::exchange(watch_, watch);
-    if (!missed) {
-      pollfd readable{.fd = fd_.get(), .events = POLLIN};
-      poll(&readable, 1, 1000);
-      missed = !read_events(names) || watch < 0;
-    }
-    if (missed) {
-      std::error_code absent;
-      for (const auto& file : std::filesystem::directory_iterator(kRunDirectory, absent)) {
-        add(file.path(), kGap, names);
-      }
-    }
-    return names;
-  }
-
- private:
-  static void add(const std::filesystem::path& file, int count, Changes& names) {
-    if (file.extension() == ".xml") names[file.stem()] += count;
-  }
-
-  // False if the kernel has dropped some.
-  bool read_events(Changes& names) {
-    std::array<char, 16384> buffer{};
-    const ssize_t size = read(fd_.get(), buffer.data(), buffer.size());
-    inotify_event event{};
-    for (ssize_t at = 0; at < size; at += static_cast<ssize_t>(sizeof event + event.len)) {
-      std::memcpy(&event, &buffer.at(at), sizeof event);
-      if ((event.mask & IN_Q_OVERFLOW) != 0) return false;
-      if (event.len > 0) add(&buffer.at(at + sizeof event), 1, names);
-    }
-    return size <= 0 || read_events(names);
-  }
-
-  os::Descriptor fd_{os::must(inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "watch", kRunDirectory)};
-  int watch_ = -1;
-};
-
-// One thing that is to be done for a VM's process, on a thread of its own, so that nothing waits
-// for anything else.
+// One thing that is to be done for a VM, on a thread of its own, so that nothing waits for anything
+// else.
 class Duty {
  public:
   bool is_busy() const { return work_.valid() && work_.wait_for(0s) != std::future_status::ready; }
   // `goal` is a text that changes whenever it must be done again.
   bool is_done_for(const std::string& goal) const { return !is_busy() && done_for_ == goal; }
 
-  // Unless it is busy. `verb` is for the log.
-  void start(const char* verb, const RunningVm& vm, const std::string& goal,
+  // Unless it is busy. `verb` and `vm` are for the log.
+  void start(const char* verb, const std::string& vm, const std::string& goal,
              std::function<void()> work) {
     if (is_busy()) return;
     work_ = std::async(std::launch::async, [this, verb, vm, goal, work = std::move(work)] {
       try {
         work();
         done_for_ = goal;
-        spdlog::debug("{} the VM {}: done", verb, vm.domain.name);
+        spdlog::debug("{} the VM {}: done", verb, vm);
       } catch (const Error& error) {
         if (std::exchange(complaint_, error.what()) == error.what()) return;
-        spdlog::warn("cannot {} the VM {}: {}", verb, vm.domain.name, error.what());
+        spdlog::warn("cannot {} the VM {}: {}", verb, vm, error.what());
       }
     });
   }
@@ -104,129 +49,218 @@ class Duty {
   std::future<void> work_;
 };
 
-// A memory image carries the stamp of a VM that runs on, so that stamp must become void, and the VM
-// needs the next. One that has been replaced is void too: the VM was not saved with it.
-struct Serials {
-  void update(const RunningVm& vm, bool after_gap) {
-    if (!meta::is_same_process(process, vm.process)) *this = {.process = vm.process};
-    const std::optional<uint32_t> serial = vm.serial();
-    if (!serial) return;
-    first_valid = std::max(first_valid, *serial + (vm.job == Job::kSnapshot ? 1 : 0));
-    // A gap may hide an image. A save may have begun too, so the stamp is only replaced.
-    wanted = std::max({wanted, first_valid, *serial + (after_gap ? 1 : 0)});
+// Which jobs have copied the memory of one QEMU, under each of its stamps.
+class Copies {
+ public:
+  void note(const Status& status, bool after_gap) {
+    auto& jobs = jobs_[status.serial()];
+    if (status.job == Job::kSave || status.job == Job::kSnapshot ||
+        status.job == Job::kMigrationOut) {
+      jobs.emplace(status.job, status.job_began);
+    }
+    if (!after_gap) return;
+    jobs.emplace(Job::kOther, 0);
+    jobs_[std::nullopt].emplace(Job::kOther, 0);
   }
 
-  pb::Process process;
-  uint32_t first_valid = 0;
-  uint32_t wanted = 0;
+  // The first under which there has been none.
+  uint32_t fresh_serial() const {
+    uint32_t fresh = 0;
+    for (const auto& [serial, jobs] : jobs_) {
+      if (serial) fresh = *serial + (jobs.empty() ? 0 : 1);
+    }
+    return fresh;
+  }
+
+  // Whether just these jobs may have put memory with that stamp in a file.
+  bool are_just(std::optional<uint32_t> serial, const std::vector<Job>& expected) const {
+    if (!jobs_.contains(serial)) return false;
+    std::vector<Job> found;
+    for (const auto& [job, began] : jobs_.at(serial)) {
+      if (job != Job::kMigrationOut) found.push_back(job);
+    }
+    return found == expected;
+  }
+
+ private:
+  // By Status::serial.
+  std::map<std::optional<uint32_t>, std::set<std::pair<Job, uint64_t>>> jobs_;
 };
+
+// See meta::handover_file. The status is read through the link, since it may be replaced meanwhile.
+void show_handover(const std::string& name) {
+  const std::string file = meta::handover_file(pid_file_of(name));
+  const std::string draft = file + ".new";
+  if (link(status_file_of(name).c_str(), draft.c_str()) == 0 || errno == EEXIST) {
+    const std::optional<Status> status = read_status(draft);
+    if (status && status->has_handed_over && rename(draft.c_str(), file.c_str()) != 0) {
+      spdlog::warn("{}", os::failure(errno, "write", file).what());
+    }
+  }
+  unlink(draft.c_str());
+}
 
 class Watcher {
  public:
   explicit Watcher(const config::Config& config) : config_(config) {}
 
   [[noreturn]] void run() {
-    std::chrono::steady_clock::time_point retry;
-    for (StatusChanges changes;;) {
-      Changes due = changes.next();
+    for (std::chrono::steady_clock::time_point retry;;) {
+      due_ = statuses_.await_changes();
+      // In this order: a VM saves its last status, then has its request made, and then is gone.
+      std::vector<RunName> ended;
       if (const auto now = std::chrono::steady_clock::now(); now >= retry) {
-        due.merge(std::exchange(unsettled_, {}));
+        due_.merge(std::exchange(unsettled_, {}));
         retry = now + 900ms;
       }
-      for (const auto& [name, count] : due) {
-        if (!attend(name, count >= kGap)) unsettled_.emplace(name, 0);
+      for (const auto& [run, known] : runs_) {
+        if (due_.contains(run.first) && has_ended(run)) ended.push_back(run);
       }
+      const std::vector<Voucher> requests = Voucher::list(Voucher::Kind::kRequested);
+      statuses_.read_history(std::bind_front(&Watcher::note, this), [this] { runs_.clear(); });
+      for (const Voucher& request : requests) judge(request);
+      for (const RunName& run : ended) runs_.erase(run);
+      for (const std::string& name : due_) {
+        if (!attend(name)) unsettled_.insert(name);
+      }
+      deliver_vouchers();
     }
   }
 
  private:
+  using RunName = std::pair<std::string, uint32_t>;  // with QEMU's pid
+  struct Run {
+    Copies copies;
+    bool has_inherited = false;  // a stamp, for which it has no voucher
+  };
   struct Duties {
     Duty confirm;
+    Duty keep;
     Duty stamp;
-    Duty voiding;
-    Serials serials;
-    std::deque<RunningVm> to_void;  // each with its first valid serial, until the host has that
   };
 
+  static bool has_ended(const RunName& run) {
+    const std::optional<Status> status = read_status(status_file_of(run.first));
+    return !status || status->process.pid() != run.second;
+  }
+
+  static void store(const Voucher& voucher) try { voucher.store(); } catch (const Error& error) {
+    spdlog::warn("cannot vouch for the VM {}: {}", voucher.domain.name, error.what());
+  }
+
+  void note(const Status& status, bool after_gap) {
+    if (status.process.pid() == 0) return;
+    due_.insert(status.domain.name);
+    unsettled_.insert(status.domain.name);  // it may have ended already
+    Run& run = runs_[{status.domain.name, status.process.pid()}];
+    run.copies.note(status, after_gap);
+    if (!status.serial()) {
+      run.has_inherited = run.has_inherited || (status.domain.stamp && status.job == Job::kStart);
+    } else if (std::exchange(run.has_inherited, false) && run.copies.are_just(std::nullopt, {})) {
+      store({Voucher::Kind::kRestamped, status.domain});
+    }
+  }
+
+  void judge(const Voucher& request) const {
+    const pb::Process stamp = request.domain.stamp.value_or(Stamp()).process;
+    const auto run = runs_.find({request.domain.name, stamp.pid()});
+    if (run != runs_.end() && run->second.copies.are_just(stamp.serial(), {Job::kSave})) {
+      store({Voucher::Kind::kSaved, request.domain});
+    } else {
+      spdlog::warn("the save of the VM {} will be refused: earlier memory may have its stamp too",
+                   request.domain.name);
+    }
+    request.remove();
+  }
+
+  void deliver_vouchers() {
+    std::erase_if(deliveries_, [](const auto& each) { return each.second.is_done_for("host"); });
+    for (const auto kind : {Voucher::Kind::kSaved, Voucher::Kind::kRestamped}) {
+      for (const Voucher& voucher : Voucher::list(kind)) {
+        deliveries_[voucher.path()].start("vouch for", voucher.domain.name, "host", [=, this] {
+          VmDisks(config_, voucher.domain).vouch(voucher);
+          voucher.remove();
+        });
+      }
+    }
+  }
+
   // These are false if it must be looked at again, even if its status stays as it is.
-  bool attend(const std::string& name, bool after_gap) {
+  bool attend(const std::string& name) {
     Duties& duties = duties_[name];
-    std::optional<RunningVm> vm = find_running(name);
+    const std::optional<Status> vm = find_running(name);
     if (!vm || VmDisks(config_, vm->domain).empty()) {
-      if (!void_stamps(duties) || duties.confirm.is_busy() || duties.stamp.is_busy()) return false;
+      unlink(meta::handover_file(pid_file_of(name)).c_str());
+      if (duties.confirm.is_busy() || duties.keep.is_busy() || duties.stamp.is_busy()) return false;
       duties_.erase(name);
       return true;
     }
-    duties.serials.update(*vm, after_gap);
+    if (vm->has_handed_over) show_handover(name);
+    const auto run = runs_.find({name, vm->process.pid()});
+    if (run == runs_.end()) return false;
+    Stamp fresh{vm->process, noted_snapshots(name)};
+    fresh.process.set_serial(run->second.copies.fresh_serial());
     const bool confirmed = confirm(duties.confirm, *vm);
-    const bool stamped = stamp(duties.stamp, *vm, duties.serials.wanted);
-    vm->process.set_serial(duties.serials.first_valid);
-    if (vm->process.serial() > 0 &&
-        (duties.to_void.empty() || voiding_goal(duties.to_void.back()) != voiding_goal(*vm))) {
-      duties.to_void.push_back(*vm);
-    }
-    return void_stamps(duties) && confirmed && stamped;
+    const bool kept = keep(duties.keep, *vm, fresh);
+    return stamp(duties.stamp, *vm, fresh) && confirmed && kept;
   }
 
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
-  bool confirm(Duty& duty, const RunningVm& vm) const {
+  bool confirm(Duty& duty, const Status& vm) const {
     const std::string goal = Stamp{vm.process}.xml();
-    if (!vm.has_run || !vm.has_loaded_memory || vm.job == Job::kStart) return true;
+    if (!vm.has_run || vm.job == Job::kStart || !has_argument(vm.process, "-incoming")) return true;
     if (duty.is_done_for(goal)) return true;
-    duty.start("confirm", vm, goal,
+    duty.start("confirm", vm.domain.name, goal,
                [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.confirm(at); });
     return false;
   }
 
-  // libvirt has this wait until a start or a snapshot has ended, and so puts it before the user's
-  // next command. During a migration it would hold one of the few threads that libvirt needs to
-  // finish that.
-  static bool stamp(Duty& duty, const RunningVm& vm, uint32_t serial) {
-    Stamp stamp{vm.process, noted_snapshots(vm.domain.name)};
-    stamp.process.set_serial(serial);
-    const std::string xml = stamp.xml();
-    const bool is_leaving = vm.job == Job::kMigrationOut || vm.job == Job::kSave;
-    if (is_leaving || (vm.job == Job::kMigrationIn && !vm.has_run)) return true;
+  // After any job that may have been a migration, which shows in the serial.
+  bool keep(Duty& duty, const Status& vm, const Stamp& fresh) const {
+    if (fresh.process.serial() == 0 || vm.may_leave() || duty.is_done_for(fresh.xml())) return true;
+    duty.start("keep the disks of", vm.domain.name, fresh.xml(),
+               [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.keep(at); });
+    return false;
+  }
+
+  // libvirt has this wait until a start, a snapshot or a save that fails has ended, and so puts it
+  // before the user's next command. During a migration it would hold one of the few threads that
+  // libvirt needs to finish that.
+  static bool stamp(Duty& duty, const Status& vm, const Stamp& fresh) {
+    const std::string xml = fresh.xml();
+    if (vm.job == Job::kMigrationOut || (vm.job == Job::kMigrationIn && !vm.has_run)) return true;
     if (vm.domain.stamp && vm.domain.stamp->xml() == xml) return true;
-    duty.start("stamp", vm, xml, [uuid = vm.domain.uuid, xml] {
-      ask({"metadata", uuid, kStampNamespace, "--live", "--key", "millpond", "--set", xml});
+    duty.start("stamp", vm.domain.name, xml, [domain = vm.domain, xml] {
+      try {
+        ask({"metadata", domain.uuid, kStampNamespace, "--live", "--key", "millpond", "--set",
+             xml});
+      } catch (const Error&) {
+        if (find_running(domain.name)) throw;
+      }
     });
     return false;
   }
 
-  // A disk that is plugged later must be told too.
-  static std::string voiding_goal(const RunningVm& vm) {
-    std::string goal = Stamp{vm.process}.xml();
-    for (const NbdDisk& disk : vm.domain.disks) goal += " " + disk.name;
-    return goal;
-  }
-
-  bool void_stamps(Duties& duties) const {
-    for (; !duties.to_void.empty(); duties.to_void.pop_front()) {
-      const RunningVm& vm = duties.to_void.front();
-      if (duties.voiding.is_done_for(voiding_goal(vm))) continue;
-      duties.voiding.start(
-          "void the old stamps of", vm, voiding_goal(vm),
-          [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.void_stamps(at); });
-      return false;
-    }
-    return true;
-  }
-
   const config::Config& config_;
+  Statuses statuses_{kVouchersDirectory};
+  std::map<RunName, Run> runs_;
   std::map<std::string, Duties> duties_;  // by the VM's name
-  Changes unsettled_;
+  std::map<std::filesystem::path, Duty> deliveries_;
+  std::set<std::string> due_;
+  std::set<std::string> unsettled_;
 };
 
 }  // namespace
 
 void watch_vms(const config::Config& config) {
   const os::Descriptor lock = take_service_lock();
+  os::create_private_directories(kVouchersDirectory);
+  Watcher watcher(config);
   std::vector<std::string> sockets;
   sockets.reserve(config.hosts.size());
   for (const host::Options& host : config.hosts) sockets.push_back(host.socket);
   std::thread(resume_vms, sockets).detach();
-  Watcher(config).run();
+  watcher.run();
 }
 
 }  // namespace millpond::libvirt

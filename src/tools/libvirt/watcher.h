@@ -1,7 +1,8 @@
-// The service's work for each VM that has a Millpond disk. It tells the host when a migration has
-// arrived, and stamps the VM with its process, by which a save of it is later checked.
+// The service's work for each VM that has a Millpond disk. It stamps the VM with its process, and
+// anew after each copy of its memory, so that it can vouch for a save. It tells the host when a
+// migration has arrived, when its source has stopped, and when that goes on after all.
 //
-// It keeps nothing of its own: both follow from libvirt's files, so a restart loses neither.
+// All follows from libvirt's files. A restart costs only a save that is under way its voucher.
 #pragma once
 
 #include "tools/config/config.h"

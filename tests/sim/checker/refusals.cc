@@ -40,6 +40,8 @@ class Excuses {
   bool hook_may_refuse() const {
     if (client_.resumes) return !save_fits();
     if (!client_.migrates) return !is_alone(refusal_.time);
+    // A VM that has exited has nothing to migrate.
+    if (history_.clients[*client_.migrates].life.end < refusal_.time.end) return true;
     const Tick since = writer_since(*client_.migrates);
     return since > refusal_.time.start || !is_alone({since, refusal_.time.end});
   }

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/control/host_methods.h"
-#include "protocol/meta/attachments.h"
+#include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"
 
@@ -92,6 +92,8 @@ Task<bool> Libvirt::prepare(Domain& domain) {
   }
   co_await stage_.idle(stage_.random.one_of<Duration>({1ms, 1ms, 200ms}));
   stage_.world.wires().pid_files[domain.order.pid_file()] = machine.name().pid;
+  // A source here claims to have stopped, and yet writes for as long as it can.
+  stage_.world.wires().linked_files.insert(meta::handover_file(domain.order.pid_file()));
   stamps_[machine.index()] = meta::to_record(machine.name());
   co_return true;
 }
@@ -114,7 +116,16 @@ Task<> Libvirt::confirm(Domain& domain, Time at) {
 }
 
 Task<> Libvirt::release(size_t host, pb::VmOrder order, std::optional<size_t> saved) {
-  const bool released = (co_await call_hook(control::kReleaseVm, host, order)).has_value();
+  bool released = true;
+  if (saved) {
+    pb::VmOrder voucher;
+    voucher.set_name(order.name());
+    *voucher.mutable_stamp() = stamps_.at(*saved);
+    released = (co_await call_hook(control::kVouchForVm, host, voucher)).has_value();
+    voucher.set_allocated_running(voucher.release_stamp());
+    if (!co_await call_hook(control::kVouchForVm, host, voucher)) released = false;
+  }
+  if (!co_await call_hook(control::kReleaseVm, host, order)) released = false;
   pid_files_.erase(order.pid_file());
   if (!saved || !released) co_return;
   History::Client& client = stage_.history.clients[*saved];

@@ -47,6 +47,10 @@ uint32_t Loop::read_pid_file(const std::string& path) const {
   return files.contains(path) ? files.at(path) : 0;
 }
 
+bool Loop::has_other_link(const std::string& path) const {
+  return world_.wires().linked_files.contains(path);
+}
+
 Task<std::unique_ptr<Stream>> Loop::connect(std::string address) {
   return world_.wires().connect(process_, std::move(address));
 }

@@ -29,6 +29,7 @@ class Loop final : public Env {
   std::optional<Duration> age_of(const ProcessName& program) const override;
   bool is_open(uint64_t socket) const override;
   uint32_t read_pid_file(const std::string& path) const override;
+  bool has_other_link(const std::string& path) const override;
   Task<std::unique_ptr<Stream>> connect(std::string address) override;
   std::unique_ptr<Listener> listen(const std::string& address, const std::string& group) override;
   Task<std::unique_ptr<File>> open(std::string path, uint64_t size_if_new) override;

@@ -313,6 +313,19 @@ TEST_P(Attachments, AVmThatHasNotWrittenMovesOnBesideAReader) {
   third->write(0, 3);
 }
 
+TEST_P(Attachments, DisconnectClosesAConnectionThatHasOutlastedItsOwn) {
+  open(1, name_of_next(1), newcomer())->write(0, 3);
+  ASSERT_TRUE(client->is_open());
+  ASSERT_EQ(run(admin::kDisconnect), "");
+  EXPECT_TRUE(eventually([&] { return !client->is_open(); }, 1s));
+}
+
+TEST_P(Attachments, ADetachIsRefusedWhileAVmWaitsForItsHost) {
+  host(0).kill();
+  world.run_for(10s);
+  EXPECT_THAT(run(admin::kDetach), HasSubstr("--force"));
+}
+
 TEST_P(Attachments, ACancelledDestinationNeverReturns) {
   const std::string next = name_of_next(1);
   const ProcessName& destination = newcomer();

@@ -142,6 +142,19 @@ TEST_P(Tokens, AClientThatVanishesLetsGo) {
   EXPECT_EQ(reset(), "");
 }
 
+TEST_P(Tokens, NeitherSideOfAMigrationLosesTheDiskByAnOutageOfItsNetwork) {
+  client = open(0, name, remote());
+  const std::string next = name_of_next(1);
+  const auto waiting = open(1, next, remote());
+  wires.reset_connections(host(0));
+  world.run_for(5s);
+  client = open(0, name, remote());
+  client->write(0, 3);
+  wires.reset_connections(host(1));
+  world.run_for(5s);
+  open(1, next, remote())->write(0, 4);
+}
+
 TEST_P(Tokens, OneThatIsMadeBesideAWriterOnlyReads) {
   client = open(0, name, remote());
   const auto reader = open(0, name_with_token(0), remote());

@@ -1,5 +1,7 @@
 // What libvirt's hook and service ask of a host: VMs that start, migrate, and resume from a save.
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/migration.h"
+#include "protocol/meta/stopped_vms.h"
 #include "unit/host/clients_site.h"
 
 namespace millpond::host {
@@ -47,12 +49,21 @@ class VmOrders : public ClientsSite {
   Vm migrate_in(size_t index, const Vm& source) {
     return resume(index, meta::to_record(source.process->name()), /*migrating=*/true);
   }
-  pb::Process save(size_t index, Vm saved) {
-    const pb::Process stamp = meta::to_record(saved.process->name());
-    saved = {};
+  // What the source's service does as libvirt pauses the VM for good.
+  void hand_over() { wires.linked_files.insert(meta::handover_file(order_for(0).pid_file())); }
+  pb::Process stop(size_t index, Vm stopped) {
+    const pb::Process stamp = meta::to_record(stopped.process->name());
+    stopped = {};
     EXPECT_TRUE(tell(index, control::kReleaseVm, order_for(index))) << refusal;
     return stamp;
   }
+  pb::Process vouch(const pb::Process& stamp, size_t index = 0) {
+    pb::VmOrder order = order_for(index);
+    *order.mutable_stamp() = stamp;
+    EXPECT_TRUE(tell(index, control::kVouchForVm, order)) << refusal;
+    return stamp;
+  }
+  pb::Process save(size_t index, Vm saved) { return vouch(stop(index, std::move(saved)), index); }
   pb::Process write_and_save() {
     Vm running = boot(0);
     running.disk->write(0, 3);
@@ -143,6 +154,7 @@ TEST_P(VmOrders, ADestinationWritesOnceItIsConfirmed) {
   const Client::Ticket write = moved.disk->send_write(0, 4);
   world.run_for(5s);
   source.disk->write(0, 3);
+  hand_over();
   ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
   EXPECT_TRUE(moved.disk->succeeds(write, 100ms));
   EXPECT_FALSE(source.disk->succeeds(source.disk->send_write(0, 5)));
@@ -277,7 +289,8 @@ TEST_P(VmOrders, ASaveResumesThoughItsHostNeverSawItStop) {
   const pb::Process stamp = meta::to_record(running.process->name());
   host(0).kill();
   running = {};
-  EXPECT_TRUE(resume(1, stamp).disk) << refusal;
+  restart_host(0, 10s);
+  EXPECT_TRUE(resume(1, vouch(stamp)).disk) << refusal;
 }
 
 TEST_P(VmOrders, ASaveFitsTheSnapshotThatWasTakenOfItAndNoOther) {
@@ -289,25 +302,113 @@ TEST_P(VmOrders, ASaveFitsTheSnapshotThatWasTakenOfItAndNoOther) {
   EXPECT_TRUE(resume(1, stamp).disk) << refusal;
 }
 
-TEST_P(VmOrders, AStampIsVoidedWhileItsVmRunsOrAfterASnapshotHasListedIt) {
-  for (const bool late : {false, true}) {
-    Vm running = boot(0);
-    pb::VmOrder order = order_for(0);
-    (*order.mutable_resumes() = meta::to_record(running.process->name())).set_serial(1);
-    ASSERT_TRUE(late || tell(0, control::kVoidStamps, order)) << refusal;
-    running.disk->write(0, 3);
-    const pb::Process image = save(0, std::move(running));
-    const std::string name = late ? "d@late" : "d@early";
-    snapshot(name);
-    ASSERT_TRUE(!late || tell(0, control::kVoidStamps, order)) << refusal;
-    EXPECT_FALSE(resume(1, image).disk);
-    roll_back(name);
-    EXPECT_FALSE(resume(1, image).disk);
-    EXPECT_THAT(refusal, HasSubstr("it is a memory image"));
-    Vm resumed = resume(0, order.resumes());
-    ASSERT_TRUE(resumed.disk) << refusal;
-    save(0, std::move(resumed));
+TEST_P(VmOrders, OnlyTheStampThatIsVouchedForFitsEvenIfASnapshotCameFirst) {
+  Vm running = boot(0);
+  running.disk->write(0, 3);
+  const pb::Process image = stop(0, std::move(running));
+  snapshot("d@saved");
+  pb::Process saved = image;
+  saved.set_serial(1);
+  EXPECT_FALSE(resume(1, saved).disk);
+  vouch(saved);
+  EXPECT_FALSE(resume(1, image).disk);
+  roll_back("d@saved");
+  EXPECT_FALSE(resume(1, image).disk);
+  EXPECT_THAT(refusal, HasSubstr("it is a memory image"));
+  EXPECT_TRUE(resume(1, saved).disk) << refusal;
+}
+
+TEST_P(VmOrders, NoRollbackMakesAStampFitThatALaterRunMayHaveBeenSavedWith) {
+  const pb::Process stamp = write_and_save();
+  snapshot("d@saved");
+  for (const bool is_restamped : {true, false}) {
+    Vm heir = resume(0, stamp);
+    ASSERT_TRUE(heir.disk) << refusal;
+    heir.disk->write(0, 4);
+    ASSERT_TRUE(!is_restamped || tell(0, control::kVouchForVm, plugging(heir))) << refusal;
+    stop(0, std::move(heir));
+    roll_back("d@saved");
   }
+  expect_unfit(stamp);
+}
+
+TEST_P(VmOrders, ADestinationTakesNoDiskFromASourceThatMayRun) {
+  Vm source = boot(0);
+  const Vm stale = migrate_in(1, source);
+  for (const bool after_failover : {false, true}) {
+    if (after_failover) restart_host(0, 10s);
+    EXPECT_FALSE(tell(1, control::kConfirmVm, order_for(1)));
+    if (after_failover) source.disk = open(0, "d", source.process->name());
+    source.disk->write(0, 3);
+  }
+}
+
+TEST_P(VmOrders, NorFromOneThatHasWrittenSinceAndThenStopped) {
+  Vm source = boot(0);
+  const Vm stale = migrate_in(1, source);
+  TaskGroup guest(stage.env);
+  guest.spawn(after(1s, [&] { source.disk->send_write(0, 3); }));
+  guest.spawn(after(2s, [&] { source.process.reset(); }));
+  EXPECT_FALSE(tell(1, control::kConfirmVm, order_for(1)));
+  EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+}
+
+TEST_P(VmOrders, ItDoesFromOneThatHasStoppedThoughAFailoverHasMovedTheDisk) {
+  const Vm source = boot(0);
+  const Vm moved = migrate_in(1, source);
+  restart_host(0, 10s);
+  hand_over();
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  moved.disk->write(0, 3);
+}
+
+TEST_P(VmOrders, ASourceThatIsResumedDuringTheHandoverEitherKeepsTheDiskOrNeverWrites) {
+  cluster.store().latency = {20ms, 20ms};
+  std::set<bool> outcomes;
+  for (Duration lead = 0ms; lead < 600ms; lead += 20ms) {
+    Vm source = boot(0);
+    Vm next = migrate_in(1, source);
+    hand_over();
+    Client::Ticket write = 0;
+    TaskGroup libvirt(stage.env);
+    libvirt.spawn(after(lead, [&] {
+      wires.linked_files.clear();
+      write = source.disk->send_write(0, 3);
+    }));
+    const bool has_moved = tell(1, control::kConfirmVm, order_for(1));
+    world.run_for(1s);
+    EXPECT_NE(source.disk->succeeds(write), has_moved) << lead / 1ms;
+    outcomes.insert(has_moved);
+    stop(1, std::move(next));
+    stop(0, std::move(source));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_P(VmOrders, AStartThatIsGivenUpTakesNoDiskFromASilentHostsVm) {
+  const Vm running = boot(0);
+  host(0).kill();
+  world.run_for(10s);
+  ASSERT_TRUE(tell(1, control::kAttachVm, order_for(1))) << refusal;
+  ASSERT_TRUE(tell(1, control::kReleaseVm, order_for(1))) << refusal;
+  restart_host(0);
+  EXPECT_TRUE(try_open(0, "d", running.process->name()));
+}
+
+TEST_P(VmOrders, ASaveIsCheckedAgainAsItsVmOpensTheDisk) {
+  pb::VmOrder order = order_for(1);
+  *order.mutable_resumes() = write_and_save();
+  Vm running = boot(0);
+  host(0).kill();
+  world.run_for(10s);
+  ASSERT_TRUE(tell(1, control::kAttachVm, order)) << refusal;
+  restart_host(0);
+  open(0, "d", running.process->name())->write(0, 4);
+  stop(0, std::move(running));
+  const ProcessName& restored = newcomer();
+  wires.pid_files[order.pid_file()] = restored.pid;
+  EXPECT_FALSE(try_open(1, "d", restored));
+  EXPECT_THAT(refusal, HasSubstr("since this VM last used it"));
 }
 
 TEST_P(VmOrders, ASnapshotTakenAfterALaterWriteDoesNotFitASave) {

@@ -1,0 +1,11 @@
+# `disk detach` exited 0 under a VM that waited for its host
+
+**Found by.** An independent test of the core, by a model.
+
+**How it showed.** With the VM's host down, an unforced detach succeeded. The VM then reconnected and wrote.
+
+**Cause.** `check_unused` passes over a silent host, whose attachments its other callers end. A detach ended none.
+
+**Fix.** It is refused, and names `--force`. Ending them would cut off a VM at any restart of its host. A tool's attachment does not count, so that an import whose host dies can finish.
+
+**Test.** `Attachments.ADetachIsRefusedWhileAVmWaitsForItsHost`.

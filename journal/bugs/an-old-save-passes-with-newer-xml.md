@@ -1,0 +1,13 @@
+# An old save passed with newer XML
+
+**Found by.** An independent test against public reports and outside interfaces, by a model.
+
+**How it showed.** `virsh restore OLD --xml FILE`, with XML from a later run that was also saved, resumed the old memory on the later disk.
+
+**Cause.** libvirt gives hooks that XML in place of the save's, and does not name the file.
+
+**Fix.** libvirt has the save open while it runs the hook. The hook reads its header through `/proc`, and refuses XML with another stamp.
+
+**What remains.** `virsh save-image-define` with another run's XML overwrites the only place where a save says whose it is. What is left is a valid save of that run, so no check can tell. A save that the hook cannot read, as on NFS that squashes root, is judged by the XML alone.
+
+**Test.** `test_an_old_save_does_not_pass_with_a_later_runs_xml`.

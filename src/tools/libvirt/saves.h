@@ -1,0 +1,12 @@
+// The saves that libvirt is reading. A hook is given the XML of `virsh restore --xml` in place of
+// the one that was saved with the memory, and is not told the file. Private to src/tools/libvirt.
+#pragma once
+
+#include "tools/libvirt/domain.h"
+
+namespace millpond::libvirt {
+
+// Of all that the libvirt which runs this hook has open, itself or through a helper.
+std::vector<Domain> read_open_saves();
+
+}  // namespace millpond::libvirt

@@ -1,0 +1,33 @@
+// The service's word that a stamp may fit a VM's disks: see protocol/meta/stopped_vms.h. Each is a
+// file until the host has it, since a VM may be saved as its machine or the whole cluster shuts
+// down. Private to src/tools/libvirt.
+#pragma once
+
+#include "runtime/base/units.h"
+#include "tools/libvirt/domain.h"
+
+namespace millpond::libvirt {
+
+inline constexpr const char* kVouchersDirectory = "/var/lib/millpond-libvirt";
+
+struct Voucher {
+  enum class Kind : uint8_t {
+    kRequested,  // by the hook, for a VM that has stopped in a save
+    kSaved,      // no other memory has that save's stamp
+    kRestamped,  // no memory of the VM has the stamp that it started with
+  };
+
+  static std::vector<Voucher> list(Kind kind);
+  std::filesystem::path path() const;
+  // Does nothing if it is there.
+  void store() const;
+  void remove() const;
+
+  Kind kind;
+  Domain domain;  // with a stamp of its own
+};
+
+// Returns once the VM of `stamp` has no voucher left on this machine, or after `patience`.
+void await_vouchers(const Stamp& stamp, Duration patience);
+
+}  // namespace millpond::libvirt
