@@ -7,6 +7,8 @@ import subprocess
 from pathlib import Path
 from typing import Callable
 
+import pytest
+
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 
 
