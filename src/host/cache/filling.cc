@@ -199,9 +199,19 @@ class Order {
   size_t first_cut_ = SIZE_MAX;
 };
 
+// What was stored before the image last moved may be dead. False if there is none such.
+bool drop_outdated(CacheFile& file, const pb::Image& image) {
+  const uint64_t before = file.losses();
+  file.keep_only([&](const ChunkHeader& chunk) {
+    return chunk.provenance.image != image.id() || chunk.provenance.revision >= image.moved();
+  });
+  return file.losses() != before;
+}
+
 // One boot set gives way to another only if it is not in use. Sets that are too many for the file
 // would otherwise push each other out every morning.
 bool give_way_to(Library& library, const Image& image) {
+  if (drop_outdated(*library.file, image.record)) return true;
   if (image.whole) return false;
   if (library.file->give_up_one([](const ChunkHeader& chunk) { return !chunk.favoured; })) {
     return true;

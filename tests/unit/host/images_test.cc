@@ -171,6 +171,16 @@ class Images : public testing::Test {
     stage.cluster.start(host(index));
     world.run_for(3s);
   }
+  // The cleaner moves each image to give it one, and hosts hear of that within 15 s.
+  void await_third_copies() {
+    const auto lacks_one = [](const pb::ImageStatus& image) { return image.copies() < 3; };
+    for (int tries = 0; std::ranges::any_of(command(admin::kStatus, {}).images(), lacks_one);
+         ++tries) {
+      ASSERT_LT(tries, 60);
+      world.run_for(5s);
+    }
+    world.run_for(20s);
+  }
   pb::CacheReport report(size_t index) {
     world.run_for(1s);
     return command(admin::kStatus, {}).hosts(static_cast<int>(index)).cache();
@@ -419,6 +429,7 @@ TEST_F(Images, SetsOfTwiceTheFileHitInProportion) {
   make_image("third", 3);
   const std::array<std::string, 3> names{"golden", "second", "third"};
   for (uint64_t i = 0; i < 3; ++i) learn(names[i], i + 1, 2);
+  await_third_copies();
   for (uint64_t i = 0; i < 3; ++i) boot(0, names[i] + "-0003", boot_reads(2), i + 1);
   world.run_for(30s);
   restart(0);
@@ -564,6 +575,14 @@ TEST_F(Images, HostsFetchAgainWhatTheCleanerMoves) {
   EXPECT_GT(fetched(0) - before, kSetBytes / 2);
   boot(0, "next-0003", boot_reads());
   EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
+}
+
+TEST_F(Images, AFullFileDropsWhatTheCleanerHasMoved) {
+  warm(0, "golden@v1");
+  await_third_copies();
+  warm(0, "golden@v1");
+  boot(0, "golden-0001", boot_reads());
+  EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 2);
 }
 
 TEST_F(Images, AFileThatIsDamagedOldFullSlowOrGoneCostsOnlyTime) {
