@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "host/disk/obstacles.h"
+#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
@@ -117,6 +118,19 @@ Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names) {
     if (keys) co_return;
     if (keys.error().code() != Code::kUnavailable) throw Error(keys.error());
   }
+}
+
+Task<> obtain_keys_of(Context& context, pb::Disk disk) {
+  if (context.directory.view().level() < cluster::kRacksLevel) co_return;
+  std::vector names{keys::name_of(disk)};
+  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  for (LayerId id = disk.layer(); id != 0;) {
+    const std::optional<VersionedLayer> layer = co_await reader.get(meta::layers() / id);
+    if (!layer) break;
+    keys::collect(layer->record, names);
+    id = layer->record.parent();
+  }
+  co_await obtain_keys(context, std::move(names));
 }
 
 Task<map::Chain> load_chain(Context& context, LayerId layer,

@@ -69,6 +69,8 @@ class Stack {
 
 // Waits until the host has them, so that no request will need a manager. Throws kNoKey.
 Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names);
+// As that, for all that opening the disk would need.
+Task<> obtain_keys_of(Context& context, pb::Disk disk);
 
 // The chain from `layer` down, at the revision of a reader from `begin_reading`. Waits for layers
 // that their owners are still destaging, and for its keys.

@@ -300,6 +300,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
         open_attachment(record, caller, waiting->attachment(), silent, disks_.last_record(record));
       });
   if (visits) {
+    co_await disk::obtain_keys_of(context_, disk);  // while the source can still go on
     const std::optional<pb::Disk> record = co_await disks_.edit(disk.id(), open, true);
     if (!record || !meta::is_pending(*record, own.migration())) {
       throw Error(Code::kStale, "the migration has changed");

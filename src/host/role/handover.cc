@@ -47,6 +47,10 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
     asking.gave_way = disk.owner_session();
     co_return;
   }
+  // An owner without the key cannot destage, and this host may still have it.
+  if (!answer && answer.error().code() == Code::kNoKey) {
+    throw Error(Code::kNoSpace, "{}", answer.error().what());
+  }
   unwrap(answer);
 }
 

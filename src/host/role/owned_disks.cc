@@ -574,6 +574,8 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
     if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
       co_return std::nullopt;
   }
+  // A claim that came to nothing would foil that of a host which has the keys.
+  if (mine && unopened_.contains(disk.id())) co_await disk::obtain_keys_of(context_, disk);
   const LayerId top = disk.layer();
   // It runs just before the commit is sent.
   const Edit joined = [&, wished = unless_it_throws(edit)](pb::Disk& record) {

@@ -1,7 +1,7 @@
 // Disks while no manager has the right master key.
 #include <gmock/gmock.h>
 
-#include "unit/host/site.h"
+#include "unit/host/clients_site.h"
 
 namespace millpond::host {
 namespace {
@@ -43,6 +43,20 @@ TEST_P(MissingKey, IsNamedAndCostsNothingOfTheLogOrThePool) {
   EXPECT_EQ(open(2, "c")->read(0), 1);
 }
 
+TEST_P(MissingKey, AHostThatWasPausedGetsItsDiskBack) {
+  client->write(0, 1);
+  restart(keeper, [&] { keeper.master_key.reset(); });
+  world.run_for(5s);
+  host(0).pause();
+  ASSERT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
+  world.run_for(2s);
+  host(0).resume();
+  ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
+  client = open(0);
+  EXPECT_EQ(client->read(0), 1);
+  client->write(0, 2);
+}
+
 TEST_P(MissingKey, LeavesOpenDisksAndRepairAlone) {
   client->write(0, 1);
   restart(keeper, [&] { keeper.master_key.reset(); });
@@ -55,6 +69,18 @@ TEST_P(MissingKey, LeavesOpenDisksAndRepairAlone) {
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).problems_size() == 1; }, 3min));
   client->write(2, 3);
   for (int block = 0; block < 3; ++block) EXPECT_EQ(client->read(block), block + 1);
+}
+
+using MissingKeyOfAVm = ClientsSite;
+INSTANTIATE_TEST_SUITE_P(Seeds, MissingKeyOfAVm, kSeeds);
+
+TEST_P(MissingKeyOfAVm, StopsAMigrationBeforeItsSourceGivesWay) {
+  sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
+  restart(keeper, [&] { keeper.master_key.reset(); });
+  world.run_for(5s);
+  EXPECT_EQ(try_open(1, name_of_next(1), newcomer()), nullptr);
+  EXPECT_THAT(refusal, testing::HasSubstr("millpond key restore"));
+  client->write(0, 2);
 }
 
 }  // namespace
