@@ -48,7 +48,9 @@ A separate call after the command was dropped on paper: a manager that died betw
 
 **Tests.** `PutBackMetadata.LeavesACommandOpenUnlessTwoNodesNoteIt`, and the case of `test_a_folder_that_lacks_only_the_last_moment_is_noticed` with every node frozen, which had been expected to fail.
 
-## Still open: the nodes that know better start late
+## The nodes that know better start late
+
+This has [since been fixed](old-metadata-is-served-until-a-late-node-starts.md).
 
 Every node notes the store once a second, and only three note each commit at once. If a copy lacks only that last second, or the other nodes were down, it is served until one that knows better starts.
 A blank pool can be recorded in that time too.

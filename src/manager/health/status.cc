@@ -320,7 +320,12 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (!outage) judge_disks(status, count.emplace(census_.count()));
   const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
-  if (outage) {
+  if (outage && !store_.unheard().empty()) {
+    add(status, Problem::UNAVAILABLE, "the metadata is not served, since it may be an old copy",
+        "it has not been confirmed by " + names_text("node", store_.unheard()),
+        "start them. If that cannot be done, and etcd's data has not been put back, run `millpond "
+        "metadata trust`");
+  } else if (outage) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,

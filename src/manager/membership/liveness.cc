@@ -63,6 +63,9 @@ uint64_t Liveness::hear(pb::Heartbeat heartbeat, uint64_t number) {
   if (heartbeat.has_pool()) *heartbeat.add_more_pools() = std::move(*heartbeat.mutable_pool());
   for (pb::PoolReport& pool : *heartbeat.mutable_more_pools()) {
     const BootId boot = pool.boot();
+    sights_[pool.node()] = pool.sight();
+    // One that is not open yet says no more.
+    if (boot.empty()) continue;
     last_pool_reports_[pool.node()] = pool;
     note(pools_, boot, std::move(pool), now);
   }

@@ -56,6 +56,8 @@ class Liveness {
   const Heard<pb::PoolReport>* pool(const BootId& boot) const;
   const Heard<pb::HostReport>* host(SessionId session) const;
   const std::map<NodeId, pb::PoolReport>& last_pool_reports() const { return last_pool_reports_; }
+  // What each pool last said that it remembers of the metadata.
+  const std::map<NodeId, pb::Sight>& sights() const { return sights_; }
   // Those that a running node process says that it cannot use, by name.
   std::map<std::string, pb::StoppedDrive> stopped_drives() const;
 
@@ -132,6 +134,7 @@ class Liveness {
   absl::node_hash_map<SessionId, Heard<pb::HostReport>> hosts_;
   std::map<std::string, Heard<pb::StoppedDrive>> stopped_;
   std::map<NodeId, pb::PoolReport> last_pool_reports_;
+  std::map<NodeId, pb::Sight> sights_;
   absl::flat_hash_map<SessionId, Renewals> renewals_;
 };
 

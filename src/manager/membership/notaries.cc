@@ -114,17 +114,21 @@ Task<> Notaries::ask(pb::Node node, pb::Sight sight, bool is_awaited,
   round->changed.notify_all();
 }
 
-Task<std::vector<pb::Sight>> Notaries::recall(std::vector<pb::Node> nodes) {
+// A node that has just started serves nothing until the store does, but sends heartbeats.
+Task<Sights> Notaries::recall(std::vector<pb::Node> nodes) {
   std::vector<Task<Result<pb::Sight>>> calls;
   calls.reserve(nodes.size());
   for (const pb::Node& node : nodes) {
     calls.push_back(attempt(network_.peer(node.pool_address(), cluster::kQuietLane)
                                 .call(cluster::kRemember, {}, kRecallTimeout)));
   }
-  std::vector<pb::Sight> sights;
-  for (Result<pb::Sight>& sight : co_await gather(network_.env(), std::move(calls))) {
-    if (sight) sights.push_back(std::move(*sight));
+  const std::vector<Result<pb::Sight>> answers = co_await gather(network_.env(), std::move(calls));
+  Sights sights = liveness_.sights();
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (answers[i]) sights[nodes[i].id()] = *answers[i];
   }
+  // A node with a blank note has said nothing.
+  std::erase_if(sights, [](const auto& each) { return each.second.cluster() == 0; });
   co_return sights;
 }
 

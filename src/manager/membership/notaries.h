@@ -24,8 +24,8 @@ class Notaries {
   // Waits some seconds for so many to have it, or for all domains if there are fewer. Returns
   // whether they do.
   Task<bool> insist(pb::Sight sight);
-  // What those of `nodes` that answer promptly remember.
-  Task<std::vector<pb::Sight>> recall(std::vector<pb::Node> nodes);
+  // What those of `nodes` remember that answer promptly, and any that have sent a heartbeat.
+  Task<Sights> recall(std::vector<pb::Node> nodes);
 
  private:
   struct Round {

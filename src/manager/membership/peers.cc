@@ -97,7 +97,8 @@ Task<> Peers::watch(Peer& peer) {
     peer.up = reply.has_value();
     peer.is_too_old = !reply && rpc::is_of_old_release(reply.error().what());
     if (peer.is_too_old) found_old_.notify_all();
-    peer.fit = reply && reply->reaches_store() && reply->informed();
+    peer.trusts_store = reply && reply->reaches_store();
+    peer.fit = peer.trusts_store && reply->informed();
     const bool hears_more = peer.fit && reply->nodes_heard() > nodes_heard_();
     peer.hears_more_since =
         hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;

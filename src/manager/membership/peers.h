@@ -25,6 +25,7 @@ class Peers {
     Time answered = Time::min();
     bool fit = true;     // it reaches etcd and hears the nodes
     uint32_t level = 0;  // when it last answered
+    bool trusts_store = false;
     bool is_too_old = false;
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;

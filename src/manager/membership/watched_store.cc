@@ -18,6 +18,9 @@ constexpr Duration kOutage = 3s;
 constexpr Duration kLedgerPause = 25ms;
 constexpr Duration kLedgerPatience = 3 * kLedgerPause;
 
+constexpr std::string_view kUnconfirmed =
+    "too few nodes have confirmed that it has the latest metadata; see `millpond status`";
+
 bool in_roster(std::string_view key) {
   return key == meta::cluster_key().text || key == meta::deal_key().text ||
          key.starts_with(meta::nodes().text) || key.starts_with(meta::hosts().text) ||
@@ -26,10 +29,15 @@ bool in_roster(std::string_view key) {
 
 }  // namespace
 
+void WatchedStore::check_may_serve(uint64_t cluster) const {
+  if (!trusted_) throw Error(Code::kUnavailable, "etcd: {}", last_failure_);
+  if (is_foreign(cluster)) throw Error(Code::kUnavailable, "etcd holds another cluster's metadata");
+}
+
 Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
+  check_may_serve(request.cluster());
   const std::optional<Revision> trusted = trusted_;
-  if (!trusted) throw Error(Code::kUnavailable, "etcd: {}", last_failure_);
-  if (request.revision() != 0 && request.revision() < *trusted) {
+  if (request.revision() != 0 && request.revision() < trusted) {
     throw Error(Code::kStale, "the metadata has gone back in time");
   }
   pb::ReadReply reply = co_await read_and_compare(std::move(request));
@@ -38,7 +46,7 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
 }
 
 Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
-  if (!trusted_) throw Error(Code::kUnavailable, "etcd: {}", last_failure_);
+  check_may_serve(request.cluster());
   Keys keys(request.erases().begin(), request.erases().end());
   for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
   const auto is_disk = [](const std::string& key) { return key.starts_with(meta::disks().text); };
@@ -60,6 +68,7 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   if (reply && reply->applied() && refutes) distrust();
   if (reply) {
     highest_ = std::max(highest_, reply->revision());
+    if (reply->makers() != 0) committed_ = std::max(committed_, reply->revision());
     ledger_.note(history, std::move(keys), *reply);
   }
   // A failed comparison too: its sender's view of a group may be behind because ours is.
@@ -97,8 +106,9 @@ Task<> WatchedStore::refuse_while_unasked() {
 }
 
 // What a process saw before the last leap would keep proving what has been dealt with.
-void WatchedStore::hear_of(uint32_t leap, Revision revision) {
+void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
   if (std::pair(leap, revision) > std::pair(heard_.leap(), heard_.revision())) {
+    heard_.set_cluster(cluster);
     heard_.set_leap(leap);
     heard_.set_revision(revision);
   }
@@ -150,6 +160,7 @@ Task<> WatchedStore::inspect() {
   const Result<> result = co_await attempt(settle_cluster());
   const std::string earlier =
       std::exchange(last_failure_, result ? "it is slow to answer" : result.error().what());
+  if (last_failure_ != kUnconfirmed) unheard_.clear();
   // The store's client says when it cannot reach etcd.
   if (!result && result.error().code() != Code::kUnavailable && last_failure_ != earlier) {
     spdlog::error("the cluster's record cannot be used: {}", last_failure_);
@@ -179,7 +190,13 @@ Task<WatchedStore::Found> WatchedStore::find() {
 // `sights` are from before `found` was read.
 Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   const pb::Lineage& lineage = found.lineage.record;
-  if (found.cluster.revision == 0 && cluster_.id() != 0) suspect("it is empty", leap());
+  if (found.cluster.revision == 0 && (cluster_.id() != 0 || heard_.cluster() != 0)) {
+    distrust();
+    throw Error(
+        Code::kNotFound,
+        "it is empty, though the cluster runs. Correct its addresses, put its data back, or "
+        "restore a backup");
+  }
   if (lineage.has_refuted()) {
     suspect("a node has seen a later state", std::max(lineage.leap(), lineage.refuted()));
   }
@@ -189,6 +206,7 @@ Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
     suspect("it was restored from a backup", lineage.leap());
   }
   for (const pb::Sight& sight : sights) {
+    if (sight.cluster() != 0 && sight.cluster() != found.cluster.record.id()) continue;
     if (to_pass_ >= sight.leap() || !meta::contradicts(found.lineage, found.revision, sight)) {
       continue;
     }
@@ -234,11 +252,19 @@ Task<bool> WatchedStore::is_refuted_by_nodes(const Found& found) {
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   std::vector<pb::Node> nodes;
   for (auto& node : co_await reader.list(meta::nodes())) nodes.push_back(std::move(node.record));
-  for (const pb::Sight& sight : co_await ask_what_nodes_remember(std::move(nodes))) {
+  const auto groups = co_await reader.list(meta::groups());
+  const Sights sights = co_await ask_what_nodes_remember(nodes);
+  for (const auto& [node, sight] : sights) {
     if (!meta::contradicts(found.lineage, found.revision, sight)) continue;
     if (co_await meta::refute(meta, sight)) co_return true;
   }
-  co_return false;
+  // No disk changes in a store that is known to have gone back.
+  const bool is_alarmed = found.lineage.record.unasked() && found.cluster.record.deletion_stopped();
+  if (is_excused_ || is_alarmed || another_manager_serves()) co_return false;
+  unheard_ = unheard_nodes(found.cluster.record, nodes, groups, sights);
+  if (unheard_.empty()) co_return false;
+  probe("manager.waited_for_nodes");
+  throw Error(Code::kUnavailable, "{}", kUnconfirmed);
 }
 
 // Also ends a leap, so the cluster's flag says that the counters have leapt.
@@ -278,6 +304,7 @@ void WatchedStore::trust(Found found) {
   if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
   ledger_.set_history(found.history);
   to_pass_.reset();
+  is_excused_ = false;
   unasked_ = found.lineage.record.unasked();
   seen_ = meta::sight_of(found.lineage.record, found.revision);
   cluster_ = std::move(found.cluster.record);
@@ -290,6 +317,8 @@ Task<> WatchedStore::settle_cluster() {
     co_await weigh(found, std::move(sights));
     const pb::Lineage& lineage = found.lineage.record;
     if (lineage.leaping() || lineage.leap() != leap()) distrust();
+    // An older store may list nodes that have been retired since.
+    is_excused_ |= lineage.leaping();
     if (to_pass_ >= lineage.leap()) {
       co_await plan_leap(std::move(found));
     } else if (lineage.leaping()) {
@@ -297,6 +326,9 @@ Task<> WatchedStore::settle_cluster() {
       co_await record_start(std::move(found));
     } else if (found.cluster.revision == 0 || !started_) {
       if (!co_await is_refuted_by_nodes(found)) co_await record_start(std::move(found));
+    } else if (std::exchange(committed_, 0) > found.lineage.revision && is_shared_) {
+      // Others' commits can hide that it has gone back, unless it then lacks a start.
+      co_await record_start(std::move(found));
     } else {
       co_return trust(std::move(found));
     }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "manager/membership/ledger.h"
+#include "manager/membership/unheard.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
@@ -20,10 +21,14 @@ namespace millpond::manager {
 // its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
 // with the other records is safe. If nobody restored it, no disk can be opened or changed until
 // deletion is resumed, since guests would be given older bytes than they wrote.
+//
+// Only the nodes can tell a manager that starts whether the store has gone back. So it serves
+// nothing until enough of them have, or another manager serves.
 class WatchedStore : public meta::Store {
  public:
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies)
-      : env_(env), store_(store), copies_(copies), mirror_(env) {}
+  // `is_shared`: other programs may raise the store's revision too.
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool is_shared)
+      : env_(env), store_(store), copies_(copies), is_shared_(is_shared), mirror_(env) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -36,11 +41,19 @@ class WatchedStore : public meta::Store {
   // One attempt to read the Cluster record, creating it or stopping deletion if that is due. No
   // other request is served before the first that succeeds.
   Task<> inspect();
-  // Another process has seen the store at this revision, after that leap.
-  void hear_of(uint32_t leap, Revision revision);
+  // Another process has seen that cluster's store at this revision, after that leap.
+  void hear_of(uint64_t cluster, uint32_t leap, Revision revision);
   // These two are as of the last inspection.
   uint32_t leap() const { return seen_.leap(); }
   bool went_back_unasked() const { return unasked_ && cluster_.deletion_stopped(); }
+
+  // The nodes for whose word it waits.
+  const std::vector<std::string>& unheard() const { return unheard_; }
+  void excuse_unheard() { is_excused_ |= !unheard_.empty(); }
+  // Whether a process that states this id belongs to another cluster than the store's.
+  bool is_foreign(uint64_t cluster) const {
+    return cluster != 0 && cluster_.id() != 0 && cluster != cluster_.id();
+  }
 
   // Emptied whenever the store turns out to have gone back.
   meta::Mirror& mirror() { return mirror_; }
@@ -53,7 +66,8 @@ class WatchedStore : public meta::Store {
   std::function<void(Revision)> on_roster_change;
   // See Notaries. No change is answered before the first, and no start is made before the second.
   std::function<Task<>(pb::Sight)> have_nodes_remember;
-  std::function<Task<std::vector<pb::Sight>>(std::vector<pb::Node>)> ask_what_nodes_remember;
+  std::function<Task<Sights>(std::vector<pb::Node>)> ask_what_nodes_remember;
+  std::function<bool()> another_manager_serves;
   // The answers of those other managers that give one.
   std::function<Task<std::vector<pb::ChangeList>>(pb::ChangeQuery, Duration grace)>
       ask_other_ledgers;
@@ -76,6 +90,7 @@ class WatchedStore : public meta::Store {
   Task<Found> find();
   Task<> weigh(const Found& found, std::vector<pb::Sight> sights);
   Task<> plan_leap(Found found);
+  // Throws kUnavailable if too few have answered.
   Task<bool> is_refuted_by_nodes(const Found& found);
   Task<> record_start(Found found);
   void trust(Found found);
@@ -83,10 +98,12 @@ class WatchedStore : public meta::Store {
   // The store needs a leap past `leap`.
   void suspect(std::string_view evidence, uint32_t leap);
   Task<> refuse_while_unasked();
+  void check_may_serve(uint64_t cluster) const;
 
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
+  bool is_shared_;
   meta::Mirror mirror_;
   Ledger ledger_;
 
@@ -94,6 +111,9 @@ class WatchedStore : public meta::Store {
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
   bool unasked_ = false;
+  std::vector<std::string> unheard_;
+  bool is_excused_ = false;          // its next start waits for no node
+  Revision committed_ = 0;           // its last change since the last inspection
   bool started_ = false;             // the lineage has this manager's start
   Revision highest_ = 0;             // that the store is known to have reached
   std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this

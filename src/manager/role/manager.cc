@@ -142,6 +142,7 @@ class Manager {
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
+  Task<pb::AdminDone> trust_metadata(pb::HelloRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
   Task<> sweep(std::string prefix, Duration life);
@@ -170,6 +171,7 @@ class Manager {
   rpc::Router router_;
   Librarian librarian_;
   Bulletin bulletin_;
+  Time foreigner_heard_ = Time::min();
   Time next_question_ = Time::min();
   uint32_t gaps_ = 0;
   Time gaps_good_until_ = Time::min();
@@ -180,7 +182,7 @@ class Manager {
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
       checksummed_(store),
-      store_(env_, checksummed_, options.copies),
+      store_(env_, checksummed_, options.copies, options.shares_etcd),
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       roster_(env_, store_),
@@ -216,6 +218,9 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   };
   store_.have_nodes_remember = std::bind_front(&Notaries::remember, &notaries_);
   store_.ask_what_nodes_remember = std::bind_front(&Notaries::recall, &notaries_);
+  store_.another_manager_serves = [this] {
+    return std::ranges::any_of(peers_.all(), &Peers::Peer::trusts_store);
+  };
   store_.ask_other_ledgers = std::bind_front(&Peers::ask_ledgers, &peers_);
   store_.ledger_grace = [this] {
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
@@ -313,6 +318,7 @@ void Manager::add_routes() {
   on(admin::kDrainHost, drain_host);
   on(admin::kRemoveHost, remove_host);
   on(admin::kStatus, &Manager::status);
+  on(admin::kTrustMetadata, &Manager::trust_metadata);
 }
 
 Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
@@ -323,6 +329,11 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
       image.set_bytes_without_third_copy(copies->bytes_under_three);
     }
   });
+  if (foreigner_heard_ > env_.now() - kReconnection) {
+    add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
+        "etcd was empty when a manager started, or is not the one that they used",
+        "correct the managers' addresses for etcd, put its data back, or restore a backup");
+  }
   status.set_level(overview_.level());
   if (roster_.records().revision != 0) judge_upgrade(status, roster_.records(), peers_);
   std::set<std::string> too_old = old_programs_.refused();
@@ -343,10 +354,14 @@ Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   old_programs_.check(pulse.heartbeat());
+  if (store_.is_foreign(pulse.cluster())) {
+    foreigner_heard_ = env_.now();
+    throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
+  }
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
   const uint64_t highest = liveness_.hear(std::move(*pulse.mutable_heartbeat()), pulse.number());
-  store_.hear_of(pulse.leap(), pulse.revision());
+  store_.hear_of(pulse.cluster(), pulse.leap(), pulse.revision());
   // Otherwise a process that has outlived a restore would never be given a view again.
   if (pulse.leap() < store_.leap() && pulse.revision() > roster_.records().revision) {
     pulse.clear_revision();
@@ -426,6 +441,12 @@ Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   reply.set_revision(meta::revision_of(reply.era()));
   reply.set_clock_ns(env_.now().time_since_epoch().count());
   co_return reply;
+}
+
+Task<pb::AdminDone> Manager::trust_metadata(pb::HelloRequest /*request*/) {
+  store_.excuse_unheard();
+  co_await roster_.refresh(kOperatorPatience);
+  co_return {};
 }
 
 Task<> Manager::sweep(std::string prefix, Duration life) {

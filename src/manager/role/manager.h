@@ -20,6 +20,7 @@ struct Options {
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};
   MasterKeySource master_key{};  // required
+  bool shares_etcd = false;      // it is the operator's, so it may have other clients
 };
 
 // Runs until cancelled.

@@ -2,6 +2,7 @@
 
 #include "node/log/device.h"
 #include "node/pool/superblock.h"
+#include "node/role/witness.h"
 #include "protocol/meta/keys.h"
 
 namespace millpond::node {
@@ -9,17 +10,21 @@ namespace {
 
 constexpr Duration kMetadataPause = 500ms;
 
-Task<NodeId> pool_beside_blank_log(Env& env, const DriveOptions& options) {
-  if (!co_await logstore::Device::is_blank(env, options.log_path, options.log_bytes)) co_return 0;
+Task<pb::PoolReport> pool_beside_blank_log(Env& env, const DriveOptions& options) {
+  if (!co_await logstore::Device::is_blank(env, options.log_path, options.log_bytes)) co_return {};
   const std::unique_ptr<File> pool = co_await env.open(options.pool_path, options.pool_bytes);
-  co_return co_await poolstore::owner_of(*pool);
+  pb::PoolReport report;
+  report.set_node(co_await poolstore::owner_of(*pool));
+  *report.mutable_sight() = co_await read_note(*pool);
+  co_return report;
 }
 
 }  // namespace
 
-Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options) {
+Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options, pb::PoolReport& word) {
   for (;; co_await meta.env.sleep(kMetadataPause)) {
-    const NodeId id = co_await pool_beside_blank_log(meta.env, options);
+    word = co_await pool_beside_blank_log(meta.env, options);
+    const NodeId id = word.node();
     if (id == 0) co_return false;
     meta::Reader reader(meta);
     const auto node = co_await attempt(reader.get(meta::nodes() / options.name));

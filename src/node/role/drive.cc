@@ -211,7 +211,7 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
 
 // Neither file is kept open meanwhile, so a late mount is found.
 Task<> Drive::await_log() {
-  while (co_await must_keep_log_blank(surroundings_.uplink.meta(), options_)) {
+  while (co_await must_keep_log_blank(surroundings_.uplink.meta(), options_, unopened_pool_)) {
     if (obstacle_.empty()) {
       probe("node.waited_for_log");
       obstacle_ = fmt::format(
@@ -223,6 +223,7 @@ Task<> Drive::await_log() {
     co_await env_.sleep(kBlankLogPause);
   }
   obstacle_.clear();
+  unopened_pool_.Clear();
 }
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.
@@ -285,7 +286,8 @@ Task<bool> Drive::works_again() const {
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {
-  return pool_.call(env_, [](OpenPool& pool) {
+  if (unopened_pool_.node() != 0) co_return unopened_pool_;
+  co_return co_await pool_.call(env_, [](OpenPool& pool) {
     pb::PoolReport report = pool.service.report();
     *report.mutable_sight() = pool.witness.sight();
     return report;

@@ -58,6 +58,7 @@ class Drive {
   pb::Node record_;
   bool registered_ = false;
   std::string obstacle_;
+  pb::PoolReport unopened_pool_;  // while its log is blank
   Remote<OpenLog> log_;
   Remote<OpenPool> pool_;
 };

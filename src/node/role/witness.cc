@@ -88,10 +88,14 @@ pb::Sight decode(const Bytes& block) {
 
 }  // namespace
 
-Task<> Witness::recall() {
+Task<pb::Sight> read_note(File& pool) {
   const Result<Bytes> block =
-      co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
-  sight_ = block ? decode(*block) : pb::Sight();
+      co_await attempt(pool.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
+  co_return block ? decode(*block) : pb::Sight();
+}
+
+Task<> Witness::recall() {
+  sight_ = co_await read_note(pool_);
   if (!(co_await attempt(poolstore::read_keystore(meta_.env, pool_))).value_or("").empty()) {
     sight_.set_level(std::max(sight_.level(), cluster::kRacksLevel));
   }

@@ -66,12 +66,14 @@ Task<> Managers::catch_up(Revision revision) {
 
 Task<pb::ReadReply> ManagerCalls::read(pb::ReadRequest request) {
   const bool urgent = request.urgent();
-  return call(kRead, std::move(request), urgent);
+  request.set_cluster(co_await cluster());
+  co_return co_await call(kRead, std::move(request), urgent);
 }
 
 Task<pb::CommitReply> ManagerCalls::commit(pb::CommitRequest request) {
   const bool urgent = request.urgent();
-  return call(kCommit, std::move(request), urgent);
+  request.set_cluster(co_await cluster());
+  co_return co_await call(kCommit, std::move(request), urgent);
 }
 
 Task<pb::DerivedKeys> ManagerCalls::derive_keys(pb::KeyNames names) {
@@ -114,6 +116,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_want_view(&manager == chosen_);
   pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
+  pulse.set_cluster(directory_.view().cluster());
   pulse.set_leap(directory_.view().leap());
   pulse.set_groups_tag(groups_tag_);
   pulse.set_takes_changed_groups(true);

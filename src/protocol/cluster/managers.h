@@ -31,6 +31,8 @@ class ManagerCalls : public meta::Store {
   }
 
   virtual Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) = 0;
+  // That this process belongs to, from its first view on. Zero before that.
+  virtual Task<uint64_t> cluster() = 0;
 };
 
 // Sends heartbeats to every manager, and relies on one at a time for the view and for calls. It
@@ -53,6 +55,7 @@ class Managers : public ManagerCalls {
   Condition& rewound() { return rewound_; }
 
   Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) override;
+  Task<uint64_t> cluster() override { co_return directory_.view().cluster(); }
 
  private:
   struct Manager {

@@ -79,11 +79,19 @@ class Uplink::Relay final : public ManagerCalls {
         env_, [=](Uplink& first) { return first.calls_.call_bytes(method, request, urgent); });
   }
 
+  Task<uint64_t> cluster() override {
+    if (cluster_ == 0) {
+      cluster_ = co_await first_.call(env_, [](Uplink& first) { return first.calls_.cluster(); });
+    }
+    co_return cluster_;
+  }
+
   Directory directory;
 
  private:
   Env& env_;
   const Remote<Uplink> first_;
+  uint64_t cluster_ = 0;
 };
 
 Uplink::Uplink(rpc::Network& network, const std::vector<std::string>& managers,

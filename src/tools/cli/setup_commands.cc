@@ -271,6 +271,11 @@ void add_backups(CLI::App& app, Context& context) {
                      "still have their data: then first restore it on those too.");
   });
   add_start_without(family, context);
+  add_command(
+      family, "trust",
+      "Serve the metadata without the nodes that must confirm it. If it is old, writes are lost",
+      {"metadata trust"})
+      .callback([&] { context.call(admin::kTrustMetadata, {}); });
 }
 
 }  // namespace

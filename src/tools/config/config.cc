@@ -143,6 +143,7 @@ class Loader {
   void read_managers(const Section& root, const Section& cluster) {
     manager::Options shared;
     shared.master_key = std::bind_front(load_master_key, config_.master_key);
+    shared.shares_etcd = config_.etcd_members.empty();
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     for (const Section& section : processes(root, "manager")) {

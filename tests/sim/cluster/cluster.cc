@@ -226,7 +226,8 @@ Task<> Cluster::run_role(Member& member) {
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
                              .repair_delay = plan_.repair_delay,
-                             .master_key = std::bind_front(master_key_of, std::cref(member))});
+                             .master_key = std::bind_front(master_key_of, std::cref(member)),
+                             .shares_etcd = shares_store});
   }
 }
 

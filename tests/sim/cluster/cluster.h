@@ -76,6 +76,9 @@ class Cluster {
   // It looks at all that the nodes write from its first use on, which takes time.
   DurableWrites& durable_writes();
 
+  // For managers that start from now on: see manager::Options::shares_etcd.
+  bool shares_store = false;
+
  private:
   Task<> supervise(Member& member);
   Task<> run_role(Member& member);

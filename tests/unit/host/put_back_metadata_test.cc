@@ -21,15 +21,16 @@ class PutBackMetadata : public Site {
     for (sim::Member* member : members) cluster.start(*member);
   }
   void restart_all_with(Copy copy) { restart_with(std::move(copy), cluster.members()); }
-  bool is_alarmed() {
-    const pb::ClusterStatus status = command(admin::kStatus, {});
-    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
-      return problem.why().contains("no backup was restored");
-    });
+  std::string problems() {
+    const pb::ClusterStatus status = command(admin::kStatus, admin::health_request());
+    std::string text;
+    for (const pb::Problem& each : status.problems())
+      text += each.why() + ": " + each.action() + "\n";
+    return text;
   }
   void expect_alarm() {
     world.run_for(5s);
-    EXPECT_TRUE(is_alarmed());
+    EXPECT_THAT(problems(), testing::HasSubstr("no backup was restored"));
   }
   void write_noise(Client& guest, int times) {
     for (int i = 0; i < times; ++i) {
@@ -45,6 +46,15 @@ class PutBackMetadata : public Site {
     detach();
     world.run_for(3s);
     return cluster.store().save();
+  }
+  void lose_a_command_of_a_shared_store_after(Duration wait) {
+    cluster.shares_store = true;
+    restart(*cluster.members(sim::Role::kManager)[0]);
+    Copy old = copy_when_detached();
+    create("last");
+    world.run_for(wait);
+    old.revision = cluster.store().revision() + 100;
+    restart_all_with(std::move(old));
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, PutBackMetadata, kSeeds);
@@ -147,7 +157,7 @@ TEST_P(PutBackMetadata, IsNotServedForAMomentByAManagerThatRestartsWithIt) {
 }
 
 // The nodes that knew of the last epoch, and have its write, are still down.
-TEST_P(PutBackMetadata, ShouldNotBeServedBeforeANodeThatKnowsBetterHasStarted) {
+TEST_P(PutBackMetadata, IsNotServedBeforeANodeThatKnowsBetterHasStarted) {
   const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
   world.run_for(10s);
   Copy old = copy_when_detached();
@@ -160,19 +170,66 @@ TEST_P(PutBackMetadata, ShouldNotBeServedBeforeANodeThatKnowsBetterHasStarted) {
     if (std::ranges::count(nodes(), member) == 0) cluster.start(*member);
   }
   world.run_for(5s);
-  expect_to_fail("no disk opens on the old metadata", try_open(0) == nullptr);
+  EXPECT_FALSE(try_open(0));
   for (sim::Member* node : nodes()) cluster.start(*node);
   expect_alarm();
 }
 
-TEST_P(PutBackMetadata, IsNotSuspectedAfterAPowerCutThatLeavesTwoOfFiveNodesDown) {
+TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNodesDown) {
   const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
   world.run_for(10s);
   restart_all_with(cluster.store().save());
   for (sim::Member* node : others) node->process.cut_power();
   world.run_for(5s);
+  EXPECT_THAT(problems(), testing::ContainsRegex("nodes node3, node4.*metadata trust"));
+  command(admin::kTrustMetadata, {});
   create("new");
   open(0, "new")->write(0, 1);
+}
+
+TEST_P(PutBackMetadata, IsNotSuspectedForNodesThatWereRebuiltOrForOneMore) {
+  const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
+  world.run_for(10s);
+  for (sim::Member* node : others) {
+    node->process.cut_power();
+    world.run_for(plan.repair_delay + 30s);
+  }
+  restart_all_with(cluster.store().save());
+  for (sim::Member* node : {others[0], others[1], first}) node->process.cut_power();
+  world.run_for(5s);
+  create("new");
+  open(0, "new")->write(0, 1);
+}
+
+TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
+  lose_a_command_of_a_shared_store_after(3s);
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, ShouldBeNoticedThenIfItLacksOnlyTheLastMoment) {
+  lose_a_command_of_a_shared_store_after(0s);
+  world.run_for(5s);
+  expect_to_fail("it is noticed", command(admin::kStatus, {}).deletion_stopped());
+}
+
+TEST_P(PutBackMetadata, OfAnotherClusterTakesNothingFromRunningNodes) {
+  client->write(0, 1);
+  const std::vector<sim::Member*> managers = cluster.members(sim::Role::kManager);
+  Copy own = cluster.store().save();
+  restart_with({.revision = own.revision + 1000, .compacted = 0}, managers);
+  world.run_for(1min);
+  EXPECT_THAT(problems(), testing::HasSubstr("put its data back"));
+  restart_all_with(std::move(own));
+  world.run_for(5s);
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
+TEST_P(PutBackMetadata, ThatIsEmptyBecomesNoNewClusterUnderARunningOne) {
+  cluster.store().put_back({.revision = 1, .compacted = 0});
+  world.run_for(10s);
+  EXPECT_THAT(problems(), testing::HasSubstr("it is empty"));
+  EXPECT_THAT(cluster.store().records(meta::nodes()), testing::IsEmpty());
+  client->write(0, 1);
 }
 
 TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {

@@ -189,10 +189,10 @@ TEST_P(Takeover, ALogThatRestartsInTheMiddleGivesTheOldOwnerNoSecondCopy) {
   wires.cut(host(0), manager());
   for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
   world.run_for(1200ms);
-  for (const size_t other : {1, 2}) {
-    wires.cut(host(other), second->process);
-    wires.cut(host(other), spare->process);
-  }
+  // A second successor would not have heard `first` before its restart, and would rightly wait.
+  host(2).kill();
+  wires.cut(host(1), second->process);
+  wires.cut(host(1), spare->process);
   const uint32_t term = record().term();
   ASSERT_TRUE(eventually([&] { return record().term() > term; }));
   world.run_for(1s);
@@ -201,7 +201,7 @@ TEST_P(Takeover, ALogThatRestartsInTheMiddleGivesTheOldOwnerNoSecondCopy) {
   for (sim::Member* node : nodes()) wires.heal(host(0), node->process);
   world.run_for(5s);
   wires.cut(host(0), second->process);
-  for (const size_t other : {1, 2}) wires.heal(host(other), second->process);
+  wires.heal(host(1), second->process);
   ASSERT_TRUE(eventually([&] {
     const pb::Disk disk = record();
     return log::term_of(disk.epochs().rbegin()->id()) > term;

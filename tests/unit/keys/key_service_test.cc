@@ -52,6 +52,11 @@ class KeyServiceTest : public testing::TestWithParam<int> {
     return key && key->secret() == derive_key(tenant_key, stored({.owner = 5})).secret();
   }
   std::string address_of(size_t manager) const { return cluster.manager_addresses()[manager]; }
+  // As an operator does if too few nodes can confirm it.
+  void trust_metadata(size_t manager) {
+    world.run_for(1s);
+    unwrap(call(address_of(manager), admin::kTrustMetadata, {}));
+  }
   pb::ClusterStatus status(size_t manager = 0) {
     return unwrap(call(address_of(manager), admin::kStatus, {}));
   }
@@ -133,6 +138,7 @@ TEST_P(KeyServiceTest, OneManagerGivesKeysAtOnceWithNoNodeAndKeepsTheLevel) {
   world.run_for(5s);
   cut_power();
   start({managers[1]}, 100ms);
+  trust_metadata(1);
   pb::ReadRequest read;
   read.add_ranges()->set_begin(meta::cluster_key().text);
   while (!call(address_of(1), cluster::kRead, read)) world.run_for(10ms);
@@ -166,6 +172,7 @@ TEST_P(KeyServiceTest, NodesThatAreWipedOrAddedGetIt) {
     for (sim::Drive* file : node->files()) file->wipe();
   }
   start(cluster.members());
+  trust_metadata(0);
   const Member& added = cluster.add(Role::kNode);
   world.run_for(5s);
   EXPECT_EQ(holders(), 4);
@@ -240,7 +247,9 @@ TEST_P(KeyServiceTest, MetadataOlderThanTheKeystoreGetsItBackWhileAManagerIsAway
   world.run_for(5s);
   cut_power();
   forget_keystore();
-  start({managers[0], nodes[0], nodes[1]});
+  start({managers[0], nodes[0], nodes[1]}, 0s);
+  trust_metadata(0);
+  world.run_for(5s);
   EXPECT_EQ(record().keystore().digest(), record_of(keystore).digest());
 }
 

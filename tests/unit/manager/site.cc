@@ -53,7 +53,7 @@ void Site::start_manager(const std::string& name) {
 void Site::start_node(const std::string& machine, const std::string& name, NodeId id) {
   Node& node = nodes[machine];
   if (id == 0) id = node.id != 0 ? node.id : nodes.size();
-  node = {.process = &process(machine), .id = id};
+  node = {.process = &process(machine), .id = id, .cluster = node.cluster};
   node.process->spawn(run_node(node, name));
 }
 
@@ -100,6 +100,7 @@ Task<> Site::run_node(Node& node, std::string name) {
     heartbeat.mutable_pool()->set_boot(record.boot());
     heartbeat.mutable_pool()->set_capacity_bytes(kTiB);
     heartbeat.mutable_pool()->set_used_bytes(node.used_bytes);
+    heartbeat.mutable_pool()->mutable_sight()->set_cluster(node.cluster);
     return heartbeat;
   };
   cluster::Uplink uplink(network, manager_addresses_, report);
@@ -115,6 +116,7 @@ Task<> Site::run_node(Node& node, std::string name) {
   const rpc::Server log(network, env.listen(record.log_address()), router);
   const rpc::Server pool(network, env.listen(record.pool_address()), router);
   const Result<> registered = co_await attempt(uplink.register_node(record));
+  node.cluster = uplink.directory().view().cluster();
   if (registered) co_await env.sleep_until(kNever);
   node.refusal = registered.error();
 }

@@ -20,6 +20,7 @@ class Site : public testing::Test {
   struct Node {
     sim::Process* process = nullptr;
     NodeId id = 0;
+    uint64_t cluster = 0;  // that its drive remembers
     std::string failure;
     uint64_t used_bytes = 0;
     std::map<SessionId, Time> renewals;
