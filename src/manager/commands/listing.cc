@@ -147,6 +147,27 @@ Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool a
   }
 }
 
+using Snapshots = std::vector<meta::Versioned<pb::Snapshot>>;
+
+// Dates come from several clocks, so they place only the snapshots that have no number.
+Snapshots oldest_first(Snapshots snapshots) {
+  const auto number = [](const auto& each) { return each.record.number(); };
+  const auto date = [](const auto& each) {
+    return std::pair(each.record.created(), each.revision);
+  };
+  std::ranges::sort(snapshots, {},
+                    [&](const auto& each) { return std::pair(number(each), date(each)); });
+  const auto first_numbered = std::ranges::upper_bound(snapshots, 0U, {}, number);
+  auto dated = snapshots.begin();
+  Snapshots ordered;
+  for (auto each = first_numbered; each != snapshots.end(); ++each) {
+    while (dated != first_numbered && date(*dated) < date(*each)) ordered.push_back(*dated++);
+    ordered.push_back(*each);
+  }
+  ordered.insert(ordered.end(), dated, first_numbered);
+  return ordered;
+}
+
 }  // namespace
 
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
@@ -192,9 +213,8 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
   meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
-  auto snapshots = co_await reader.list(meta::snapshots(disk.id()));
+  const auto snapshots = oldest_first(co_await reader.list(meta::snapshots(disk.id())));
   if (snapshots.empty()) co_return {};
-  std::ranges::sort(snapshots, {}, &meta::Versioned<pb::Snapshot>::revision);
 
   std::vector<LayerId> layers;
   layers.reserve(snapshots.size());

@@ -182,6 +182,8 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   snapshot.set_size(disk.size());
   snapshot.set_created(provenance.created != 0 ? provenance.created : env.unix_seconds());
   snapshot.set_intent(intent);
+  disk.set_snapshots_taken(disk.snapshots_taken() + 1);
+  snapshot.set_number(disk.snapshots_taken());
   // Not the layer's id, which a restore of the metadata would give to other contents again.
   snapshot.set_identity(provenance.identity != 0 ? provenance.identity : new_id(env));
   pb::Origin& origin = *snapshot.mutable_origin();
