@@ -112,7 +112,10 @@ def test_a_checksum_from_before_or_after_compression(bench: Bench, name: str) ->
 
 
 def test_a_list_that_cannot_be_read_passes_no_image(bench: Bench) -> None:
-    for text, cause in [("", "is empty"), (hashlib.sha256(DISK).hexdigest()[:50], "cut short")]:
+    digest = hashlib.sha256(DISK).digest()
+    for text, cause in [
+        ("", "has no checksum"), (digest.hex(":"), "hexadecimal"), (digest.hex()[:50], "cut short")
+    ]:
         archive = tar_of({"disk.img": DISK, "SHA256SUMS": text.encode()})
         bench.refuses(bench.file("vm.tar", archive), cause)
 
@@ -123,9 +126,27 @@ def test_files_that_say_nothing_of_the_image_do_not_stop_it(bench: Bench) -> Non
     bench.gives(bench.file("vm.tar", tar_of({**others, "sha256-demo.img": DISK})))
 
 
+@pytest.mark.parametrize("algorithm", ["blake2b", "sha3_256"])
+def test_a_digest_of_a_rarer_algorithm(bench: Bench, algorithm: str) -> None:
+    listed = {"checksums": manifest("{sum}  {name}\n", algorithm, {"disk.img": DISK}).encode()}
+    bench.gives(bench.file("vm.tar", tar_of({**listed, "disk.img": DISK})))
+    bench.refuses(bench.file("vm.tar", tar_of({**listed, "disk.img": CHANGED})), "damaged")
+
+
+def test_stale_checksums_of_other_things_do_not_stop_an_image(bench: Bench) -> None:
+    form = "{sum}  {name}\n"
+    bench.gives(bench.file("vm.tar", tar_of({
+        "MD5SUMS": manifest(form, "md5", {"disk.img": DISK, "README": b"old"}).encode(),
+        "MD5SUMS.bak": manifest(form, "md5", {"disk.img": CHANGED}).encode(),
+        "README": b"new",
+        "disk.img": DISK,
+    })))
+
+
 def test_a_raw_disk_whose_guest_wrote_a_qcow2_is_not_taken_for_that(bench: Bench) -> None:
     inner = bench.image("a.qcow2").read_bytes()
     bench.gives(bench.file("a.img", inner))
+    bench.gives(bench.file("trimmed.img", inner + bytes(3 * len(inner))))
     outer = inner.ljust(4 * len(inner) // 512 * 512, b"x")
     path = bench.file("a.img", outer)
     bench.refuses(path, "Say which, with --format")

@@ -25,12 +25,16 @@ struct Algorithm {
   size_t digits;
 };
 
+// The first of each length is the usual one.
 constexpr auto kAlgorithms = std::to_array<Algorithm>({{"MD5", 32},
                                                        {"SHA-1", 40},
                                                        {"SHA-224", 56},
                                                        {"SHA-256", 64},
                                                        {"SHA-384", 96},
-                                                       {"SHA-512", 128}});
+                                                       {"SHA-512", 128},
+                                                       {"SHA3-256", 64},
+                                                       {"SHA3-512", 128},
+                                                       {"BLAKE2b512", 128}});
 
 std::string digest_of(const File& file, const char* algorithm, const OnProgress& on_progress) {
   const std::unique_ptr<EVP_MD, void (*)(EVP_MD*)> method(EVP_MD_fetch(nullptr, algorithm, nullptr),
@@ -50,13 +54,6 @@ std::string digest_of(const File& file, const char* algorithm, const OnProgress&
   return absl::BytesToHexString(digest);
 }
 
-void require_digest(const File& file, const std::string& actual, const Checksum& listed,
-                    std::string_view source) {
-  if (actual == listed.digest) return;
-  throw file.damaged(
-      fmt::format("its {} is {}, and {} says {}", listed.algorithm, actual, source, listed.digest));
-}
-
 // Windows writes UTF-16, of which only ASCII is kept: a file is also known by its checksum.
 std::string manifest_text(const File& manifest) {
   std::string text = manifest.peek(0, kLongestManifest);
@@ -71,11 +68,21 @@ std::string manifest_text(const File& manifest) {
   return narrow;
 }
 
-// The digest's length tells the algorithm.
-std::optional<Checksum> parse_digest(const std::string& file, const std::string& digest) {
+// Null if none has digests of that length.
+const char* usual_algorithm(const std::string& digest) {
   const auto* algorithm = std::ranges::find(kAlgorithms, digest.size(), &Algorithm::digits);
-  if (algorithm == kAlgorithms.end()) return {};
-  return Checksum{file, absl::AsciiStrToLower(digest), algorithm->name};
+  return algorithm == kAlgorithms.end() ? nullptr : algorithm->name;
+}
+
+std::optional<Checksum> parse_digest(const std::string& file, const std::string& digest) {
+  if (usual_algorithm(digest) == nullptr) return {};
+  return Checksum{file, absl::AsciiStrToLower(digest)};
+}
+
+Error contradiction(const File& file, const std::string& actual, const std::string& listed,
+                    std::string_view source) {
+  return file.damaged(
+      fmt::format("its {} is {}, and {} says {}", usual_algorithm(listed), actual, source, listed));
 }
 
 // "SHA256(NAME)= DIGEST", as the standard, OpenSSL and BSD variously space and spell it, or
@@ -116,7 +123,6 @@ Manifest read_manifest(const File& file, bool strictly) {
   if (text.find('\0') < 2) std::erase(text, '\0');  // UTF-16 with no mark
   std::ranges::replace(text, '\0', '\n');           // padding, or `sha256sum --zero`
   Manifest manifest;
-  if (absl::StripAsciiWhitespace(text).empty()) manifest.fault = "is empty";
   for (const auto raw : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
     const std::string line(absl::StripAsciiWhitespace(raw));
     if (line.empty() || line.starts_with('#')) continue;
@@ -129,6 +135,9 @@ Manifest read_manifest(const File& file, bool strictly) {
     }
   }
   if (strictly && manifest.listed.empty()) throw file.damaged("it has no checksum");
+  if (manifest.listed.empty() && manifest.fault.empty()) {
+    manifest.fault = "has no checksum in plain hexadecimal";
+  }
   return manifest;
 }
 
@@ -151,18 +160,24 @@ FilePtr member_named(const std::vector<FilePtr>& members, const File& manifest, 
 // Such as SHA256SUMS.txt, disk.img.md5 or release-CHECKSUM.
 bool is_list_of_checksums(const File& file) {
   static const std::regex form(
-      R"(\.mf$|(^|[^a-z0-9])((md5|sha-?\d+)(sums?)?|(check|sha)sums?)($|[^a-z0-9]))",
+      R"(\.(mf|sha|sum)$|(^|[^a-z0-9])((md5|sha-?\d+)(sums?)?|(check|sha)sums?|hashes|digests)($|[^a-z0-9]))",
       std::regex::icase);
+  // Stale copies, signatures and programs.
+  static const std::regex other(R"((~|\.(bak|old|orig|sig|sign|gpg|sh|py|bat|cmd|ps1|exe))$)",
+                                std::regex::icase);
+  constexpr std::string_view kSignature = "-----BEGIN PGP SIGNATURE";
   const std::string name = file.path().filename();
   return name.size() <= kLongestManifestLine && std::regex_search(name, form) &&
+         !std::regex_search(name, other) && file.peek(0, kSignature.size()) != kSignature &&
          !kind_named_by(file.path()) && !is_named_like_an_image(file.path());
 }
 
 }  // namespace
 
 void require_sha256(const File& file, const std::string& expected, const OnProgress& on_progress) {
-  const Checksum given{.digest = absl::AsciiStrToLower(expected), .algorithm = "SHA-256"};
-  require_digest(file, digest_of(file, given.algorithm, on_progress), given, "--sha256");
+  const std::string given = absl::AsciiStrToLower(expected);
+  const std::string actual = digest_of(file, "SHA-256", on_progress);
+  if (actual != given) throw contradiction(file, actual, given, "--sha256");
 }
 
 void Manifests::add_archive(const std::vector<FilePtr>& members) {
@@ -174,19 +189,23 @@ void Manifests::add_archive(const std::vector<FilePtr>& members) {
     const std::string source = printable(file->path().string());
     Manifest manifest = read_manifest(*file, strictly);
     for (const Checksum& listed : manifest.listed) {
-      const auto fits = [&](const FilePtr& member) {
-        return digest(member, listed.algorithm) == listed.digest;
-      };
+      const auto is_meant = [&](const FilePtr& member) { return fits(member, listed); };
       const FilePtr member = member_named(members, *file, listed.file);
       if (member == file) continue;  // `sha256sum * > LIST` lists it while it is empty
-      if (member) {
-        require_digest(*member, digest(member, listed.algorithm), listed, source);
+      if (member && is_meant(member)) {
         verified_.insert(member);
+        continue;
+      }
+      if (member) {
+        const std::string& actual = digest(member, usual_algorithm(listed.digest));
+        const Error error = contradiction(*member, actual, listed.digest, source);
+        if (strictly) throw Error(error);
+        contradicted_.emplace(member, error);  // That matters only if it is a part of the image.
         continue;
       }
       if (!strictly) {
         manifest.fault = "has a checksum that fits no file";
-      } else if (std::ranges::none_of(members, fits)) {
+      } else if (std::ranges::none_of(members, is_meant)) {
         throw Error(Code::kInvalid, "{} lists {}, which is missing or damaged", file->name(),
                     printable(listed.file));
       }
@@ -204,10 +223,11 @@ void Manifests::unwrap(const FilePtr& wrapper) {
   // These would keep the outer files, and their room.
   digests_.clear();
   verified_.clear();
+  contradicted_.clear();
 }
 
 void Manifests::require_sound(const FilePtr& file) {
-  if (doubt_.empty() || vouches_for(file)) return;
+  if (vouches_for(file) || doubt_.empty()) return;
   throw Error(Code::kInvalid,
               "{} may be damaged: no checksum vouches for it, and {}. If you know that it is "
               "sound, unpack it and import that",
@@ -220,9 +240,16 @@ const std::string& Manifests::digest(const FilePtr& file, const char* algorithm)
   return known;
 }
 
+bool Manifests::fits(const FilePtr& file, const Checksum& listed) {
+  return std::ranges::any_of(kAlgorithms, [&](const Algorithm& each) {
+    return each.digits == listed.digest.size() && digest(file, each.name) == listed.digest;
+  });
+}
+
 bool Manifests::vouches_for(const FilePtr& file) {
+  if (contradicted_.contains(file)) throw Error(contradicted_.at(file));
   return verified_.contains(file) || std::ranges::any_of(unclaimed_, [&](const Checksum& listed) {
-           return digest(file, listed.algorithm) == listed.digest;
+           return fits(file, listed);
          });
 }
 

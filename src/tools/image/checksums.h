@@ -16,7 +16,6 @@ void require_sha256(const File& file, const std::string& expected, const OnProgr
 struct Checksum {
   std::string file;    // empty if the line names none
   std::string digest;  // in lower case
-  const char* algorithm;
 };
 
 // The lists of checksums in the archives around one image. A line that fits no member may be meant
@@ -35,11 +34,13 @@ class Manifests {
 
  private:
   const std::string& digest(const FilePtr& file, const char* algorithm);
+  bool fits(const FilePtr& file, const Checksum& listed);
   bool vouches_for(const FilePtr& file);
 
   const OnProgress& on_progress_;
   std::map<std::pair<FilePtr, std::string>, std::string> digests_;  // by algorithm
   std::set<FilePtr> verified_;
+  std::map<FilePtr, Error> contradicted_;
   std::vector<Checksum> unclaimed_;
   std::string doubt_;  // why the image needs a checksum to vouch for it
 };

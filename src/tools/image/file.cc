@@ -158,4 +158,12 @@ std::string printable(std::string_view name) {
   return quoted.substr(1, quoted.size() - 2);
 }
 
+uint64_t first_nonzero_from(const File& file, uint64_t offset) {
+  for (; offset < file.size(); offset += kMiB) {
+    const size_t found = file.peek(offset, kMiB).find_first_not_of('\0');
+    if (found != std::string::npos) return offset + found;
+  }
+  return file.size();
+}
+
 }  // namespace millpond::image

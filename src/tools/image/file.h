@@ -76,4 +76,7 @@ uint64_t big(std::string_view bytes, size_t offset) {
 // A name out of a stranger's file, fit for a terminal.
 std::string printable(std::string_view name);
 
+// The file's size if there is none.
+uint64_t first_nonzero_from(const File& file, uint64_t offset);
+
 }  // namespace millpond::image

@@ -42,7 +42,8 @@ Layer examine_vdi(const File& file);
 
 // How long the partition table or file system at the start of a raw image says that it is, or zero.
 uint64_t length_claimed_by_contents(const File& file);
-// Whether most of a file that starts like a qcow2 lies past the last cluster that is in use.
+// Whether most of a file that starts like a qcow2 lies past the last cluster that is in use, and
+// holds something.
 bool is_mostly_outside_its_qcow2(const File& file);
 bool is_fixed_vhd(const File& file);
 bool starts_a_vmdk_descriptor(std::string_view start);

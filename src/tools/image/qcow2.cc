@@ -9,6 +9,7 @@ namespace millpond::image {
 namespace {
 
 // Incompatible features.
+constexpr uint64_t kDirty = 1;
 constexpr uint64_t kCorrupt = 2;
 constexpr uint64_t kHasDataFile = 4;
 constexpr uint64_t kUsesZstd = 8;
@@ -51,8 +52,9 @@ class Qcow2 {
     return layer;
   }
 
-  // Where the last cluster with a reference count ends. Zero if none has one.
+  // Where the last cluster with a reference count ends. Zero if that is not known.
   uint64_t counted_end() const {
+    if (has(kDirty)) return 0;
     const uint64_t order = is_version_2() ? 4 : std::min<uint64_t>(big<uint32_t>(header_, 96), 6);
     const uint64_t covered = (8 * cluster_ >> order) * cluster_;  // by a block of counts
     const uint64_t blocks =
@@ -149,7 +151,9 @@ Layer examine_qcow2(const File& file, Relatives& relatives) {
 
 bool is_mostly_outside_its_qcow2(const File& file) {
   const uint64_t end = Qcow2(file).counted_end();
-  return end != 0 && end < file.size() / 2;
+  // A guest's trims leave a free tail too, but of holes.
+  return end != 0 && end < file.size() / 2 &&
+         first_nonzero_from(file, file.size() / 2) < file.size();
 }
 
 }  // namespace millpond::image

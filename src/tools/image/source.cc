@@ -153,8 +153,8 @@ Kind settle_kind(const File& file, const std::string& format) {
   }
   if (!named && kind.name == "qcow2" && is_mostly_outside_its_qcow2(file)) {
     throw Error(Code::kInvalid,
-                "{} starts like qcow2, but most of it is not, as in a raw disk whose guest wrote "
-                "a qcow2. Say which, with --format",
+                "{} starts like qcow2, but most of it is not. Say which, with --format: qcow2 for "
+                "a file that has been trimmed, or raw for a disk whose guest wrote a qcow2",
                 file.name());
   }
   if (named && kind == kRaw && named != kRaw) {

@@ -26,15 +26,6 @@ Error unreadable(const File& file, const Kind& kind, const char* why) {
 }
 
 // Programs that compress in parallel write many streams, and a file may be cut in the mark of one.
-// The file's size if there is none.
-uint64_t first_nonzero_from(const File& file, uint64_t offset) {
-  for (; offset < file.size(); offset += kMiB) {
-    const size_t found = file.peek(offset, kMiB).find_first_not_of('\0');
-    if (found != std::string::npos) return offset + found;
-  }
-  return file.size();
-}
-
 void require_only_zeros_from(const File& file, const Kind& kind, uint64_t offset) {
   if (first_nonzero_from(file, offset) < file.size()) {
     throw unreadable(file, kind, "something else follows the compressed data");
