@@ -10,6 +10,7 @@
 
 **Cost.** Through a proxy or TCP the host cannot tell which run of a VM it serves, so such a save takes `allow-resume`. So does one that a VM with a token made under 0.8.0.
 
-**What remains.** Such a destination is not held either, so its migration must not copy its Millpond disks.
+**What failed.** The first fix held no destination behind a proxy, and its tester lost writes again. The machine's own host now marks and confirms it in the disk's record, whichever host serves it.
+A machine with no host has nobody to do that.
 
 **Tests.** `test_the_save_of_a_vm_with_a_token_is_checked` and the two after it.

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 from pathlib import Path
+from typing import Iterator
 
 import pytest
 
@@ -16,6 +17,7 @@ from cluster import PATIENCE, Cluster, run, wait_until
 from libvirt_machine import SOCKET, Machine, device_xml, domain_xml, export_of
 from test_libvirt import SOURCE, Machines, boot, change_disk, expect_image_refused
 
+PROXY = "/run/proxy"
 # A site of this file's own, so that it runs beside that one.
 shared_site, shared_cluster = test_libvirt.shared_site, test_libvirt.shared_cluster
 machines, vm = test_libvirt.machines, test_libvirt.vm
@@ -165,9 +167,23 @@ def test_a_revert_to_libvirts_own_snapshot_is_checked(
         a.virsh("snapshot-delete", "vm", vm, "--metadata")
 
 
-def boot_with_token(cluster: Cluster, machines: Machines, disk: str, folder: Path) -> None:
+@pytest.fixture
+def proxies(shared_cluster: Cluster, machines: Machines) -> Iterator[None]:
+    """From PROXY on each machine to its host."""
+    with contextlib.ExitStack() as stack:
+        for machine in machines:
+            near, far = machine.root / PROXY[1:], shared_cluster.socket(machine.host)
+            proxy = subprocess.Popen(["socat", f"UNIX-LISTEN:{near},fork", f"UNIX-CONNECT:{far}"])
+            stack.callback(stack.enter_context(proxy).terminate)
+            wait_until(near.exists, "the proxy")
+        yield
+
+
+def boot_with_token(
+    cluster: Cluster, machines: Machines, disk: str, folder: Path, path: str = SOCKET
+) -> None:
     machines[0].virsh("destroy", "vm")
-    boot(machines, domain_xml(device_xml(cluster, disk, "--token")), folder)
+    boot(machines, domain_xml(device_xml(cluster, disk, "--token").replace(SOCKET, path)), folder)
 
 
 def test_the_save_of_a_vm_with_a_token_is_checked(
@@ -184,11 +200,12 @@ def test_the_save_of_a_vm_with_a_token_is_checked(
     a.wait_for_work()
 
 
+@pytest.mark.parametrize("path", [SOCKET, PROXY], ids=["direct", "proxy"])
 def test_no_migration_copies_a_disk_with_a_token_onto_itself(
-    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, proxies: None, vm: str, tmp_path: Path, path: str
 ) -> None:
     a, b = machines
-    boot_with_token(shared_cluster, machines, vm, tmp_path)
+    boot_with_token(shared_cluster, machines, vm, tmp_path, path)
     for flags, status, machine in ((["--copy-storage-all"], 1, a), ([], 0, b)):
         name = shared_cluster.json("disk", "migrate", vm, "--to", "host1")[0]["export"]
         xml = re.sub(rf"{vm}~\w+", name, a.virsh("dumpxml", "vm", "--migratable"))
@@ -198,19 +215,13 @@ def test_no_migration_copies_a_disk_with_a_token_onto_itself(
 
 
 def test_a_vm_behind_a_proxy_is_resumed_but_its_save_cannot_be_checked(
-    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+    shared_cluster: Cluster, machines: Machines, proxies: None, vm: str, tmp_path: Path
 ) -> None:
-    a, tunnel = machines[0], machines[0].root / "tunnel"
-    a.virsh("destroy", "vm")
-    ends = [f"UNIX-LISTEN:{tunnel},fork", f"UNIX-CONNECT:{shared_cluster.socket('host0')}"]
-    with subprocess.Popen(["socat", *ends]) as proxy, contextlib.ExitStack() as stack:
-        stack.callback(proxy.terminate)
-        wait_until(tunnel.exists, "the proxy")
-        disks = device_xml(shared_cluster, vm, "--token").replace(SOCKET, str(tunnel))
-        boot(machines, domain_xml(disks), tmp_path)
-        shared_cluster.kill("host0")
-        a.wait_for_state("paused (I/O error)")
-        shared_cluster.start("host0")
-        a.wait_for_work()
-        a.virsh("managedsave", "vm")
-        assert "no save can be checked" in a.virsh("start", "vm", status=1)
+    a = machines[0]
+    boot_with_token(shared_cluster, machines, vm, tmp_path, PROXY)
+    shared_cluster.kill("host0")
+    a.wait_for_state("paused (I/O error)")
+    shared_cluster.start("host0")
+    a.wait_for_work()
+    a.virsh("managedsave", "vm")
+    assert "no save can be checked" in a.virsh("start", "vm", status=1)

@@ -21,11 +21,11 @@ Task<std::optional<pb::Disk>> read_disk_if_any(meta::Client meta, std::string na
   co_return unwrap(std::move(disk));
 }
 
+// A printed name may lead through a proxy to any host.
 bool is_for_vm(const pb::Attachment& attachment, const std::string& host,
                const pb::VmOrder& order) {
-  return attachment.client().host() == host &&
-         (order.id().empty() ? attachment.pid_file() == order.pid_file()
-                             : attachment.client().id() == order.id());
+  if (!order.id().empty()) return attachment.client().id() == order.id();
+  return attachment.client().host() == host && attachment.pid_file() == order.pid_file();
 }
 
 // The VM's own, once its process has opened it.
@@ -304,6 +304,16 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   const pb::Attachment* own = find_in_use(disk, context_.host, order);
   if (own == nullptr) co_return;
   if (order.has_arrived() && !meta::is_same_process(order.arrived(), meta::vm_of(*own))) {
+    co_return;
+  }
+  if (own->client().host() != context_.host) {
+    co_await disks_.edit(
+        disk.id(),
+        [client = own->client()](pb::Disk& record) {
+          if (pb::Attachment* found = meta::find_attachment(record, client))
+            found->clear_unconfirmed();
+        },
+        true);
     co_return;
   }
   if (own->unconfirmed()) co_await disks_.take_by_migration(disk.id(), own->migration());

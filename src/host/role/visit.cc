@@ -172,6 +172,7 @@ Task<> Visit::follow_record() {
     const pb::Attachment* own = meta::find_attachment(disk, use_->attachment().client());
     if (own == nullptr || !meta::is_in_use(disk, *own)) co_return;
     if (meta::has_source(disk, *own)) source_seen_at_ = env.now();
+    if (!own->unconfirmed()) use_->confirmed.set();
     if (meta::is_active(disk, *own)) {
       use_->confirmed.set();
     } else if (own->unconfirmed() || meta::has_source(disk, *own)) {

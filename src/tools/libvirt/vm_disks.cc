@@ -28,6 +28,12 @@ const host::Options* host_of(const config::Config& config, const NbdDisk& disk) 
   return found;
 }
 
+const host::Options* any_host(const config::Config& config) {
+  const auto own = std::ranges::find(config.hosts, config.machine, &host::Options::name);
+  if (own != config.hosts.end()) return &*own;
+  return config.hosts.empty() ? nullptr : &config.hosts.front();
+}
+
 // Nothing from a host of an earlier release, which does not know the order.
 template <class Reply>
 Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Options& host,
@@ -112,6 +118,8 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
     if (host == nullptr && !id.empty()) remote_ = name;
     if ((host == nullptr && id.empty()) || name.contains('~')) continue;
     if (disk.target.empty() && !disk.reconnects) impatient_firmware_ = name;
+    const bool is_remote = host == nullptr;
+    if (is_remote) host = any_host(config);
     if (host == nullptr) continue;
     const auto same = std::ranges::find_if(disks_, [&](const Disk& each) {
       return each.host == host && each.order.name() == name && each.order.id() == id;
@@ -121,7 +129,7 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
       same->order.set_read_only(same->order.read_only() && read_only);
       continue;
     }
-    pb::VmOrder& order = disks_.emplace_back(host).order;
+    pb::VmOrder& order = disks_.emplace_back(host, pb::VmOrder(), is_remote).order;
     order.set_name(name);
     order.set_id(id);
     order.set_pid_file(pid_file_of(domain.name));
@@ -156,8 +164,9 @@ Attached VmDisks::attach(const Memory& memory) const {
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
     disk.order.set_migrating(memory.migrating);
-    if (stamp_) *disk.order.mutable_stamp() = stamp_->process;
-    if (memory.resumes) *disk.order.mutable_resumes() = memory.resumes->process;
+    if (stamp_ && (memory.migrating || !disk.is_remote))
+      *disk.order.mutable_stamp() = stamp_->process;
+    if (memory.resumes && !disk.is_remote) *disk.order.mutable_resumes() = memory.resumes->process;
     return attach_one(network, *disk.host, disk.order, attached);
   });
   // If a disk has let in a VM with no stamp, that is of 0.6.0, which noted no snapshots.
@@ -177,7 +186,7 @@ void VmDisks::attach_to_running(const pb::Process& process, bool is_plugged) con
 
 void VmDisks::confirm(const pb::Process& process) const {
   for_each([&](rpc::Network& network, Disk disk) {
-    *disk.order.mutable_arrived() = process;
+    if (!disk.is_remote) *disk.order.mutable_arrived() = process;
     return without_reply(send_patiently(network, *disk.host, control::kConfirmVm, disk.order));
   });
 }

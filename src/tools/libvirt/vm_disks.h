@@ -56,6 +56,8 @@ class VmDisks {
   struct Disk {
     const host::Options* host;
     pb::VmOrder order;
+    bool is_remote =
+        false;  // by TCP or through a proxy, so `host` may not be the one that serves it
   };
 
   // For all the disks at once. Each is tried, and then the first failure is thrown.
@@ -65,7 +67,7 @@ class VmDisks {
   std::string vm_;
   std::optional<Stamp> stamp_;
   std::vector<Disk> disks_;
-  std::string remote_;  // one that is reached by TCP or through a proxy
+  std::string remote_;  // the name of such a disk
   std::string impatient_firmware_;
 };
 
