@@ -7,6 +7,15 @@
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
+namespace {
+
+// A start looks this far past the last page that is in use.
+Task<> audit_unused_pages(Index& index) {
+  uint64_t next = 0;
+  for (int stretch = 0; stretch < 2; ++stretch) co_await index.wipe_unused(next);
+}
+
+}  // namespace
 
 // It needs no mark: the next start misses the same pins, or has the right log again.
 size_t Store::note_hollow(const Pins& missing) {
@@ -130,9 +139,10 @@ Task<uint64_t> Store::audit() {
       if (round == 0) mended += bad;
     }
   }
-  // A start looks this far past the last page that is in use.
-  uint64_t unused = 0;
-  for (int stretch = 0; stretch < 2; ++stretch) co_await index_.wipe_unused(unused);
+  // A write of zeros that was cancelled could land after the index had grown there.
+  const Promise<> done;
+  tasks_.spawn(relay(audit_unused_pages(index_), done));
+  co_await done.get();
   co_return mended;
 }
 
