@@ -14,3 +14,7 @@
 **Tests.** `RecoveringDrives.*`.
 
 **Tried or rejected.** Starting it without a trial. A drive that can only be read would not open again, and its copies may be the last.
+
+**That fix bred a bug,** which an independent test of it found, by a model. With no manager, two drives whose pools had failed restarted, took
+their sound logs along, and could not join again, so open disks hung. A drive now restarts only just after it has read the metadata. The
+test is `NoneIsStoppedWhileItCouldNotJoinAgain`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/meta/keys.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::node {
@@ -29,6 +30,13 @@ Bay::Bay(const Surroundings& surroundings, DriveOptions options, uint32_t number
   task_.spawn(keep_running(threads, stopped));
 }
 
+// Without the metadata, a start would only end what its log and its pool still serve.
+Task<bool> Bay::could_join_again() {
+  if (!co_await run_->drive.works_again()) co_return false;
+  meta::Reader reader = meta::Reader::certain(surroundings_.uplink.meta());
+  co_return (co_await reader.get(meta::cluster_key())).has_value();
+}
+
 // What a failed sync has dropped is unknown, so only a start can make the drive count again.
 Task<> Bay::await_recovery() {
   Env& env = surroundings_.env;
@@ -39,7 +47,7 @@ Task<> Bay::await_recovery() {
   }
   if (env.now() > started + kMostRecoveryPause) recoveries_.reset();
   co_await env.sleep(recoveries_.next());
-  while (!(co_await attempt(run_->drive.works_again())).value_or(false)) {
+  while (!(co_await attempt(could_join_again())).value_or(false)) {
     co_await env.sleep(kRecoveryLookEvery);
   }
 }

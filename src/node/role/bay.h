@@ -46,6 +46,7 @@ class Bay {
   };
 
   Task<> run_once(Threads threads);
+  Task<bool> could_join_again();
   Task<> await_recovery();
   Task<> keep_running(Threads threads, Condition& stopped);
 

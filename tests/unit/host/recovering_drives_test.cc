@@ -41,5 +41,16 @@ TEST_P(RecoveringDrives, SoIsOneThatCouldNotReadItsIndex) {
   expect_recovery();
 }
 
+TEST_P(RecoveringDrives, NoneIsStoppedWhileItCouldNotJoinAgain) {
+  manager().kill();
+  for (sim::Member* node : {first, second}) node->pool().write_error_rate = 1;
+  world.run_for(5s);
+  for (sim::Member* node : {first, second}) node->pool().write_error_rate = 0;
+  world.run_for(2min);
+  client->write(0, 1);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  EXPECT_TRUE(eventually([&] { return recovered() == 2; }, 1min));
+}
+
 }  // namespace
 }  // namespace millpond::host
