@@ -6,6 +6,6 @@
 
 **Cause.** Installed members all have one path. The command asked only whether b was running. `metadata restore --name` had the same mistake.
 
-**Fix.** Both must be able to listen at that member's address.
+**Fix.** The machine must have that member's name or its address. A first form asked for the address alone, and an independent test, by a model, showed that this refused a rescue system.
 
 **Test.** `test_a_folder_is_not_taken_for_that_of_another_machines_member`.

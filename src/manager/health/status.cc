@@ -207,7 +207,8 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
     add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
         fmt::format("the member of etcd at {} is down{}", address,
                     one_to_spare ? "" : ", so no further one may stop"),
-        "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
+        "it does not answer, or has not caught up yet",
+        "start it with `millpond etcd` or, if it has been replaced, run `etcdctl member remove`");
   }
   if (members.size() == 2 && up == 2) {
     add(status, Problem::DEGRADED, "no member of etcd may stop", "it has two, and needs both",

@@ -203,6 +203,14 @@ void add_join(CLI::App& app, Context& context) {
   });
 }
 
+// Installed members all have one path, so on another machine the folder would be another's.
+const etcd::MemberOptions& member_here(const config::Config& config, const std::string& name) {
+  const auto& member = config::find_own(config, config.etcd_members, "etcd", name);
+  const setup::Place place = setup::Place::parse(member.self().peer);
+  if (member.name == config.machine || place.is_this_machine()) return member;
+  throw Error(Code::kInvalid, "run this on the machine of {}, at {}", member.name, place.host);
+}
+
 Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
   for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
   for (const std::string& name : names) {
@@ -246,8 +254,7 @@ void add_backups(CLI::App& app, Context& context) {
     // etcdctl syncs its own file, and puts that in the place of the one that it is given.
     write_whole(std::filesystem::absolute(file), /*overwrite=*/false, [&](const auto& unfinished) {
       if (stopped.empty()) return setup::back_up(config.etcd, unfinished);
-      setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped),
-                             unfinished);
+      setup::back_up_stopped(member_here(config, stopped), unfinished);
     });
   });
 
@@ -261,8 +268,7 @@ void add_backups(CLI::App& app, Context& context) {
       ->type_name("NAME");
   restore.callback([&] {
     const config::Config& config = context.config();
-    const std::string former =
-        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
+    const std::string former = setup::restore(member_here(config, name), file);
     if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
     fmt::print(stderr, "Start the cluster.{}\n",
                config.etcd_members.size() == 1

@@ -63,12 +63,6 @@ Task<> require_stopped(Env& env, etcd::MemberAddress self) {
   if (co_await attempt(env.connect(self.peer))) {
     throw Error(Code::kBusy, "{} is running: first stop every member of etcd", self.name);
   }
-  // Installed members all have one path, so the folder here would be another's.
-  try {
-    env.listen(self.peer);
-  } catch (const Error& error) {
-    throw Error(Code::kInvalid, "run this on the machine of {}: {}", self.name, error.what());
-  }
 }
 
 // A transfer is given long, so first see that the member answers `question`.
