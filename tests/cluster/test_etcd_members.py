@@ -49,6 +49,7 @@ def test_a_folder_is_not_taken_for_that_of_another_machines_member(
                env=cluster.env, status=1).stderr
     assert "run this on the machine of etcd0" in said
     # As in a rescue system, which lacks the machine's address.
-    cluster.config.write_text(f'machine = "etcd0"\n{cluster.config.read_text()}')
+    named = cluster.config.read_text().replace("[cluster]", '[cluster]\nmachine = "etcd0"')
+    cluster.config.write_text(named)
     run(*alone, cluster.program, "metadata", *command.split(), "etcd0", tmp_path / "db",
         env=cluster.env)
