@@ -1,0 +1,97 @@
+// Open bugs that take a manager which is cut off, or wrong about the time. The last
+// line of each test states what should hold.
+#include "unit/host/site.h"
+#include "unit/known_bug.h"
+
+namespace millpond::host {
+namespace {
+
+class KnownManagerFaults : public Site {
+ protected:
+  pb::ClusterStatus status() { return command(admin::kStatus, {}); }
+  uint32_t groups_of_first() {
+    const pb::ClusterStatus now = status();
+    return std::ranges::find(now.nodes(), first->name(), &pb::NodeStatus::name)->groups();
+  }
+  // So that the copies of one can be rebuilt.
+  void add_fourth_node() {
+    cluster.add(sim::Role::kNode);
+    world.run_for(30s);
+    ASSERT_GT(groups_of_first(), 0);
+  }
+  // The manager's clock is wrong only while it takes the command.
+  void stop_first_for(Duration time, Duration clock_lead) {
+    pb::MemberRequest request;
+    request.set_name(first->name());
+    request.set_seconds(time / 1s);
+    manager().clock_lead = clock_lead;
+    command(admin::kExcuseNode, request);
+    manager().clock_lead = 0s;
+    first->process.kill();
+    world.run_for(3 * plan.repair_delay);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownManagerFaults, testing::Values(1));
+
+TEST_P(KnownManagerFaults, ANodesTimeAwayEndsThoughAClockWasAhead) {
+  add_fourth_node();
+  stop_first_for(5s, 2h);
+  expect_to_fail("its copies are rebuilt", groups_of_first() == 0);
+}
+
+TEST_P(KnownManagerFaults, ANodesTimeAwayLastsThoughAClockWasBehind) {
+  add_fourth_node();
+  stop_first_for(1h, -2h);
+  expect_to_fail("its copies stay", groups_of_first() > 0);
+}
+
+TEST_P(KnownManagerFaults, ALoneManagerDoesNotEmptyANodeThatHostsReach) {
+  add_fourth_node();
+  wires.cut(manager(), first->process);
+  world.run_for(3 * plan.repair_delay);
+  expect_to_fail("its copies stay", groups_of_first() > 0);
+}
+
+TEST_P(KnownManagerFaults, AHostThatReachesOneNodeLosesItsDisksThoughAnotherNodeIsDown) {
+  add_fourth_node();
+  const std::vector<sim::Member*> all = cluster.members(sim::Role::kNode);
+  first->process.kill();
+  world.run_for(10s);
+  client->write(0, 1);
+  wires.cut(host(0), manager());
+  for (const sim::Member* node : all) {
+    if (node != second) wires.cut(host(0), node->process);
+  }
+  ASSERT_FALSE(client->succeeds(client->send_write(0, 2), 30s));
+  expect_to_fail("the disk has moved", record().owner() != host(0).name());
+}
+
+TEST_P(KnownManagerFaults, AFastHostThatLosesTheManagersStopsNoOthersWrites) {
+  constexpr uint32_t kWriteBlocks = 16;
+  const uint64_t blocks = 2 * plan.log_bytes / kBlockBytes;
+  create("busy", blocks);
+  const auto busy = open(1, "busy");
+  busy->write(0, 1);
+  wires.cut(host(1), manager());
+  uint64_t block = 0;
+  while (block < blocks && busy->succeeds(busy->send_write(block, 1, kWriteBlocks))) {
+    block += kWriteBlocks;
+  }
+  ASSERT_LT(block, blocks);
+  bool goes_on = true;
+  for (block = 0; goes_on && block < kDiskBlocks; block += kWriteBlocks) {
+    goes_on = client->succeeds(client->send_write(block, 1, kWriteBlocks));
+  }
+  expect_to_fail("the other host writes on", goes_on);
+}
+
+TEST_P(KnownManagerFaults, HealthIsNotOkJustAfterACutOfAHostThatTheManagerCannotCall) {
+  wires.block_new(manager(), host(0));
+  wires.reset_connections(manager());
+  world.run_for(5s);
+  wires.cut(host(0), spare->process);
+  expect_to_fail("health is not ok", status().health() != "ok");
+}
+
+}  // namespace
+}  // namespace millpond::host
