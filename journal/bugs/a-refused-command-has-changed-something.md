@@ -7,13 +7,12 @@
 **Cause.** The status was the worst of the names' own. An import detaches its target to see whether it has changed, even in the trial before any data is moved.
 
 **Fix.** A command that fails after one of its names has taken effect exits 3, and says so. The manager gives an import's target back to its host after the trial and after a refusal;
-if it cannot after a refusal, the status is 3. `rm`, `reset` and `rollback` already leave a disk with its owner until their commit.
+if it cannot, the status is 3. At first a trial passed though its host had failed to take the disk back, and a later refusal exited 1:
+`KnownFaults.TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails`. `rm`, `reset` and `rollback` already leave a disk with its owner until their commit.
 
 **Cost.** Such commands exit 3 and not 1. An import into an attached disk attaches and detaches it once more.
 
-**What remains.** The target stays detached if its host fails to take it back after the trial, and the import then fails for another reason.
-`KnownFaults.TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails` is expected to fail.
-While a host too old for detours is in the cluster, `rm`, `reset` and `rollback` detach first, and can lose a race after that.
+**What remains.** While a host too old for detours is in the cluster, `rm`, `reset` and `rollback` detach first, and can lose a race after that.
 
 **Tests.** `test_one_bad_name_does_not_stop_the_others`, `test_a_refused_backup_changes_nothing`.
 

@@ -113,7 +113,7 @@ Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request) {
       !done && done.error().code() != Code::kUnavailable && done.error().code() != Code::kFenced;
   if (target && !target->owner().empty() && (is_refused || (done && !staged))) {
     const Result<> back = co_await attempt(give_back(context, *target));
-    if (!back && is_refused) throw left_open(done.error());
+    if (!back) throw left_open(is_refused ? done.error() : back.error());
   }
   if (!done) throw Error(done.error());
   co_return {};

@@ -40,7 +40,7 @@ class KnownFaults : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownFaults, testing::Values(1));
 
-// The trial succeeds, and the import then fails for a cause of its own, with status 1.
+// After a trial that succeeds, the import may fail for a cause of its own, with status 1.
 TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails) {
   client->write(0, 1);
   snapshot("d@base");
@@ -56,7 +56,7 @@ TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails)
   ASSERT_TRUE(fault.empty());
   cluster.start(*cluster.members(sim::Role::kHost)[0]);
   world.run_for(30s);
-  expect_to_fail("it is attached, or the trial fails", !has_passed || !record().owner().empty());
+  EXPECT_TRUE(!has_passed || !record().owner().empty());
 }
 
 TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
