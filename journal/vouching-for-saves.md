@@ -27,8 +27,8 @@ Vouching was once rejected because a save during an outage of etcd would be refu
 | `restore`, or `start` after `managedsave` | `restore` | `-incoming` |
 | Any migration that is not offline | `migrate` | `-incoming`, and the job |
 | `snapshot-revert`, external | None | `-incoming` |
-| `snapshot-revert`, internal | None | `-loadvm` |
-| The same, where libvirt loads it by the monitor | None | It starts paused, with a stamp, and QEMU has the capability `snapshot-internal-qmp` |
+| `snapshot-revert`, internal | None | `-loadvm` in libvirt 9.0. In 11.3, which loads it by the monitor, the job |
 | `qemu-monitor-command` | None | It cannot. libvirt marks the VM as tainted |
 
-The third and fifth rows need a newer libvirt than 9.0. They rest on what is known of its source, and were not run. In the fifth, a snapshot of a VM that had no stamp passes for a boot.
+So only a job `start` with neither argument is a boot. A first guess for newer libvirt looked for a capability in the status file, and let every revert of 11.3 through.
+`test_libvirt_memory.py` was run under 9.0, and under 11.3 in a root of Debian 13. The external revert, which 9.0 lacks, was not run.

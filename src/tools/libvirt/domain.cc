@@ -162,15 +162,12 @@ std::optional<Status> read_status(const std::filesystem::path& file) {
   if (!document.load_file(file.c_str()) || document.child("domstatus").empty()) return std::nullopt;
   const pugi::xml_node root = document.child("domstatus");
   const std::string_view state = root.attribute("state").value();
-  const pugi::xml_node loads_by_monitor =
-      root.child("qemuCaps").find_child_by_attribute("flag", "name", "snapshot-internal-qmp");
   Status status{.domain = read_domain(root.child("domain")),
                 .process = {},
                 .job = read_job(root),
                 .job_began = root.child("job").attribute("asyncStarted").as_ullong(),
                 .has_run = shows_a_run(state, root.attribute("reason").value()),
                 .has_handed_over = state == "paused" && shows_a_handover(root)};
-  status.may_have_reverted = state == "paused" && status.domain.stamp && !loads_by_monitor.empty();
   const pid_t pid = root.attribute("pid").as_int();
   status.process.set_boot(os::this_boot());
   status.process.set_pid(pid);

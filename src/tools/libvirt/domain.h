@@ -54,7 +54,7 @@ struct Domain {
 // Throws kInvalid unless `xml` describes a VM.
 Domain parse_domain(const std::string& xml);
 
-// What libvirt is doing with a VM. A start is a boot or a restore.
+// What libvirt is doing with a VM. A start is a boot, a restore, or in libvirt 9.0 a revert.
 enum class Job : uint8_t { kNone, kStart, kMigrationIn, kMigrationOut, kSave, kSnapshot, kOther };
 
 // A VM at one instant.
@@ -65,7 +65,6 @@ struct Status {
   uint64_t job_began = 0;
   bool has_run = false;  // its guest runs here, or is paused as only one that has arrived can be
   bool has_handed_over = false;  // it is paused, and a migration's destination may run in its place
-  bool may_have_reverted = false;  // QEMU's arguments would not show that it has loaded a snapshot
 
   // Nothing until it has a stamp of its own.
   std::optional<uint32_t> serial() const;

@@ -148,7 +148,7 @@ void check_started(const VmDisks& disks, const Domain& domain) {
   }
   const char* way = kBoot;
   if (has_argument(vm->process, "-incoming") || has_argument(vm->process, "-loadvm") ||
-      vm->may_have_reverted) {
+      vm->job != Job::kStart) {
     way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
   } else {
     disks.check_firmware();

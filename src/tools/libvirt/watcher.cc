@@ -208,7 +208,8 @@ class Watcher {
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
   bool confirm(Duty& duty, const Status& vm) const {
     const std::string goal = Stamp{vm.process}.xml();
-    if (!vm.has_run || vm.job == Job::kStart || !has_argument(vm.process, "-incoming")) return true;
+    const bool may_be_starting = vm.job == Job::kStart || vm.job == Job::kSnapshot;
+    if (!vm.has_run || may_be_starting || !has_argument(vm.process, "-incoming")) return true;
     if (duty.is_done_for(goal)) return true;
     duty.start("confirm", vm.domain.name, goal,
                [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.confirm(at); });
