@@ -10,4 +10,7 @@
 
 **Cost.** Threads share the allocator's lock for what their spares do not cover: buffers over 64 KiB, above all. It was not timed here.
 
+**What it bred.** The cache's slabs came from a worker's heap before. Now they used up the heap that `commit_memory` had touched for a storm, and `dev up` waited two minutes for memory that never came.
+A run of `make run` showed it. Slabs now have pages of their own: `test_a_host_commits_its_heap_beside_its_cache`.
+
 **Test.** `test_what_one_loop_has_freed_serves_the_next` has twelve loops write in turn, with a setting of 256 MiB. The peak was 657 MiB without the fix, and 107 with it.

@@ -5,7 +5,12 @@ import re
 from pathlib import Path
 from typing import Callable
 
-from cluster import KIB, MIB, Cluster
+from cluster import KIB, MIB, Cluster, wait_until
+
+
+def peak_of_host(cluster: Cluster) -> int:
+    status = Path(f"/proc/{cluster.processes()['host0']['pid']}/status").read_text()
+    return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) * KIB
 
 
 def test_what_one_loop_has_freed_serves_the_next(make_cluster: Callable[..., Cluster]) -> None:
@@ -21,6 +26,13 @@ def test_what_one_loop_has_freed_serves_the_next(make_cluster: Callable[..., Clu
     data = os.urandom(24 * MIB)
     for client in clients:
         client.pwrite(data, 0)
-    status = Path(f"/proc/{cluster.processes()['host0']['pid']}/status").read_text()
-    print(re.findall(r"VmHWM.*|Threads.*", status))
-    assert int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) * KIB <= memory + program
+    assert peak_of_host(cluster) <= memory + program
+
+
+def test_a_host_commits_its_heap_beside_its_cache(make_cluster: Callable[..., Cluster]) -> None:
+    cache, heap = 256 * MIB, 128 * MIB
+    cluster = make_cluster(hosts=1, host_memory="1G")
+    text = cluster.config.read_text()
+    cluster.config.write_text(text.replace("[cluster]\n", "[cluster]\ncommit_memory = true\n"))
+    cluster.restart_host()
+    wait_until(lambda: peak_of_host(cluster) >= cache + heap, lambda: peak_of_host(cluster))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/base/pages.h"
+
 namespace millpond::pool {
 
 namespace {
@@ -39,7 +41,7 @@ size_t bound_at(const Slab& slab, uint32_t at) {
 Slab::Slab(uint32_t blocks, Keeps kind)
     : capacity(blocks), keeps(kind), extents(slots_for(blocks, kind)), ghosts(blocks) {
   extents.clear();
-  memory = Bytes::allocate_aligned(bound_at(*this, slots_for(blocks, kind) + 1));
+  memory = allocate_pages(bound_at(*this, slots_for(blocks, kind) + 1));
   for (size_t at = 0; at < memory.size(); at += kBlockBytes) memory.mutable_data()[at] = 0;
   std::fill(memory.mutable_data() + bound_at(*this, 0), memory.mutable_data() + memory.size(), 0);
 }
