@@ -182,6 +182,27 @@ void plan_rebalancing(Picture& picture, Plan& plan, bool act) {
   if (!act && !is_urgent) plan.changes.clear();
 }
 
+// If the room for `homeless` bytes is there, but too much of it in one domain, then data that has
+// no copy in that domain is in the way. Its groups may all be too large to move whole.
+std::map<GroupId, uint64_t> in_the_way(const Picture& picture, const pool::DomainRooms& rooms,
+                                       uint64_t homeless) {
+  uint64_t all = 0;
+  for (const auto& [domain, room] : rooms) all += room;
+  const uint64_t usable = pool::placeable(rooms, picture.copies).value_or(homeless);
+  if (usable >= homeless || all / picture.copies < homeless) return {};
+  const std::string_view roomiest =
+      std::ranges::max_element(rooms, {}, [](const auto& each) { return each.second; })->first;
+  for (const size_t index : picture.largest_first()) {
+    const GroupState& group = picture.groups[index];
+    const auto is_there = [&](NodeId id) { return picture.node(id).domain == roomiest; };
+    if (group.bytes > 0 && picture.is_whole(group) && !group.is_moving() &&
+        std::ranges::none_of(group.record.nodes(), is_there)) {
+      return {{group.record.id(), homeless - usable}};
+    }
+  }
+  return {};
+}
+
 bool has_node_to_catch_up(const Picture& picture, const GroupState& group) {
   return group.is_moving() || !picture.returned(group).empty() ||
          std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
@@ -263,7 +284,10 @@ cleaner::Surplus surplus_in(Picture picture) {
   }
   surplus.is_urgent = homeless > 0 && pool::placeable(rooms, picture.copies) >= homeless &&
                       surplus.room >= std::min(homeless, pool::kMaxSegmentBlocks * kBlockBytes);
-  if (!surplus.is_urgent) surplus.bytes.clear();
+  if (!surplus.is_urgent) {
+    surplus.bytes = in_the_way(picture, rooms, homeless);
+    surplus.is_urgent = !surplus.bytes.empty();
+  }
   if (homeless == 0 && whole) surplus.bytes = excess_in(picture);
   return surplus;
 }
