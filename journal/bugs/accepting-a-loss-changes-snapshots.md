@@ -25,4 +25,4 @@ An independent test of that fix, by a model, reset a disk that still had an owne
 **Fix.** Both are treated alike. The test is `AnOwnedDiskThatWasResetToOneCanBeResetAgain`. The test of the removed image now also checks the refusal's words and the recovery, as that reader asked.
 
 **What remains.** Two disks that were reset to each other's snapshots, while both were still in logs that are then lost, refuse each other for good. That needs a way to discard a disk that is down, which was not tried.
-The fix stays, since the old outcome there was wrong bytes. `TwoDisksThatWereResetToEachOthersShouldHaveAWayOn` is expected to fail. A refused `accept-loss` also exits 3, although it has changed nothing.
+The fix stays, since the old outcome there was wrong bytes. That was [mended later](a-disk-that-is-down-cannot-be-removed.md). A refused `accept-loss` also exits 3, although it has changed nothing.

@@ -41,6 +41,7 @@ constexpr uint64_t kBatchBytesPerRecord = 400;
 // How long a batch may wait for what it reads, or for its commit, and keep the host's memory.
 constexpr Duration kPatience = 5s;
 constexpr uint64_t kProbeBytes = 256 * kKiB;
+constexpr Duration kSamplePatience = 200ms;
 constexpr size_t kBlocksBetweenRests = 64;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
@@ -52,6 +53,21 @@ Task<> give_back_when_late(Env& env, Semaphore::Permit /*memory*/) {
 Time when_quiet_is_due(Env& env) {
   return env.now() + kLeastAge + Duration(env.random() % kLeastAge.count());
 }
+
+// Reading ends where writing begins.
+class EndOfReading : public pool::SegmentSink {
+ public:
+  EndOfReading(pool::SegmentSink& sink, Time& reading_since) : sink_(sink), since_(reading_since) {}
+
+  Task<pool::Address> write(std::vector<pool::Block> blocks) override {
+    since_ = kNever;
+    return sink_.write(std::move(blocks));
+  }
+
+ private:
+  pool::SegmentSink& sink_;
+  Time& since_;
+};
 
 double fill_of(const Tail& tail) {
   return std::max(static_cast<double>(tail.size()) / kMostTailRecords,
@@ -86,6 +102,7 @@ void Destager::on_log_asks() {
 }
 
 void Destager::on_record() {
+  sample_map();
   last_record_ = context_.env.now();
   if (oldest_due_ == kNever) {
     oldest_record_ = last_record_;
@@ -96,7 +113,26 @@ void Destager::on_record() {
   }
 }
 
+// A lost map must show while the tail is short, and not when a log first asks for it.
+void Destager::sample_map() {
+  if (!std::has_single_bit(tail_.size())) return;
+  const Piece write = tail_.at(tail_.last()).range;
+  if (stack_.view()->top->try_lookup({write.offset / kBlockBytes, 1})) return;
+  sample_ = write;
+  wake_.notify_all();
+}
+
+Task<> Destager::look_up_sample() {
+  const uint64_t block = std::exchange(sample_, std::nullopt)->offset / kBlockBytes;
+  const auto found = co_await attempt(
+      with_timeout(context_.env, kSamplePatience, stack_.view()->top->lookup({block, 1})));
+  if (found || !means_lost(found.error(), Missing::kLost)) co_return;
+  missed_page_ = tail_.size() > 0;
+  hurry();
+}
+
 bool Destager::tail_is_full(log::Kind next) const {
+  if (missed_page_) return true;
   if (!is_full(tail_, context_.metadata_calls.are_stuck(context_.env.now()))) return false;
   // Only a trim can make the room that would shorten the tail.
   return next != log::Kind::kZero || !lacks_room() ||
@@ -132,6 +168,10 @@ Task<> Destager::run() {
   Backoff backoff(kLeastRetryPause, kMostRetryPause);
   if (straight_.floor_lags()) floor_due_ = when_quiet_is_due(env);
   while (!tenure_.has_ended()) {
+    if (sample_ && !is_pressing()) {
+      co_await look_up_sample();
+      continue;
+    }
     if (!is_pressing() && env.now() < due_at()) {
       co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : due_at());
       continue;
@@ -142,6 +182,10 @@ Task<> Destager::run() {
     failure_ = done ? std::nullopt : std::optional(done.error());
     failing_since_ = done ? kNever : std::min(failing_since_, env.now());
     met_stale_ = !done && (met_stale_ || done.error().code() == Code::kStale);
+    if (missed_page_ && (done || !means_lost(done.error(), Missing::kLost))) {
+      missed_page_ = false;
+      on_progress_();
+    }
     if (done) {
       floor_due_ = env.now() + kLeastAge;
       backoff.reset();
@@ -171,6 +215,10 @@ std::optional<Error> Destager::obstacle() const {
     return Error(Code::kUnavailable,
                  "a block that was written in part has no good copy on a node that answers");
   }
+  if (!flights_.empty() &&
+      flights_.front().mapping_since < context_.env.now() - 2 * kLastingFailure) {
+    return Error(Code::kUnavailable, "a page of its map has no good copy on a node that answers");
+  }
   if (!failure_ || context_.env.now() - failing_since_ < kLastingFailure) return {};
   // Newer views have not cured it, and missing blocks of data would have been given up by now.
   if (failure_->code() == Code::kStale &&
@@ -194,6 +242,7 @@ Task<> Destager::run_flights(bool overlap) {
     if (flights_.front().committed.settled()) {
       const auto done = co_await attempt(flights_.front().committed.get());
       if (outcome && !done) outcome = std::unexpected(done.error());
+      missed_page_ |= flights_.front().mapping_since != kNever;
       flights_.pop_front();
     } else if (overlap && outcome && has_batch_to_follow()) {
       probe("disk.batches_overlapped");
@@ -283,8 +332,11 @@ Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& wri
   }
   const std::shared_ptr<const LayerView> view = stack_.view();
   if (!flight.pointed.empty()) changes = map::overlay(flight.pointed, changes);
+  flight.mapping_since = context_.env.now();
+  EndOfReading sink(writer, flight.mapping_since);
   changes = co_await hide_patches(context_.pages, *view, std::move(changes));
-  const map::LayerMap map = co_await view->top->apply(std::move(changes), writer);
+  const map::LayerMap map = co_await view->top->apply(std::move(changes), sink);
+  flight.mapping_since = kNever;
   if (!co_await commit(flight, map, writer)) {
     probe("disk.destage_conflict");
     writer.discard();

@@ -8,7 +8,8 @@
 // stay in the tail, where they hide that from reads, and are applied again in order.
 //
 // A batch that waits for nodes which are away gives the host's memory back, so that other disks go
-// on.
+// on. For their sake too, a disk takes no writes while its destage lacks a page of its map: its
+// records would stay in the logs that all share.
 #pragma once
 
 #include <deque>
@@ -64,6 +65,7 @@ class Destager {
     map::Extents pointed;  // what its pointers add to the map
     Seq trimmed = 0;  // if it is only trims ahead of their turn, the last record that it looked at
     Time reading_since = kNever;  // while it reads what lies under its partial blocks
+    Time mapping_since = kNever;  // while it reads pages of the map
     bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
 
@@ -73,6 +75,8 @@ class Destager {
   bool has_batch_to_follow() const;
   Seq batch_end(Seq after, uint64_t most_bytes) const;
 
+  void sample_map();
+  Task<> look_up_sample();
   Task<> run_flights(bool overlap);
   void launch(TaskGroup& tasks);
   Task<> fly(Flight& flight);
@@ -99,7 +103,9 @@ class Destager {
   Seq trimmed_ = 0;  // the map has had all trims up to here
   // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.
   uint64_t most_share_ = context_.budget.batch;
-  bool met_stale_ = false;  // since the last success
+  bool met_stale_ = false;       // since the last success
+  bool missed_page_ = false;     // of the map, by the last try or a sample
+  std::optional<Piece> sample_;  // a write whose pages of the map are not in memory
   std::optional<Error> failure_;
   Time failing_since_ = kNever;
   Time oldest_due_ = kNever;

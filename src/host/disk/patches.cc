@@ -12,7 +12,8 @@ namespace {
 static_assert(meta::kMaxDiskBytes / kBlockBytes < pool::kFirstPatch);
 
 constexpr size_t kPatchReadsAtOnce = 64;
-// Under a longer change, patches are hidden without being looked for.
+// Under a longer change, or where a map cannot be read, patches are hidden without being looked
+// for.
 constexpr uint64_t kLongestSearch = 512;
 
 // False if a tag is not that of its entry.
@@ -99,10 +100,11 @@ Task<map::Extents> hide_patches(map::PageCache& pages, const LayerView& view,
   map::Extents found;
   for (const auto& [blocks, address] : changes) {
     if (blocks.first >= pool::kFirstPatch) break;
+    const map::Extent any{map::patches_of(blocks), std::nullopt};
     if (blocks.count > kLongestSearch) {
-      found = {{map::patches_of(blocks), std::nullopt}};
+      found = {any};
     } else if (!view.try_locate_patches(blocks, found)) {
-      found = co_await view.locate_patches(blocks);
+      found = (co_await attempt(view.locate_patches(blocks))).value_or(map::Extents{any});
     }
     for (const map::Extent& patch : found) map::append(zeros, {patch.blocks, std::nullopt});
     if (pages.tired(8)) co_await pages.rest();

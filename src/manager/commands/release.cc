@@ -86,11 +86,6 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 }
 
 Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
-  // Nobody serves it, and nobody wants what it has lost.
-  if (disk.removed() && !disk.loss().empty()) {
-    term_ = disk.term();
-    co_return true;
-  }
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
   order.set_discard(true);
@@ -141,7 +136,8 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
     throw Error(Code::kBusy, "the clones of a removed disk still need its log");
   }
-  if (!discarding.is_ready(disk)) {
+  // Nobody serves a disk that is down, and nobody wants what this one has lost.
+  if (!discarding.is_ready(disk) && disk.loss().empty()) {
     co_await discarding.advance(context, disk, Clients::kRefuse);
     co_return false;
   }

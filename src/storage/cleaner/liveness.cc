@@ -6,24 +6,6 @@ namespace {
 // Descendants may cut a few long extents into one for each block.
 constexpr uint64_t kBlocksPerWalk = 32768;
 
-// The parts of `extents` that `map` has no entry for. Only the ranges near them are looked up.
-Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents) {
-  map::Extents exposed;
-  std::span<const map::Extent> rest = extents;
-  for (uint64_t block = 0; !rest.empty();) {
-    block = std::max(block, rest.front().blocks.first);
-    const map::BlockRange range =
-        intersect(co_await map.next_range(block), {0, rest.back().blocks.end()});
-    const map::Extents own = co_await map.lookup(range);
-    for (const map::Extent& extent : map::subtract(map::clip(rest, range), own)) {
-      map::append(exposed, extent);
-    }
-    block = range.end();
-    while (!rest.empty() && rest.front().blocks.end() <= block) rest = rest.subspan(1);
-  }
-  co_return exposed;
-}
-
 // Walks down from `layer`, and takes out of `unread` what each reader sees of it.
 Task<map::Extents> keep_unread(map::PageCache& pages, const Census& census, LayerId layer,
                                map::Extents unread, LayerId without) {
@@ -70,6 +52,23 @@ Task<> walk(map::PageCache& pages, const pb::Layer& layer, Visit visit) {
 }
 
 }  // namespace
+
+Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents) {
+  map::Extents exposed;
+  std::span<const map::Extent> rest = extents;
+  for (uint64_t block = 0; !rest.empty();) {
+    block = std::max(block, rest.front().blocks.first);
+    const map::BlockRange range =
+        intersect(co_await map.next_range(block), {0, rest.back().blocks.end()});
+    const map::Extents own = co_await map.lookup(range);
+    for (const map::Extent& extent : map::subtract(map::clip(rest, range), own)) {
+      map::append(exposed, extent);
+    }
+    block = range.end();
+    while (!rest.empty() && rest.front().blocks.end() <= block) rest = rest.subspan(1);
+  }
+  co_return exposed;
+}
 
 Task<Tally> take_tally(map::PageCache& pages, pb::Layer layer) {
   struct Found {

@@ -8,6 +8,9 @@
 
 namespace millpond::cleaner {
 
+// The parts of `extents` that `map` has no entry for. Only the ranges near them are looked up.
+Task<map::Extents> exposed_by(map::LayerMap map, map::Extents extents);
+
 // Every segment that one version of a map names.
 struct Tally {
   struct Use {

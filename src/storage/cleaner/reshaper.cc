@@ -104,8 +104,13 @@ Task<> Reshaper::merge_line(Pass& pass, LayerId oldest) {
     if (!child.can_clean || tools_.meta.env.now() > pass.deadline) break;
     pb::Cleaning order;
     order.set_absorb(parent->record.id());
-    co_await executor_.carry_out(child, std::move(order));
-    pass.changed = true;
+    const auto merged = co_await attempt(executor_.carry_out(child, std::move(order)));
+    // The younger ones, once they are merged, may hide all of a layer that has lost its map.
+    if (!merged && merged.error().code() != Code::kStale &&
+        merged.error().code() != Code::kDamaged) {
+      throw Error(merged.error());
+    }
+    pass.changed |= merged.has_value();
     parent = &child;
   }
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/keys/names.h"
 #include "runtime/base/probe.h"
+#include "storage/cleaner/liveness.h"
 #include "storage/cleaner/mover.h"
 #include "storage/pool/reach.h"
 
@@ -27,17 +28,7 @@ class CountingSink : public pool::SegmentSink {
 };
 
 // The child's entries go into the parent's map, since the older layer is usually the larger.
-Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
-              meta::Transaction& transaction) {
-  const meta::Key<pb::Layer> key = meta::layers() / layer.parent();
-  meta::Reader reader(tools.meta);
-  const auto parent = co_await reader.get(key);
-  if (!parent || parent->record.disk() != 0) {
-    throw Error(Code::kStale, "layer {:016x} cannot be merged", layer.parent());
-  }
-
-  const map::LayerMap own(tools.pages, layer);
-  map::LayerMap merged(tools.pages, parent->record);
+Task<map::LayerMap> lay_over(map::LayerMap own, map::LayerMap merged, pool::SegmentSink& sink) {
   for (uint64_t block = 0; block < map::kAllBlocks.end();) {
     map::Extents batch;
     while (block < map::kAllBlocks.end() && batch.size() < kMergeExtents) {
@@ -47,11 +38,45 @@ Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
     }
     merged = co_await merged.apply(std::move(batch), sink);
   }
+  co_return merged;
+}
 
-  merged.store_in(layer);
+// Whether `layer` has an entry for every block that `parent` can have one for.
+Task<bool> hides(Tools tools, const pb::Layer& layer, const pb::Layer& parent) {
+  map::Extents bounds = map::LayerMap(tools.pages, parent).bounds();
+  meta::Reader reader(tools.meta);
+  if (const auto disk = co_await reader.get(meta::disks() / layer.disk());
+      disk && disk->record.layer() == layer.id()) {
+    // One page may have the last blocks and the first patches.
+    const map::BlockRange blocks{0, ceil_div(disk->record.size(), kBlockBytes)};
+    bounds = map::overlay(map::clip(bounds, blocks), map::clip(bounds, map::patches_of(blocks)));
+  }
+  const map::Extents exposed = co_await exposed_by({tools.pages, layer}, std::move(bounds));
+  co_return std::ranges::empty(exposed);
+}
+
+Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
+              meta::Transaction& transaction) {
+  const meta::Key<pb::Layer> key = meta::layers() / layer.parent();
+  meta::Reader reader(tools.meta);
+  const auto parent = co_await reader.get(key);
+  if (!parent || parent->record.disk() != 0) {
+    throw Error(Code::kStale, "layer {:016x} cannot be merged", layer.parent());
+  }
+
+  const Result<map::LayerMap> merged =
+      co_await attempt(lay_over({tools.pages, layer}, {tools.pages, parent->record}, sink));
+  if (merged) {
+    merged->store_in(layer);
+  } else if (co_await hides(tools, layer, parent->record)) {
+    // The parent may have lost its map, and nothing of it is needed.
+    probe("cleaner.hidden_parent_dropped");
+  } else {
+    throw Error(merged.error());
+  }
   layer.set_parent(parent->record.parent());
   *layer.mutable_ancestors() = parent->record.ancestors();
-  if (!parent->record.map().empty()) {
+  if (merged && !parent->record.map().empty()) {
     layer.add_absorbed(parent->record.id());
     layer.mutable_absorbed()->MergeFrom(parent->record.absorbed());
     for (const pb::KeyName& name : parent->record.keys()) keys::add_to(layer, keys::name_of(name));

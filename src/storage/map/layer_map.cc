@@ -79,6 +79,16 @@ bool LayerMap::has_patches() const {
   });
 }
 
+Extents LayerMap::bounds() const {
+  Extents all;
+  for (const Level& level : version_->levels) {
+    for (const Row& row : rows_within({&level.tree.top(), 1}, kAllBlocks)) {
+      add_below(all, {{row.extent.blocks, std::nullopt}});
+    }
+  }
+  return all;
+}
+
 std::optional<Extents> LayerMap::try_lookup(BlockRange range) const {
   Extents found;
   if (!try_lookup(range, found)) return std::nullopt;

@@ -32,6 +32,9 @@ class LayerMap {
   // False if it has no entry for any patch.
   bool has_patches() const;
 
+  // Ranges, as zeros, outside which it has no entry. No page is read.
+  Extents bounds() const;
+
   // A range from `first` that is not empty and holds a few thousand extents at most, for walking a
   // map of any size in bounded memory. The last one ends with kAllBlocks.
   Task<BlockRange> next_range(uint64_t first) const;

@@ -29,7 +29,7 @@ Writer::Writer(Client& client, SegmentId& next, Purpose purpose)
     : client_(client), next_(next), purpose_(purpose) {}
 
 Writer::~Writer() {
-  if (ran_out_ && !prepared_) discard();
+  if (!prepared_ && purpose_ != Purpose::kGuest) discard();
 }
 
 void Writer::discard() {
@@ -88,9 +88,7 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
       kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
   const Semaphore::Permit permit = co_await state.write_window.acquire(size * kBlockBytes * weight);
   for (bool is_first_try = true;; is_first_try = false) {
-    Result<Placement> placed = co_await attempt(place(size, origin));
-    ran_out_ |= !placed;
-    const Placement placement = unwrap(std::move(placed));
+    const Placement placement = co_await place(size, origin);
     const Address address{.segment = next_, .group = placement.group};
     ++next_.counter;
     sent_.push_back({address.segment, address.group});

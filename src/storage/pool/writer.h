@@ -17,7 +17,7 @@ class Writer : public SegmentSink {
   // `next` names the first segment. The Writer counts it up, and never uses a name twice; it
   // belongs to whoever holds the layer's term, and outlives the Writer.
   Writer(Client& client, SegmentId& next, Purpose purpose);
-  // Discards, if the pool filled up before a commit was prepared.
+  // Discards, unless a commit was prepared. A guest's segments need no commit, and stay.
   ~Writer() override;
 
   // While `is_urgent` holds, a small segment that one node is slow to store goes to another group.
@@ -55,7 +55,6 @@ class Writer : public SegmentSink {
   std::map<GroupId, Revision> groups_;
   std::vector<StoredSegment> sent_;
   bool for_image_ = false;
-  bool ran_out_ = false;
   mutable bool prepared_ = false;
 };
 

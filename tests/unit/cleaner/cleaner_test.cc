@@ -18,6 +18,9 @@ constexpr Duration kToSettle = 40s;
 pool::StoredSegment write_uncommitted(Site& site, pool::SegmentId name) {
   pool::Writer writer(site.client, name, pool::Purpose::kDestage);
   const pool::Address address = site.run(writer.write(pool::blocks_of(1, 4)));
+  meta::Transaction unsent(site.meta);
+  pb::Layer layer;
+  writer.prepare_commit(unsent, layer);
   return {address.segment, address.group, 4};
 }
 

@@ -56,6 +56,13 @@ class AbsentPatches : public Site {
     ASSERT_TRUE(has_destaged());
     EXPECT_TRUE(open(2, fmt::format("c@{}", snapshots))->read_bytes(0) == Bytes::copy(model));
   }
+  void expect_no_fault_in_the_last_snapshot() {
+    expect_model();
+    pb::RemoveRequest request;
+    for (int i = 1; i < snapshots; ++i) request.add_names(fmt::format("c@{}", i));
+    admin::require_success(command(admin::kRemoveSnapshots, request));
+    EXPECT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());
+  }
   // Starts every node with a blank drive in place of this one. Gives what the drives held.
   std::vector<sim::Drive::Image> unmount(sim::Drive& (sim::Member::*drive)(size_t) const) {
     std::vector<sim::Drive::Image> images;
@@ -217,11 +224,29 @@ TEST_P(AbsentPatches, ThatAreLostLeaveNoFaultOnceEverySectorIsWritten) {
   ASSERT_FALSE(client->succeeds(client->send_read(0)));
   write_sectors(4, 4, 6);
   ASSERT_TRUE(destages());
-  expect_model();
-  pb::RemoveRequest request;
-  for (int i = 1; i < snapshots; ++i) request.add_names(fmt::format("c@{}", i));
-  admin::require_success(command(admin::kRemoveSnapshots, request));
-  EXPECT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());
+  expect_no_fault_in_the_last_snapshot();
+}
+
+TEST_P(AbsentPatches, ThatAreLostAreMendedBesideABlockThatIsBadInEveryCopy) {
+  constexpr uint64_t kOther = 100;
+  client->write(kOther, 3);
+  const Bytes other = as_stored(kOther, client->read_bytes(kOther), "c");
+  detach_clone();
+  world.run_for(1min);
+  for (sim::Member* node : nodes()) {
+    const size_t at = node->pool().peek(0, 16 * kMiB).text().find(other.text());
+    if (at != std::string::npos) node->pool().flip_bit(at);
+  }
+  lose_first_patch();
+  write_sectors(0, 1, 9);
+  ASSERT_TRUE(destages());
+  write_sectors(1, 7, 8);
+  client->write_bytes(kOther * kBlockBytes, Bytes::copy(model).slice(0, kSectorBytes));
+  ASSERT_TRUE(destages());
+  ASSERT_FALSE(client->succeeds(client->send_read(kOther)));
+  client->write(kOther, 4);
+  ASSERT_TRUE(destages());
+  expect_no_fault_in_the_last_snapshot();
 }
 
 TEST_P(AbsentPatches, ThatAreLostDoNotKeepAStopFromSettling) {

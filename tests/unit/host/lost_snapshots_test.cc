@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "runtime/base/mix.h"
+#include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -155,7 +155,7 @@ TEST_P(LostSnapshots, AnOwnedDiskThatWasResetToOneCanBeResetAgain) {
   EXPECT_EQ(open(1, "other@s")->read(0), 5);
 }
 
-TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
+TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersHaveAWayOn) {
   reset_an_owned_disk_to_noise();
   reset("d", "other@s");
   lose_logs();
@@ -163,8 +163,11 @@ TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
   for (const char* name : {"d@s", "other@s"}) remove(name);
   pb::RemoveRequest request;
   request.add_names("other");
-  std::ignore = try_command(admin::kRemoveDisks, request);
-  expect_to_fail("the loss is accepted", objection().empty());
+  admin::require_success(command(admin::kRemoveDisks, request));
+  remove("d@sound");
+  request.set_names(0, "d");
+  admin::require_success(command(admin::kRemoveDisks, request));
+  world.run(stage.process, sim::delete_everything(stage));
 }
 
 TEST_P(LostSnapshots, ADiskThatWasRolledBackToOneStaysDownWithIt) {

@@ -201,5 +201,71 @@ TEST_P(MissingSegments, ThoseOfAMapGiveErrorsThatSaySo) {
   EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
 }
 
+Bytes fresh_noise(sim::Random& random, uint64_t bytes) {
+  Bytes noise = Bytes::allocate(bytes);
+  std::generate_n(noise.mutable_data(), bytes, std::ref(random));
+  return noise;
+}
+
+TEST_P(MissingSegments, ADiskThatHasLostItsMapTakesNoRoomByItsRetries) {
+  erase(/*with_map=*/true);
+  client = open(1);
+  client->write_bytes(0, fresh_noise(stage.random, 128 * kKiB));
+  snapshot("d@s");
+  world.run_for(1min);
+  EXPECT_LT(command(admin::kStatus, {}).pool().used_bytes(), kMiB);
+}
+
+TEST_P(MissingSegments, ADiskThatHasLostItsMapLeavesTheLogsToOthers) {
+  constexpr uint64_t kWrite = 64 * kKiB;
+  erase(/*with_map=*/true);
+  create("other");
+  client = open(1);
+  for (uint64_t i = 0; client->succeeds(
+           client->send_bytes(i % 16 * kWrite, fresh_noise(stage.random, kWrite)), 8s);) {
+    ASSERT_LT(++i, 1000);
+  }
+  const std::unique_ptr<Client> other = open(2, "other");
+  const Duration began = world.now();
+  for (uint64_t i = 0; i < 128; ++i) {
+    other->write_bytes(i % 64 * kWrite, fresh_noise(stage.random, kWrite));
+    ASSERT_LT(world.now() - began, 20s);
+  }
+}
+
+TEST_P(MissingSegments, ADiskThatIsWrittenAgainOverALostMapIsWhole) {
+  const LayerId lost = record().layer();
+  snapshot("d@lost");
+  erase(/*with_map=*/true, lost);
+  client = open(1);
+  client->write(0, 2);
+  snapshot("d@between");
+  for (const char* name : {"d@lost", "d@between"})
+    ASSERT_EQ(run(admin::kRemoveSnapshots, name), "");
+  for (uint64_t block = 0; block < kDiskBlocks; block += 64) {
+    ASSERT_THAT(command(admin::kCheck, {}).faults(), testing::Contains("disk d has lost data"));
+    ASSERT_TRUE(client->succeeds(client->send_write(block, 3, 64)));
+    world.run_for(20s);
+  }
+  world.run_for(3min);
+  EXPECT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
+  EXPECT_EQ(client->read(kDiskBlocks - 2), 3);
+}
+
+TEST_P(MissingSegments, ADetachSaysThatAPageOfTheMapIsOutOfReach) {
+  world.run_for(1min);
+  client = open(1);
+  for (int i = 0; i < 3; ++i) cluster.add(sim::Role::kNode);
+  world.run_for(2s);
+  for (const sim::Member* node : nodes()) wires.cut(host(1), node->process);
+  client->write(2, 5);
+  client.reset();
+  pb::DetachRequest request;
+  request.add_names("d");
+  EXPECT_THAT(unwrap(try_command(admin::kDetach, request)).outcomes(0).error(),
+              HasSubstr("a page of its map"));
+}
+
 }  // namespace
 }  // namespace millpond::host

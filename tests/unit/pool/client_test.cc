@@ -297,6 +297,7 @@ TEST_F(ClientTest, PagesOfTheMapBorrowAPartOfTheReserveThatDataCannot) {
     for (int count = 0;; ++count) {
       Writer writer(client, next, purpose);
       if (!world.run(host, attempt(writer.write(blocks_of(count, blocks))))) return count;
+      world.run(host, commit(writer));
       world.run_for(300ms);
     }
   };
