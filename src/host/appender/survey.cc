@@ -1,12 +1,17 @@
 #include "host/appender/survey.h"
 
+#include "protocol/cluster/ailment.h"
 #include "runtime/base/probe.h"
+#include "storage/admission/room.h"
 
 namespace millpond::appender {
 namespace {
 
 constexpr Duration kSurveyTimeout = log::kLease + 2s;
 constexpr Duration kRetryPause = 100ms;
+constexpr Duration kLongSurvey = 15s;
+// However short the repair delay is.
+constexpr Duration kLeastWaitForALog = 1min;
 
 struct Inquiry {
   Links& links;
@@ -15,6 +20,7 @@ struct Inquiry {
   const Unreadable& unreadable;
   uint64_t& bytes_read;
   Testimonies testimonies;
+  std::set<NodeId> lost;  // they have not answered, and the managers no longer wait for them
   Condition heard;
 };
 
@@ -49,22 +55,35 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
   co_return testimony;
 }
 
+bool is_given_up(const pb::NodeView* node) {
+  return node != nullptr && !cluster::is_readable(*node) && !admission::is_awaited(*node);
+}
+
 Task<> keep_asking(Inquiry& inquiry, NodeId node) {
-  for (;;) {
+  Env& env = inquiry.links.env();
+  for (const Time began = env.now();;) {
     Result<Testimony> testimony = co_await attempt(ask(inquiry, node));
     if (testimony) {
       inquiry.testimonies.emplace(node, std::move(*testimony));
       inquiry.heard.notify_all();
       co_return;
     }
-    co_await inquiry.links.env().sleep(kRetryPause);
+    if (env.now() < began + kLeastWaitForALog ||
+        !is_given_up(inquiry.links.directory().node(node))) {
+      inquiry.lost.erase(node);
+    } else if (inquiry.lost.insert(node).second) {
+      probe("survey.node_lost");
+      inquiry.heard.notify_all();
+    }
+    co_await env.sleep(kRetryPause);
   }
 }
 
 }  // namespace
 
 Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
-                     const Unreadable& unreadable, uint64_t& bytes_read) {
+                     const Unreadable& unreadable, uint64_t& bytes_read,
+                     std::function<Task<>(NodeId)> on_delay) {
   Inquiry inquiry{.links = links, .meta = meta, .unreadable = unreadable, .bytes_read = bytes_read};
   inquiry.request.mutable_successor()->set_disk(disk.id());
   inquiry.request.mutable_successor()->set_term(disk.term());
@@ -72,11 +91,16 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
 
   TaskGroup askers(links.env());
   for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));
-  for (;;) {
-    if (std::optional<History> history = judge(disk, links.copies(), inquiry.testimonies)) {
+  for (Time late = links.env().now() + kLongSurvey;;) {
+    if (std::optional<History> history =
+            judge(disk, links.copies(), inquiry.testimonies, inquiry.lost)) {
       co_return std::move(*history);
     }
-    co_await inquiry.heard.wait();
+    if (co_await inquiry.heard.wait_until(late)) continue;
+    late = kNever;
+    std::set<NodeId> silent = members_of(disk);
+    for (const auto& [node, testimony] : inquiry.testimonies) silent.erase(node);
+    if (!silent.empty()) co_await on_delay(*silent.begin());
   }
 }
 

@@ -71,7 +71,10 @@ Task<> Disk::map_pointers() {
   };
   const uint32_t counter = straight_.next_counter();
   while (straight_.is_writing_below(counter)) co_await wait();
-  for (const Seq last = numbered(); record().destaged() < last; co_await wait()) destager_.hurry();
+  Seq last = numbered();
+  while (tail_.last() < last) co_await wait();
+  while (last > tail_.destaged() && !tail_.at(last).pointed) --last;
+  for (; record().destaged() < last; co_await wait()) destager_.hurry();
 }
 
 }  // namespace millpond::disk

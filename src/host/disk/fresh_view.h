@@ -6,6 +6,7 @@
 #include <string>
 
 #include "host/disk/layer_view.h"
+#include "protocol/pool/absent_keepers.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -31,8 +32,10 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
     // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
     if (source.view() != view && !std::exchange(retried, true)) continue;
     const int reloads = reloads_for[missed]++;
-    if (reloads == kMostReloads) throw Error(Code::kDamaged, "data is missing: {}", missed);
-    if (reloads > 0) co_await env.sleep(reloads * 10ms);
+    if (reloads == kMostReloads && !pool::may_come_back(missed)) {
+      throw Error(Code::kDamaged, "data is missing: {}", missed);
+    }
+    if (reloads > 0) co_await env.sleep(std::min(reloads, 100) * 10ms);
     co_await source.reload(view);
   }
 }

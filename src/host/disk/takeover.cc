@@ -7,6 +7,7 @@
 #include "host/appender/marks.h"
 #include "host/appender/survey.h"
 #include "host/disk/casualties.h"
+#include "host/disk/obstacles.h"
 #include "host/disk/pointer.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
@@ -68,14 +69,27 @@ struct Settled {
   Time surveyed;
 };
 
+// A disk that is down stays so, and is looked at again later. An operator may be waiting.
+Task<> report_silent_log(Context& context, Tenure& tenure, NodeId id) {
+  const pb::NodeView* node = context.links.directory().node(id);
+  if (node == nullptr) co_return;
+  const Error why(Code::kUnavailable, "it cannot open while {} does not reach the log of node {}",
+                  context.host, node->node().name());
+  if (!tenure.record().loss().empty()) {
+    co_await tenure.declare_loss(tenure.record().loss(), fmt::format("Besides, {}", why.what()));
+  }
+  co_await attempt(report_obstacle(tenure, why));
+}
+
 // Surveys until every record that is needed has been read. A source that stops answering drops out
 // of the next survey. With `verify`, every record is read.
-Task<Settled> settle_history(Context& context, const pb::Disk& disk, bool verify,
+Task<Settled> settle_history(Context& context, Tenure& tenure, const pb::Disk& disk, bool verify,
                              uint64_t& bytes_read) {
   appender::Unreadable unreadable;
   for (;;) {
-    const appender::History history =
-        co_await appender::survey(context.links, context.meta, disk, unreadable, bytes_read);
+    const appender::History history = co_await appender::survey(
+        context.links, context.meta, disk, unreadable, bytes_read,
+        [&](NodeId node) { return report_silent_log(context, tenure, node); });
     const Time surveyed = context.env.now();
     std::map<Seq, uint64_t> wanted;
     for (const log::RecordHeader& header : history.records) {
@@ -211,8 +225,8 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta
   pb::Disk found = tenure.record();
   if (accept_loss) found.clear_loss();
   uint64_t bytes_read = 0;
-  Settled settled =
-      co_await settle_history(context, found, accept_loss || !found.loss().empty(), bytes_read);
+  Settled settled = co_await settle_history(context, tenure, found,
+                                            accept_loss || !found.loss().empty(), bytes_read);
   if (accept_loss && settled.surveyed > context.acceptances[found.id()]) {
     probe("takeover.acceptance_lapsed");
     co_return co_await recover(context, tenure, false, era);
@@ -255,6 +269,7 @@ Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& reco
     }
     *disk.add_epochs() = epoch;
     disk.clear_loss();
+    disk.clear_obstacle();
     if (!recovered.is_doubtful) return;
     disk.set_doubtful_term(disk.term());
     meta::note_doubt(disk);

@@ -2,6 +2,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/loss_finding.h"
 #include "manager/commands/lost_groups.h"
+#include "manager/commands/pointers.h"
 #include "manager/repair/check.h"
 
 namespace millpond::manager {
@@ -29,6 +30,13 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
 
+  const Result<> mapped =
+      co_await attempt(has_lost_group(directory) ? map_all_pointers(context)
+                                                 : map_pointers_to(context, copies.damaged));
+  if (!mapped) {
+    report.add_faults(fmt::format("large writes that are not yet destaged may be damaged: {}",
+                                  mapped.error().what()));
+  }
   const cleaner::MapReport maps = co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies));
   co_await record_loss_finding(context.meta, maps);

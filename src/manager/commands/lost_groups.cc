@@ -1,8 +1,8 @@
 #include "manager/commands/lost_groups.h"
 
+#include "manager/commands/pointers.h"
 #include "manager/repair/check.h"
 #include "manager/repair/picture.h"
-#include "protocol/control/host_methods.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -11,28 +11,14 @@ namespace {
 
 constexpr Duration kLeastWalkPause = 10s;
 constexpr Duration kMostWalkPause = 1h;
-constexpr size_t kDestagesAtOnce = 32;
+
+}  // namespace
 
 bool has_lost_group(const cluster::Directory& directory) {
   const repair::Picture picture(directory.view(), {});
   return std::ranges::any_of(picture.groups,
                              [&](const auto& group) { return picture.is_orphaned(group); });
 }
-
-// Throws if a disk is down, or cannot destage.
-Task<> map_all_pointers(Context& context) {
-  std::vector<Task<>> orders;
-  meta::Reader reader = meta::Reader::certain(context.meta);
-  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.epochs().empty()) return;
-    pb::RefreshOrder order;
-    order.set_disk(disk.id());
-    orders.push_back(context.hosts.order(disk.owner(), control::kMapPointers, order));
-  });
-  co_await run_all(context.env(), std::move(orders), kDestagesAtOnce);
-}
-
-}  // namespace
 
 Task<> reuse_lost_groups_if_unnamed(Context& context) {
   if (!has_lost_group(context.overview.directory())) co_return;

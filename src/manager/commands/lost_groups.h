@@ -8,6 +8,8 @@
 
 namespace millpond::manager {
 
+bool has_lost_group(const cluster::Directory& directory);
+
 // Gives such groups new nodes if no disk names a segment that is missing.
 Task<> reuse_lost_groups_if_unnamed(Context& context);
 

@@ -1,10 +1,12 @@
 #include "manager/health/losses.h"
 
 #include "manager/commands/loss_finding.h"
+#include "manager/commands/pointers.h"
 #include "manager/health/problems.h"
 #include "manager/repair/check.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/lineage.h"
+#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/protocol.h"
 
 namespace millpond::manager {
@@ -20,6 +22,7 @@ constexpr Duration kLongestRest = 10min;
 Losses::Losses(Context& context) : context_(context), tasks_(context.env()) {
   tasks_.spawn(keep_looking());
   tasks_.spawn(keep_looking_for_missing());
+  tasks_.spawn(keep_looking_at_survivors());
 }
 
 Losses::Segments Losses::reported() const {
@@ -32,12 +35,27 @@ Losses::Segments Losses::reported() const {
   return segments;
 }
 
+Losses::Unheard Losses::unheard() const {
+  const cluster::Directory& directory = context_.overview.directory();
+  Unheard all;
+  for (const pb::GroupView& listed : directory.view().groups()) {
+    for (const NodeId node : pool::awaited_keepers(listed.group(), directory)) {
+      all.emplace(node, listed.group().id());
+    }
+  }
+  return all;
+}
+
 Task<> Losses::keep_looking() {
   Env& env = context_.env();
+  Segments tried;
   for (Time due = env.now();; co_await env.sleep(kWatchInterval)) {
     Segments segments = reported();
-    if (segments == examined_ && (found_.problems.empty() || env.now() < due)) continue;
+    if (segments == tried &&
+        ((segments == examined_ && found_.problems.empty()) || env.now() < due))
+      continue;
     const Time began = env.now();
+    const Result<> mapped = co_await attempt(map_pointers_to(context_, segments));
     Result<cleaner::MapReport> found;
     if (!segments.empty()) {
       found = co_await attempt(context_.cleaner.check_maps(
@@ -47,7 +65,8 @@ Task<> Losses::keep_looking() {
     }
     if (!found) continue;
     found_ = std::move(*found);
-    examined_ = std::move(segments);
+    if (mapped) examined_ = segments;
+    tried = std::move(segments);
     due = env.now() + std::max(kLeastBetweenLooks, kRestPerLook * (env.now() - began));
   }
 }
@@ -85,8 +104,33 @@ Task<> Losses::keep_looking_for_missing() {
   }
 }
 
+Task<> Losses::keep_looking_at_survivors() {
+  Env& env = context_.env();
+  for (;; co_await env.sleep(kWatchInterval)) {
+    Unheard present = unheard();
+    const Time began = env.now();
+    bool stands = std::ranges::includes(examined_unheard_, present);
+    if (!stands) {
+      const Result<> mapped = co_await attempt(map_all_pointers(context_));
+      const Result<cleaner::MapReport> found = co_await attempt(context_.cleaner.check_maps());
+      stands = mapped && found && std::ranges::none_of(found->victims, [](const auto& victim) {
+                 return victim.second.kind == cleaner::Harm::kOutOfReach;
+               });
+    }
+    if (stands) {
+      examined_unheard_ = std::move(present);
+    } else {
+      co_await env.sleep(kLeastBetweenLooks + (env.now() - began));
+    }
+  }
+}
+
 void Losses::judge(pb::ClusterStatus& status) const {
   const Segments segments = reported();
+  const Unheard awaited = unheard();
+  const std::string keeper =
+      awaited.empty() ? ""
+                      : context_.overview.directory().node(awaited.begin()->first)->node().name();
   std::set<std::string> lost;
   const auto note = [&](const std::map<std::string, cleaner::Harm>& victims) {
     for (const auto& [name, harm] : victims) {
@@ -101,8 +145,12 @@ void Losses::judge(pb::ClusterStatus& status) const {
         fmt::format("{}{} lost data", *lost.begin(),
                     others == 0 ? " has" : fmt::format(" and {} more have", others)),
         "no good copy is left of some blocks, so reads of them fail",
-        "run `millpond check`, which names them all; write those blocks again, or restore or "
-        "remove what it names");
+        keeper.empty()
+            ? "run `millpond check`, which names them all; write those blocks again, or restore or "
+              "remove what it names"
+            : fmt::format("start {0}, which may have them: reads wait for it until you run "
+                          "`millpond node remove {0}`",
+                          keeper));
   } else if (!segments.empty() &&
              (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
     add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
@@ -110,6 +158,12 @@ void Losses::judge(pb::ClusterStatus& status) const {
   } else if (finding() != 0 && finding() != examined_finding_) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         "one had, and this manager is still reading the maps", "wait, or run `millpond check`");
+  } else if (!std::ranges::includes(examined_unheard_, awaited)) {
+    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+        fmt::format(
+            "{} was lost while its partners restarted, and this manager is still reading the maps",
+            keeper),
+        "wait");
   } else if (leap() != examined_leap_ && !status.deletion_stopped()) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         "the metadata once went back in time, and this manager is still reading the maps", "wait");

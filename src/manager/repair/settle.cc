@@ -52,22 +52,26 @@ bool is_any_verified(const pb::Group& group, const std::vector<NodeId>& nodes,
   });
 }
 
-// A whole copy can be made from one verified member, or else from all that may have a part.
+// A whole copy can be made from one verified member, or else from all that may have a part. One
+// that is overdue gives its part if it comes back.
 std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
-                                   const Registered& registered, bool& someone_is_away) {
+                                   const Registered& registered, const std::set<NodeId>& overdue,
+                                   bool& someone_is_away) {
   std::vector<NodeId> sources;
+  bool someone_is_awaited = false;
   for (const NodeId id : group.nodes()) {
     if (!registered.contains(id)) continue;
     const pb::NodeView* node = peers.directory().node(id);
     if (node == nullptr || !cluster::is_readable(*node)) {
       someone_is_away = true;
+      someone_is_awaited |= !overdue.contains(id);
       continue;
     }
     sources.push_back(id);
   }
   const bool verified = is_any_verified(group, sources, registered);
   const auto is_blank = [&](NodeId id) { return pool::is_blank_member(group, id); };
-  if (std::ranges::all_of(sources, is_blank) || (someone_is_away && !verified)) {
+  if (std::ranges::all_of(sources, is_blank) || (someone_is_awaited && !verified)) {
     throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
   }
   return sources;
@@ -225,7 +229,7 @@ Task<pb::CatchUpReply> catch_up_some(pool::Peers& peers, pb::CatchUpRequest& req
   co_return reply;
 }
 
-Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
+Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId> overdue) {
   meta::Reader reader(meta);
   std::optional<meta::Versioned<pb::Group>> found = co_await reader.get(meta::groups() / id);
   if (!found) co_return;
@@ -233,7 +237,8 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   const Registered registered = co_await read_nodes(reader, peers.directory(), group);
 
   bool someone_is_away = false;
-  const std::vector<NodeId> sources = choose_sources(peers, group, registered, someone_is_away);
+  const std::vector<NodeId> sources =
+      choose_sources(peers, group, registered, overdue, someone_is_away);
   std::vector<NodeId> behind(group.joining().begin(), group.joining().end());
   for (const NodeId node : sources) {
     if (!pool::is_verified(group, node, registered.at(node).record.boot()) &&
@@ -273,7 +278,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   // The sources may all be old. One that leaves may have failed, and listed only a part.
   if (!is_any_verified(group, sources, registered)) {
     for (const NodeId node : group.nodes()) {
-      if (!registered.contains(node) || std::ranges::count(group.leaving(), node) > 0) {
+      if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
       }
     }

@@ -17,4 +17,17 @@ inline std::set<NodeId> absent_keepers(const pb::Group& group,
   return absent;
 }
 
+// The unheard nodes that have not been removed. What the members lack may come back with them.
+inline std::set<NodeId> awaited_keepers(const pb::Group& group,
+                                        const cluster::Directory& directory) {
+  std::set<NodeId> awaited(group.unheard().begin(), group.unheard().end());
+  std::erase_if(awaited, [&](NodeId node) { return directory.node(node) == nullptr; });
+  return awaited;
+}
+
+// Ends the error for a missing segment of a group that has such nodes.
+inline constexpr std::string_view kUnlessAwaited = ", unless a node that is down has it";
+
+inline bool may_come_back(std::string_view error) { return error.ends_with(kUnlessAwaited); }
+
 }  // namespace millpond::pool

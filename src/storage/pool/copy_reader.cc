@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
@@ -77,7 +78,9 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
     }
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
-      throw Error(Code::kStale, "{} is no longer in the pool", describe(address.segment));
+      const pb::Group& group = groups_.find(address.group)->group();
+      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment),
+                  awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited);
     }
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));
   }

@@ -42,6 +42,7 @@ Task<> Nemesis::run() {
                               &Nemesis::give_up_too_soon,
                               &Nemesis::fill_file_system,
                               &Nemesis::replace_node,
+                              &Nemesis::fatal_blackout,
                               &Nemesis::add_node,
                               &Nemesis::replace_drive,
                               &Nemesis::add_drive,

@@ -68,6 +68,7 @@ class Nemesis {
   Task<> give_up_too_soon();
   Task<> fill_file_system();
   Task<> replace_node();
+  Task<> fatal_blackout();
   Task<> add_node();
   Task<> drain_node();
   Task<> replace_drive();

@@ -306,6 +306,21 @@ TEST_P(Checking, AcceptingALossNamesANodeThatIsDown) {
   EXPECT_THAT(done.error().what(), HasSubstr("node " + spare->process.name() + " is down"));
 }
 
+TEST_P(Checking, AcceptingALossNamesALogThatOnlyTheHostsDoNotReach) {
+  log_noise();
+  lose_host_and_logs();
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  for (size_t i = 0; i < 3; ++i) wires.cut(host(i), spare->process);
+  pb::AcceptLossRequest request;
+  request.set_name("d");
+  const auto done = try_command(admin::kAcceptLoss, request);
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().what(), HasSubstr("the log of node " + spare->name()));
+  wires.heal_all();
+  world.run_for(1min);
+  EXPECT_NE(record().loss(), "");
+}
+
 TEST_P(Checking, ALossIsAcceptedThoughALogIsLongOutOfTheHostsReach) {
   log_noise();
   lose_host_and_logs();

@@ -57,6 +57,21 @@ class StraightWrites : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, StraightWrites, kSeeds);
 
+TEST_P(StraightWrites, ThatAreDamagedInEveryCopyAreNamedBeforeTheirDestage) {
+  begin_stream();
+  const ProbeCount pointer("straight.pointer");
+  Bytes noise = Bytes::allocate(kLarge * kBlockBytes);
+  std::generate_n(noise.mutable_data(), noise.size(), std::ref(stage.random));
+  client->write_bytes(0, noise);
+  ASSERT_EQ(pointer(), 1);
+  const Bytes stored = as_stored(0, noise.slice(0, kBlockBytes));
+  for (sim::Member* node : nodes()) {
+    const size_t at = node->pool().peek(0, 64 * kMiB).text().find(stored.text());
+    if (at != std::string::npos) node->pool().flip_bit(at + 100);
+  }
+  EXPECT_TRUE(command(admin::kCheck, {}).DebugString().contains("disk d has lost data"));
+}
+
 TEST_P(StraightWrites, AStreamIsWrittenOnceForEachCopy) {
   begin_stream();
   const uint64_t before = bytes_written();

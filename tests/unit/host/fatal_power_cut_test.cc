@@ -1,0 +1,104 @@
+// Every machine loses power, and one node does not come back.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+
+class FatalPowerCut : public Site {
+ protected:
+  static constexpr Duration kPastTheDelay = 2min;
+
+  void cut_power(const sim::Member& dead, const std::function<void()>& meanwhile = [] {}) {
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+    client.reset();
+    meanwhile();
+    for (sim::Member* member : cluster.members()) {
+      if (member != &dead) cluster.start(*member);
+    }
+  }
+  void put_in_the_pool(uint64_t block, uint8_t value) {
+    client->write(block, value);
+    snapshot(fmt::format("d@{}", block));
+    ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
+    world.run_for(1s);
+    ASSERT_TRUE(eventually([&] { return is_settled(); }, 20min));
+  }
+  bool is_settled() {
+    world.run_for(1s);
+    return command(admin::kStatus, {}).unsettled_bytes() == 0;
+  }
+  std::string status() { return command(admin::kStatus, {}).DebugString(); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FatalPowerCut, kSeeds);
+
+TEST_P(FatalPowerCut, EveryDiskOpensAndTheCopiesAreRebuiltUnaided) {
+  put_in_the_pool(0, 1);
+  cluster.add(sim::Role::kNode);
+  client->write(1, 2);
+  cut_power(*first);
+  first->retired = true;
+  world.run(stage.process, sim::await_health(stage));
+  client = open(1);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 2);
+  client->write(1, 3);
+  world.run(stage.process, sim::check_copies(stage));
+}
+
+TEST_P(FatalPowerCut, TwoNodesAreEnoughToServe) {
+  put_in_the_pool(0, 1);
+  client->write(1, 2);
+  cut_power(*second);
+  world.run_for(kPastTheDelay);
+  client = open(1);
+  EXPECT_EQ(client->read(0), 1);
+  EXPECT_EQ(client->read(1), 2);
+  EXPECT_THAT(status(), HasSubstr("may be missing from disk d"));
+}
+
+TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
+  client->write(0, 1);
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 2);
+  world.run_for(400ms);
+  cut_power(*first, [&] { second->log().restore(old); });
+  world.run_for(kPastTheDelay);
+  EXPECT_FALSE(try_open(0));
+  cluster.start(*first);
+  EXPECT_EQ(open(0)->read(0), 2);
+}
+
+TEST_P(FatalPowerCut, WhatAnOldPoolLacksIsWaitedForAndHealthSaysSo) {
+  std::map<const sim::Member*, sim::Drive::Image> old;
+  for (const sim::Member* node : nodes()) old[node] = node->pool().save();
+  put_in_the_pool(0, 1);
+  const Bytes stored = as_stored(0, client->read_bytes(0));
+  std::vector<sim::Member*> holders;
+  for (sim::Member* node : nodes()) {
+    if (node->pool().peek(0, 16 * kMiB).text().contains(stored.text())) holders.push_back(node);
+  }
+  ASSERT_EQ(holders.size(), 2);
+  sim::Member& keeper = *holders[0];
+  cut_power(keeper, [&] { holders[1]->pool().restore(old[holders[1]]); });
+  cluster.add(sim::Role::kNode);
+  for (const Duration end = world.now() + kPastTheDelay; world.now() < end; world.run_for(500ms)) {
+    const auto now = try_command(admin::kStatus, {});
+    ASSERT_FALSE(now && now->health() == "ok");
+  }
+  EXPECT_THAT(status(), HasSubstr("start " + keeper.name()));
+  client = open(1);
+  const Client::Ticket read = client->send_read(0);
+  EXPECT_FALSE(client->succeeds(read));
+  cluster.start(keeper);
+  EXPECT_TRUE(client->succeeds(read));
+  EXPECT_EQ(client->read(0), 1);
+  world.run(stage.process, sim::await_health(stage));
+}
+
+}  // namespace
+}  // namespace millpond::host
