@@ -45,7 +45,18 @@ std::optional<uint64_t> Account::drift(const Census::Layer& layer, Time now) con
     if (is_settled(layer.record, segment.id)) believed += live_in(segment);
   }
   const uint64_t counted = layer.record.data_blocks() + page_blocks();
-  return believed - std::min(believed, counted);
+  const uint64_t surely_live = counted - std::min(counted, overcount(layer.record));
+  return believed - std::min(believed, surely_live);
+}
+
+// The most by which the layer's count of its data is too high.
+uint64_t Account::overcount(const pb::Layer& layer) const {
+  const uint64_t in_all = layer.uncounted_blocks();
+  // A merge goes on from its parent's counts.
+  if (!scan_ || scan_->record.parent() != layer.parent()) return in_all;
+  const uint64_t then = scan_->record.data_blocks();
+  return then - std::min(then, scan_->tally.data_blocks) + in_all -
+         std::min(in_all, scan_->record.uncounted_blocks());
 }
 
 // A segment's live slots only get fewer, so the same number are the same ones.

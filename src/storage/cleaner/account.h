@@ -64,6 +64,7 @@ class Account {
 
   uint32_t live_in(const pool::StoredSegment& segment) const;
   uint32_t weight_of(const pool::StoredSegment& segment) const;
+  uint64_t overcount(const pb::Layer& layer) const;
 
   absl::btree_map<pool::StoredSegment, Origin> stock_;
   std::optional<Scan> scan_;

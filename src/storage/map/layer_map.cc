@@ -38,6 +38,7 @@ LayerMap::LayerMap(PageCache& pages, const pb::Layer& layer) {
   const auto version = std::make_shared<Version>(pages, layer.parent() != 0);
   version_ = version;
   version->data_blocks = layer.data_blocks();
+  version->uncounted_blocks = layer.uncounted_blocks();
   if (layer.map().empty()) return;
 
   const auto bad = [&](std::string_view what) {
@@ -62,6 +63,7 @@ LayerMap::LayerMap(PageCache& pages, const pb::Layer& layer) {
 
 void LayerMap::store_in(pb::Layer& layer) const {
   layer.set_data_blocks(version_->data_blocks);
+  layer.set_uncounted_blocks(version_->uncounted_blocks);
   std::string& root = *layer.mutable_map();
   root.clear();
   if (version_->levels.empty()) return;

@@ -44,16 +44,23 @@ Task<> count_within(LayerMap map, BlockRange range, uint64_t& total) {
   }
 }
 
-// The data blocks of `map` under `changes`, or fewer where finding out is not worth a read.
-Task<uint64_t> count_replaced(const LayerMap& map, PageCache& cache, const Extents& changes,
+// What lies under some changes to a map.
+struct Replaced {
+  uint64_t data_blocks = 0;
+  uint64_t uncounted_blocks = 0;  // where finding out is not worth a read
+};
+
+Task<Replaced> count_replaced(const LayerMap& map, PageCache& cache, const Extents& changes,
                               bool small_map) {
-  uint64_t total = 0;
+  Replaced total;
   std::vector<Task<>> reads;
   for (const Extent& change : changes) {
     if (const std::optional<Extents> found = map.try_lookup(change.blocks)) {
-      total += count_data(*found);
+      total.data_blocks += count_data(*found);
     } else if (small_map || change.blocks.count >= kCountedChangeBlocks) {
-      reads.push_back(count_within(map, change.blocks, total));
+      reads.push_back(count_within(map, change.blocks, total.data_blocks));
+    } else {
+      total.uncounted_blocks += change.blocks.count;
     }
     if (cache.tired(8)) co_await cache.rest();
   }
@@ -67,8 +74,13 @@ Task<uint64_t> count_replaced(const LayerMap& map, PageCache& cache, const Exten
 class LayerMap::Successor {
  public:
   // `data_blocks` may be too high.
-  Successor(const Version& old, uint64_t data_blocks, pool::SegmentSink& sink)
-      : old_(old), data_blocks_(data_blocks), writer_(old.cache, sink), levels_(old.levels) {}
+  Successor(const Version& old, uint64_t data_blocks, pool::SegmentSink& sink,
+            uint64_t uncounted = 0)
+      : old_(old),
+        data_blocks_(data_blocks),
+        uncounted_(uncounted),
+        writer_(old.cache, sink),
+        levels_(old.levels) {}
 
   // Puts `changes` in the top level, and what that has no room for in the next, and so on.
   Task<> add(Extents changes) {
@@ -113,6 +125,7 @@ class LayerMap::Successor {
     std::erase_if(levels_, [](const Level& level) { return !level.tree.top(); });
 
     next->data_blocks = std::min(data_blocks_, data_in_levels());
+    next->uncounted_blocks = old_.uncounted_blocks + uncounted_;
     next->levels = std::move(levels_);
     old_.retired = writer_.take_retired();
     co_return LayerMap(next);
@@ -146,6 +159,7 @@ class LayerMap::Successor {
 
   const Version& old_;
   uint64_t data_blocks_;
+  uint64_t uncounted_;
   PageWriter writer_;
   std::vector<Level> levels_;
   std::vector<std::pair<size_t, Tree::Draft>> drafts_;
@@ -160,11 +174,11 @@ Task<LayerMap> LayerMap::apply(LayerMap map, Extents changes, pool::SegmentSink&
   check_changes(changes);
   const Version& old = *map.version_;
   const bool small = old.levels.empty() || old.levels.back().tree.extents() <= kCountedMapExtents;
-  const uint64_t replaced = co_await count_replaced(map, old.cache, changes, small);
+  const Replaced replaced = co_await count_replaced(map, old.cache, changes, small);
   const uint64_t data_blocks =
-      old.data_blocks - std::min(replaced, old.data_blocks) + count_data(changes);
+      old.data_blocks - std::min(replaced.data_blocks, old.data_blocks) + count_data(changes);
 
-  Successor next(old, data_blocks, sink);
+  Successor next(old, data_blocks, sink, replaced.uncounted_blocks);
   co_await next.add(std::move(changes));
   co_return co_await next.finish();
 }

@@ -23,6 +23,7 @@ struct LayerMap::Version {
   PageCache& cache;
   bool has_parent;
   uint64_t data_blocks = 0;
+  uint64_t uncounted_blocks = 0;
   std::vector<Level> levels;  // newest first; none is empty
 
   // The pages that its successor replaced. They stay cached for as long as this version has

@@ -105,5 +105,21 @@ TEST_F(UnevenBlocks, AreCleanedByEachOfSeveralManagers) {
   EXPECT_LT(stored_bytes(), live * 3 / 2);
 }
 
+TEST_F(UnevenBlocks, AreFoundDeadInAMapTooLargeToCountThem) {
+  constexpr uint64_t kEnd = 140'000;
+  make_large([](uint64_t block) { return block % 80 == 0 || block >= kEnd; });
+  site.create("a");
+  site.write("a", blocks_between(0, kEnd, 2));
+  const uint64_t live = stored_bytes() - kEnd / 80 * kBlockBytes;
+  site.start_cleaner();
+  site.world.run_for(12s);
+  site.create("busy");
+  for (int i = 0; i < 12; ++i, site.world.run_for(1s)) {
+    site.write("busy", blocks_between(kEnd, kEnd + kHotBlocks));
+    if (i == 3) site.write("a", blocks_between(0, kEnd, 80), true);
+  }
+  EXPECT_LT(stored_bytes(), live * 16 / 10);
+}
+
 }  // namespace
 }  // namespace millpond::cleaner
