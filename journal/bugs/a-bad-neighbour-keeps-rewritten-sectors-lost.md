@@ -1,13 +1,12 @@
-# Rewritten sectors still counted as lost, beside a block that was bad in every copy
+# Rewritten sectors were thought to count as lost beside a block that is bad in every copy
 
 **Found by.** Reading, during [an earlier fix](rewritten-sectors-still-count-as-lost.md).
 
-**How it showed.** Every byte read right, and `check` went on saying "has lost data".
+**How it showed.** It did not, when it was staged in a clone.
 
-**Cause.** Destage reads what lies under up to 256 partial writes at once. If one of those blocks had no good copy, all stayed under patches.
+**Why not.** If one of up to 256 blocks under partial writes has no good copy, all do stay under patches. But the audit has since learnt to read
+a patch, and names no disk whose patch covers the lost sectors.
 
-**Fix.** After such a failure it reads them one by one.
+**What was tried.** Reading those blocks one by one. The test passed without that too, so it was taken out again.
 
-**Cost.** Up to 256 small reads, eight at a time.
-
-**Test.** `AbsentPatches.ThatAreLostAreMendedBesideABlockThatIsBadInEveryCopy`.
+**Test.** `AbsentPatches.ThatAreLostLeaveNoFaultBesideABlockThatIsBadInEveryCopy`.

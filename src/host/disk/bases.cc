@@ -77,38 +77,43 @@ Task<> survey_run(const LayerView& view, const map::Chain& image, map::BlockRang
   }
 }
 
-Remains left_unread() {
-  probe("disk.base_left_unread");
-  return {.data = Bytes::zeros(kBlockBytes), .is_unread = true};
-}
-
 // An ordinary read refuses a block that has lost sectors. Under a patch it would stay in use, and
 // count as a loss, after the guest had written them all again.
-Task<Remains> read_with_losses(const Below& below, pool::Address address, uint64_t block) {
-  const auto runs =
-      co_await attempt(below.pool.fetch_unpacked({{address, 1}}, pool::Purpose::kDestage));
-  if (!runs) co_return left_unread();
-  const pool::Seal seal = runs->front().seal(0);
-  Remains remains{runs->front().data, pool::lost_in(seal.tag())};
-  const bool is_right =
-      pool::block_of(seal.tag()) == block && is_intact(address, seal, remains.data);
-  co_return is_right ? std::move(remains) : left_unread();
+Task<std::vector<Remains>> read_with_losses(const Below& below, const Ground& ground) {
+  std::vector<pool::Step> steps;
+  steps.reserve(ground.reads.size());
+  for (const auto& read : ground.reads) steps.push_back({read.address, read.count});
+  const auto runs = co_await below.pool.fetch_unpacked(std::move(steps), pool::Purpose::kDestage);
+  std::vector<Remains> blocks;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    for (uint32_t slot = 0; slot < runs[i].count(); ++slot) {
+      const pool::Seal seal = runs[i].seal(slot);
+      blocks.push_back(
+          {runs[i].data.slice(slot * kBlockBytes, kBlockBytes), pool::lost_in(seal.tag())});
+      if (pool::block_of(seal.tag()) != ground.reads[i].tag + slot ||
+          !is_intact(ground.reads[i].address + slot, seal, blocks.back().data)) {
+        throw Error(Code::kDamaged, "a block is not the one that its map names");
+      }
+    }
+  }
+  co_return blocks;
 }
 
-Task<std::vector<Remains>> read_data(const Below& below, const Ground& ground) {
+// Nothing if they are to stay where they are.
+Task<std::optional<std::vector<Remains>>> read_data(const Below& below, const Ground& ground) {
   Result<Rope> data = co_await attempt(below.pool.read_scattered(ground.reads));
   if (data || (data.error().code() == Code::kStale && below.missing == Missing::kStale)) {
     std::vector<Remains> blocks;
     for (Bytes& block : unwrap(std::move(data))) blocks.push_back({std::move(block)});
     co_return blocks;
   }
-  std::vector<Task<Remains>> reads;
-  for (const auto& [address, count, tag] : ground.reads) {
-    for (uint32_t i = 0; i < count; ++i)
-      reads.push_back(read_with_losses(below, address + i, tag + i));
+  if (data.error().code() == Code::kDamaged) {
+    if (auto blocks = co_await attempt(read_with_losses(below, ground))) {
+      co_return std::move(*blocks);
+    }
   }
-  if (!means_lost(data.error(), below.missing)) co_return std::vector(reads.size(), left_unread());
-  co_return co_await gather(below.env, std::move(reads), kLookupsAtOnce);
+  probe("disk.base_left_unread");
+  co_return std::nullopt;
 }
 
 Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::span<Remains> bases) {
@@ -126,7 +131,7 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
                             .is_unread = true,
                             .patched = static_cast<pool::Sectors>(~patch.lacking)};
   }
-  std::vector<Remains> data = co_await read_data(below, ground);
+  std::optional<std::vector<Remains>> data = co_await read_data(below, ground);
 
   const auto base_of = [&](uint64_t block) -> Remains& {
     return bases[std::ranges::lower_bound(blocks, block) - blocks.begin()];
@@ -136,7 +141,8 @@ Task<> read_window(const Below& below, std::span<const uint64_t> blocks, std::sp
   size_t next = 0;
   for (const pool::Client::Short& read : ground.reads) {
     for (Remains& base : std::span(&base_of(read.tag), read.count)) {
-      base = std::move(data[next++]);
+      if (data) base = std::move((*data)[next++]);
+      base.is_unread = !data;
     }
   }
   for (auto& [block, patch] : patches) {

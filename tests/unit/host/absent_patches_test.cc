@@ -227,7 +227,7 @@ TEST_P(AbsentPatches, ThatAreLostLeaveNoFaultOnceEverySectorIsWritten) {
   expect_no_fault_in_the_last_snapshot();
 }
 
-TEST_P(AbsentPatches, ThatAreLostAreMendedBesideABlockThatIsBadInEveryCopy) {
+TEST_P(AbsentPatches, ThatAreLostLeaveNoFaultBesideABlockThatIsBadInEveryCopy) {
   constexpr uint64_t kOther = 100;
   client->write(kOther, 3);
   const Bytes other = as_stored(kOther, client->read_bytes(kOther), "c");
