@@ -253,7 +253,7 @@ class Rig {
         auto weigh = addressed<pb::WeighRequest>();
         weigh.set_group(address.group);
         *weigh.add_parts()->mutable_segment() = pool::name_of(address.segment);
-        weigh.mutable_parts(0)->mutable_slots()->assign(size_t{64} * transfer.count, '\xff');
+        weigh.mutable_parts(0)->mutable_slots()->assign(input_.up_to(300), '\xff');
         return {pool::kWeigh.id, rpc::encode(weigh)};
       }
       default:
