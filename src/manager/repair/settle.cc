@@ -119,24 +119,26 @@ Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
   co_return gaps;
 }
 
-// While a member is away, with what may be the only good copy, only damage to garbage is accepted.
+// A member that is away may have the only good copy of a block. So damage is accepted only in a
+// move, which sets `lacks_live_blocks` unless it is all garbage.
 Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
-                               const Registered& registered, bool is_closed) {
+                               const Registered& registered, bool is_closed,
+                               bool& lacks_live_blocks) {
   Gaps gaps = co_await catch_up_once(peers, request, registered);
   if (gaps.damaged.empty()) co_return;
-  const pool::Nodes sources(request.sources().begin(), request.sources().end());
-  if (is_closed &&
-      co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged)) {
-    request.set_accept_damage(true);
-    gaps = co_await catch_up_once(peers, request, registered);
-    if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
-      probe("repair.damage_was_garbage");
-      co_return;
-    }
+  if (!is_closed) {
+    throw Error(Code::kDamaged,
+                "{} segments are damaged, and a node that is down may have good copies",
+                gaps.damaged.size());
   }
-  throw Error(Code::kDamaged,
-              "{} segments are damaged, and a node that is down may have good copies",
-              gaps.damaged.size());
+  request.set_accept_damage(true);
+  gaps = co_await catch_up_once(peers, request, registered);
+  if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
+    probe("repair.damage_was_garbage");
+  } else {
+    probe("repair.moved_past_damage");
+    lacks_live_blocks = true;
+  }
 }
 
 // Read errors are given time to pass. If they last, the node stores what there is, and goes on
@@ -264,19 +266,20 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId
 
   const bool a_source_leaves =
       std::ranges::find_first_of(sources, group.leaving()) != sources.end();
+  bool lacks_live_blocks = false;
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request = request_to(node, group, sources);
-    copies.push_back(
-        someone_is_away
-            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed())
-            : catch_up(peers, std::move(request), registered, a_source_leaves));
+    copies.push_back(someone_is_away
+                         ? catch_up_without_absent(peers, meta, std::move(request), registered,
+                                                   group.closed(), lacks_live_blocks)
+                         : catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 
   pb::Group next = settled(group, behind, registered);
   // The sources may all be old. One that leaves may have failed, and listed only a part.
-  if (!is_any_verified(group, sources, registered)) {
+  if (lacks_live_blocks || !is_any_verified(group, sources, registered)) {
     for (const NodeId node : group.nodes()) {
       if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
