@@ -11,6 +11,9 @@ No new keystore is made from a key that `cluster.key` gives. That is judged by t
 
 **Cost.** A cluster on the operator's own etcd must be given a master key before it encrypts.
 
+**What that bred.** An independent test found two faults. The wait for a master key made health `unavailable`, which stalled the manual's upgrade: before encryption has begun it is now a warning.
+And a manager that was once run as root left a file that the service could not read: `key pin` now gives it to the owner of `cluster.key` at each start.
+
 **What is left.** An old copy of such a `cluster.key` gives the master key for good. Only a new key and a conversion would end that.
 
 **Tests.** `tests/cluster/test_keys.py`: `test_a_derived_master_key_outlasts_its_source` and `test_no_keystore_is_made_from_the_key_that_every_machine_has`. The unit was not run under systemd.

@@ -5,11 +5,14 @@ import re
 import resource
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from test_upgrade import old, sizes  # noqa: F401
+
+OWN_ETCD = '[cluster]\netcd_endpoints = ["e:1"]\n[manager.m]\naddress = "m:1"\n'
 
 
 def restore(cluster: Cluster, key: str, status: int = 0) -> str:
@@ -89,6 +92,17 @@ def test_a_derived_master_key_outlasts_its_source(old: Cluster) -> None:  # noqa
     assert_same(cluster.read("d"), data)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_leaves_a_pinned_key_to_the_user_of_the_roles(tmp_path: Path) -> None:
+    (config := tmp_path / "millpond.toml").write_text(OWN_ETCD)
+    (tmp_path / "cluster.key").touch(0o600)
+    (tmp_path / "cluster.key").write_text(os.urandom(32).hex())
+    run(MILLPOND, "--config", config, "key", "pin")
+    os.chown(tmp_path / "cluster.key", 1, 1)
+    run(MILLPOND, "--config", config, "key", "pin")
+    assert (tmp_path / "master.key").stat().st_uid == 1
+
+
 def test_no_keystore_is_made_from_the_key_that_every_machine_has(
     old: Cluster,  # noqa: F811
 ) -> None:
@@ -96,11 +110,13 @@ def test_no_keystore_is_made_from_the_key_that_every_machine_has(
     cluster.down()
     cluster.program = MILLPOND
     own_etcd = cluster.dir / "own-etcd.toml"
-    own_etcd.write_text('[cluster]\netcd_endpoints = ["e:1"]\n[manager.m]\naddress = "m:1"\n')
+    own_etcd.write_text(OWN_ETCD)
     run(MILLPOND, "--config", own_etcd, "key", "pin")
     cluster.start(*cluster.processes())
     wait_until(lambda: "comes from cluster.key" in problems(cluster), lambda: problems(cluster))
+    cluster.wait_for_health("ok")
     assert "disks are not encrypted" in problems(cluster)
+    assert "no recovery key yet" in cluster.refused("key", "show")
     restore(cluster, key := os.urandom(32).hex())
     wait_for_keystore(cluster)
     assert cluster.cli("key", "show").stdout.strip() == key

@@ -217,11 +217,13 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
 void KeyService::describe(pb::ClusterStatus& status) const {
   const auto is_sound = [](const Peers::Peer& peer) { return peer.up && peer.key_trouble.empty(); };
   const bool keys_can_be_had = !is_locked() || std::ranges::any_of(peers_.all(), is_sound);
+  const auto severity = overview_.level() < cluster::kRacksLevel ? pb::Problem::WARNING
+                        : keys_can_be_had                        ? pb::Problem::DEGRADED
+                                                                 : pb::Problem::UNAVAILABLE;
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.key_trouble.empty()) continue;
-    add(status, keys_can_be_had ? pb::Problem::DEGRADED : pb::Problem::UNAVAILABLE,
-        fmt::format("the manager at {} cannot open the keystore", peer.address), peer.key_trouble,
-        std::string(kRestoreRemedy));
+    add(status, severity, fmt::format("the manager at {} cannot open the keystore", peer.address),
+        peer.key_trouble, std::string(kRestoreRemedy));
   }
   if (!serves()) return;
   if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {

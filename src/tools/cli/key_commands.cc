@@ -19,9 +19,9 @@ bool check_master_key(Context& context, const tls::Key& key, bool was_shown = fa
   return context.call(keys::kCheckMasterKey, request).master() != 0;
 }
 
-tls::Key own_master_key(const config::Config& config) {
+manager::MasterKey own_master_key(const config::Config& config) {
   try {
-    return {config::load_master_key(config.master_key).secret};
+    return config::load_master_key(config.master_key);
   } catch (const Error& error) {
     if (error.code() != Code::kNotFound) throw;
     throw Error(error.code(), "{}. Only managers' machines have the recovery key", error.what());
@@ -29,8 +29,14 @@ tls::Key own_master_key(const config::Config& config) {
 }
 
 void show_key(Context& context) {
-  const tls::Key key = own_master_key(context.config());
+  const manager::MasterKey own = own_master_key(context.config());
+  const tls::Key key{own.secret};
   const bool is_in_use = check_master_key(context, key);
+  if (!is_in_use && own.is_on_every_machine) {
+    throw Error(Code::kNoKey,
+                "the cluster has no recovery key yet: make one with `openssl rand -hex 32`, and "
+                "give it to `millpond key restore` on every manager's machine");
+  }
   fmt::print("{}\n", key.hex());
   flush_output();
   // Terminals and pipes have nothing to sync.
@@ -54,9 +60,9 @@ void restore_key(Context& context, const std::string& file) {
 }
 
 void pin_key(const config::Config& config) {
-  if (config.master_key.fallback.empty() || exists(config.master_key.file)) return;
+  if (config.master_key.fallback.empty()) return;
   config::pin_master_key(config.master_key);
-  setup::give_tree_to_owner_of(config.master_key.fallback, config.master_key.file);
+  setup::give_tree_to_owner_of(config.key_file, config.master_key.file);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "protocol/keys/methods.h"
 #include "protocol/keys/names.h"
 #include "sim/cluster/stage.h"
+#include "unit/keys/plan.h"
 
 namespace millpond::keys {
 namespace {
@@ -19,20 +20,6 @@ using testing::HasSubstr;
 class KeyServiceTest : public testing::TestWithParam<int> {
  protected:
   static constexpr Secret kOtherMaster{9};
-
-  static sim::Plan make_plan() {
-    sim::Plan plan{};
-    plan.copies = 2;
-    plan.nodes = 4;
-    plan.hosts = 1;
-    plan.managers = 3;
-    plan.log_bytes = 4 * kMiB;
-    plan.pool_bytes = 64 * kMiB;
-    plan.cache_bytes = kMiB;
-    plan.host_bytes = 64 * kMiB;
-    plan.repair_delay = 1min;
-    return plan;
-  }
 
   template <class Request, class Reply>
   Result<Reply> call(const std::string& address, rpc::Method<Request, Reply> method,
@@ -90,7 +77,7 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   }
 
   sim::World world{static_cast<uint64_t>(GetParam())};
-  const sim::Plan plan = make_plan();
+  const sim::Plan plan = make_plan(/*nodes=*/4, /*managers=*/3);
   sim::Stage stage{world, plan};
   sim::Cluster& cluster = stage.cluster;
   const std::vector<Member*> managers = cluster.members(Role::kManager);

@@ -7,6 +7,7 @@
 #include "protocol/keys/methods.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
+#include "unit/keys/plan.h"
 
 namespace millpond::keys {
 namespace {
@@ -16,20 +17,6 @@ class ClusterLevel : public testing::TestWithParam<int> {
   ClusterLevel() {
     sim::hold_back_upgrade(stage, cluster::kOldestLevel);
     world.run_for(10s);
-  }
-
-  static sim::Plan make_plan() {
-    sim::Plan plan{};
-    plan.copies = 2;
-    plan.nodes = 3;
-    plan.hosts = 1;
-    plan.managers = 2;
-    plan.log_bytes = 4 * kMiB;
-    plan.pool_bytes = 64 * kMiB;
-    plan.cache_bytes = kMiB;
-    plan.host_bytes = 64 * kMiB;
-    plan.repair_delay = 1min;
-    return plan;
   }
 
   template <class Request, class Reply>
@@ -66,7 +53,7 @@ class ClusterLevel : public testing::TestWithParam<int> {
   }
 
   sim::World world{static_cast<uint64_t>(GetParam())};
-  const sim::Plan plan = make_plan();
+  const sim::Plan plan = make_plan(/*nodes=*/3, /*managers=*/2);
   sim::Stage stage{world, plan};
   sim::Cluster& cluster = stage.cluster;
   const std::vector<sim::Member*> managers = cluster.members(sim::Role::kManager);
