@@ -12,6 +12,10 @@ ordinary power cut, and that write was most likely never acknowledged.
 
 **Cost.** VMs must be started afresh after any restore, even one that lost nothing. The manual already had them stopped first.
 
-**What is left.** With `open_by_name`, a process that the older metadata never knew can open the disk by its name.
+**What that bred.** An independent test found health `ok` for a disk that was down. Only a takeover records a loss, and the VM's reconnection had been what caused one.
+A manager now has each owner take its disks over after a leap, and `status` counts them as unserved until then.
+
+**By plain names.** With `open_by_name`, the older metadata may never have known the client. A host refuses the name to any QEMU that started before it heard of the leap.
+A host that has restarted since cannot tell, and nor are other programs refused.
 
 **Tests.** `tests/unit/host/older_contents_test.cc`.

@@ -100,7 +100,10 @@ Task<std::unique_ptr<nbd::Opened>> Dispatch::open(std::string name, Peer peer) {
       loop.tell([ticket](Loop& there) { there.drop_opening(ticket, std::nullopt); });
     }
   };
-  const auto open = [ticket, name, peer](Loop& loop) { return loop.open(ticket, name, peer); };
+  const auto open = [ticket, name, peer, went_back_at = first_.exports.went_back_at](Loop& loop) {
+    loop.exports.went_back_at = std::max(loop.exports.went_back_at, went_back_at);
+    return loop.open(ticket, name, peer);
+  };
   std::unique_ptr<nbd::Opened> opened = co_await loops_.on_loop_of(guess_disk(name), open);
   std::move(withdraw).Cancel();
   co_return opened;

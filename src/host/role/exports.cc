@@ -44,12 +44,20 @@ bool is_qemu(const Peer& peer) {
 
 }  // namespace
 
+// Metadata that has gone back may have no record of a QEMU, which reconnects unasked.
+bool Exports::may_know_later_contents(const Peer& peer) const {
+  if (went_back_at == Time::min() || !is_qemu(peer)) return false;
+  return context_.env.now() - context_.env.age_of(peer.process).value_or(0s) < went_back_at;
+}
+
 Caller Exports::identify(const std::string& name, Peer peer) const {
+  const bool may_come_by_name =
+      (open_by_name_ || clients_.has_old_peers()) && !may_know_later_contents(peer);
   return {.env = &context_.env,
           .host = context_.host,
           .peer = std::move(peer),
           .name = meta::parse_export_name(name),
-          .may_come_by_name = open_by_name_ || clients_.has_old_peers(),
+          .may_come_by_name = may_come_by_name,
           .may_bring_token = clients_.has_old_peers()};
 }
 

@@ -30,6 +30,8 @@ class Exports : public nbd::Exports {
   // Makes the open snapshots look whether they still exist.
   void recheck_snapshots() { snapshots_changed_.notify_all(); }
 
+  Time went_back_at = Time::min();  // when the host last heard that the metadata had
+
  private:
   struct Found {
     pb::Disk record;
@@ -37,6 +39,7 @@ class Exports : public nbd::Exports {
     bool from_memory = false;  // the metadata is out of reach
   };
 
+  bool may_know_later_contents(const Peer& peer) const;
   Caller identify(const std::string& name, Peer peer) const;
   Task<Names> read_names();
   Task<Found> find_disk(std::string name, bool or_from_memory = true);

@@ -40,12 +40,22 @@ class Host {
 
   Task<> run(Promise<> stop) {
     tasks_.spawn(start(stop));
+    tasks_.spawn(note_leaps());
     co_await stop.get();
     if (!first_.server) co_return;
     co_await loops_.on_each([](Loop& loop) { return loop.server->shut_down(); }, kShutdownPatience);
   }
 
  private:
+  Task<> note_leaps() {
+    cluster::Directory& directory = uplink_.directory();
+    while (directory.view().copies() == 0) co_await directory.changed().wait();
+    for (;; first_.exports.went_back_at = network_.env().now()) {
+      const uint32_t leap = directory.view().leap();
+      while (directory.view().leap() == leap) co_await directory.changed().wait();
+    }
+  }
+
   Task<> start(Promise<> stop) {
     try {
       co_await listen_and_register(stop);

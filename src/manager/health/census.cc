@@ -64,6 +64,7 @@ void Census::take(const pb::Entry& entry) {
   disk.reading = readings_;
   disk.name = record_.name();
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
+  if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
   disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);

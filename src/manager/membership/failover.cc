@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "manager/membership/reopening.h"
 #include "manager/membership/takeover_reads.h"
 #include "runtime/base/probe.h"
 
@@ -42,6 +43,7 @@ Failover::Failover(meta::Client meta, const Roster& roster, const Liveness& live
       slots_(kConcurrentMoves),
       tasks_(meta.env) {
   tasks_.spawn(watch());
+  tasks_.spawn(reopen_after_leaps(meta, roster, hosts, peers));
 }
 
 std::vector<DiskId> Failover::held_back() const {

@@ -25,6 +25,10 @@ constexpr uint32_t first_count(uint32_t leap) { return leap << kLeapShift; }
 constexpr bool is_leap_between(uint32_t term, uint32_t later) {
   return later > term && later - term >= first_count(1);
 }
+// Its record names an owner, but no host has taken it since a leap.
+inline bool has_lost_owner_to_leap(const pb::Disk& disk) {
+  return !disk.owner().empty() && disk.term() != 0 && disk.term() % first_count(1) == 0;
+}
 
 // Of a store that had `lineage` at `revision`.
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);

@@ -1,12 +1,13 @@
 // A disk that goes back serves nobody who knew its later contents.
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
 
 class OlderContents : public ClientsSite {
  protected:
-  OlderContents() : ClientsSite(/*open_by_name=*/false) {}
+  explicit OlderContents(bool open_by_name = false) : ClientsSite(open_by_name) {}
 
   // Every process runs on.
   void go_back_to(sim::MemoryStore::Copy copy) {
@@ -60,10 +61,7 @@ TEST_P(OlderContents, AreKeptFromAVmThatWaitedUntilItsLossWasAccepted) {
   client->write(0, 3);
   world.run_for(2s);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
-    for (sim::Member* node : nodes()) {
-      node->damaged = true;
-      restart(*node, [&] { node->log().wipe(); });
-    }
+    for (sim::Member* node : nodes()) wipe(*node);
   });
   delay_destage(0s);
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 2min));
@@ -113,6 +111,40 @@ TEST_P(OlderContents, KeepThePrintedNamesOfTheirOwnSnapshots) {
   create("later");
   go_back_to(std::move(old));
   EXPECT_EQ(open(1, name, newcomer())->read(0), 1);
+}
+
+TEST_P(OlderContents, AreTakenOverUnaskedSoThatHealthTellsOfALoss) {
+  world.run_for(3s);
+  sim::MemoryStore::Copy old = cluster.store().save();
+  client->write(0, 3);
+  snapshot("d@later");
+  world.run_for(3s);
+  go_back_to(std::move(old));
+  EXPECT_NE(command(admin::kStatus, {}).health(), "ok");
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  accept_loss();
+}
+
+class OlderContentsByName : public OlderContents {
+ protected:
+  OlderContentsByName() : OlderContents(/*open_by_name=*/true) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OlderContentsByName, kSeeds);
+
+TEST_P(OlderContentsByName, AreKeptFromAQemuThatTheOlderMetadataLacks) {
+  stop_vm();
+  detach();
+  sim::MemoryStore::Copy old = cluster.store().save();
+  const Peer qemu{.program = "qemu-system-x86"};
+  const ProcessName& running = newcomer(qemu);
+  client = open(0, "d", running);
+  client->write(0, 3);
+  go_back_to(std::move(old));
+  expect_shut_out(0, "d", running);
+  EXPECT_EQ(open(0, "d", newcomer(qemu))->read(0), 2);
+
+  restart_host(0);
+  expect_to_fail("a host that has restarted refuses it too", !try_open(0, "d", running));
 }
 
 }  // namespace
