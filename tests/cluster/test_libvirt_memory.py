@@ -64,7 +64,11 @@ def test_the_destination_of_a_failed_migration_takes_no_disk_later(
         wait_until(lambda: not shared_cluster.json("disk", "info", vm)["migrating_to"], "its end")
     clients = shared_cluster.json("disk", "info", vm)["clients"]
     assert [client["host"] for client in clients] == ([] if witness == "hook" else ["host0"])
-    assert b.console() == ""
+    # Its guest may have finished the round in which it was stopped, as the source's did too.
+    b.virsh("destroy", "vm")
+    serial = b.root / "var/log/serial"
+    assert len(serial.read_text()) <= 1
+    serial.unlink()
 
 
 def test_a_save_from_which_the_vm_ran_on_is_not_restored(
