@@ -176,6 +176,8 @@ Task<> Destager::run() {
       co_await wake_.wait_until(has_work() ? std::min(due_at(), env.now() + kIdleTime) : due_at());
       continue;
     }
+    // The tail may take several batches.
+    if (env.now() >= oldest_due_) hurry();
     const std::shared_ptr<const LayerView> view = stack_.view();
     // If the last try ran out of room, a second batch could take what the first needs again.
     const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));

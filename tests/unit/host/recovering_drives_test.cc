@@ -2,6 +2,7 @@
 #include "node/pool/format.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -50,6 +51,14 @@ TEST_P(RecoveringDrives, NoneIsStoppedWhileItCouldNotJoinAgain) {
   client->write(0, 1);
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   EXPECT_TRUE(eventually([&] { return recovered() == 2; }, 1min));
+}
+
+// A write would mend the sector, but the pool cannot know what it held.
+TEST_P(RecoveringDrives, OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain) {
+  restart(*first, [&] { first->pool().bad_blocks = {poolstore::kFirstIndexBlock}; });
+  ASSERT_TRUE(eventually([&] { return is_failed(); }));
+  world.run_for(5min);
+  expect_to_fail("it takes data again", !is_failed());
 }
 
 }  // namespace
