@@ -87,3 +87,27 @@ The first suspect was the writing of marks. It was their arrival. Every host ren
 clock. In a profile of 360 desktops, all 29 of the logs' samples in renewals fell within 10 ms of the period, and came to 0.43 ms for each log each time.
 At 1,200 that is 1.4 ms in every 200, which is just the hundredth that a p99 sees. Commit a710825 gives each host instants of its own, from its name. The
 busiest 5 ms then had 5 samples of 39. The marks are as they were. The machine was too busy to show the p99 itself.
+
+## 0.8.1
+
+Reads are now confirmed by default, and a host's threads share one heap. The two were not timed apart. Each commit ran three times in turn, on a machine that ran nothing else, with files in memory:
+`scripts/storm build/millpond --seconds 10`, with `--desktops 1200`, and with `--workload recorded --desktops 120 --speed 8 --held-out`.
+
+| | Before, 648e3e18 | After, 643b8021 |
+|---|---|---|
+| 1,200 desktops: write p99, ms | 20.5, 7.1, 5.4 | 11.3, 8.2, 8.0 |
+| Write median | 2.1, 1.2, 1.0 | 2.5, 2.2, 2.2 |
+| Read p99 | 17.7, 5.9, 4.0 | 10.2, 6.8, 6.9 |
+| Read median | 1.1, 0.6, 0.5 | 1.7, 1.5, 1.5 |
+| Hosts' CPU for a request, µs | 85, 81, 83 | 102, 108, 106 |
+| Nodes' | 43, 42, 43 | 45, 46, 45 |
+| 120 recorded boots: write p99, ms | 3.3, 3.4, 2.8 | 4.6, 4.0, 3.7 |
+| Read p99 | 2.0, 2.1, 1.6 | 2.6, 2.0, 2.1 |
+| Read median | 0.28, 0.28, 0.25 | 0.66, 0.58, 0.58 |
+| Hosts' CPU for a request, µs | 169, 164, 154 | 291, 269, 266 |
+| Nodes' | 40, 39, 37 | 95, 93, 90 |
+
+Every byte was right in all twelve storms. A read's median is over twice as long, and recorded boots, which mostly read from the cache, cost hosts two thirds more CPU and nodes over twice as much.
+The fix stays: nothing cheaper is sound on a machine that cannot see its own pause.
+
+These runs also showed a bug that no test had. Each of the later commit's took over two minutes longer, since `dev up` waited in vain for hosts' memory.

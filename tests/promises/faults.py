@@ -463,6 +463,8 @@ class Faults:
         if kind == "power loss":
             note_state(self._pond, kind, names)
             self._pond.cut_power(names)
+            if self._network:
+                self._network.end_closed_sockets()
         else:
             self._pond.kill(names, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         with self._noted(kind, names):

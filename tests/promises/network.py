@@ -61,6 +61,12 @@ class Network:
         return not any(row[3] == FIN_WAIT1 and int(row[4].partition(":")[0], 16) > 1
                        for row in rows)
 
+    @staticmethod
+    def end_closed_sockets() -> None:
+        """As a loss of power does. Otherwise they go on resending what a cut held up."""
+        subprocess.run(["ss", "--kill", "--tcp", "state", "fin-wait-1"], check=True,
+                       capture_output=True)
+
     def _drop(self, clients: list[str], side: str, servers: list[str], only: str = "") -> None:
         groups = ",".join(str(self._pond.group(name)) for name in clients)
         ports = ",".join(str(port) for name in servers for port in self._pond.ports[name])
