@@ -38,6 +38,7 @@ struct Shared {
   const std::string host;
   const SessionId session;
   const Budget budget;
+  const int64_t crashed_at = 0;  // as in host::Options
   TailMemory tails{.limit = budget.tails};
   admission::Unseen unseen{};
   const Remote<cache::HostCache> cache{};
@@ -73,6 +74,7 @@ struct Context {
         meta(meta_client),
         host(shared.host),
         session(shared.session),
+        crashed_at(shared.crashed_at),
         budget(shared.budget),
         links(network, directory, host, session),
         pool_guard(env, directory, shared.unseen),
@@ -100,6 +102,7 @@ struct Context {
   const meta::Client meta;
   const std::string host;
   const SessionId session;
+  const int64_t crashed_at;
   Budget budget;
 
   appender::Links links;

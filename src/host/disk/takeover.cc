@@ -12,6 +12,7 @@
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/strikes.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -185,7 +186,8 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
 
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
                                  meta::Versioned<pb::Disk> seen, meta::Era era,
-                                 const std::function<void(pb::Disk&)>& edit) {
+                                 const std::function<void(pb::Disk&)>& edit,
+                                 std::optional<uint32_t> strikes) {
   Claim claim{.disk = std::move(seen), .reader = reader};
   pb::Disk& disk = claim.disk.record;
   claim.layers = co_await read_layers(reader, disk);
@@ -208,7 +210,11 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   transaction.expect(meta::disks() / disk.id(), claim.disk.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   meta::expect_era(transaction, era);
-  meta::list_as_owned(transaction, disk);
+  if (strikes) {
+    meta::list_on_probation(transaction, disk, *strikes, context.env.unix_seconds());
+  } else {
+    meta::list_as_owned(transaction, disk);
+  }
 
   VersionedLayer& filling = claim.layers.front();
   meta::next_term(filling.record);

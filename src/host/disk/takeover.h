@@ -19,9 +19,11 @@ struct Claim {
 // Makes this host the owner of `seen`, which `reader` has read. From here the old owner can commit
 // nothing. Gives nothing if the records have changed, or `era` is over. `edit` may add to the
 // change. Throws kBusy if the disk starts from a snapshot that is still in another disk's log.
+// It has `strikes` if its last host may have died of it: see protocol/meta/strikes.h.
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
                                  meta::Versioned<pb::Disk> seen, meta::Era era,
-                                 const std::function<void(pb::Disk&)>& edit);
+                                 const std::function<void(pb::Disk&)>& edit,
+                                 std::optional<uint32_t> strikes);
 
 // An order to accept a loss lapses this long after it came or was last renewed, unless the logs
 // have answered by then. Its operator may have gone, and the takeover goes on as any other.

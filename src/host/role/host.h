@@ -37,6 +37,7 @@ struct Options {
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
   LoopOptions loops{};
+  int64_t crashed_at = 0;  // in Unix seconds, if that is how its last run ended
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

@@ -14,7 +14,7 @@ class Loop;
 struct Common {
   Common(Options given, SessionId session)
       : options(std::move(given)),
-        disks{options.name, session, disk::Budget(options.memory_bytes)} {}
+        disks{options.name, session, disk::Budget(options.memory_bytes), options.crashed_at} {}
 
   const Options options;
   disk::Shared disks;

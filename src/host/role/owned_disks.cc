@@ -6,6 +6,8 @@
 #include "host/disk/obstacles.h"
 #include "host/role/opening.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/strikes.h"
+#include "runtime/base/mix.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -80,6 +82,26 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order) {
 }
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
+
+// For a disk that this host had as it crashed. Throws kBusy while that is held back.
+Task<uint32_t> strikes_after_crash(disk::Context& context, meta::Reader& reader,
+                                   const pb::Disk& disk) {
+  const auto listed = co_await reader.get(meta::owned_by(context.host) / disk.id());
+  const pb::DiskRef ref = listed ? listed->record : pb::DiskRef();
+  const bool is_counted = ref.held_until() != 0;  // by a manager
+  if (!is_counted && context.crashed_at - ref.taken_at() >= meta::kProbation / 1s) co_return 0;
+  const uint32_t strikes = ref.strikes() + (is_counted ? 0 : 1);
+  const int64_t hold = meta::hold_after(strikes, mix(context.session, disk.id())) / 1s;
+  const int64_t waited = context.env.unix_seconds() - context.crashed_at;
+  if (waited < 0 || waited >= hold) co_return strikes;
+  const Error held(
+      Code::kBusy,
+      "{0} has crashed {1} times on taking disk {2}, and holds it back for {3} s more. "
+      "To try it now, use `millpond disk attach {2}`",
+      context.host, strikes, disk.name(), hold - waited);
+  spdlog::warn("{}", held.what());
+  throw Error(held);
+}
 
 // What keeps a disk from opening while its image is in a log that lacks room, or records, or
 // while its key cannot be had.
@@ -576,6 +598,13 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
   }
   // A claim that came to nothing would foil that of a host which has the keys.
   if (mine && unopened_.contains(disk.id())) co_await disk::obtain_keys_of(context_, disk);
+  std::optional<uint32_t> strikes;
+  if (order.has_read_by_ns()) {
+    strikes = order.strikes();
+  } else if (context_.crashed_at != 0 && disk.owner() == context_.host && !mine &&
+             !order.has_era() && !is_operators(order)) {
+    strikes = co_await strikes_after_crash(context_, reader, disk);
+  }
   const LayerId top = disk.layer();
   // It runs just before the commit is sent.
   const Edit joined = [&, wished = unless_it_throws(edit)](pb::Disk& record) {
@@ -586,7 +615,7 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
     wished(record);
   };
   Result<std::optional<disk::Claim>> claim = co_await attempt(
-      disk::claim(context_, reader, std::move(*seen), meta::era_of(order), joined));
+      disk::claim(context_, reader, std::move(*seen), meta::era_of(order), joined, strikes));
   if (!claim && claim.error().code() == Code::kBusy) {
     co_await disk::require_no_lasting_obstacle(context_.meta, top);
     held_.at(order.disk())->awaits_image = true;

@@ -6,6 +6,7 @@
 
 #include "manager/membership/reopening.h"
 #include "manager/membership/takeover_reads.h"
+#include "protocol/meta/strikes.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -25,10 +26,8 @@ constexpr Duration kOrderLife = 3s;
 constexpr uint64_t kConcurrentMoves = 2048;
 constexpr Duration kMoveCountsFor = 2s;
 
-constexpr Duration kProbation = 10s;
-constexpr uint32_t kFreeStrikes = 1;
-constexpr Duration kFirstHold = 10s;
-constexpr Duration kLongestHold = 5min;
+using meta::kLongestHold;
+using meta::kProbation;
 
 }  // namespace
 
@@ -152,6 +151,7 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
     const pb::DiskRef& ref = entry.record;
     if (moves_.contains(ref.disk()) && moves_.at(ref.disk()).running) continue;
     if (peers_.is_mine(ref.disk()) || (standing_in && !is_held_elsewhere(ref))) {
+      recall_move(ref);
       keys.push_back(meta::disks() / ref.disk());
     }
   }
@@ -232,14 +232,14 @@ void Failover::start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt>
 bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
   if (peers_.hold_back(ref.disk())) return true;
   const auto found = moves_.find(ref.disk());
-  return ref.strikes() != 0 && found != moves_.end() &&
+  return ref.held_until() != 0 && found != moves_.end() &&
          meta_.env.now() < found->second.not_before + kRecheckInterval + kStandInDelay;
 }
 
 // Clocks that disagree change only the length of the hold, and within its usual bound.
 void Failover::recall_hold(const meta::Versioned<pb::DiskRef>& owned) {
   const pb::DiskRef& ref = owned.record;
-  if (ref.strikes() == 0) return;
+  if (ref.held_until() == 0) return;
   const std::chrono::seconds left(ref.held_until() - meta_.env.unix_seconds());
   if (left < -2 * kLongestHold) return;
   Move& last = moves_[ref.disk()];
@@ -251,8 +251,19 @@ void Failover::recall_hold(const meta::Versioned<pb::DiskRef>& owned) {
           .noted = owned.revision};
 }
 
+// Judges a takeover that this manager did not order, by when the logs last heard the host.
+void Failover::recall_move(const pb::DiskRef& ref) {
+  const std::chrono::seconds age(meta_.env.unix_seconds() - ref.taken_at());
+  if (age < -kProbation || age > kLongestHold || moves_.contains(ref.disk()) ||
+      liveness_.is_loud(ref.owner_session(), 1, kProbation - age)) {
+    return;
+  }
+  strike(ref.disk(), moves_[ref.disk()] = {.ordered = meta_.env.now(), .strikes = ref.strikes()});
+}
+
 Task<> Failover::note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
   pb::DiskRef& ref = owned.record;
+  ref.clear_taken_at();
   ref.set_strikes(last.strikes);
   ref.set_held_until(meta_.env.unix_seconds() + (last.not_before - meta_.env.now()) / 1s);
   meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
@@ -276,24 +287,29 @@ bool Failover::admit(DiskId disk, SessionId owner) {
   if (last.to != 0 && (last.to == owner || !liveness_.host_up(last.to))) {
     const Heard<pb::HostReport>* heard = liveness_.host(std::exchange(last.to, 0));
     const bool soon = heard != nullptr && heard->last - last.ordered < kProbation;
-    last.strikes = soon ? last.strikes + 1 : 0;
-    if (last.strikes > kFreeStrikes) {
-      const uint32_t doublings = std::min(last.strikes - kFreeStrikes - 1, 10U);
-      const Duration hold = std::min(kFirstHold * (1 << doublings), kLongestHold);
-      // Spread out, so that the disks which only kept it company part from it.
-      last.not_before = now + hold + Duration(meta_.env.random() % hold.count());
-      last.is_news = true;
-      spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
-                    disk);
+    if (soon) {
+      strike(disk, last);
+    } else {
+      last.strikes = 0;
     }
   }
   return now >= last.not_before;
+}
+
+void Failover::strike(DiskId disk, Move& last) const {
+  const Duration hold = meta::hold_after(++last.strikes, meta_.env.random());
+  if (hold == 0s) return;
+  last.not_before = meta_.env.now() + hold;
+  last.is_news = true;
+  spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
+                disk);
 }
 
 Task<> Failover::move(pb::Disk disk, pb::Excerpt records, std::string to) {
   Semaphore::Permit slot = co_await slots_.acquire();
   probe("manager.failover");
   pb::AttachOrder order = takeover_of(disk);
+  order.set_strikes(moves_.at(disk.id()).strikes);
   *order.mutable_records() = std::move(records);
   const pb::Host* taker = roster_.host(to);
   if (const auto* heard = taker == nullptr ? nullptr : liveness_.host(taker->session())) {

@@ -13,9 +13,9 @@ namespace millpond::manager {
 
 // The manager only picks a new host and gives the order; that host does the takeover, which is
 // safe against any verdict here. Disks are split among managers by id, so one manager sees all the
-// moves of a disk, and can hold back one whose hosts keep dying of it. It notes that in the
-// dead owner's list, for whichever manager comes after it. The hosts that are lost together are
-// read together, so that a rack costs few requests to etcd.
+// moves of a disk, and can hold back one whose hosts keep dying of it. The count and the hold are
+// in the owner's list too, for whichever manager comes after it. The hosts that are lost together
+// are read together, so that a rack costs few requests to etcd.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
@@ -57,8 +57,10 @@ class Failover {
   void start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records);
   bool is_held_elsewhere(const pb::DiskRef& ref) const;
   void recall_hold(const meta::Versioned<pb::DiskRef>& owned);
+  void recall_move(const pb::DiskRef& ref);
   Task<> note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
   bool admit(DiskId disk, SessionId owner);
+  void strike(DiskId disk, Move& last) const;
   Task<> move(pb::Disk disk, pb::Excerpt records, std::string to);
 
   meta::Client meta_;

@@ -16,6 +16,7 @@
 #include "host/disk/budget.h"
 #include "host/role/host.h"
 #include "manager/role/manager.h"
+#include "runtime/os/crash_note.h"
 #include "runtime/os/files.h"
 #include "runtime/os/heap.h"
 #include "runtime/os/os.h"
@@ -145,6 +146,7 @@ void run_host(Context& context, const std::string& name) {
   }
   forbid_core_files();
   make_parent(options.socket);
+  options.crashed_at = os::exchange_crash_note(options.socket + ".crashed");
   find_cache(context.config(), options);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},

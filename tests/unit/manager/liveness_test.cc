@@ -2,7 +2,6 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
-#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -390,7 +389,7 @@ TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
   // Disks that only kept it company are held back too, and perhaps sooner.
   world.run_until([&] {
     return std::ranges::any_of(records(meta::all_owned()), [&](const pb::DiskRef& owned) {
-      return owned.disk() == poison && owned.strikes() > 0;
+      return owned.disk() == poison && owned.held_until() != 0;
     });
   });
   ASSERT_EQ(alive(), 4);
@@ -411,7 +410,7 @@ TEST_F(Failover, ManagersThatRestartGoOnHoldingBackSuchADisk) {
 }
 
 // The first host to be given the disk has died, and no manager has judged that yet.
-TEST_F(Failover, ManagersThatRestartInTheMiddleShouldKeepTheCount) {
+TEST_F(Failover, ManagersThatRestartInTheMiddleKeepTheCount) {
   for (const char* name : {"h4", "h5", "h6"}) start_host(name, name);
   world.run_for(1s);
   const auto alive = [&] {
@@ -425,7 +424,7 @@ TEST_F(Failover, ManagersThatRestartInTheMiddleShouldKeepTheCount) {
     start_manager(name);
   }
   world.run_until([] { return probe_counts()["manager.disk_held_back"] > 0; });
-  expect_to_fail("no more hosts die than with no restart", alive() == 4);
+  EXPECT_EQ(alive(), 4) << "as with no restart";
 }
 
 class Restore : public Site {

@@ -146,7 +146,7 @@ Task<> Site::run_host(Host& host) {
   rpc::Router router;
   router.on(control::kAttach, [&](const pb::AttachOrder& order) {
     const auto from = order.take_from() != 0 ? std::optional(order.take_from()) : std::nullopt;
-    return as_attached(change_owner(host, order.disk(), from, true));
+    return as_attached(change_owner(host, order.disk(), from, true, order.strikes()));
   });
   router.on(control::kDetach, [&](const pb::DetachOrder& order) {
     if (order.force()) in_use.erase(order.disk());
@@ -163,7 +163,7 @@ Task<> Site::run_host(Host& host) {
 }
 
 Task<pb::Done> Site::change_owner(Host& host, DiskId id, std::optional<SessionId> from,
-                                  bool to_here) {
+                                  bool to_here, uint32_t strikes) {
   meta::Reader reader(host.uplink->meta(), meta::Urgency::kUrgent);
   auto [disk, revision] = (co_await reader.get(meta::disks() / id)).value();
   if (to_here && disk.owner_session() == host.report.session()) co_return {};
@@ -180,6 +180,8 @@ Task<pb::Done> Site::change_owner(Host& host, DiskId id, std::optional<SessionId
   pb::DiskRef ref;
   ref.set_disk(id);
   ref.set_owner_session(disk.owner_session());
+  ref.set_strikes(strikes);
+  if (from) ref.set_taken_at(host.process->env().unix_seconds());
   if (to_here) transaction.put(meta::owned_by(disk.owner()) / id, ref);
   if (!co_await transaction.commit()) throw Error(Code::kStale, "it has moved");
   host.report.set_disks(host.report.disks() + (to_here ? 1 : -1));

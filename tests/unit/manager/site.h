@@ -99,7 +99,8 @@ class Site : public testing::Test {
   Task<> run_manager(sim::Process& process);
   Task<> run_node(Node& node, std::string name);
   Task<> run_host(Host& host);
-  Task<pb::Done> change_owner(Host& host, DiskId id, std::optional<SessionId> from, bool to_here);
+  Task<pb::Done> change_owner(Host& host, DiskId id, std::optional<SessionId> from, bool to_here,
+                              uint32_t strikes = 0);
 
   std::vector<std::string> manager_addresses_;
   sim::OpenHandshake handshake_;
