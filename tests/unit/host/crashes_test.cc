@@ -1,7 +1,7 @@
 // A host that keeps crashing soon after it has taken its disks back.
 #include <gmock/gmock.h>
 
-#include "host/role/host.h"
+#include "unit/host/own_options.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -15,16 +15,7 @@ class CrashingHost : public Site {
   }
 
   Task<> serve_after_a_crash() {
-    rpc::Network network(host(0).env(), cluster.handshake());
-    co_await serve(network,
-                   {.name = host(0).name(),
-                    .managers = cluster.manager_addresses(),
-                    .address = sim::Cluster::address_of(host(0).name()),
-                    .socket = sim::Cluster::socket_of(host(0).name()),
-                    .open_by_name = true,
-                    .memory_bytes = plan.host_bytes,
-                    .crashed_at = host(0).env().unix_seconds()},
-                   {});
+    return serve_with(stage, host(0), {.crashed_at = host(0).env().unix_seconds()});
   }
   bool takes_it_back_after_a_crash() {
     const SessionId before = record().owner_session();

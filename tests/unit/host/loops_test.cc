@@ -1,9 +1,9 @@
 // A host with several loops.
-#include "host/role/host.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/meta/marks.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/clients_site.h"
+#include "unit/host/own_options.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -21,19 +21,11 @@ class SeveralLoops : public ClientsSite {
   }
 
   Task<> serve_with_loops() {
-    rpc::Network network(host(0).env(), cluster.handshake());
     const auto steer = [this, id = record().id()](DiskId disk) {
       return disk == id ? wanted : std::nullopt;
     };
-    co_await serve(network,
-                   {.name = host(0).name(),
-                    .managers = cluster.manager_addresses(),
-                    .address = sim::Cluster::address_of(host(0).name()),
-                    .socket = sim::Cluster::socket_of(host(0).name()),
-                    .open_by_name = true,
-                    .memory_bytes = plan.host_bytes,
-                    .loops = {.most = 3, .disks = 1, .calm = 2s, .steer = steer}},
-                   {});
+    return serve_with(stage, host(0),
+                      {.loops = {.most = 3, .disks = 1, .calm = 2s, .steer = steer}});
   }
   bool moves_to(size_t loop, Duration within = 1s) {
     const ProbeCount moved("host.disk_changed_loop");
