@@ -13,18 +13,24 @@ Waiting brings no evidence, and `node remove --force` takes the same risk later.
 - Pools. After the repair delay a group is rebuilt from its survivor, and the lost node is recorded as unheard, so that it hands over
   what it has if it returns. Reads of a segment that the survivor lacks wait for it, as before. Health is not `ok` until a manager has
   looked for every segment that a map names.
-- Logs. A takeover goes on without a log once the managers call its node lost and the host has waited a minute, if the other logs reach
-  every stored mark. The disk then has the warning that a last write may be missing. If they fall short it goes on waiting.
 - `status` names the log that a takeover has waited 15 s for.
 
 **What cannot be had.** A write is on two logs, and the third hears of it within 0.3 s. Let the host stop in that time, one of the two be
 put back to a copy from before the write, and the other stay away. All that can be reached then equals a power cut with no such write. So
-either both cases wait, or both serve. They now serve, once the absent node counts as a second loss of storage, and with the warning.
+a disk that opens unaided can lose an acknowledged write, though only one node has lost storage.
+
+**Tried for logs, and undone.** A takeover went on without a log after the repair delay, with a warning, if the others reached every stored mark.
+An independent test, by a model, put one log back and started its intact partner 90 s late. All 200 acknowledged writes were gone, with health `ok`, where 0.8.0 waited and lost none.
+A wait is better than that, so attached disks still need the node, or `node remove --force`. That part is open. The simulator's new fault had demanded the unaided opening, and now removes the node.
+
+Left to try: let a log prove that it is no old copy, by a counter that is kept off its drive.
+
+**What the pools' part broke.** The same test started an unheard node once without its pool. Its empty list counted as heard, and its real pool was then emptied of the only copies. Such a node now waits for its pool, as one with no partner does.
 
 **What failed.** At first no disk opened. A manager that has never heard a node gives its pool no size, and `Directory::update` then dropped
 the figure by which a view shows a node as lost.
 
-**Cost.** Those disks wait for the repair delay, their saved VMs are refused, and each has a warning to clear. Each manager reads all maps
+**Cost.** Each manager reads all maps
 once, and again at each start until the node is removed.
 
 **Tests.** `FatalPowerCut.*`, and the simulator's `fatal_blackout`.

@@ -10,7 +10,7 @@
 namespace millpond::appender {
 namespace {
 
-enum class Proof : uint8_t { kProved, kPresumed, kWaiting, kImpossible };
+enum class Proof : uint8_t { kProved, kWaiting, kImpossible };
 
 // Another log has never held the epoch's records, however sound it is. One of the two may have been
 // hidden by a mount.
@@ -20,29 +20,22 @@ bool is_useless(const pb::Member& member, const Testimony& testimony) {
 }
 
 // An acknowledged record is on some `copies` members, so every such choice needs a witness: one
-// complete member or, failing that, all of them accounted for and one at least undamaged. A `lost`
-// one is not accounted for, so a witness that has restarted is then only presumed to be no old
-// copy.
-Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testimonies,
-                    const std::set<NodeId>& lost = {}) {
+// complete member or, failing that, all of them accounted for and one at least undamaged.
+Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testimonies) {
   int silent = 0;
-  bool all_are_lost = true;  // of those
-  int unsure = 0;            // restarted, and so possibly on an old copy of its disk
-  int useless = 0;           // damaged, replaced or gone
+  int unsure = 0;   // restarted, and so possibly on an old copy of its disk
+  int useless = 0;  // damaged, replaced or gone
   for (const pb::Member& member : epoch.members()) {
     const auto found = testimonies.find(member.node());
     if (found == testimonies.end()) {
       ++silent;
-      all_are_lost &= lost.contains(member.node());
     } else if (is_useless(member, found->second)) {
       ++useless;
     } else if (found->second.boot != member.boot()) {
       ++unsure;
     }
   }
-  if (silent > 0 && silent + unsure + useless >= copies) {
-    return all_are_lost && silent + useless < copies ? Proof::kPresumed : Proof::kWaiting;
-  }
+  if (silent > 0 && silent + unsure + useless >= copies) return Proof::kWaiting;
   return useless >= copies ? Proof::kImpossible : Proof::kProved;
 }
 
@@ -159,17 +152,14 @@ std::set<NodeId> members_of(const pb::Disk& disk) {
   return nodes;
 }
 
-std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies,
-                             const std::set<NodeId>& lost) {
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies) {
   bool provable = true;
-  bool presumed = false;
   bool released = false;
   for (const pb::Epoch& epoch : disk.epochs()) {
     if (epoch.has_end()) continue;
-    const Proof proof = prove_absence(epoch, copies, testimonies, lost);
+    const Proof proof = prove_absence(epoch, copies, testimonies);
     if (proof == Proof::kWaiting) return std::nullopt;
-    provable &= proof != Proof::kImpossible;
-    presumed |= proof == Proof::kPresumed;
+    provable &= proof == Proof::kProved;
     released |= is_restored(disk, epoch.id()) && may_be_released(epoch, copies, testimonies);
   }
   History history = longest_sequence(disk, testimonies);
@@ -186,10 +176,9 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   }
   if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
   history.loss = loss.words();
-  history.is_doubtful =
-      presumed || std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
-        return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);
-      });
+  history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);
+  });
   return history;
 }
 

@@ -34,8 +34,7 @@ struct History {
   std::vector<log::RecordHeader> records;
   // If not empty, why acknowledged records may be missing from it.
   std::string loss;
-  // No log can deny that the next record was acknowledged: it was in a torn batch, or a lost log
-  // may have it, and the others may be old copies.
+  // The next record was in a torn batch, and no log can deny that it was acknowledged.
   bool is_doubtful = false;
 };
 
@@ -52,9 +51,7 @@ std::set<NodeId> members_of(const pb::Disk& disk);
 
 // Nothing while a node that has not answered could hold an acknowledged record that the others
 // lack, or could still help the old owner to acknowledge one. A loss that `disk` has on record
-// stands until what was missing is back. The silent nodes that are `lost` are waited for only if
-// something shows that the others lack a record.
-std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies,
-                             const std::set<NodeId>& lost = {});
+// stands until what was missing is back.
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies);
 
 }  // namespace millpond::appender

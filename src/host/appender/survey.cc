@@ -1,8 +1,6 @@
 #include "host/appender/survey.h"
 
-#include "protocol/cluster/ailment.h"
 #include "runtime/base/probe.h"
-#include "storage/admission/room.h"
 
 namespace millpond::appender {
 namespace {
@@ -10,8 +8,6 @@ namespace {
 constexpr Duration kSurveyTimeout = log::kLease + 2s;
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLongSurvey = 15s;
-// However short the repair delay is.
-constexpr Duration kLeastWaitForALog = 1min;
 
 struct Inquiry {
   Links& links;
@@ -20,7 +16,6 @@ struct Inquiry {
   const Unreadable& unreadable;
   uint64_t& bytes_read;
   Testimonies testimonies;
-  std::set<NodeId> lost;  // they have not answered, and the managers no longer wait for them
   Condition heard;
 };
 
@@ -55,27 +50,15 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
   co_return testimony;
 }
 
-bool is_given_up(const pb::NodeView* node) {
-  return node != nullptr && !cluster::is_readable(*node) && !admission::is_awaited(*node);
-}
-
 Task<> keep_asking(Inquiry& inquiry, NodeId node) {
-  Env& env = inquiry.links.env();
-  for (const Time began = env.now();;) {
+  for (;;) {
     Result<Testimony> testimony = co_await attempt(ask(inquiry, node));
     if (testimony) {
       inquiry.testimonies.emplace(node, std::move(*testimony));
       inquiry.heard.notify_all();
       co_return;
     }
-    if (env.now() < began + kLeastWaitForALog ||
-        !is_given_up(inquiry.links.directory().node(node))) {
-      inquiry.lost.erase(node);
-    } else if (inquiry.lost.insert(node).second) {
-      probe("survey.node_lost");
-      inquiry.heard.notify_all();
-    }
-    co_await env.sleep(kRetryPause);
+    co_await inquiry.links.env().sleep(kRetryPause);
   }
 }
 
@@ -92,8 +75,7 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
   TaskGroup askers(links.env());
   for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));
   for (Time late = links.env().now() + kLongSurvey;;) {
-    if (std::optional<History> history =
-            judge(disk, links.copies(), inquiry.testimonies, inquiry.lost)) {
+    if (std::optional<History> history = judge(disk, links.copies(), inquiry.testimonies)) {
       co_return std::move(*history);
     }
     if (co_await inquiry.heard.wait_until(late)) continue;

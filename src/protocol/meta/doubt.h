@@ -6,7 +6,7 @@
 namespace millpond::meta {
 
 inline constexpr std::string_view kDoubtWords =
-    "one of its logs is lost, and another has restarted or ends with a damaged write, so neither "
-    "can show that nothing more was acknowledged";
+    "one log has a last write that is torn or damaged, and the log that could tell whether it was "
+    "acknowledged is lost";
 
 }  // namespace millpond::meta

@@ -361,8 +361,7 @@ Task<> Nemesis::replace_node() {
   co_await await_recovery(*node);
 }
 
-// One node dies in a power cut, and nobody removes it. The fault lasts while disks wait for its
-// log.
+// One node dies in a power cut. An operator removes it only if disks may wait for its log.
 Task<> Nemesis::fatal_blackout() {
   Member* node = nodes_added_ < kMaxNodesAdded && !stage_.plan.pool_may_fill ? victim() : nullptr;
   if (node == nullptr) co_return;
@@ -373,7 +372,7 @@ Task<> Nemesis::fatal_blackout() {
   ++nodes_added_;
   co_await blackout();
   cluster_.add(Role::kNode, stage_.plan.racks == 0 ? std::nullopt : std::optional(node->rack));
-  while (is_in_an_open_epoch(cluster_.store(), *node)) co_await stage_.env.sleep(kPollInterval);
+  if (is_in_an_open_epoch(cluster_.store(), *node)) co_await remove_node(*node);
   co_await await_recovery(*node);
 }
 

@@ -3,6 +3,7 @@
 
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -36,29 +37,44 @@ class FatalPowerCut : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FatalPowerCut, kSeeds);
 
-TEST_P(FatalPowerCut, EveryDiskOpensAndTheCopiesAreRebuiltUnaided) {
+TEST_P(FatalPowerCut, TheCopiesAreRebuiltUnaided) {
   put_in_the_pool(0, 1);
   cluster.add(sim::Role::kNode);
-  client->write(1, 2);
+  client->say_goodbye();
+  detach();
   cut_power(*first);
   first->retired = true;
   world.run(stage.process, sim::await_health(stage));
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
-  EXPECT_EQ(client->read(1), 2);
   client->write(1, 3);
   world.run(stage.process, sim::check_copies(stage));
 }
 
-TEST_P(FatalPowerCut, TwoNodesAreEnoughToServe) {
+TEST_P(FatalPowerCut, AnAttachedDiskShouldOpenWithoutAnOperator) {
   put_in_the_pool(0, 1);
   client->write(1, 2);
   cut_power(*second);
   world.run_for(kPastTheDelay);
+  expect_to_fail("the disk opens", try_open(1) != nullptr);
+  EXPECT_THAT(status(), HasSubstr("the log of node " + second->name()));
+  pb::MemberRequest removal;
+  removal.set_name(second->name());
+  removal.set_force(true);
+  command(admin::kRemoveNode, removal);
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 2);
-  EXPECT_THAT(status(), HasSubstr("may be missing from disk d"));
+}
+
+TEST_P(FatalPowerCut, ALateNodeBringsBackWhatAnOldLogLacks) {
+  client->write(0, 1);
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 2);
+  cut_power(*first, [&] { second->log().restore(old); });
+  world.run_for(kPastTheDelay);
+  cluster.start(*first);
+  EXPECT_EQ(open(0)->read(0), 2);
 }
 
 TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
@@ -94,7 +110,11 @@ TEST_P(FatalPowerCut, WhatAnOldPoolLacksIsWaitedForAndHealthSaysSo) {
   client = open(1);
   const Client::Ticket read = client->send_read(0);
   EXPECT_FALSE(client->succeeds(read));
-  cluster.start(keeper);
+  // At first its pool is not mounted.
+  const sim::Drive::Image whole = keeper.pool().save();
+  restart(keeper, [&] { keeper.pool().wipe(); });
+  EXPECT_FALSE(client->succeeds(read));
+  restart(keeper, [&] { keeper.pool().restore(whole); });
   EXPECT_TRUE(client->succeeds(read));
   EXPECT_EQ(client->read(0), 1);
   world.run(stage.process, sim::await_health(stage));
