@@ -161,7 +161,7 @@ hold every committed segment), and any move under way.
    first raises the version, unless that has happened since the restart. From then on, the partners'
    lists hold every committed segment that the node might lack.
 3. A copy counts as whole only if it was made from a verified member, or from every member that
-   is not lost. Every list comes with its node's boot id; a restart voids the attempt.
+   still exists. Every list comes with its node's boot id; a restart voids the attempt.
 4. A segment with a block that is bad on all sources holds up its group while any member is down,
    since that member may have the good block. Otherwise what is left of it is copied.
 5. One compare-and-swap then records the new members and reopens the group.

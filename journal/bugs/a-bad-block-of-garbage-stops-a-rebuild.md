@@ -8,10 +8,10 @@
 the block was needed.
 
 **Fix.** The manager reads the map of the segment's layer (`manager/repair/garbage.cc`). If the sources give every block that it
-names, the new node stores what there is, and is then asked for those blocks itself. A bad block that is live held the move [until 0.8.1](a-live-bad-block-stops-a-rebuild.md).
+names, the new node stores what there is, and is then asked for those blocks itself. A bad block that is live still holds the move.
 
 **Cost.** While a live block does, each retry reads the layers' records and one map, about every 10 s.
 
-**Test.** `tests/unit/host/lost_nodes_test.cc`: `OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack`.
+**Test.** `tests/unit/host/lost_nodes_test.cc`: `OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage`.
 
 **Tried or rejected.** Letting the new node join beside the absent one: health could not be `ok`, and the planner knows no such group.

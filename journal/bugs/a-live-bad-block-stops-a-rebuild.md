@@ -6,12 +6,9 @@
 
 **Cause.** The absent node might have the only good copy, and would have dropped it once the group had moved.
 
-**Fix.** The move finishes, and that node is recorded as unheard, so it keeps the group and is compared with it when it returns. A reader that finds
-every member's copy damaged asks the unheard nodes too, and so waits as before. Until then the block counts as out of reach, and not as lost.
-
-**Cost.** None.
-
-**Test.** `LostNodes.OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack`.
+**Open.** In d7466315 the move finished, and that node was recorded as unheard. Readers that found every member's copy damaged waited for it.
+An independent test, by a model, showed two harms. The cleaner reads dead blocks too, and waited while it kept destage out, so a guest's writes hung. And an unheard node that
+[starts without its pool](a-power-cut-that-kills-a-node-needs-an-operator.md) passes for heard. It was undone. The first needs only that upkeep does not wait; the second must be cured first.
 
 **What no system can do.** A node that cannot read the only good copy of a block still cannot be drained. A drain promises that no copy is missing,
 and that block can only stay or be given up. Its partner has fetched the rest of the segment, so stopping and removing the node costs that block alone.

@@ -4,7 +4,6 @@
 
 #include "manager/repair/picture.h"
 #include "manager/repair/settle.h"
-#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/io/task_group.h"
@@ -96,13 +95,12 @@ Task<std::vector<cleaner::Fault>> damage_in(rpc::Network& network, cluster::Dire
   pool::GroupRecords groups(directory, meta);
   pool::CopyReader copies(peers, groups);
   pool::Nodes members;
-  bool is_certain = true;
   if (const pb::GroupView* view = directory.group(segment.group)) {
     members.assign(view->group().nodes().begin(), view->group().nodes().end());
-    is_certain = pool::awaited_keepers(view->group(), directory).empty();
   }
   std::vector<size_t> good(segment.blocks);
   size_t asked = 0;
+  bool is_certain = true;
   cleaner::Fault partial{"has blocks of which some sectors are lost", Harm::kLost,
                          std::set<uint32_t>()};
   for (const NodeId node : members) {

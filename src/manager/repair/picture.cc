@@ -27,7 +27,6 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
   return {.id = record.id(),
           .presence = failed ? Presence::kLost : (up ? Presence::kServing : while_down),
           .readable = up,
-          .is_overdue = overdue,
           .draining = record.draining(),
           .is_excused = record.away_until() != 0,
           .name = record.name(),
@@ -157,19 +156,15 @@ bool Picture::is_verified(const GroupState& group, NodeId member) const {
   return nodes.contains(member) && pool::is_verified(group.record, member, node(member).boot);
 }
 
-bool Picture::has_survivor(const GroupState& group) const {
-  return std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
-    return node(id).readable && !pool::is_blank_member(group.record, id);
-  });
-}
-
 bool Picture::has_source(const GroupState& group) const {
+  bool some = false;
   bool all = true;
   for (const NodeId id : group.record.nodes()) {
     if (node(id).readable && is_verified(group, id)) return true;
-    all &= node(id).readable || node(id).is_overdue || node(id).presence == Presence::kGone;
+    some |= node(id).readable && !pool::is_blank_member(group.record, id);
+    all &= node(id).readable || node(id).presence == Presence::kGone;
   }
-  return all && has_survivor(group);
+  return some && all;
 }
 
 bool Picture::is_whole(const GroupState& group) const {

@@ -53,8 +53,8 @@ class Maintainer {
 
   Task<> run() {
     while (true) {
-      overdue_ = track_absences();
-      Picture picture(view(), options_.reports(), overdue_);
+      const std::set<NodeId> overdue = track_absences();
+      Picture picture(view(), options_.reports(), overdue);
       picture.wants_third_copies = view().copies() + 1 == pool::kImageCopies &&
                                    view().level() >= cluster::kRacksLevel && options_.has_images();
       options_.promise(room_to_rebuild(picture));
@@ -163,7 +163,7 @@ class Maintainer {
     std::vector<uint64_t> copied;
     Time progressed = env_.now();
     for (Backoff backoff(250ms, kMaxRetryPause);;) {
-      const Result<> result = co_await attempt(settle(peers_, meta_, id, overdue_));
+      const Result<> result = co_await attempt(settle(peers_, meta_, id));
       if (!result && backoff.pause() > 1s && reported != result.error().what()) {
         reported = result.error().what();
         spdlog::warn("group {} cannot get its copies yet: {}", id, reported);
@@ -205,7 +205,6 @@ class Maintainer {
   Options options_;
   std::map<NodeId, Time> down_since_;
   std::set<NodeId> excused_;  // of those
-  std::set<NodeId> overdue_;  // likewise
   Time last_even_ = env_.now();
   std::map<NodeId, Time> ailing_until_;
   FailedLinks failed_links_;

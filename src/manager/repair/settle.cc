@@ -52,26 +52,22 @@ bool is_any_verified(const pb::Group& group, const std::vector<NodeId>& nodes,
   });
 }
 
-// A whole copy can be made from one verified member, or else from all that may have a part. One
-// that is overdue gives its part if it comes back.
+// A whole copy can be made from one verified member, or else from all that may have a part.
 std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
-                                   const Registered& registered, const std::set<NodeId>& overdue,
-                                   bool& someone_is_away) {
+                                   const Registered& registered, bool& someone_is_away) {
   std::vector<NodeId> sources;
-  bool someone_is_awaited = false;
   for (const NodeId id : group.nodes()) {
     if (!registered.contains(id)) continue;
     const pb::NodeView* node = peers.directory().node(id);
     if (node == nullptr || !cluster::is_readable(*node)) {
       someone_is_away = true;
-      someone_is_awaited |= !overdue.contains(id);
       continue;
     }
     sources.push_back(id);
   }
   const bool verified = is_any_verified(group, sources, registered);
   const auto is_blank = [&](NodeId id) { return pool::is_blank_member(group, id); };
-  if (std::ranges::all_of(sources, is_blank) || (someone_is_awaited && !verified)) {
+  if (std::ranges::all_of(sources, is_blank) || (someone_is_away && !verified)) {
     throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
   }
   return sources;
@@ -119,26 +115,24 @@ Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
   co_return gaps;
 }
 
-// A member that is away may have the only good copy of a block. So damage is accepted only in a
-// move, which sets `lacks_live_blocks` unless it is all garbage.
+// While a member is away, with what may be the only good copy, only damage to garbage is accepted.
 Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
-                               const Registered& registered, bool is_closed,
-                               bool& lacks_live_blocks) {
+                               const Registered& registered, bool is_closed) {
   Gaps gaps = co_await catch_up_once(peers, request, registered);
   if (gaps.damaged.empty()) co_return;
-  if (!is_closed) {
-    throw Error(Code::kDamaged,
-                "{} segments are damaged, and a node that is down may have good copies",
-                gaps.damaged.size());
+  const pool::Nodes sources(request.sources().begin(), request.sources().end());
+  if (is_closed &&
+      co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged)) {
+    request.set_accept_damage(true);
+    gaps = co_await catch_up_once(peers, request, registered);
+    if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
+      probe("repair.damage_was_garbage");
+      co_return;
+    }
   }
-  request.set_accept_damage(true);
-  gaps = co_await catch_up_once(peers, request, registered);
-  if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
-    probe("repair.damage_was_garbage");
-  } else {
-    probe("repair.moved_past_damage");
-    lacks_live_blocks = true;
-  }
+  throw Error(Code::kDamaged,
+              "{} segments are damaged, and a node that is down may have good copies",
+              gaps.damaged.size());
 }
 
 // Read errors are given time to pass. If they last, the node stores what there is, and goes on
@@ -231,7 +225,7 @@ Task<pb::CatchUpReply> catch_up_some(pool::Peers& peers, pb::CatchUpRequest& req
   co_return reply;
 }
 
-Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId> overdue) {
+Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   meta::Reader reader(meta);
   std::optional<meta::Versioned<pb::Group>> found = co_await reader.get(meta::groups() / id);
   if (!found) co_return;
@@ -239,8 +233,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId
   const Registered registered = co_await read_nodes(reader, peers.directory(), group);
 
   bool someone_is_away = false;
-  const std::vector<NodeId> sources =
-      choose_sources(peers, group, registered, overdue, someone_is_away);
+  const std::vector<NodeId> sources = choose_sources(peers, group, registered, someone_is_away);
   std::vector<NodeId> behind(group.joining().begin(), group.joining().end());
   for (const NodeId node : sources) {
     if (!pool::is_verified(group, node, registered.at(node).record.boot()) &&
@@ -266,22 +259,21 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId
 
   const bool a_source_leaves =
       std::ranges::find_first_of(sources, group.leaving()) != sources.end();
-  bool lacks_live_blocks = false;
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request = request_to(node, group, sources);
-    copies.push_back(someone_is_away
-                         ? catch_up_without_absent(peers, meta, std::move(request), registered,
-                                                   group.closed(), lacks_live_blocks)
-                         : catch_up(peers, std::move(request), registered, a_source_leaves));
+    copies.push_back(
+        someone_is_away
+            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed())
+            : catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 
   pb::Group next = settled(group, behind, registered);
   // The sources may all be old. One that leaves may have failed, and listed only a part.
-  if (lacks_live_blocks || !is_any_verified(group, sources, registered)) {
+  if (!is_any_verified(group, sources, registered)) {
     for (const NodeId node : group.nodes()) {
-      if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
+      if (!registered.contains(node) || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
       }
     }

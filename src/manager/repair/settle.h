@@ -2,8 +2,6 @@
 // repair lies: it trusts only records that it has read itself, and what nodes say of their boots.
 #pragma once
 
-#include <set>
-
 #include "protocol/meta/client.h"
 #include "storage/pool/peers.h"
 
@@ -12,8 +10,8 @@ namespace millpond::repair {
 // Has the group's joining nodes, and its members that have restarted, copy what they lack. Then, if
 // the record is unchanged, makes them its verified members and reopens it. Throws if that cannot be
 // done now; what has been copied is not copied again. With no such nodes, it has the members copy
-// from the unheard nodes that are back. It does not wait for members that are `overdue`.
-Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id, std::set<NodeId> overdue = {});
+// from the unheard nodes that are back.
+Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id);
 
 // For a node without which the group is called whole, though it may have segments that no member
 // has. It keeps its copy until the members have been compared with it.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/space.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
@@ -275,7 +274,7 @@ Task<> Mender::mend(Name name) {
   Order order{.name = name,
               .blocks = store_.blocks_in(name),
               .group_version = static_cast<uint32_t>(view->group().version())};
-  bool someone_is_away = !pool::awaited_keepers(view->group(), peers_.directory()).empty();
+  bool someone_is_away = false;
   for (const NodeId node : view->group().nodes()) {
     if (node == store_.id() || peers_.directory().node(node) == nullptr) continue;
     if (peers_.is_up(node)) order.sources.push_back(node);

@@ -44,7 +44,6 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
   SealedBlocks blocks;
   if (groups_.find(address.group) == nullptr) co_await groups_.refresh(address.group);
   Time unreadable_since = kNever;
-  bool asks_keepers = false;
   for (Backoff backoff(10ms, 250ms);;) {
     const pb::GroupView* view = groups_.find(address.group);
     if (view == nullptr) throw Error(Code::kDamaged, "there is no group {}", address.group);
@@ -55,11 +54,6 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       const auto gone = std::ranges::remove_if(
           nodes, [this](NodeId node) { return peers_.directory().node(node) == nullptr; });
       nodes.erase(gone.begin(), gone.end());
-    }
-    if (asks_keepers) {
-      for (const NodeId keeper : awaited_keepers(view->group(), peers_.directory())) {
-        if (std::ranges::count(nodes, keeper) == 0) nodes.push_back(keeper);
-      }
     }
     Answers answers = co_await ask(nodes, address, count, blocks, purpose);
     if (!blocks.empty() && is_complete(blocks)) answers.whole = join_blocks(blocks);
@@ -83,14 +77,11 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       continue;
     }
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
-    const pb::Group& group = groups_.find(address.group)->group();
-    if (std::ranges::find_first_of(answers.missing, group.nodes()) != answers.missing.end()) {
+    if (!answers.missing.empty()) {
+      const pb::Group& group = groups_.find(address.group)->group();
       throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment),
                   awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited);
     }
-    // The group may have been rebuilt without the node that has the good copy.
-    if (!std::exchange(asks_keepers, true) && !awaited_keepers(group, peers_.directory()).empty())
-      continue;
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));
   }
 }

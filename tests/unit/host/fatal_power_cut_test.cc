@@ -29,6 +29,13 @@ class FatalPowerCut : public Site {
     world.run_for(1s);
     ASSERT_TRUE(eventually([&] { return is_settled(); }, 20min));
   }
+  void give_up(const sim::Member& node) {
+    EXPECT_THAT(status(), HasSubstr("node remove --force"));
+    pb::MemberRequest removal;
+    removal.set_name(node.name());
+    removal.set_force(true);
+    command(admin::kRemoveNode, removal);
+  }
   bool is_settled() {
     world.run_for(1s);
     return command(admin::kStatus, {}).unsettled_bytes() == 0;
@@ -37,13 +44,16 @@ class FatalPowerCut : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FatalPowerCut, kSeeds);
 
-TEST_P(FatalPowerCut, TheCopiesAreRebuiltUnaided) {
+TEST_P(FatalPowerCut, TheCopiesShouldBeRebuiltWithoutAnOperator) {
   put_in_the_pool(0, 1);
   cluster.add(sim::Role::kNode);
   client->say_goodbye();
   detach();
   cut_power(*first);
   first->retired = true;
+  world.run_for(kPastTheDelay);
+  expect_to_fail("the copies are rebuilt", command(admin::kStatus, {}).health() == "ok");
+  give_up(*first);
   world.run(stage.process, sim::await_health(stage));
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
@@ -58,10 +68,7 @@ TEST_P(FatalPowerCut, AnAttachedDiskShouldOpenWithoutAnOperator) {
   world.run_for(kPastTheDelay);
   expect_to_fail("the disk opens", try_open(1) != nullptr);
   EXPECT_THAT(status(), HasSubstr("the log of node " + second->name()));
-  pb::MemberRequest removal;
-  removal.set_name(second->name());
-  removal.set_force(true);
-  command(admin::kRemoveNode, removal);
+  give_up(*second);
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 2);
@@ -100,13 +107,15 @@ TEST_P(FatalPowerCut, WhatAnOldPoolLacksIsWaitedForAndHealthSaysSo) {
   }
   ASSERT_EQ(holders.size(), 2);
   sim::Member& keeper = *holders[0];
+  client->say_goodbye();
+  detach();
   cut_power(keeper, [&] { holders[1]->pool().restore(old[holders[1]]); });
   cluster.add(sim::Role::kNode);
   for (const Duration end = world.now() + kPastTheDelay; world.now() < end; world.run_for(500ms)) {
     const auto now = try_command(admin::kStatus, {});
     ASSERT_FALSE(now && now->health() == "ok");
   }
-  EXPECT_THAT(status(), HasSubstr("start " + keeper.name()));
+  EXPECT_THAT(status(), HasSubstr(holders[1]->name() + " may be old"));
   client = open(1);
   const Client::Ticket read = client->send_read(0);
   EXPECT_FALSE(client->succeeds(read));

@@ -138,15 +138,14 @@ TEST_F(RepairTest, ASegmentFromBeforeARestartCannotBeCommittedAfterTheComparison
   EXPECT_FALSE(world.run(host, commit(writer))) << describe(late.address.segment);
 }
 
-TEST_F(RepairTest, AnOldDiskCostsNothingThatAPartnerWhichIsDownHas) {
+TEST_F(RepairTest, AnOldDiskDoesNotReplaceAPartnerThatIsDown) {
   start_cluster(3);
   const sim::Drive::Image old = nodes[0].drive().save();
   write_mebibytes(5);
   nodes[1].process.kill();
   return_with(nodes[0], old);
-  world.run_for(repair_delay / 2);
-  EXPECT_THAT(assess().problems, Contains(HasSubstr("node0 may be old")));
   world.run_for(3 * repair_delay);
+  EXPECT_THAT(assess().problems, Contains(HasSubstr("node0 may be old")));
   start(nodes[1]);
   wait_until_whole();
   expect_all_copies();

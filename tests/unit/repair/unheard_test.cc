@@ -84,10 +84,6 @@ TEST_F(Unheard, AFormerMemberKeepsItsCopyWhileNoMemberIsKnownToBeWhole) {
   pair[0]->process.kill();
   restart(*pair[1]);
   start(former);
-  // Or the survivor would soon count as whole.
-  world.process("manager").kill();
-  repair_delay = 1min;
-  start_manager();
   world.run_for(30s);
   EXPECT_GT(used_bytes(former), 0U);
   start(*pair[0]);
