@@ -1,0 +1,91 @@
+"""Open bugs under libvirt. Each test ends with what should hold."""
+
+import uuid
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+import test_libvirt
+from cluster import Cluster, run, wait_until
+from libvirt_machine import Machine, create_guest, device_xml, domain_xml
+from test_libvirt import SOURCE, Machines, boot, plain_device
+from test_restore import OpenBug, require
+
+pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
+shared_site = test_libvirt.shared_site
+Site = tuple[Cluster, Machines]
+# The guest's `inc %esi` and `mov $3, %ah`, and what makes it only read.
+ONLY_READING = {b"\x66\x46": b"\x90\x90", b"\xb4\x03": b"\xb4\x02"}
+
+
+@pytest.fixture
+def disk(shared_site: Site, tmp_path: Path) -> Iterator[str]:
+    """One that boots."""
+    create_guest(shared_site[0], name := f"vm-{uuid.uuid4().hex[:8]}", tmp_path)
+    yield name
+    for machine in shared_site[1]:
+        for vm in ("vm", "other"):
+            machine.virsh("destroy", vm, status=None)
+        (machine.root / "var/log/serial").unlink(missing_ok=True)
+
+
+def refusal(machine: Machine, *words: object) -> str:
+    result = run("virsh", *words, env=machine.env, status=None)
+    return result.stderr if result.returncode else ""
+
+
+def test_a_backing_disk_gives_no_error_after_a_restart(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    cluster, (a, b) = shared_site
+    code = (tmp_path / "guest").read_bytes()
+    for old, new in ONLY_READING.items():
+        assert code.count(old) == 1
+        code = code.replace(old, new)
+    cluster.write(disk, 0, code)
+    cluster.cli("snapshot", "create", image := f"{disk}@s")
+    run("qemu-img", "create", "-f", "qcow2", tmp_path / "top", "4M")
+    boot((a, b), domain_xml(
+        f"<disk type='file'><driver type='qcow2'/><source file='{tmp_path}/top'/>"
+        f"<backingStore type='network'><format type='raw'/>{SOURCE.format(image)}<backingStore/>"
+        "</backingStore><target dev='vda' bus='virtio'/></disk>"), tmp_path, stamp=False)
+    a.virsh("suspend", "vm")
+    cluster.restart_host()
+    serial, before = a.root / "var/log/serial", len(a.console())
+    a.virsh("resume", "vm")
+    wait_until(lambda: len(serial.read_text()) > before + 3, "the guest's next reads")
+    require("E" not in serial.read_text(), "the guest had an I/O error")
+
+
+def test_blockcommit_works_after_a_restart_on_an_overlay(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    cluster, (a, b) = shared_site
+    boot((a, b), domain_xml(device_xml(cluster, disk)), tmp_path)
+    a.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata",
+            "--diskspec", f"vda,file={tmp_path}/overlay")
+    a.virsh("destroy", "vm")
+    a.virsh("start", "vm")
+    a.wait_for_work(stamp=False)
+    said = refusal(a, "blockcommit", "vm", "vda", "--active", "--pivot")
+    assert not said or "read-only" in said
+    require(not said, said)
+
+
+def test_two_vms_that_share_a_read_only_disk_both_migrate(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    cluster, (a, b) = shared_site
+    cluster.create("shared", "4M")
+    shared = plain_device("shared", "vdz").replace("</disk>", "<readonly/></disk>")
+    boot((a, b), domain_xml(device_xml(cluster, disk) + shared), tmp_path)
+    other = domain_xml(shared).replace(">vm<", ">other<").replace("1</uuid>", "2</uuid>")
+    (tmp_path / "other.xml").write_text(other)
+    a.virsh("create", tmp_path / "other.xml")
+    wait_until(lambda: ' serial="' in a.virsh("dumpxml", "other"), "the other's stamp")
+    a.migrate(b)
+    b.wait_for_work()
+    said = refusal(a, *("other" if word == "vm" else word for word in a.migration(b)))
+    assert not said or "shared is in use" in said
+    require(not said, said)

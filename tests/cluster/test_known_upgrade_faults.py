@@ -1,0 +1,75 @@
+"""Open bugs in the upgrade from 0.6.0. Each test ends with what should hold."""
+
+import contextlib
+import os
+from typing import Iterator
+
+import nbd
+import pytest
+
+import test_upgrade
+from clients import Clients
+from cluster import MIB, MILLPOND, Cluster, wait_until
+from test_restore import OpenBug, require
+from test_upgrade import RELEASE
+
+pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
+old, sizes, clients = test_upgrade.old, test_upgrade.sizes, test_upgrade.clients
+
+
+@pytest.fixture(autouse=True)
+def quick_end(old: Cluster) -> Iterator[None]:
+    yield
+    old.kill_all()
+
+
+def restart_as(program: object, cluster: Cluster, *names: str) -> None:
+    cluster.kill(*names)
+    cluster.program = str(program)
+    cluster.start(*names)
+
+
+def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None:
+    old.create("private", "1M")
+    old.kill("host2")
+    restart_as(MILLPOND, old, *old.processes("manager"), *old.processes("node"), "host0", "host1")
+    old.wait_for_member("host0", up=True)
+    old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
+    with contextlib.suppress(nbd.Error):
+        old.open("private").pread(512, 0)
+        raise OpenBug("it was read with no attachment")
+
+
+def test_a_vm_that_started_on_an_upgraded_machine_outlasts_its_going_back(
+    old: Cluster, clients: Clients
+) -> None:
+    old.create("d", "1M")
+    restart_as(MILLPOND, old, *old.processes("manager"), "host0")
+    old.wait_for_health("ok")
+    vm = clients.vm(old.attach("d", "host0", "--qemu"))
+    assert vm.does("write")
+    restart_as(RELEASE, old, "host0")
+    old.wait_for_health("ok")
+    require(vm.does("write"), "the VM cannot reconnect")
+
+
+def test_a_forced_attach_lets_a_new_vm_in_on_an_old_host(old: Cluster, clients: Clients) -> None:
+    old.create("d", "1M")
+    assert clients.vm("d").does("write")
+    restart_as(MILLPOND, old, *old.processes("manager"))
+    old.wait_for_health("ok")
+    vm = clients.vm(old.attach("d", "host0", "--force"))
+    assert not vm.refusal or "disk attach" in vm.refusal
+    require(not vm.refusal, vm.refusal)
+
+
+def test_status_says_that_the_conversion_has_outdated_the_backup(old: Cluster) -> None:
+    old.create("d", "1M")
+    old.write("d", 0, os.urandom(MIB))
+    old.cli("disk", "detach", "d")
+    old.cli("metadata", "backup", old.dir / "db")
+    old.kill_all()
+    old.program = MILLPOND
+    old.up()
+    wait_until(lambda: old.status()["pool"]["unencrypted_bytes"] == 0, "the conversion")
+    require("metadata backup" in str(old.status()["problems"]), "nothing asks for a new backup")
