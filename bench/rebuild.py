@@ -82,7 +82,7 @@ def main() -> None:
         cluster.up(**counts, **sizes, pool_size=options.pool_size, repair_delay="3s")
         time.sleep(5)  # until the groups are made, and the logs dealt
         disks = [f"desk-{n + 1:04}" for n in range(DISKS_PER_HOST * options.hosts)]
-        capacity = cluster.status()["pool"]["capacity_bytes"]
+        capacity = sum(node["pool"]["capacity_bytes"] for node in cluster.status()["nodes"])
         pieces = int(capacity * options.fill / 2 / len(disks) / PIECE)
         fill(cluster, disks, pieces)
 

@@ -1,7 +1,6 @@
 # Faults of room that are still open
 
-All were recorded during development, and then shown on real processes by an independent tester, a model. The first two have a test in
-`KnownRoomFaults` that is expected to fail.
+All were recorded during development, and then shown on real processes by an independent tester, a model. The first [has since been fixed](guests-take-the-room-that-a-rebuild-needs.md).
 
 ## A pool that guests have filled cannot rebuild a lost node
 

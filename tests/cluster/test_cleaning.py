@@ -10,6 +10,7 @@ import nbd
 import pytest
 
 from cluster import KIB, MIB, Cluster, assert_same, wait_until
+from test_repair import keep_no_room_back
 
 BLOCK = 4 * KIB
 COPIES = 2
@@ -216,6 +217,7 @@ def test_a_full_pool_is_cleaned_and_takes_writes_again(
     make_cluster: Callable[..., Cluster]
 ) -> None:
     cluster = make_cluster(pool_size="64M", log_size="16M")
+    keep_no_room_back(cluster)
     disk = Disk.filled(cluster, "a", 48 * MIB)
     cluster.create("hog", "1G")
     hog = cluster.open("hog")

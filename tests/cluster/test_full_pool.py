@@ -8,6 +8,7 @@ import nbd
 import pytest
 
 from cluster import KIB, MIB, Cluster, assert_same, wait_until
+from test_repair import keep_no_room_back
 
 SIZE = 256 * MIB
 
@@ -45,6 +46,7 @@ def test_a_full_pool_refuses_writes_and_keeps_working(
     cluster.write("ballast", 0, os.urandom(24 * MIB))
     cluster.create("full", SIZE)
     if length < 4 * KIB:
+        keep_no_room_back(cluster)
         cluster.write("full", 0, os.urandom(32 * MIB))
         cluster.cli("snapshot", "create", "full@before")
     expected = fill(cluster, "full", length, stride)

@@ -21,6 +21,15 @@ def wait_until_settled(cluster: Cluster, size: int) -> None:
     wait_until(settled, "settling")
 
 
+def keep_no_room_back(cluster: Cluster) -> None:
+    cluster.config.write_text(
+        cluster.config.read_text().replace("[cluster]\n", "[cluster]\nkeep_rebuild_room = false\n"))
+    cluster.kill("manager0")
+    cluster.start("manager0")
+    cluster.wait_for_health()
+    wait_until(lambda: cluster.status()["kept_back_bytes"] == 0, "the whole pool being usable")
+
+
 def fill(cluster: Cluster, disk: str, mebibytes: int) -> bytes:
     """Makes a disk of random data, all of it in the pool."""
     data = random.Random(disk).randbytes(mebibytes * MIB)
@@ -144,6 +153,7 @@ def test_check_reports_a_block_that_is_damaged_in_every_copy(make_cluster: Make)
 
 def test_a_full_pool_stays_degraded_says_why_and_serves(make_cluster: Make) -> None:
     cluster = make_cluster(pool_size="128M", log_size="32M", repair_delay="1s")
+    keep_no_room_back(cluster)
     data = fill(cluster, "d", 140)
     lose(cluster, "node0")
     wait_for_problem(cluster, "no other node has room")

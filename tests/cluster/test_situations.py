@@ -8,7 +8,7 @@ from typing import Callable
 from cluster import GIB, KIB, MIB, Cluster, assert_same, wait_until
 from guest import Guest, advance, finish, start_guests
 from test_data_path import bytes_received
-from test_repair import fill, lose, read_cold, wait_for_copies, wait_for_problem
+from test_repair import fill, keep_no_room_back, lose, read_cold, wait_for_copies, wait_for_problem
 
 Make = Callable[..., Cluster]
 
@@ -54,6 +54,7 @@ def test_unequal_nodes_that_are_nearly_full_outlive_the_largest(make_cluster: Ma
     cluster = make_cluster(pool_size="96M", log_size="32M", repair_delay="1s")
     cluster.up(nodes=4, pool_size="192M")
     assert len({node["pool"]["capacity_bytes"] for node in cluster.status()["nodes"]}) == 2
+    keep_no_room_back(cluster)
     data = fill(cluster, "d", 170)
     lose(cluster, "node3")
     wait_for_problem(cluster, "no other node has room")

@@ -25,6 +25,15 @@ class Room:
 
 
 def _fill(status: Any, copies: int) -> float | None:
+    """Of a drive, or else of the whole pool if room is kept back from that for a rebuild."""
+    fill = _drive_fill(status, copies)
+    if fill is None or not status.get("kept_back_bytes"):
+        return fill
+    used: int = status["pool"]["used_bytes"] + status["log"]["used_bytes"]
+    return max(fill, used / int(status["pool"]["capacity_bytes"]))
+
+
+def _drive_fill(status: Any, copies: int) -> float | None:
     """Of the fullest pool that a write needs, if it took its log and its part of a rebuild.
 
     That is the fullest of all, unless there are enough others that take writes.

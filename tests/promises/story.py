@@ -51,13 +51,16 @@ class Story:
         self.read(self.open(name, "host2"), *stamps)
         return command
 
-    def status(self, at: float, *fills: float) -> None:
+    def status(self, at: float, *fills: float, kept_back: int = 0) -> None:
         """It names a node for each."""
         nodes = [{"name": f"node{n}", "domain": f"rack{n}", "up": True, "draining": False,
                   "log": {"used_bytes": 0},
                   "pool": {"used_bytes": fill * 100, "capacity_bytes": 100}}
                  for n, fill in enumerate(fills)]
-        answer = {"health": "degraded", "problems": [], "nodes": nodes, "hosts": []}
+        answer = {"health": "degraded", "problems": [], "nodes": nodes, "hosts": [],
+                  "kept_back_bytes": kept_back, "log": {"used_bytes": 0},
+                  "pool": {"used_bytes": sum(fills) * 100,
+                           "capacity_bytes": len(fills) * 100 - kept_back}}
         self.events.append(Command(["status", "--json"], at, at, DONE, json.dumps(answer)))
 
     def expect(self, promise: Promise, planted: bool) -> None:

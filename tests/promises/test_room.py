@@ -38,6 +38,14 @@ def test_one_full_pool_refuses_what_two_others_could_take(planted: bool) -> None
 
 
 @both
+def test_room_that_is_kept_back_explains_a_refusal_only_if_the_rest_is_full(planted: bool) -> None:
+    story = Story()
+    fill = 0.4 if planted else 0.6
+    story.status(story.write(story.vm, 1, "ENOSPC").end, fill, fill, fill, kept_back=100)
+    story.expect(Promise.OVERLOAD, planted)
+
+
+@both
 def test_nothing_shows_that_a_storm_lacked_room(planted: bool) -> None:
     story = Story()
     story.events.append(Storm(1, 100, 160, stopped=130, failures=[f"a request: {NO_SPACE}"]))

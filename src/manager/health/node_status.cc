@@ -10,6 +10,7 @@
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
 #include "runtime/base/timing.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {
@@ -144,6 +145,20 @@ void judge_stopped(pb::ClusterStatus& status, pb::NodeStatus& node, const std::s
       fmt::format("start it, or `millpond node remove {}`", node.name()));
 }
 
+void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
+  if (admission::is_limit_waived(view)) {
+    add(status, pb::Problem::WARNING, "the room to rebuild a machine is not kept back",
+        "that would leave guests little or none", "add a node, or remove disks or snapshots");
+  }
+  const std::optional<admission::Room> room = admission::Room::of(view);
+  if (!room) return;
+  pb::Space& pool = *status.mutable_pool();
+  const uint64_t unused =
+      pool.capacity_bytes() - std::min(pool.capacity_bytes(), pool.used_bytes());
+  status.set_kept_back_bytes(std::min(unused, room->kept_back * view.copies()));
+  pool.set_capacity_bytes(pool.capacity_bytes() - status.kept_back_bytes());
+}
+
 std::string failure_text(const pb::StoppedDrive& drive) {
   return fmt::format("{}: {}", drive.path(), drive.failure());
 }
@@ -200,6 +215,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }
   }
+  judge_kept_room(status, view);
   for (const auto& [name, drive] : stopped) {
     add(status, pb::Problem::WARNING, fmt::format("the drive of node {} cannot be used", name),
         failure_text(drive),

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "manager/membership/pool_limit.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
@@ -263,7 +264,7 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
          next.passed_over() != head_.passed_over() || next.level() != head_.level() ||
-         next.leap() != head_.leap() ||
+         next.leap() != head_.leap() || next.pool_limit_bytes() != head_.pool_limit_bytes() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -273,6 +274,8 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   view.set_passed_over(passed_over_);
   view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
+  view.set_pool_limit_bytes(roster_.records().cluster.pool_limit_bytes());
+  view.set_stored_bytes(stored_bytes(roster_.records(), liveness_));
   for (const pb::Node& record : roster_.records().nodes) {
     pb::NodeView& node = *view.add_nodes();
     *node.mutable_node() = record;
@@ -288,6 +291,9 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     if (pool != liveness_.last_pool_reports().end()) {
       node.set_pool_used_bytes(pool->second.used_bytes());
       node.set_pool_capacity_bytes(pool->second.capacity_bytes());
+      if (pool->second.size_bytes() > pool->second.capacity_bytes()) {
+        node.set_pool_size_bytes(pool->second.size_bytes());
+      }
     }
     if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);

@@ -96,6 +96,10 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
   if (const std::optional<admission::Room> room = admission::Room::of(view)) {
     guest_room = std::max<int64_t>(room->slack(), 0);
     guest_capacity = room->capacity;
+    const admission::Room whole = admission::Room::without_limit(view).value_or(*room);
+    if (room->slack() > room->little()) {
+      ample_room = pool::ample_part(std::max<int64_t>(whole.slack(), 0), whole.capacity);
+    }
   }
   for (const pb::GroupView& listed : view.groups()) {
     GroupState& group = groups.emplace_back(listed.group(), listed.revision());

@@ -116,6 +116,8 @@ class Picture {
   // Of one copy: what guests may still write once the rebuilds have finished, and could at most.
   uint64_t guest_room = 0;
   uint64_t guest_capacity = 0;
+  // Likewise, for third copies. They make way for a rebuild, so they may use the room kept for one.
+  uint64_t ample_room = 0;
   bool wants_third_copies = false;
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;

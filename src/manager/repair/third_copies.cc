@@ -89,8 +89,7 @@ std::optional<uint64_t> room_left(const Picture& picture) {
     if (!lacks_third_member(group)) continue;
     needed += group.bytes - (group.is_growing() ? group.copied.front() : 0);
   }
-  const uint64_t room =
-      pool::ample_part(picture.guest_room, picture.guest_capacity) * picture.copies;
+  const uint64_t room = picture.ample_room * picture.copies;
   return needed < room ? std::optional(room - needed) : std::nullopt;
 }
 

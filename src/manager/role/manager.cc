@@ -18,6 +18,7 @@
 #include "manager/membership/dealer.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
+#include "manager/membership/pool_limit.h"
 #include "manager/membership/strays.h"
 #include "manager/repair/repair.h"
 #include "protocol/admin/client.h"
@@ -234,6 +235,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(forget_pins(context_, [this] { return leads(kPinsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
+  const auto tends_records = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); };
+  tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {
     return leads(kSweepWork) &&

@@ -222,6 +222,7 @@ pb::PoolReport Service::report() const {
   report.set_boot(state_->boot);
   report.set_used_bytes(store.used_bytes());
   report.set_capacity_bytes(store.capacity_bytes());
+  report.set_size_bytes(store.size_bytes());
   report.set_unsettled_bytes(store.unsettled_bytes());
   report.set_unencrypted_bytes(store.unencrypted_bytes());
   report.set_unwiped(!store.is_wiped());

@@ -40,13 +40,12 @@ uint64_t margin_of(uint64_t capacity) {
 // Half of it is more than the garbage that a thorough cleaner leaves.
 uint64_t reserve_of(uint64_t capacity) { return std::min(2 * kMiB, capacity / 32) + capacity / 64; }
 
-}  // namespace
-
-uint64_t withheld_from_guests(uint64_t capacity) {
-  return margin_of(capacity) + reserve_of(capacity);
+uint64_t fillable_on(const pb::NodeView& node) {
+  return pool::fill_limit(node.pool_capacity_bytes(), pool::Purpose::kDestage);
 }
 
-std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& takers) {
+std::optional<Room> room_under(uint64_t limit, const pb::ClusterView& view,
+                               const pool::Takers& takers) {
   const std::optional<uint64_t> free = pool::destage_room(takers, view.copies());
   if (!free) return std::nullopt;
   // Of a node that is larger than its partners together, only as much counts as can be used.
@@ -56,11 +55,112 @@ std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& ta
   };
   // Each host may exceed its allowance by a record.
   const uint64_t overshoot = view.hosts() * pool_bytes_for(0, log::kMaxRecordBytes, false);
-  return Room{.free = *free,
-              .capacity = in_all(std::identity()),
-              .debt = debt_in(view),
-              .margin = in_all(margin_of) + overshoot,
-              .reserve = in_all(reserve_of)};
+  Room room{.free = *free,
+            .capacity = in_all(std::identity()),
+            .debt = debt_in(view),
+            .margin = in_all(margin_of) + overshoot,
+            .reserve = in_all(reserve_of)};
+  if (limit == 0) return room;
+  const uint64_t fillable = pool::placeable(takers, view.copies(), fillable_on).value_or(0);
+  const auto beyond_limit = [&](uint64_t bytes) -> uint64_t {
+    return limit < fillable ? __uint128_t{bytes} * (fillable - limit) / fillable : 0;
+  };
+  room.kept_back = beyond_limit(room.capacity);
+  room.capacity -= room.kept_back;
+  // What is kept back bears its part of the margins, so the slack is the same with a node absent.
+  const uint64_t most = limit + beyond_limit(in_all(withheld_from_guests));
+  room.free = std::min(room.free, most - std::min(most, view.stored_bytes()));
+  return room;
+}
+
+// The takers without one machine, for each that may be the worst to lose. That is the one with the
+// most `bytes_on` it in its failure domain, and few domains have one with more.
+template <class BytesOn>
+std::vector<pool::Takers> after_worst_losses(const pool::Takers& takers, uint32_t copies,
+                                             BytesOn bytes_on) {
+  std::map<std::pair<std::string_view, std::string_view>, uint64_t> sizes;
+  for (const pb::NodeView* node : takers) {
+    sizes[{node->node().domain(), process_of(node->node())}] += bytes_on(*node);
+  }
+  std::vector<std::pair<decltype(sizes)::key_type, uint64_t>> ranked(sizes.begin(), sizes.end());
+  std::ranges::sort(ranked, std::greater(), [](const auto& each) { return each.second; });
+  std::vector<pool::Takers> cases;
+  std::set<std::string_view> tried;
+  for (const auto& [place, bytes] : ranked) {
+    if (tried.size() > copies) break;
+    if (!tried.insert(place.first).second) continue;
+    std::erase_if(cases.emplace_back(takers), [lost = place.second](const pb::NodeView* node) {
+      return process_of(node->node()) == lost;
+    });
+  }
+  return cases;
+}
+
+// The most that can be rebuilt after the loss of any one machine. One without which there are too
+// few failure domains counts as leaving `if_irreplaceable`.
+uint64_t rebuildable(const pool::Takers& takers, uint32_t copies, uint64_t if_irreplaceable) {
+  // One file system that is short of room must not stop the guests that the other pools can serve.
+  const auto size_of = [](const pb::NodeView& node) {
+    return pool::fill_limit(std::max(node.pool_size_bytes(), node.pool_capacity_bytes()),
+                            pool::Purpose::kDestage);
+  };
+  uint64_t least = pool::placeable(takers, copies, size_of).value_or(0);
+  for (const pool::Takers& others : after_worst_losses(takers, copies, size_of)) {
+    least = std::min(least, pool::placeable(others, copies, size_of).value_or(if_irreplaceable));
+  }
+  return least;
+}
+
+// The limit that suits the nodes. Nothing while one that has copies is absent.
+std::optional<uint64_t> fitting_limit(const pb::ClusterView& view, const pool::Takers& takers) {
+  std::set<NodeId> absent;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (!cluster::is_readable(node) || node.pool_capacity_bytes() == 0)
+      absent.insert(node.node().id());
+  }
+  const auto lacks_member = [&](const pb::GroupView& each) {
+    return std::ranges::any_of(each.group().nodes(),
+                               [&](NodeId id) { return absent.contains(id); });
+  };
+  if (!absent.empty() && std::ranges::any_of(view.groups(), lacks_member)) return std::nullopt;
+  const uint64_t limit = rebuildable(takers, view.copies(), UINT64_MAX);
+  return limit == 0 ? std::nullopt : std::optional(limit);
+}
+
+bool is_lower(uint64_t limit, const pb::ClusterView& view) {
+  return view.pool_limit_bytes() == 0 || limit < view.pool_limit_bytes();
+}
+
+}  // namespace
+
+uint64_t withheld_from_guests(uint64_t capacity) {
+  return margin_of(capacity) + reserve_of(capacity);
+}
+
+std::optional<Room> Room::of(const pb::ClusterView& view, const pool::Takers& takers) {
+  return room_under(view.pool_limit_bytes(), view, takers);
+}
+
+std::optional<Room> Room::without_limit(const pb::ClusterView& view) {
+  return room_under(0, view, pool::takers_in(view));
+}
+
+bool is_limit_waived(const pb::ClusterView& view) {
+  const pool::Takers takers = pool::takers_in(view);
+  const std::optional<uint64_t> limit = fitting_limit(view, takers);
+  if (!limit || !is_lower(*limit, view)) return false;
+  const std::optional<Room> room = room_under(*limit, view, takers);
+  return room && room->kept_back > 0 && room->slack() < room->little();
+}
+
+uint64_t next_pool_limit(const pb::ClusterView& view) {
+  const uint64_t present = view.pool_limit_bytes();
+  const pool::Takers takers = pool::takers_in(view);
+  if (const auto limit = fitting_limit(view, takers))
+    return is_limit_waived(view) ? present : *limit;
+  // The return of a node can only add to this.
+  const uint64_t least = rebuildable(takers, view.copies(), 0);
+  return is_lower(least, view) ? present : least;
 }
 
 int64_t Room::slack(Need need) const {
@@ -124,24 +224,12 @@ std::set<NodeId> down_together(const pb::ClusterView& view) {
 }
 
 std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view) {
-  const pool::Takers takers = pool::takers_in(view);
-  std::map<std::pair<std::string_view, std::string_view>, uint64_t> rooms;
-  for (const pb::NodeView* node : takers) {
-    rooms[{node->node().domain(), process_of(node->node())}] +=
-        pool::room_on(*node, pool::Purpose::kDestage);
-  }
-  std::vector<std::pair<decltype(rooms)::key_type, uint64_t>> ranked(rooms.begin(), rooms.end());
-  std::ranges::sort(ranked, std::greater(), [](const auto& each) { return each.second; });
-  // The worst is the roomiest node of its failure domain, and few domains have a roomier one.
+  const auto room_on = [](const pb::NodeView& node) {
+    return pool::room_on(node, pool::Purpose::kDestage);
+  };
   std::optional<int64_t> least;
-  std::set<std::string_view> tried;
-  for (const auto& [place, bytes] : ranked) {
-    if (tried.size() > view.copies()) break;
-    if (!tried.insert(place.first).second) continue;
-    pool::Takers others = takers;
-    std::erase_if(others, [stopped = place.second](const pb::NodeView* node) {
-      return process_of(node->node()) == stopped;
-    });
+  for (const pool::Takers& others :
+       after_worst_losses(pool::takers_in(view), view.copies(), room_on)) {
     std::optional<Room> room = Room::of(view, others);
     if (!room) return std::nullopt;
     room->debt = 0;

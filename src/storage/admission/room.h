@@ -1,5 +1,6 @@
 // The one account of the pool's room, for admission, the cleaner and `status`. Room is what destage
-// can write now: none of it is on a node that is down, out of reach or being emptied.
+// can write now: none of it is on a node that is down, out of reach or being emptied. Nor is any
+// beyond the view's limit, which keeps back the room to rebuild a machine.
 //
 // What the logs owe the pool is only an upper bound: a block counts each time that it is written,
 // a sector counts as a block, and a batch counts twice until it is committed. So a large debt is
@@ -35,6 +36,7 @@ struct Room {
   static std::optional<Room> of(const pb::ClusterView& view) {
     return of(view, pool::takers_in(view));
   }
+  static std::optional<Room> without_limit(const pb::ClusterView& view);
 
   // How many more may be admitted; zero or less once none may.
   int64_t slack(Need need = Need::kData) const;
@@ -42,13 +44,21 @@ struct Room {
   bool is_spent(Need need = Need::kData) const;
   // Whether the logs' debt takes most of what is left, so that disks should destage soon.
   bool wants_destage() const;
+  // With less slack than this the pool is nearly full.
+  int64_t little() const { return static_cast<int64_t>(capacity / 5); }
 
   uint64_t free = 0;
   uint64_t capacity = 0;
-  uint64_t debt = 0;     // what the records in all the logs will take
-  uint64_t margin = 0;   // what cannot be counted on
-  uint64_t reserve = 0;  // for zeroings
+  uint64_t debt = 0;       // what the records in all the logs will take
+  uint64_t margin = 0;     // what cannot be counted on
+  uint64_t reserve = 0;    // for zeroings
+  uint64_t kept_back = 0;  // for a rebuild. It is no part of the capacity
 };
+
+// What the view's limit should become: see manager/membership/pool_limit.h.
+uint64_t next_pool_limit(const pb::ClusterView& view);
+// Whether the limit is too high for these nodes, and stays so because the pool is too full.
+bool is_limit_waived(const pb::ClusterView& view);
 
 // One pool's part of the margin and the reserve.
 uint64_t withheld_from_guests(uint64_t capacity);

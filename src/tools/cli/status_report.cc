@@ -141,6 +141,10 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   table.add({"Log", space_text(status.log()) + unsettled});
   table.add({"Pool", fmt::format("{}, counting {} copies{}", space_text(status.pool()),
                                  status.copies(), degraded)});
+  if (status.kept_back_bytes() > 0) {
+    table.add(
+        {"Kept back", human_size(status.kept_back_bytes()) + " more, to rebuild a lost machine"});
+  }
   if (!tells_of_encryption(status)) {
     table.add({"Encryption", "not known, since the manager that answered is yet to be upgraded"});
   } else if (status.unencrypted_bytes() > 0) {
@@ -203,6 +207,7 @@ Json status_json(const pb::ClusterStatus& status) {
                {"copies", status.copies()},
                {"log", space_json(status.log())},
                {"pool", space_json(status.pool())},
+               {"kept_back_bytes", status.kept_back_bytes()},
                {"totals",
                 {{"written_bytes", status.written_bytes()},
                  {"destaged_bytes", status.destaged_bytes()},

@@ -49,7 +49,7 @@ class Loader {
     const Section cluster = root.table("cluster");
     cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
                    "etcd_endpoints", "etcd_ca_file", "etcd_cert_file", "etcd_key_file",
-                   "etcd_token", "master_key_file"});
+                   "etcd_token", "keep_rebuild_room", "master_key_file"});
     config_.file = file;
     config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
@@ -146,6 +146,7 @@ class Loader {
     shared.shares_etcd = config_.etcd_members.empty();
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
+    shared.keep_rebuild_room = cluster.flag("keep_rebuild_room", shared.keep_rebuild_room);
     for (const Section& section : processes(root, "manager")) {
       section.allow({"address", "metrics_address", "page_address"});
       read_metrics_address(section, "manager", kManagerMetricsPort);

@@ -226,6 +226,7 @@ Task<> Cluster::run_role(Member& member) {
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
                              .repair_delay = plan_.repair_delay,
+                             .keep_rebuild_room = plan_.keeps_rebuild_room,
                              .master_key = std::bind_front(master_key_of, std::cref(member)),
                              .shares_etcd = shares_store});
   }

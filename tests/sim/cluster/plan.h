@@ -34,6 +34,7 @@ struct Plan {
   uint64_t destage_limit;
   Duration repair_delay;
   bool pool_may_fill;
+  bool keeps_rebuild_room = true;
   bool open_by_name = true;
   bool confirm_reads = true;
 

@@ -11,7 +11,7 @@ class CleaningRoom : public Site {
  protected:
   static constexpr uint32_t kRun = 16;
 
-  CleaningRoom() : Site(128 * kMiB, 16 * kMiB) {
+  CleaningRoom() : Site(Pools{128 * kMiB}, 16 * kMiB) {
     create("big", 1 << 20);
     big = open(0, "big");
   }

@@ -33,6 +33,7 @@ class ClonePool {
     int racks = 0;
     uint64_t image_bytes = 0;
     uint64_t log_bytes = 8 * kMiB;
+    bool keeps_rebuild_room = true;
   };
   static constexpr uint64_t kImageStart = kGiB / 2 / kPieceBytes;
 
@@ -140,6 +141,7 @@ class ClonePool {
     made.managers = 1;
     made.log_bytes = shape.log_bytes;
     made.pool_bytes = shape.pool_bytes;
+    made.keeps_rebuild_room = shape.keeps_rebuild_room;
     made.cache_bytes = kMiB;
     made.host_bytes = 16 * kMiB;
     made.repair_delay = 5s;

@@ -7,13 +7,17 @@
 namespace millpond::host {
 namespace {
 
+constexpr int kSeedWithKeptRoom = 4;
+
 // The disk "full" takes all the room that it can get.
 class FullPool : public Site {
  protected:
   static constexpr uint64_t kBlocks = 1 << 20;
   static constexpr uint32_t kStep = 64;
 
-  explicit FullPool(uint64_t log_bytes = 4 * kMiB) : Site(32 * kMiB, log_bytes) {
+  explicit FullPool(uint64_t log_bytes = 4 * kMiB)
+      : Site(Pools{.bytes = 32 * kMiB, .keep_rebuild_room = GetParam() == kSeedWithKeptRoom},
+             log_bytes) {
     create("full", kBlocks);
     full = open(0, "full");
   }
@@ -52,6 +56,10 @@ class FullPool : public Site {
   uint64_t filled = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullPool, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(KeptRoom, FullPool, testing::Values(kSeedWithKeptRoom));
+
+class WhollyFullPool : public FullPool {};
+INSTANTIATE_TEST_SUITE_P(Seeds, WhollyFullPool, testing::Values(1));
 
 TEST_P(FullPool, PartsOfADisksOwnBlocksAreZeroedWithoutEnd) {
   fill_up();
@@ -109,7 +117,7 @@ TEST_P(FullPool, ALargeZeroingIsDoneWholeOrChangesNothing) {
   expect_detaches("full");
 }
 
-TEST_P(FullPool, AZeroingThatFreesBlocksGoesOnWhenNoRoomComes) {
+TEST_P(WhollyFullPool, AZeroingThatFreesBlocksGoesOnWhenNoRoomComes) {
   fill_up();
   first->process.kill();
   world.run_for(plan.repair_delay + 30s);
@@ -137,7 +145,7 @@ TEST_P(FullPool, ATrimThatIsPartlyDoneIsNotDeniedByAMigration) {
   EXPECT_FALSE(full->is_open());
 }
 
-TEST_P(FullPool, AFloodOfSmallTrimsGoesThrough) {
+TEST_P(WhollyFullPool, AFloodOfSmallTrimsGoesThrough) {
   fill(8192);
   snapshot("full@s");
   make_clone("full@s", "clone");

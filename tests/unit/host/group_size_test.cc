@@ -27,7 +27,7 @@ TEST(GroupSize, ANodeOfAHalfEmptyPoolOfClonesIsRebuiltByManyOthers) {
 
 // To 71% of what guests may fill, where the manual allows 75%.
 TEST(GroupSize, FourNodesMayBeFilledToNearlyThreeQuarters) {
-  ClonePool pool({.nodes = 4, .hosts = 2, .pool_bytes = 128 * kMiB});
+  ClonePool pool({.nodes = 4, .hosts = 2, .pool_bytes = 128 * kMiB, .keeps_rebuild_room = false});
   pool.write(158 * kMiB);
   pool.kill_fullest_node();
   ASSERT_TRUE(pool.becomes_whole()) << pool.problems();
@@ -68,7 +68,8 @@ TEST_F(LargeGroups, AreRebuiltThoughAMemberIsLostAlready) {
 }
 
 TEST(GroupSize, AMachinesDrivesAreLostTogether) {
-  ClonePool pool({.nodes = 3, .hosts = 3, .pool_bytes = 48 * kMiB, .drives = 3});
+  ClonePool pool(
+      {.nodes = 3, .hosts = 3, .pool_bytes = 48 * kMiB, .drives = 3, .keeps_rebuild_room = false});
   pool.write(80 * kMiB);
   EXPECT_FALSE(pool.warns());
   pool.write(132 * kMiB);

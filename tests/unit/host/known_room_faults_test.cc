@@ -10,7 +10,7 @@ class KnownRoomFaults : public Site {
  protected:
   static constexpr uint32_t kStep = 64;
 
-  KnownRoomFaults() : Site(32 * kMiB, 64 * kMiB) {
+  KnownRoomFaults() : Site(Pools{32 * kMiB}, 64 * kMiB) {
     create("big", 1 << 20);
     big = open(0, "big");
   }
@@ -33,15 +33,6 @@ TEST_P(KnownRoomFaults, WritesGoOnWithoutAManagerWhileLogsAndPoolsHaveRoom) {
   const bool written = fill(20 * kMiB);
   EXPECT_GT(filled * kBlockBytes, 8 * kMiB);
   expect_to_fail("all is written", written);
-}
-
-TEST_P(KnownRoomFaults, APoolThatGuestsHaveFilledRebuildsALostNode) {
-  fill();
-  world.run_for(30s);
-  first->process.kill();
-  world.run_for(plan.repair_delay + 2min);
-  const uint64_t lacking = command(admin::kStatus, {}).degraded_bytes();
-  expect_to_fail("no copy is lacking", lacking == 0);
 }
 
 class OwingLogs : public KnownRoomFaults {

@@ -116,7 +116,7 @@ TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
 
 class MovedBlocksInASmallPool : public Site {
  protected:
-  MovedBlocksInASmallPool() : Site(64 * kMiB) {}
+  MovedBlocksInASmallPool() : Site(Pools{64 * kMiB}) {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MovedBlocksInASmallPool, kSeeds);
 

@@ -11,9 +11,10 @@
 namespace millpond::host {
 namespace {
 
-sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name,
-                     bool confirm_reads) {
+sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name, bool confirm_reads,
+                     bool keeps_rebuild_room = true) {
   sim::Plan plan{};
+  plan.keeps_rebuild_room = keeps_rebuild_room;
   plan.copies = 2;
   plan.nodes = plan.hosts = 3;
   plan.managers = 1;
@@ -113,11 +114,16 @@ int Client::read(uint64_t block) {
 }
 
 Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name, bool confirm_reads)
-    : world(GetParam()), plan(quiet_plan(pool_bytes, log_bytes, open_by_name, confirm_reads)) {
+    : Site(quiet_plan(pool_bytes, log_bytes, open_by_name, confirm_reads)) {}
+
+Site::Site(Pools pools, uint64_t log_bytes)
+    : Site(quiet_plan(pools.bytes, log_bytes, true, true, pools.keep_rebuild_room)) {}
+
+Site::Site(const sim::Plan& wanted) : world(GetParam()), plan(wanted) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");
-  client = open(0, open_by_name ? "d" : attach(0));
+  client = open(0, plan.open_by_name ? "d" : attach(0));
   world.run_for(2s);
   const pb::Epoch epoch = record().epochs().at(0);
   first = member_of(epoch.members().at(0).node());

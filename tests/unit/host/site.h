@@ -67,6 +67,13 @@ class Site : public testing::TestWithParam<int> {
 
   explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB,
                 bool open_by_name = true, bool confirm_reads = true);
+  // Unless told to, these keep no room back for a rebuild, like a cluster that was too full for
+  // that.
+  struct Pools {
+    uint64_t bytes = 0;
+    bool keep_rebuild_room = false;
+  };
+  explicit Site(Pools pools, uint64_t log_bytes = 4 * kMiB);
 
   sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
@@ -125,6 +132,8 @@ class Site : public testing::TestWithParam<int> {
   sim::Member* spare = nullptr;
 
  private:
+  explicit Site(const sim::Plan& wanted);
+
   sim::Member* member_of(NodeId node);
   Task<sim::NbdClient> connect(size_t host, std::string name, ProcessName as);
 };

@@ -24,7 +24,8 @@ class SpaceTotals : public Site {
     const pb::ClusterStatus after = command(admin::kStatus, {});
     EXPECT_EQ(after.degraded_bytes(), 0);
     EXPECT_EQ(after.pool().used_bytes(), before.pool().used_bytes());
-    EXPECT_EQ(after.pool().capacity_bytes(), before.pool().capacity_bytes() / 4 * 3);
+    EXPECT_EQ(after.pool().capacity_bytes(), before.pool().capacity_bytes() / 3 * 2);
+    EXPECT_EQ(after.kept_back_bytes(), before.pool().capacity_bytes() / 3);
     EXPECT_EQ(after.log().capacity_bytes(), before.log().capacity_bytes() / 4 * 3);
     EXPECT_EQ(after.unsettled_bytes(), 0);
   }

@@ -12,12 +12,13 @@ class ImagePool : public ClonePool {
  public:
   static constexpr uint64_t kImageBytes = 24 * kMiB;
 
-  ImagePool(int nodes, int racks, uint64_t pool_bytes = 256 * kMiB)
+  ImagePool(int nodes, int racks, uint64_t pool_bytes = 256 * kMiB, bool keeps_room = true)
       : ClonePool({.nodes = nodes,
                    .hosts = 2,
                    .pool_bytes = pool_bytes,
                    .racks = racks,
-                   .image_bytes = kImageBytes}) {}
+                   .image_bytes = kImageBytes,
+                   .keeps_rebuild_room = keeps_room}) {}
 
   void release(const std::string& snapshot = "gold@v1") {
     pb::NameImageRequest request;
@@ -166,7 +167,7 @@ TEST(ThirdCopy, TakesNoRoomFromGuestsAndReturnsWithTheRoom) {
 }
 
 TEST(ThirdCopy, IsNotBegunInAPoolThatCouldNotKeepIt) {
-  ImagePool pool(3, 0, 32 * kMiB);
+  ImagePool pool(3, 0, 32 * kMiB, /*keeps_room=*/false);
   const ProbeCount moves("cleaner.image_moved_in");
   pool.release();
   pool.world.run_for(1min);
@@ -175,7 +176,7 @@ TEST(ThirdCopy, IsNotBegunInAPoolThatCouldNotKeepIt) {
 }
 
 TEST(ThirdCopy, MakesWayForARebuild) {
-  ImagePool pool(4, 0, 96 * kMiB);
+  ImagePool pool(4, 0, 96 * kMiB, /*keeps_room=*/false);
   pool.release();
   ASSERT_TRUE(pool.gets_copies(3));
   pool.write(80 * kMiB);

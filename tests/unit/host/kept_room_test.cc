@@ -1,0 +1,126 @@
+// Guests cannot take the room that the rebuild of a machine needs.
+#include "unit/host/clone_pool.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class FillablePool : public ClonePool {
+ public:
+  using ClonePool::ClonePool;
+
+  // Whether it gets so far.
+  bool fill(uint64_t bytes = kGiB / 2) {
+    for (; filled * kPieceBytes < bytes; ++filled) {
+      if (!writes_piece(*guest, filled)) return false;
+    }
+    return true;
+  }
+  sim::Member& member(sim::Role role) { return *stage.cluster.members(role).front(); }
+  void restart_manager() {
+    member(sim::Role::kManager).process.kill();
+    stage.cluster.start(member(sim::Role::kManager));
+    world.run_for(10s);
+  }
+  uint64_t percent_full() {
+    const pb::Space pool = status().pool();
+    return pool.used_bytes() * 100 / pool.capacity_bytes();
+  }
+
+  std::unique_ptr<Client> guest = open(0);
+  uint64_t filled = 0;
+};
+
+class KeptRoom : public testing::TestWithParam<ClonePool::Shape>, protected FillablePool {
+ protected:
+  KeptRoom() : FillablePool(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Shapes, KeptRoom,
+                         testing::ValuesIn(std::vector<ClonePool::Shape>{
+                             {.nodes = 3, .hosts = 1, .pool_bytes = 64 * kMiB},
+                             {.nodes = 8, .hosts = 1, .pool_bytes = 32 * kMiB},
+                             {.nodes = 4, .hosts = 1, .pool_bytes = 32 * kMiB, .drives = 2},
+                             {.nodes = 6, .hosts = 1, .pool_bytes = 32 * kMiB, .racks = 2}}));
+
+TEST_P(KeptRoom, APoolThatGuestsHaveFilledShowsAsFullAndRebuildsALostMachine) {
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  EXPECT_GE(percent_full(), 70);
+  kill_fullest_node();
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+class KeptRoomOfThree : public testing::Test, protected FillablePool {
+ protected:
+  KeptRoomOfThree() : FillablePool({.nodes = 3, .hosts = 1, .pool_bytes = 64 * kMiB}) {}
+};
+
+TEST_F(KeptRoomOfThree, IsNotTakenWhileANodeIsAwayThoughTheManagerNeverKnewItsSize) {
+  ASSERT_TRUE(fill(30 * kMiB));
+  world.run_for(30s);
+  member(sim::Role::kNode).process.kill();
+  plan.repair_delay = 1h;
+  restart_manager();
+  ASSERT_FALSE(fill());
+  plan.repair_delay = 5s;
+  restart_manager();
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+TEST_F(KeptRoomOfThree, GuestsGoOnOverwritingWhileANodeIsAway) {
+  plan.repair_delay = 1h;
+  restart_manager();
+  ASSERT_TRUE(fill(32 * kMiB));
+  world.run_for(30s);
+  member(sim::Role::kNode).process.kill();
+  sim::Random random(1);
+  for (uint64_t i = 0; i < 2 * filled; ++i)
+    ASSERT_TRUE(writes_piece(*guest, random() % filled)) << i;
+}
+
+TEST_F(KeptRoomOfThree, IsNotTakenFromAPoolThatIsFullerAlready) {
+  plan.keeps_rebuild_room = false;
+  restart_manager();
+  ASSERT_TRUE(fill(56 * kMiB));
+  plan.keeps_rebuild_room = true;
+  restart_manager();
+  ASSERT_TRUE(fill(60 * kMiB));
+  EXPECT_THAT(problems(), HasSubstr("is not kept back"));
+
+  for (uint64_t at = 0; at < 60 * kMiB; at += 4 * kMiB) {
+    ASSERT_TRUE(guest->succeeds(guest->send_trim(at, 4 * kMiB)));
+  }
+  world.run_for(2min);
+  ASSERT_TRUE(eventually([&] { return status().kept_back_bytes() > 0; }));
+  EXPECT_THAT(problems(), Not(HasSubstr("is not kept back")));
+  filled = 0;
+  EXPECT_FALSE(fill(56 * kMiB));
+}
+
+TEST_F(KeptRoomOfThree, ANewNodeGivesGuestsRoom) {
+  ASSERT_FALSE(fill(56 * kMiB));
+  add_nodes(1, 64 * kMiB);
+  world.run_for(5s);
+  EXPECT_TRUE(fill(56 * kMiB));
+}
+
+TEST_F(KeptRoomOfThree, OneFileSystemThatRunsShortStopsNoGuest) {
+  sim::Drive& pool = member(sim::Role::kNode).pool();
+  pool.most_bytes = pool.allocated_bytes() + 24 * kMiB;
+  world.run_for(10s);
+  EXPECT_TRUE(fill(36 * kMiB));
+}
+
+TEST(KeptRoomOfTwo, ASmallThirdNodeTakesNoneFromGuests) {
+  FillablePool pool({.nodes = 2, .hosts = 1, .pool_bytes = 64 * kMiB});
+  ASSERT_TRUE(pool.fill(30 * kMiB));
+  EXPECT_EQ(pool.status().kept_back_bytes(), 0);
+  pool.add_nodes(1, 32 * kMiB);
+  pool.world.run_for(10s);
+  EXPECT_TRUE(pool.fill(40 * kMiB));
+}
+
+}  // namespace
+}  // namespace millpond::host
