@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "manager/health/problems.h"
+#include "manager/membership/log_replacements.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
@@ -145,6 +146,15 @@ void judge_stopped(pb::ClusterStatus& status, pb::NodeStatus& node, const std::s
       fmt::format("start it, or `millpond node remove {}`", node.name()));
 }
 
+void judge_replacement(pb::ClusterStatus& status, const pb::Node& node) {
+  if (!node.may_format_log()) return;
+  add(status, pb::Problem::WARNING,
+      fmt::format("node {} may format a blank log at its next start", node.name()),
+      fmt::format("`node replace-log` holds until then, or until it has run on for {} min",
+                  kReplacementLapses / 1min),
+      fmt::format("replace its log, or run `millpond node replace-log {} --cancel`", node.name()));
+}
+
 void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
   if (admission::is_limit_waived(view)) {
     add(status, pb::Problem::WARNING, "the room to rebuild a machine is not kept back",
@@ -184,6 +194,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
       const auto found = count->log_disks.find(record.id());
       node.set_log_disks(found == count->log_disks.end() ? 0 : found->second);
     }
+    judge_replacement(status, record);
     const auto drive = stopped.extract(record.name());
     if (!each.up() && drive && drive.mapped().failure().contains(cluster::kBlankLogWords)) {
       add(status, pb::Problem::WARNING,

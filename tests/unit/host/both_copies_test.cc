@@ -254,6 +254,23 @@ TEST_P(BothCopies, AnOperatorsWordReplacesOneLog) {
   EXPECT_FALSE(is_formatted());
 }
 
+TEST_P(BothCopies, AnOperatorsWordShowsInTheStatusAndLapsesWhileTheNodeRuns) {
+  stage.log_replacer.left_waiting.insert(first);
+  pb::MemberRequest request;
+  request.set_name(first->name());
+  const auto is_shown = [&] {
+    return command(admin::kStatus, {}).DebugString().contains("may format a blank log");
+  };
+  command(admin::kReplaceLog, request);
+  world.run_for(9min);
+  EXPECT_TRUE(is_shown());
+  world.run_for(2min);
+  EXPECT_FALSE(is_shown());
+  restart(*first, [&] { first->log().wipe(); });
+  world.run_for(10s);
+  EXPECT_EQ(first->log().allocated_bytes(), 0);
+}
+
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);
   EXPECT_EQ(open(1)->read(0), 1);
