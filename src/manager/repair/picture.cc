@@ -62,6 +62,20 @@ uint64_t ample_room_in(const std::map<NodeId, NodeState>& nodes, uint32_t copies
                           pool::placeable(capacity, copies).value_or(0));
 }
 
+// Writes come before a drain. So one is set aside while the absence of other nodes leaves too few
+// failure domains, and its node is given groups like any other.
+void suspend_needed_drains(std::map<NodeId, NodeState>& nodes, uint32_t copies) {
+  std::set<std::string_view> domains;
+  bool any_absent = false;
+  for (const auto& [id, node] : nodes) {
+    if (node.takes_groups()) domains.insert(node.domain);
+    if (domains.size() >= copies) return;
+    any_absent |= node.presence != Presence::kServing && !node.draining;
+  }
+  if (!any_absent) return;
+  for (auto& [id, node] : nodes) node.draining = false;
+}
+
 }  // namespace
 
 std::vector<NodeId> without(std::vector<NodeId> nodes, NodeId node) {
@@ -92,6 +106,7 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
   for (const pb::NodeView& node : view.nodes()) {
     nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
   }
+  suspend_needed_drains(nodes, copies);
   for (const NodeId id : admission::down_together(view)) nodes.at(id).down_with_others = true;
   if (const std::optional<admission::Room> room = admission::Room::of(view)) {
     guest_room = std::max<int64_t>(room->slack(), 0);
