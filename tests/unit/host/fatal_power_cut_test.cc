@@ -96,37 +96,53 @@ TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
-TEST_P(FatalPowerCut, WhatAnOldPoolLacksIsWaitedForAndHealthSaysSo) {
-  std::map<const sim::Member*, sim::Drive::Image> old;
-  for (const sim::Member* node : nodes()) old[node] = node->pool().save();
-  put_in_the_pool(0, 1);
-  const Bytes stored = as_stored(0, client->read_bytes(0));
-  std::vector<sim::Member*> holders;
-  for (sim::Member* node : nodes()) {
-    if (node->pool().peek(0, 16 * kMiB).text().contains(stored.text())) holders.push_back(node);
+// One copy of a block is put back to before it, and `keeper`, which has the other, is late.
+class PowerCutWithAnOldPool : public FatalPowerCut {
+ protected:
+  void SetUp() override {
+    std::map<const sim::Member*, sim::Drive::Image> old;
+    for (const sim::Member* node : nodes()) old[node] = node->pool().save();
+    put_in_the_pool(0, 1);
+    const Bytes stored = as_stored(0, client->read_bytes(0));
+    std::vector<sim::Member*> holders;
+    for (sim::Member* node : nodes()) {
+      if (node->pool().peek(0, 16 * kMiB).text().contains(stored.text())) holders.push_back(node);
+    }
+    ASSERT_EQ(holders.size(), 2);
+    keeper = holders[0];
+    client->say_goodbye();
+    detach();
+    cut_power(*keeper, [&] { holders[1]->pool().restore(old[holders[1]]); });
+    cluster.add(sim::Role::kNode);
+    for (const Duration end = world.now() + kPastTheDelay; world.now() < end;
+         world.run_for(500ms)) {
+      const auto now = try_command(admin::kStatus, {});
+      ASSERT_FALSE(now && now->health() == "ok");
+    }
+    EXPECT_THAT(status(), HasSubstr(holders[1]->name() + " may be old"));
   }
-  ASSERT_EQ(holders.size(), 2);
-  sim::Member& keeper = *holders[0];
-  client->say_goodbye();
-  detach();
-  cut_power(keeper, [&] { holders[1]->pool().restore(old[holders[1]]); });
-  cluster.add(sim::Role::kNode);
-  for (const Duration end = world.now() + kPastTheDelay; world.now() < end; world.run_for(500ms)) {
-    const auto now = try_command(admin::kStatus, {});
-    ASSERT_FALSE(now && now->health() == "ok");
-  }
-  EXPECT_THAT(status(), HasSubstr(holders[1]->name() + " may be old"));
+
+  sim::Member* keeper = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PowerCutWithAnOldPool, kSeeds);
+
+TEST_P(PowerCutWithAnOldPool, WhatItLacksIsWaitedFor) {
   client = open(1);
   const Client::Ticket read = client->send_read(0);
   EXPECT_FALSE(client->succeeds(read));
-  // At first its pool is not mounted.
-  const sim::Drive::Image whole = keeper.pool().save();
-  restart(keeper, [&] { keeper.pool().wipe(); });
-  EXPECT_FALSE(client->succeeds(read));
-  restart(keeper, [&] { keeper.pool().restore(whole); });
+  cluster.start(*keeper);
   EXPECT_TRUE(client->succeeds(read));
   EXPECT_EQ(client->read(0), 1);
   world.run(stage.process, sim::await_health(stage));
+}
+
+TEST_P(PowerCutWithAnOldPool, WhatItLacksOutlastsALateMountOfTheOtherPool) {
+  const sim::Drive::Image whole = keeper->pool().save();
+  restart(*keeper, [&] { keeper->pool().wipe(); });
+  world.run_for(kPatience);
+  restart(*keeper, [&] { keeper->pool().restore(whole); });
+  world.run_for(kPatience);
+  EXPECT_EQ(open(1)->read(0), 1);
 }
 
 }  // namespace
