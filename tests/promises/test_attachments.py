@@ -212,6 +212,19 @@ def test_name_opens_after_a_restore(planted: bool) -> None:
 
 
 @both
+@pytest.mark.parametrize("when", ["before it opened", "after its refusal"])
+def test_attachment_is_lost_with_no_restore_meanwhile(planted: bool, when: str) -> None:
+    story = Attached()
+    story.close(story.vm, dropped=True)
+    at = story.now()
+    story.come(FIRST, refusal=UNATTACHED)
+    if planted:
+        at = -1 if when == "before it opened" else story.now()
+    story.events.append(Fault("restore", ["etcd0"], at, at + 0.5))
+    story.expect(Promise.HELD, planted)
+
+
+@both
 def test_attach_elsewhere_ends_it_only_if_its_host_is_silent(planted: bool) -> None:
     story = Attached(RELAYED)
     story.close(story.vm)
@@ -245,6 +258,18 @@ def test_tool_is_denied_beside_no_writer(planted: bool, flaw: str) -> None:
         story.close(story.vm)
     story.attach(SECOND, TOOL)
     story.write(story.come(SECOND), 1, "EPERM")
+    story.expect(Promise.NO_ERRORS, planted)
+
+
+@both
+def test_tool_is_denied_after_both_of_a_rivals_connections(planted: bool) -> None:
+    story = Attached(TOOL)
+    story.write(story.vm, 1)
+    story.close(story.come(FIRST), goodbye=True)
+    if planted:
+        story.close(story.vm, goodbye=True)
+    story.attach(SECOND, TOOL)
+    story.write(story.come(SECOND), 2, "EPERM")
     story.expect(Promise.NO_ERRORS, planted)
 
 

@@ -383,6 +383,22 @@ def test_destination_takes_the_disk_after_the_cancel(planted: bool, outcome: str
 
 
 @both
+@pytest.mark.parametrize("answer", ["", "disk a has already moved to host2, so"])
+def test_write_under_way_does_not_outlast_a_cancel(planted: bool, answer: str) -> None:
+    story = Story()
+    story.command("disk migrate a --to host1")
+    destination = story.open("a", "host1")
+    first = story.write(destination, 1, UNANSWERED)
+    if not planted:
+        answer = "no manager answers"
+    story.command("disk migrate a --cancel", REFUSED if answer else DONE, answer)
+    story.write(story.vm, 2)
+    first.end = story.now()
+    story.write(destination, 3)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
+@both
 def test_source_writes_on_after_a_cancel_that_came_too_late(planted: bool) -> None:
     story = Story()
     story.command("disk migrate a --to host1")

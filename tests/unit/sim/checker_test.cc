@@ -375,6 +375,18 @@ TEST_F(AttachmentsTest, OnlyForceAMigrationOrAFaultTakesARunningVmsDisk) {
   EXPECT_EQ(refusing_after([&] { history.faults.push_back(moment()); }), kAllowed);
 }
 
+TEST_F(AttachmentsTest, AMigrationIsNotRefusedWhileItsSourceRuns) {
+  const size_t source = start(give(Kind::kVm));
+  const size_t vm = connect(source);
+  const auto refuse = [&] {
+    history.refusals.push_back({start_client(), moment()});
+    history.clients.back().migrates = source;
+  };
+  EXPECT_EQ(after(refuse), kOneWriter);
+  EXPECT_EQ(after([&] { refuse(), stop(vm); }), kOneWriter);
+  EXPECT_EQ(after([&] { stop(vm), refuse(); }), kAllowed);
+}
+
 TEST_F(AttachmentsTest, ASaveIsResumedOnlyOnItsOwnContents) {
   const size_t vm = connect(start(give(Kind::kVm)));
   write(vm, 1);
