@@ -274,6 +274,19 @@ def test_tool_is_denied_after_both_of_a_rivals_connections(planted: bool) -> Non
 
 
 @both
+@pytest.mark.parametrize("kind", [VM, RELAYED])
+def test_tool_is_denied_for_a_connection_that_was_replaced(planted: bool, kind: str) -> None:
+    story = Attached(kind)
+    story.close(story.come(FIRST), goodbye=True)
+    if not planted:
+        story.vm.opened = story.now()  # It came first, and was served last.
+    story.close(story.vm, dropped=True)
+    story.attach(SECOND, TOOL)
+    story.write(story.come(SECOND), 1, "EPERM")
+    story.expect(Promise.NO_ERRORS, planted)
+
+
+@both
 def test_name_only_reads_though_the_writer_had_gone(planted: bool) -> None:
     story = Attached()
     if not planted:
