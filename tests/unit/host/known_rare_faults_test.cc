@@ -1,0 +1,167 @@
+// Open bugs that take two troubles at once. The last line of each test states what should hold.
+#include "node/log/format.h"
+#include "protocol/control/host_methods.h"
+#include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
+
+namespace millpond::host {
+namespace {
+
+class KnownStorageFaults : public Site {};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownStorageFaults, testing::Values(1));
+
+// A clone's blocks stay in the logs after their destage. One that is damaged costs only itself.
+TEST_P(KnownStorageFaults, TheSoundBlocksOfALogsDamagedLastChunkOutlastASecondStart) {
+  snapshot("d@gold");
+  make_clone("d@gold", "c");
+  const auto clone = open(0, "c");
+  for (uint64_t block = 0; block <= 189; block += 3) clone->write(block, 1);
+  const Bytes last = as_stored(189, clone->read_bytes(189), "c");
+  snapshot("c@s");
+  ASSERT_TRUE(eventually([&] { return record("c").cuts().empty(); }));
+
+  second->process.kill();
+  restart(*first, [&, &log = first->log()] {
+    uint64_t at = log.peek(0, plan.log_bytes).text().find(last.text());
+    ASSERT_LT(at, plan.log_bytes);
+    log.flip_bit(at);
+    at = round_down(at, kBlockBytes);
+    while (load<logstore::Header>(log.peek(at, kBlockBytes)).position != at) at -= kBlockBytes;
+    log.flip_bit(at);
+  });
+  world.run_for(3s);
+  restart(*first);
+  world.run_for(3s);
+  for (uint64_t sent = 0; sent < 3 * plan.log_bytes; sent += 64 * kBlockBytes) {
+    ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 64)));
+  }
+  wipe(*second);
+  world.run_for(1min);
+  const auto reader = open(1, "c@s");
+  const bool is_read = reader->succeeds(reader->send_read(186), 2min);
+  expect_to_fail("the block before the damaged one is read", is_read);
+}
+
+TEST_P(KnownStorageFaults, ACopyIsMendedThoughItsFileSystemHasJustFilled) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 1, kDiskBlocks)));
+  const Bytes stored = as_stored(0, client->read_bytes(0));
+  client.reset();
+  detach();
+  world.run_for(10s);
+  const auto place = [&](const sim::Member* node) {
+    return node->pool().peek(0, 16 * kMiB).text().find(stored.text());
+  };
+  sim::Member* holder = place(first) == std::string::npos ? second : first;
+  ASSERT_NE(place(holder), std::string::npos);
+  holder->pool().flip_bit(place(holder));
+  for (sim::Member* node : nodes()) restart(*node);
+  world.run_for(5s);
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  const pb::CheckReport report = unwrap(try_command(admin::kCheck, {}));
+  ASSERT_TRUE(report.mended() == 1 || report.DebugString().contains("could not be mended"));
+  expect_to_fail("the first check mends it", report.mended() == 1);
+}
+
+class KnownAbsenceFaults : public ClientsSite {
+ protected:
+  KnownAbsenceFaults() : ClientsSite(/*open_by_name=*/false) {}
+
+  static pb::VmOrder order_on(size_t index) {
+    pb::VmOrder order;
+    order.set_name("d");
+    order.set_pid_file(fmt::format("/run/{}.pid", index));
+    return order;
+  }
+  template <class Reply>
+  Result<Reply> ask(size_t index, rpc::Method<pb::VmOrder, Reply> method, pb::VmOrder order) {
+    rpc::Caller& peer = stage.network.peer(sim::Cluster::address_of(host(index).name()));
+    return world.run(stage.process, attempt(peer.call(method, std::move(order), kPatience)));
+  }
+  std::unique_ptr<Client> run_qemu(size_t index, const pb::VmOrder& order, const ProcessName& as) {
+    unwrap(ask(index, control::kAttachVm, order));
+    wires.pid_files[order.pid_file()] = as.pid;
+    return open(index, "d", as);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownAbsenceFaults, testing::Values(1));
+
+// libvirt has resumed the source, and the service is down on both machines.
+TEST_P(KnownAbsenceFaults, AFailedMigrationsDestinationTakesNoDiskFromASilentHost) {
+  stop_vm();
+  const ProcessName resumed = newcomer();
+  const auto source = run_qemu(0, order_on(0), resumed);
+  pb::VmOrder incoming = order_on(1);
+  incoming.set_migrating(true);
+  *incoming.mutable_resumes() = meta::to_record(resumed);
+  const auto stale = run_qemu(1, incoming, newcomer());
+  source->write(0, 3);
+  host(0).kill();
+  world.run_for(10s);
+  std::ignore = ask(1, control::kConfirmVm, order_on(1));
+  const bool has_written = stale->succeeds(stale->send_write(0, 9));
+  expect_to_fail("the older memory cannot write", !has_written);
+}
+
+// `host ls` calls a draining host drained once it counts no disks.
+TEST_P(KnownAbsenceFaults, AHostIsNotListedAsDrainedWhileAnIdleVmNeedsIt) {
+  restart_host(0, 10s);
+  pb::MemberRequest drain;
+  drain.set_name(host(0).name());
+  ASSERT_THAT(command(admin::kDrainHost, drain).DebugString(), HasSubstr("in use on host0"));
+  const pb::HostStatus listed = command(admin::kStatus, {}).hosts(0);
+  ASSERT_TRUE(listed.draining());
+  expect_to_fail("the VM's disk counts", listed.disks() > 0);
+}
+
+TEST_P(KnownAbsenceFaults, ADetachIsRefusedWhileAToolWaitsForItsHost) {
+  stop_vm();
+  const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  tool->write(0, 3);
+  host(0).pause();
+  world.run_for(10s);
+  ASSERT_TRUE(tool->is_open());
+  const std::string objection = run(admin::kDetach);
+  expect_to_fail("it takes force", !objection.empty());
+}
+
+class KnownTrimFaults : public Site {
+ protected:
+  KnownTrimFaults() : Site(32 * kMiB) {}
+
+  uint64_t used_at_rest() {
+    world.run_for(3min);
+    return command(admin::kStatus, {}).pool().used_bytes();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownTrimFaults, testing::Values(1));
+
+// Each trim frees two blocks that compress to almost nothing, and stores its two ends anew.
+TEST_P(KnownTrimFaults, LongUnalignedTrimsTakeNoRoomPastTheReserve) {
+  constexpr uint32_t kStep = 128;
+  constexpr uint64_t kTrimmed = 1024;
+  create("big", 1 << 20);
+  const auto big = open(0, "big");
+  uint64_t end = 0;
+  for (; end < 4096; end += kStep) ASSERT_TRUE(big->succeeds(big->send_write(end, 1, kStep)));
+  snapshot("big@s");
+  for (uint64_t at = 0; at < kTrimmed; at += kStep) {
+    big->write_bytes((at + 1) * kBlockBytes, Bytes::copy(std::string(2 * kBlockBytes, 'x')));
+  }
+  for (uint64_t last = 0; std::exchange(last, end) != end; world.run_for(20s)) {
+    while (big->succeeds(big->send_write(end, 1, 64))) end += 64;
+  }
+  for (uint64_t at = kTrimmed; big->succeeds(big->send_trim(at * kBlockBytes + 512, 512));) {
+    ASSERT_LT(++at, 4096) << "the reserve should run out";
+  }
+
+  const uint64_t before = used_at_rest();
+  for (uint64_t at = 0; at < kTrimmed; at += kStep) {
+    const auto trim = big->send_trim(at * kBlockBytes + 512, (kStep - 1) * kBlockBytes);
+    std::ignore = big->succeeds(trim, 10min);
+  }
+  const uint64_t used = used_at_rest();
+  expect_to_fail("they free as much as they take", used <= before);
+}
+
+}  // namespace
+}  // namespace millpond::host
