@@ -8,7 +8,7 @@ A model that wrote none of them read every change to an existing test, judge or 
 |---|---|---|
 | `promises/tokens.py` | Sorting by end was looser. If a client saw an old connection drop after its next had said goodbye, that excused every later EPERM. The judge of 0.8.0 found such a planted violation, and the new one did not | Mended: but for a tool's, a connection ends when its next opens. The reviewer wrote this, and did not have the five records that led to the sort. Both their shapes are unit tests |
 | The break `group-returning-source` | Reworded, it did not compile | It is as in 0.8.0 again, like its code |
-| `check_naps` in `promises` | Unchanged, so it does not know that a restore ends attachments. `--seed 2 --seconds 45 --rounds passing power_cut restore` reported a paused VM's disk that was reset 8 s after a restore. By the record this is a false alarm, and the old VM was refused | Open |
+| `check_naps` in `promises` | Unchanged, so it does not know that a restore ends attachments. `--seed 2 --seconds 45 --rounds passing power_cut restore` reported a paused VM's disk that was reset 8 s after a restore. By the record this is a false alarm, and the old VM was refused | Mended since: it excuses only attachments that were asked for before the restore ended |
 | Power loss in `promises/faults.py` | It ends the closed sockets of all processes, so it also discards late messages of those that live or were only killed. The judge is unchanged | Open |
 
 ## Tried with a planted fault

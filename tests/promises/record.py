@@ -187,6 +187,7 @@ class Nap:
     forced: bool
     reset: bool
     wrote: bool
+    attached: float | None = None  # When its attachment was asked for.
 
 
 @dataclass

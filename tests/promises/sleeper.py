@@ -58,6 +58,7 @@ class Sleeper(threading.Thread):
         self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
         self._sockets = {host: address for host, address in site.pond.hosts.items()
                          if isinstance(address, Path)}
+        self._attached = 0.0
 
     def run(self) -> None:
         for number in itertools.count():
@@ -69,6 +70,7 @@ class Sleeper(threading.Thread):
                        for disk in disks):
                 continue
             kinds = self._rng.choices([VM, RELAYED], [7, 3], k=len(disks))
+            self._attached = time.monotonic()
             names = {disk: name for disk, kind in zip(disks, kinds)
                      if (name := self._pond.attach(disk, host, kind))}
             if names:
@@ -116,5 +118,6 @@ class Sleeper(threading.Thread):
                     self._create(disk)
             self._pond.command("disk", "attach", disk, "--host", host)
         done = reset.outcome == DONE
-        nap = Nap(disk, host, reset.start, reset.end, bool(force), done, vm.writes())
+        nap = Nap(disk, host, reset.start, reset.end, bool(force), done, vm.writes(),
+                  self._attached)
         self._pond.recorder.add(nap)

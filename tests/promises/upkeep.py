@@ -14,10 +14,13 @@ NOTED_LATE = 1.0  # A fault may have begun so long before it is known to hold.
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
-    """Only force, or a fault of its host or of several nodes, takes a VM's disk, and for good."""
+    """Only force, a restore or a fault of its host or of nodes takes a VM's disk, for good."""
     for nap in naps:
         silenced = may_be_silent(nap.host, nap.start, nap.end, faults)
-        findings.check(Promise.HELD, not nap.reset or nap.forced or silenced, "was in use:", nap)
+        restored = any(fault.kind == "restore" and fault.start < nap.end
+                       and (nap.attached or nap.start) < fault.end for fault in faults)
+        findings.check(Promise.HELD, not nap.reset or nap.forced or silenced or restored,
+                       "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 
 
