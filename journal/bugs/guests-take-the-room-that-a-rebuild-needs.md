@@ -10,7 +10,8 @@ that looked half empty, and a fuller cluster would have refused them from its up
 **Fix.** The cluster's record has a limit: what the other machines could hold if the worst one were lost. Views carry it, with the size of one copy of all groups, and guests get no more than the
 difference. Destage, the cleaner, repair and third copies are not held to it. `status` leaves the room out of the capacity, so a pool that refuses writes shows as nearly full.
 
-A manager makes the limit follow the nodes, and lowers it only if guests keep a fifth. That one rule covers an upgrade, a drain, a loss, and a small third machine beside two large ones.
+A manager makes the limit follow the nodes, and lowers it only if guests keep a fifth. That one rule covers an upgrade, a drain and a loss.
+It did not cover a tiny third machine beside two large and empty ones: an independent test, by a model, saw the capacity fall from 991 to 123 MiB. So the limit is also waived if it would keep back over two thirds.
 
 | Rejected | Why |
 |---|---|

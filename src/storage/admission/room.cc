@@ -150,7 +150,8 @@ bool is_limit_waived(const pb::ClusterView& view) {
   const std::optional<uint64_t> limit = fitting_limit(view, takers);
   if (!limit || !is_lower(*limit, view)) return false;
   const std::optional<Room> room = room_under(*limit, view, takers);
-  return room && room->kept_back > 0 && room->slack() < room->little();
+  return room && room->kept_back > 0 &&
+         (room->slack() < room->little() || room->kept_back > 2 * room->capacity);
 }
 
 uint64_t next_pool_limit(const pb::ClusterView& view) {

@@ -57,7 +57,8 @@ struct Room {
 
 // What the view's limit should become: see manager/membership/pool_limit.h.
 uint64_t next_pool_limit(const pb::ClusterView& view);
-// Whether the limit is too high for these nodes, and stays so because the pool is too full.
+// Whether the limit is too high for these nodes, and stays so because the pool is too full, or they
+// are so unequal that over two thirds of it would be kept back.
 bool is_limit_waived(const pb::ClusterView& view);
 
 // One pool's part of the margin and the reserve.

@@ -122,5 +122,13 @@ TEST(KeptRoomOfTwo, ASmallThirdNodeTakesNoneFromGuests) {
   EXPECT_TRUE(pool.fill(40 * kMiB));
 }
 
+TEST(KeptRoomOfTwo, ATinyThirdNodeDoesNotShrinkAnEmptyPool) {
+  FillablePool pool({.nodes = 2, .hosts = 1, .pool_bytes = 256 * kMiB});
+  pool.add_nodes(1, 32 * kMiB);
+  pool.world.run_for(10s);
+  EXPECT_TRUE(pool.fill(48 * kMiB));
+  EXPECT_THAT(pool.problems(), HasSubstr("is not kept back"));
+}
+
 }  // namespace
 }  // namespace millpond::host
