@@ -23,4 +23,6 @@ With those two the cluster test, which is unchanged, passed 30 times in a row on
 
 **Left.** A manager that has just started waits up to 250 ms for a host's heartbeat before it places a disk or cuts a snapshot. Asking the hosts would take a new call, to save that once for each start.
 
+**In 0.8.1** the cluster test passed 32 of 32 on a loaded machine. With lives under 0.1 s, 16 attaches passed in three runs of three. Once managers asked the nodes before they serve, two runs of four had an attach that exited 3.
+
 **Tests.** `RestartingManagers.*` and `LateManager.IsLeftAtOnceWhenItIsKilled`.
