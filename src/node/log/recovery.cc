@@ -123,6 +123,7 @@ class Recovery {
   Task<Head> find_head(ChunkId chunk, Generation generation);
   Task<> load_closed(ChunkId chunk, Generation generation);
   void load(ChunkId chunk, const std::vector<Listing>& listings);
+  void open(ChunkId chunk, Generation generation);
   void report_damage(ChunkId chunk);
   void doubt_every_epoch();
 
@@ -274,6 +275,13 @@ Task<Head> Recovery::find_head(ChunkId chunk, Generation generation) {
   }
 }
 
+// A sound header counts its own chunk as prepared.
+void Recovery::open(ChunkId chunk, Generation generation) {
+  if (chunk >= space_.prepared()) report_damage(chunk);
+  while (chunk >= space_.prepared()) space_.add_prepared();
+  space_.open(chunk, generation);
+}
+
 void Recovery::load(ChunkId chunk, const std::vector<Listing>& listings) {
   for (const Listing& listing : listings) {
     if (layout_.chunk_at(listing.entry.position()) != chunk) {
@@ -297,7 +305,7 @@ Task<> Recovery::load_closed(ChunkId chunk, Generation generation) {
     if (batches.gap || !batches.last || batches.last->next == kNoChunk) report_damage(chunk);
     listings = std::move(batches.listings);
   }
-  space_.open(chunk, generation);
+  open(chunk, generation);
   load(chunk, *listings);
   space_.close(chunk);
 }
@@ -339,7 +347,7 @@ Task<Recovered> Recovery::run() {
   for (const auto& [generation, chunk] : used) {
     if (chunk != head.chunk) co_await load_closed(chunk, generation);
   }
-  space_.open(head.chunk, head.generation);
+  open(head.chunk, head.generation);
   load(head.chunk, head.listings);
   lender_.free_unneeded();
   if (!illegible_.empty()) doubt_every_epoch();
