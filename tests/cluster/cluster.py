@@ -117,6 +117,9 @@ class Cluster:
     # Processes
 
     def up(self, **flags: object) -> None:
+        """Unlike a user's, a new cluster opens disks by name unless told otherwise."""
+        if not self.config.exists() and "--open-by-name" in self.cli("dev", "up", "--help").stdout:
+            flags.setdefault("open_by_name", True)
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
         self.cli("dev", "up", self.dir, *words)
 

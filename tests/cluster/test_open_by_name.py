@@ -198,3 +198,17 @@ def test_the_throttled_writes_of_a_client_end_with_it(shared_cluster: Cluster) -
         client.poll(-1)
     shared_cluster.cli("disk", "detach", "slow", "--force")
     assert shared_cluster.read("slow", (writes - 1) * 4096, 4096) == bytes(4096)
+
+
+def test_a_new_cluster_opens_no_plain_name_until_it_is_told_to(tmp_path: Path) -> None:
+    pond = Cluster(tmp_path / "pond")
+    try:
+        pond.cli("dev", "up", pond.dir, "--hosts=1", "--log-size=16M", "--pool-size=256M")
+        pond.create("d", "1M")
+        assert "open_by_name" in run("qemu-img", "info", pond.uri("d"), status=1).stderr
+        run("qemu-img", "info", pond.cli("disk", "attach", "d").stdout.strip())
+        pond.kill("host0")
+        pond.up(open_by_name=True)
+        run("qemu-img", "info", pond.uri("d"))
+    finally:
+        pond.destroy()

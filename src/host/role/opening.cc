@@ -213,11 +213,13 @@ bool Caller::is_process_of(const pb::Attachment& attachment) const {
 Error Caller::refusal() const {
   probe("host.unattached_client_refused");
   const meta::Path& path = name.path;
+  const bool is_plain = name.id.empty() && name.token == 0;
   return {Code::kDenied,
           "{1} has no attachment of {0} for this client. One ends when its VM exits, when another "
           "client writes, and when its disk is taken, reset, renamed or removed. Start the client "
-          "afresh, with what `millpond disk attach {0} --host {1}` prints",
-          path.snapshot.empty() ? path.disk : path.disk + "@" + path.snapshot, host};
+          "afresh, with what `millpond disk attach {0} --host {1}` prints{2}",
+          path.snapshot.empty() ? path.disk : path.disk + "@" + path.snapshot, host,
+          is_plain ? ". A plain name needs libvirt's hook, or the host's `open_by_name`" : ""};
 }
 
 pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {

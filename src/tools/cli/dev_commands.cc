@@ -85,7 +85,7 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
       ->type_name("BOOL");
   command
       .add_option("--open-by-name", layout.open_by_name,
-                  "Whether any disk opens by its plain name, with no `disk attach`; default true")
+                  "Whether any disk opens by its plain name, with no `disk attach`; default false")
       ->type_name("BOOL");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");

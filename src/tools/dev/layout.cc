@@ -148,7 +148,7 @@ class Planner {
 
   // New hosts get their share of the machine, or what the first host has if that is less.
   void plan_hosts() {
-    bool open_by_name = layout_.open_by_name.value_or(true);
+    bool open_by_name = layout_.open_by_name.value_or(false);
     for (const host::Options& host : old_.hosts) {
       if (!layout_.open_by_name && draft_.has("host", host.name, "open_by_name")) {
         open_by_name = host.open_by_name;
