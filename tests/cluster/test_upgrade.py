@@ -166,7 +166,7 @@ def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluste
 
     upgrade(old, *(name for name in old.processes() if "etcd" not in name))
     value = ("get", "millpond/cluster", "--hex", "--print-value-only")
-    wait_until(lambda: old.etcdctl(*value).startswith(r"\x04"), "the level being recorded")
+    wait_until(lambda: old.etcdctl(*value).startswith(r"\x07"), "the level being recorded")
     old.kill("manager0")
     old.program = str(RELEASE)
     old.start("manager0")

@@ -18,8 +18,10 @@ inline constexpr uint32_t kAttachmentsLevel = 3;
 inline constexpr uint32_t kRacksLevel = 4;
 // A record of the level itself, snapshots' ids, and every other form that 0.8.0 cannot read.
 inline constexpr uint32_t kLastingLevel = 5;
+// A second master key, and every other form that 0.8.1 cannot read.
+inline constexpr uint32_t kSecondKeyLevel = 6;
 
-inline constexpr uint32_t kOwnLevel = kLastingLevel;
+inline constexpr uint32_t kOwnLevel = kSecondKeyLevel;
 
 // For meta::add_snapshot. Older programs know a snapshot only by its layer.
 inline uint64_t new_snapshot_id(Env& env, uint32_t level) {

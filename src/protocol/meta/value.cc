@@ -12,12 +12,13 @@ namespace {
 // They differ in two bits, so that no flip of one turns the check off.
 constexpr char kPlain = 1;
 constexpr char kChecksummed = 2;
-// The same, for the record of a cluster from this level on, so that older managers cannot use it.
-constexpr char kExclusive = 4;
-constexpr uint32_t kExclusiveLevel = 5;
+// The same, for the record of a cluster from that level on, so that older managers cannot use it.
+constexpr char kFromLevel5 = 4;
+constexpr char kFromLevel6 = 7;
 
 bool is_checksummed(std::string_view value) {
-  return value.starts_with(kChecksummed) || value.starts_with(kExclusive);
+  return value.starts_with(kChecksummed) || value.starts_with(kFromLevel5) ||
+         value.starts_with(kFromLevel6);
 }
 
 struct [[gnu::packed]] ValueHeader {
@@ -85,7 +86,9 @@ void add_checksum(pb::Entry& entry) {
   if (value.size() < sizeof(ValueHeader) || value.front() != kPlain) return;
   pb::Cluster cluster;
   if (entry.key() == cluster_key().text) decode_value(entry, cluster);
-  value.front() = cluster.level() >= kExclusiveLevel ? kExclusive : kChecksummed;
+  value.front() = cluster.level() >= 6   ? kFromLevel6
+                  : cluster.level() == 5 ? kFromLevel5
+                                         : kChecksummed;
   const std::string_view whole = value;
   value.insert(sizeof(ValueHeader), checksum_for(entry.key(), whole.substr(0, sizeof(ValueHeader)),
                                                  whole.substr(sizeof(ValueHeader))));

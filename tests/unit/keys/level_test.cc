@@ -116,7 +116,7 @@ TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
   EXPECT_EQ(version_of((meta::disk_names() / "later").text), 1);
   EXPECT_EQ(version_of(meta::cluster_key().text), 1);
   remove_old_host();
-  EXPECT_EQ(version_of(meta::cluster_key().text), 4);
+  EXPECT_EQ(version_of(meta::cluster_key().text), 7);
 }
 
 }  // namespace
