@@ -117,7 +117,10 @@ class Cluster:
     # Processes
 
     def up(self, **flags: object) -> None:
-        """Unlike a user's, a new cluster opens disks by name unless told otherwise."""
+        """Unlike a user's, a new cluster opens disks by name and has one member of etcd, unless
+        told otherwise."""
+        if not self.config.exists():
+            flags.setdefault("etcd", 1)
         if not self.config.exists() and "--open-by-name" in self.cli("dev", "up", "--help").stdout:
             flags.setdefault("open_by_name", True)
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]

@@ -47,6 +47,21 @@ def test_up_down_and_start_keep_the_data(cluster: Cluster) -> None:
     assert "node7" in cluster.refused("dev", "start", cluster.dir, "node7")
 
 
+def test_by_default_no_one_folder_has_all_the_metadata(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "pond")
+    try:
+        cluster.cli("dev", "up", cluster.dir, "--log-size=8M")
+        data = os.urandom(MIB)
+        cluster.create("kept", "1M")
+        cluster.write("kept", 0, data)
+        cluster.kill_all()
+        cluster.wipe("etcd0")
+        cluster.up()
+        assert_same(cluster.read("kept"), data)
+    finally:
+        cluster.destroy()
+
+
 def test_start_at_once_after_a_kill(cluster: Cluster) -> None:
     for name in ["node0", "host0", "manager0", "etcd0"] * 2:
         old = pids(cluster)[name]
@@ -98,7 +113,7 @@ def test_a_failure_names_the_process_and_its_cause(cluster: Cluster) -> None:
 
 def test_a_new_cluster_that_fails_leaves_nothing_running(tmp_path: Path) -> None:
     message = run(
-        MILLPOND, "dev", "up", tmp_path, "--log-size=8M", status=1, env={"PATH": ""}
+        MILLPOND, "dev", "up", tmp_path, "--log-size=8M", "--etcd=1", status=1, env={"PATH": ""}
     ).stderr
     assert "etcd0" in message and "etcd is not installed" in message
     assert not any(pids(Cluster(tmp_path)).values())

@@ -25,10 +25,6 @@ def found_alone(site: Site) -> str:
     return result.stdout + result.stderr
 
 
-def test_dev_up_keeps_the_metadata_in_more_than_one_place(shared_cluster: Cluster) -> None:
-    require(len(shared_cluster.processes("etcd")) >= 3, "one folder's loss takes every disk")
-
-
 def test_status_warns_of_a_lone_member_of_etcd(shared_cluster: Cluster) -> None:
     assert len(shared_cluster.processes("etcd")) == 1
     require("etcd" in str(shared_cluster.status()["problems"]), "no problem names etcd")

@@ -64,7 +64,7 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
   add_count(command, "--hosts", layout.hosts, 0, kMostProcesses, "Hosts; default 2");
   add_count(command, "--managers", layout.managers, 1, 16, "Managers; default 1");
   add_count(command, "--etcd", layout.etcd, 1, 7,
-            "Members of etcd; default 1, and 3 outlive the loss of one");
+            "Members of etcd; default 3, which outlive the loss of one");
   add_count(command, "--copies", layout.copies, config::kMinCopies, config::kMaxCopies,
             "Copies of all data: 2, the default, or 3");
   add_size(command, "--log-size", layout.log_bytes,

@@ -34,7 +34,7 @@ class Planner {
       for (const std::string& address : process.addresses) ports_.keep(address);
     }
     plan_cluster();
-    for (const std::string& name : new_names("etcd", old_.etcd_members.size(), layout_.etcd, 1)) {
+    for (const std::string& name : new_names("etcd", old_.etcd_members.size(), layout_.etcd, 3)) {
       draft_.add("etcd", name,
                  {{"address", ports_.take()}, {"peer_address", ports_.take()}, {"dir", name}});
     }
