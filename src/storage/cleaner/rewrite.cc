@@ -2,6 +2,7 @@
 
 #include "protocol/keys/names.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 #include "storage/cleaner/liveness.h"
 #include "storage/cleaner/mover.h"
 #include "storage/pool/reach.h"
@@ -11,6 +12,9 @@ namespace {
 
 // Merging a child's entries into its parent in batches of this many bounds the memory.
 constexpr size_t kMergeExtents = 65536;
+// An owner does not destage during a merge, so a larger map is only sampled.
+constexpr size_t kMostPagesTried = 4096;
+constexpr size_t kPagesInFlight = 32;
 
 class CountingSink : public pool::SegmentSink {
  public:
@@ -27,8 +31,24 @@ class CountingSink : public pool::SegmentSink {
   pb::Cleaned& cleaned_;
 };
 
-// The child's entries go into the parent's map, since the older layer is usually the larger.
-Task<map::LayerMap> lay_over(map::LayerMap own, map::LayerMap merged, pool::SegmentSink& sink) {
+Task<> try_page(map::PageCache& pages, pool::Address page) { co_await pages.read_page(page); }
+
+Task<> require_pages(map::PageCache& pages, map::LayerMap map) {
+  const std::vector<pool::Address> all = co_await map.pages();
+  std::vector<Task<>> reads;
+  for (size_t i = 0; i < all.size(); i += ceil_div(all.size(), kMostPagesTried)) {
+    reads.push_back(try_page(pages, all[i]));
+  }
+  co_await run_all(pages.env(), std::move(reads), kPagesInFlight);
+}
+
+// The child's entries go into the parent's map, since the older layer is usually the larger. That
+// map must be whole: a disk can write over a parent's lost page, but not over one of its own.
+Task<map::LayerMap> lay_over(map::PageCache& pages, const pb::Layer& child, const pb::Layer& parent,
+                             pool::SegmentSink& sink) {
+  const map::LayerMap own(pages, child);
+  map::LayerMap merged(pages, parent);
+  co_await require_pages(pages, merged);
   for (uint64_t block = 0; block < map::kAllBlocks.end();) {
     map::Extents batch;
     while (block < map::kAllBlocks.end() && batch.size() < kMergeExtents) {
@@ -65,7 +85,7 @@ Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
   }
 
   const Result<map::LayerMap> merged =
-      co_await attempt(lay_over({tools.pages, layer}, {tools.pages, parent->record}, sink));
+      co_await attempt(lay_over(tools.pages, layer, parent->record, sink));
   if (merged) {
     merged->store_in(layer);
   } else if (co_await hides(tools, layer, parent->record)) {

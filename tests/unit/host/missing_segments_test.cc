@@ -253,6 +253,22 @@ TEST_P(MissingSegments, ADiskThatIsWrittenAgainOverALostMapIsWhole) {
   EXPECT_EQ(client->read(kDiskBlocks - 2), 3);
 }
 
+TEST_P(MissingSegments, ADiskTakesWritesThoughASnapshotWithALostMapWasRemovedFirst) {
+  const LayerId lost = record().layer();
+  snapshot("d@lost");
+  erase(/*with_map=*/true, lost);
+  ASSERT_EQ(run(admin::kRemoveSnapshots, "d@lost"), "");
+  world.run_for(1min);
+  client = open(1);
+  for (uint64_t block = 0; block < kDiskBlocks; block += 64) {
+    ASSERT_TRUE(client->succeeds(client->send_write(block, 3, 64)));
+    world.run_for(20s);
+  }
+  world.run_for(3min);
+  EXPECT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());
+  EXPECT_EQ(client->read(kDiskBlocks - 2), 3);
+}
+
 TEST_P(MissingSegments, ADetachSaysThatAPageOfTheMapIsOutOfReach) {
   world.run_for(1min);
   client = open(1);
