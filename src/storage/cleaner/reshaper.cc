@@ -11,7 +11,7 @@ namespace millpond::cleaner {
 namespace {
 
 constexpr size_t kMergesInFlight = 4;
-constexpr int kUnreadRangesPerOrder = 65536;
+constexpr size_t kUnreadRangesPerOrder = 65536;
 // Searches under descendants that keep changing take at most about a tenth of the time.
 constexpr int kRestFactor = 10;
 constexpr Duration kLeastRest = 3s;
@@ -21,16 +21,29 @@ bool is_mergeable(const Census::Layer* layer) {
          layer->record.whole_size() == 0;
 }
 
-// Those that may read what no reader does of `layer`.
-std::vector<const Census::Layer*> whole_images_from(const Census& census, LayerId layer) {
+Task<bool> shows_any(map::PageCache& pages, const Census& census, LayerId from, LayerId ancestor,
+                     map::Extents extents) {
+  for (; from != ancestor && !extents.empty(); from = census.find(from)->record.parent()) {
+    extents = co_await exposed_by({pages, census.find(from)->record}, std::move(extents));
+  }
+  co_return !extents.empty();
+}
+
+// The removed images that would no longer be whole without these unread blocks of `layer`.
+Task<std::vector<const Census::Layer*>> images_that_need(map::PageCache& pages,
+                                                         const Census& census, LayerId layer,
+                                                         const map::Extents& unread) {
   std::vector<const Census::Layer*> images;
   for (std::vector stack{layer}; !stack.empty();) {
     const Census::Layer& at = *census.find(stack.back());
     stack.pop_back();
-    if (at.record.whole_size() != 0) images.push_back(&at);
+    if (at.record.whole_size() != 0 &&
+        co_await shows_any(pages, census, at.record.id(), layer, unread)) {
+      images.push_back(&at);
+    }
     if (at.readers == 0) stack.insert(stack.end(), at.children.begin(), at.children.end());
   }
-  return images;
+  co_return images;
 }
 
 // Changes whenever something that might hide more of `layer` does.
@@ -43,6 +56,16 @@ uint64_t digest_family(const Census& census, const Census::Layer& layer) {
     if (at.readers == 0) stack.insert(stack.end(), at.children.begin(), at.children.end());
   }
   return digest;
+}
+
+pb::Cleaning order_to_drop(const map::Extents& unread) {
+  pb::Cleaning order;
+  for (const map::Extent& extent : unread) {
+    pb::BlockRange& range = *order.add_unread();
+    range.set_first(extent.blocks.first);
+    range.set_count(extent.blocks.count);
+  }
+  return order;
 }
 
 // Whatever went wrong, the next round sees the same work again.
@@ -138,25 +161,23 @@ Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
     progress = {.family = family};
   }
 
-  pb::Cleaning order;
+  map::Extents unread;
   const map::LayerMap map(tools_.pages, layer.record);
   do {
     const map::BlockRange range = co_await map.next_range(progress.next_block);
-    for (const map::Extent& extent : co_await find_unread(tools_.pages, pass.census, id, range)) {
-      pb::BlockRange& unread = *order.add_unread();
-      unread.set_first(extent.blocks.first);
-      unread.set_count(extent.blocks.count);
-    }
+    std::ranges::copy(co_await find_unread(tools_.pages, pass.census, id, range),
+                      back_inserter(unread));
     progress.next_block = range.end() % map::kAllBlocks.end();
-  } while (progress.next_block != 0 && order.unread_size() < kUnreadRangesPerOrder &&
+  } while (progress.next_block != 0 && unread.size() < kUnreadRangesPerOrder &&
            env.now() <= pass.deadline);
 
-  if (!order.unread().empty()) {
-    if (auto images = whole_images_from(pass.census, id); !images.empty()) {
+  if (!unread.empty()) {
+    if (auto images = co_await images_that_need(tools_.pages, pass.census, id, unread);
+        !images.empty()) {
       pass.changed = true;
       co_return co_await clear_marks(std::move(images));
     }
-    co_await executor_.carry_out(layer, std::move(order));
+    co_await executor_.carry_out(layer, order_to_drop(unread));
     pass.changed = true;
     probe("cleaner.dropped_unread");
   }

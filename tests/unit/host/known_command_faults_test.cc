@@ -46,7 +46,7 @@ TEST_P(KnownCommandFaults, ACloneIsResetThoughTheClonesOfAnOlderRemovedImageHave
   ASSERT_TRUE(can_reset("new"));
   ASSERT_EQ(run(admin::kRemoveDisks, {}, "old"), "");
   world.run_for(1min);
-  expect_to_fail("the untouched clone is reset", can_reset("new"));
+  EXPECT_TRUE(can_reset("new"));
 }
 
 TEST_P(KnownCommandFaults, ARefusalToAcceptALossIsPlain) {
