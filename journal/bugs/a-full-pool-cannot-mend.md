@@ -11,6 +11,8 @@ on.
 
 **Cost.** A power cut can tear a block that is being written, and so the sound slots that share it. They are mended again from the partner.
 
-**Tests.** `BadCopies.AFullPoolMendsThem`.
+**Missed at first.** A file system that has just filled is not yet known to be full, so the new copy was tried, and its failure was final. That now leads to the same writes in place.
+
+**Tests.** `BadCopies.AFullPoolMendsThem`, `KnownStorageFaults.ACopyIsMendedThoughItsFileSystemHasJustFilled`.
 
 **Tried or rejected.** Keeping one segment's room back. It is half of the smallest pool, and no help on a full file system.

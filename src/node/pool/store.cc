@@ -196,8 +196,13 @@ Task<> Store::put(NewSegment segment) {
   if (segment.is_awaited) ++awaited_;
   reserved_blocks_ += counted - needed;
   const Promise<> done = writing_[name];
+  const NewSegment again = segment.replace ? segment : NewSegment();
   tasks_.spawn(run_put(std::move(segment), std::move(runs), done));
-  co_await done.get();
+  auto stored = co_await attempt(done.get());
+  // The file system may have filled since it was last measured.
+  const bool lacks_room = !stored && stored.error().code() == Code::kNoSpace;
+  if (lacks_room && again.replace && co_await mend_in_place(again)) co_return;
+  unwrap(std::move(stored));
 }
 
 // The version keeps out a program that cannot read packed segments.

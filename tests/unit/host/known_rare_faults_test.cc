@@ -58,8 +58,7 @@ TEST_P(KnownStorageFaults, ACopyIsMendedThoughItsFileSystemHasJustFilled) {
   world.run_for(5s);
   for (const sim::Member* node : nodes()) node->pool().full = true;
   const pb::CheckReport report = unwrap(try_command(admin::kCheck, {}));
-  ASSERT_TRUE(report.mended() == 1 || report.DebugString().contains("could not be mended"));
-  expect_to_fail("the first check mends it", report.mended() == 1);
+  EXPECT_EQ(report.mended(), 1);
 }
 
 class KnownAbsenceFaults : public ClientsSite {
