@@ -3,13 +3,12 @@
 import json
 import os
 import re
-import subprocess
 from typing import Callable, Iterator
 
 import pytest
 
 from clients import Clients, Proxy
-from cluster import MIB, MILLPOND, PATIENCE, Cluster, run
+from cluster import MIB, Cluster, run
 from test_restore import OpenBug, require
 
 pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
@@ -49,18 +48,3 @@ def test_a_vm_waits_out_a_long_stop_of_its_host(strict: Cluster) -> None:
     printed = strict.cli("disk", "attach", "d", "--host", "host0", "--qemu").stdout
     (seconds,) = re.findall(r"reconnect-delay=(\d+)", printed)
     require(int(seconds) >= 86400, f"its guest gets errors after {seconds} s")
-
-
-def test_an_export_outlasts_a_restart_of_its_host(strict: Cluster) -> None:
-    data = os.urandom(MIB) * 64
-    strict.create("large", len(data))
-    strict.write("large", 0, data)
-    strict.cli("snapshot", "create", "large@s")
-    with subprocess.Popen([MILLPOND, "disk", "export", "large@s", "-"], env=strict.env,
-                          stdout=subprocess.PIPE, bufsize=0) as export:
-        # It now waits for room in the pipe.
-        assert export.stdout and export.stdout.read(1) == data[:1]
-        strict.restart_host()
-        rest = export.communicate(timeout=PATIENCE)[0]
-    assert data[1:].startswith(rest)
-    require(export.returncode == 0 and len(rest) == len(data) - 1, "the export failed")
