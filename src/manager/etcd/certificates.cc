@@ -18,8 +18,9 @@ using Certificate = tls::Owned<X509, X509_free>;
 using PrivateKey = tls::Owned<EVP_PKEY, EVP_PKEY_free>;
 
 constexpr const char* kAuthority = "ca";
-// Nothing renews these, and a cluster must not stop on an anniversary.
-constexpr int kValidDays = 50 * 365;
+// Nothing renews these, and a cluster must stop neither on an anniversary nor for a wrong clock.
+constexpr const char* kValidFrom = "19500101000000Z";
+constexpr const char* kValidUntil = "99991231235959Z";
 
 struct Identity {
   PrivateKey key;
@@ -39,9 +40,8 @@ Identity draft(const std::string& name) {
           BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)) != nullptr &&
           X509_set_version(certificate, X509_VERSION_3) == 1 &&
           X509_set_pubkey(certificate, identity.key.get()) == 1 &&
-          // From yesterday, for machines whose clocks are behind.
-          X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) != nullptr &&
-          X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) != nullptr &&
+          ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidFrom) == 1 &&
+          ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidUntil) == 1 &&
           X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
                                      reinterpret_cast<const uint8_t*>(name.c_str()), -1, -1,
                                      0) == 1);
