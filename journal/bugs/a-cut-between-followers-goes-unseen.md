@@ -17,12 +17,14 @@ That case is real: a leader that is told to stop hands over first, and its succe
 
 **Cost.** About 10 s without a quorum, and a restart of the member in the second case. It depends on the format of etcd's stream between peers; if that is not understood, the member waits as before.
 
-**Still so.** It waits if the laggard's log is at least as good as its own and another's is better, as when its own disk is old or the cut came as it stopped. Its vote could then lose a commit.
-Starting it all the same, with the long election timeout, was built and taken out. With the old disk of `OneThatWouldElectTheWorseOfTwoWaits`, etcd had a quorum in 8 of 8 runs, and had lost a confirmed commit in 4.
-etcd gives its vote to whichever asks first, and has no setting by which a member refuses one candidate.
+It still waited if the laggard's log was at least as good as its own and another's was better, as when its own disk is old or the cut came as it stopped. Its vote could then lose a commit.
+Starting it all the same, with the long election timeout, was built and taken out: etcd had a quorum in 8 of 8 runs, and had lost a confirmed commit in 4.
+etcd has no setting by which a member refuses one candidate, but `--peer-cert-allowed-cn` shuts out every peer but one, in both directions. So until it has caught up, the member runs with the name in the best peer's certificate.
+
+**Still so.** It waits if an operator's own certificates do not tell the two peers apart.
 
 **Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`, `OneThatAloneReachesBothOthersMakesAQuorum`,
-`OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatWouldElectTheWorseOfTwoWaits` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.
+`OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatCouldElectTheWorseOfTwoHearsOnlyTheBetter` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.
 
 **Tried.** Going by the others' commit index, which is all that their status tells, was rejected on paper: an old disk could pass and help the laggard win. So was having the laggard stop
 and join the roll call, since nothing may be there to start it again.

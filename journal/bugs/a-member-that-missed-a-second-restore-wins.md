@@ -37,7 +37,7 @@ Members that hear of it fetch the file, and restore it under the same id. From t
 
 So one member is enough when most are lost, which is the manual's reason to restore. To give up a cluster that is whole, most members must be restored, as before. Restoring all of them still works: the first by name counts.
 
-**Still so.** A restore that was never started wins later if the cluster that went on without it loses its majority's data. The nodes report that as a restore, and the displaced data is kept.
+A restore that is never started [lapses](a-restore-that-was-given-up-wins-later.md).
 
 **Tests.** In tests/cluster/test_etcd.py: `test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger`, whose case of wiped members had been expected to fail,
 `test_a_restore_on_one_member_displaces_no_majority` and `test_members_with_different_backups_wait_and_one_may_stay_away`.

@@ -67,8 +67,7 @@ that the lineage's is the time of the last start. So those wait for their next c
 
 **Cost.** Four bytes a record. Each manager that leads the sweeps reads all records once more after its start. One flipped bit in any record of a lone member stops all commands until a restore.
 
-**Still so.** With several members the check runs beside the requests, so shared damage to a key is served until it ends. A record that has no checksum yet is not protected. Nothing covers a revision,
-or the mark of an erased key, in a lone member.
+**Still so.** A record that has no checksum yet is not protected. [Two other gaps](damage-that-no-second-member-shows.md) were closed later.
 
 **Tests.** `test_damage_that_most_members_share_is_not_served`, whose four cases fail on 0.6.0, and `DamagedMetadata.*`.
 

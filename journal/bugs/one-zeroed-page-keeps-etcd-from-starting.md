@@ -11,10 +11,12 @@ as that of their names. If either of two members is of an earlier release, both 
 
 **Not chosen.** Letting a member with an equal log start too, after a wait. All three could then run from their disks, and the two with the worse log could elect a leader.
 
-**Still so.** If the damaged member's log is longer than the third's, etcd waits for `start-without`. The fix was run on that case, and does not help. It must not: if the second member's disk is an old copy,
-only the damaged member has the last commits. The docs now name the remedy.
+**With the longer log.** That did not help if the damaged member's log was longer than the third's, and must not: if the second member's disk is an old copy, only the damaged member has the last commits.
+But its log has checksums, and a database holds only committed entries. So a member that has started in vain, and whose pages cannot be walked, now fetches the database of a waiting member that is behind it. etcd applies the rest of the log to that.
 
-**Test.** `test_two_members_start_though_etcd_crashes_on_the_database_of_the_first`, which failed without the fix. Its case with the longer log is expected to fail.
+**Still so.** etcd keeps about 5,000 entries. If the waiting member is further behind, or is empty, the crashes go on until `start-without`. So they do for damage that leaves the pages' structure whole.
+
+**Test.** `test_two_members_start_though_etcd_crashes_on_the_database_of_the_first`. Each of its cases failed without its fix.
 
 **A fault of the fix.** An independent test, by a model, mixed one member of 0.5.0 with four new ones and cut the power twice. The old one breaks ties by name, so the order had a cycle, and nobody started in 4 of 5 runs.
 Upgrading that member cures it, and three members cannot form such a cycle, by reading. Breaking ties by name while any answer lacks the count should mend it. That was not tried, and has no test.

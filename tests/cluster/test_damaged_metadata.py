@@ -195,12 +195,7 @@ def test_a_member_does_not_replay_its_log_without_its_database(
     assert "has no data" in cluster.refused("dev", "start", cluster.dir, "etcd0")
 
 
-class Stuck(Exception):
-    """The one failure that the test of an open bug may have."""
-
-
-@pytest.mark.parametrize("ahead", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=Stuck, reason="its log may be the only one left with a commit"))])
+@pytest.mark.parametrize("ahead", [False, True])
 def test_two_members_start_though_etcd_crashes_on_the_database_of_the_first(
     make_cluster: Callable[..., Cluster], ahead: bool
 ) -> None:
@@ -221,9 +216,11 @@ def test_two_members_start_though_etcd_crashes_on_the_database_of_the_first(
     cluster.start("etcd1", "etcd2")
     # As a supervisor would.
     starts = (cluster.cli("dev", "start", cluster.dir, "etcd0", status=None) for _ in range(3))
-    if all(start.returncode != 0 for start in starts):
-        raise Stuck
+    assert any(start.returncode == 0 for start in starts)
     assert "panic" in cluster.log("etcd0")
+    if ahead:
+        cluster.up()
+        cluster.cli("disk", "rm", "later")
     check_whole(cluster)
 
 

@@ -1,38 +1,63 @@
-"""Open bugs: metadata that is served though it should not be."""
+"""Metadata that looks sound to etcd, and must not be served."""
 
+import base64
 import os
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
 import pytest
 
-from cluster import Cluster, wait_until
-from test_damaged_metadata import database, make_with_a_disk, stop_everything
-from test_restore import OpenBug, require
+from cluster import MIB, Cluster, assert_same, wait_until
+from test_damaged_metadata import DATA, connect, database, make_with_a_disk, stop_everything
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="a restore waits for its start for ever")
+@pytest.mark.parametrize("history", ["a month passed", "the others ran on", "the others started"])
 def test_a_restore_that_was_never_started_lapses(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster], tmp_path: Path, history: str
 ) -> None:
-    cluster = make_cluster(etcd=3, hosts=1)
+    cluster = make_cluster(etcd=3, hosts=1, log_size="8M")
     cluster.cli("metadata", "backup", tmp_path / "backup")
-    cluster.kill("etcd2")
-    cluster.cli("metadata", "restore", tmp_path / "backup", "--name", "etcd2")
-    last_month = time.time() - 30 * 86400
-    for path in (cluster.dir / "etcd2").rglob("*"):
-        os.utime(path, (last_month, last_month))
     cluster.create("later")
+    cluster.cli("metadata", "backup", tmp_path / "newest")
+    cluster.kill("etcd2") if history == "the others ran on" else cluster.kill_all()
+    if history == "the others ran on":
+        cluster.create("elected")
+    cluster.cli("metadata", "restore", tmp_path / "backup", "--name", "etcd2")
+    if history == "a month passed":
+        last_month = time.time() - 30 * 86400
+        for path in (cluster.dir / "etcd2").rglob("*"):
+            os.utime(path, (last_month, last_month))
+        for mark in cluster.dir.glob("certs/*.founded"):  # As on machines that were reinstalled.
+            mark.unlink()
+    elif history == "the others started":
+        mark = cluster.dir / "certs/member-etcd0.founded"
+        voted = mark.stat().st_mtime_ns
+        cluster.start("etcd0", "etcd1")
+
+        def has_voted() -> bool:
+            cluster.cli("metadata", "start-without", "etcd2", status=None)
+            return mark.stat().st_mtime_ns != voted
+
+        wait_until(has_voted, "a quorum")
     cluster.kill_all()
     for member in ("etcd0", "etcd1"):
         cluster.wipe(member)
-    cluster.cli("dev", "up", cluster.dir, status=None)
-    require(cluster.cli("disk", "ls", status=None).returncode != 0, "the old backup is served")
+
+    cluster.start("etcd0", "etcd1")
+    with ThreadPoolExecutor() as threads:
+        last = threads.submit(cluster.cli, "dev", "start", cluster.dir, "etcd2", status=None)
+        wait_until(lambda: last.done() or "has lapsed" in cluster.log("etcd2"), "a verdict")
+        cluster.kill("etcd2")
+    assert "takes the backup" not in cluster.log("etcd0") + cluster.log("etcd1")
+
+    cluster.cli("metadata", "restore", tmp_path / "newest", "--name", "etcd2")
+    cluster.up()
+    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["later"]
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="no checksum covers a revision")
 def test_a_damaged_revision_in_a_lone_member_is_noticed(
     make_cluster: Callable[..., Cluster]
 ) -> None:
@@ -44,6 +69,11 @@ def test_a_damaged_revision_in_a_lone_member_is_noticed(
                                  database(cluster).read_bytes())
     assert count
     database(cluster).write_bytes(damaged)
-    cluster.cli("dev", "up", cluster.dir, status=None)
-    wait_until(lambda: cluster.cli("status", status=None).returncode == 0, "a manager")
-    require("damaged" in str(cluster.status()["problems"]), "it is served")
+    cluster.start("etcd0", "manager0")
+    wait_until(lambda: "damaged" in str(cluster.status()["problems"]), "status naming it", 30)
+
+    # The manual's remedy.
+    call, key = connect(cluster, "etcd0"), base64.b64encode(b"millpond/name/keptdisk").decode()
+    call("kv/put", key=key, value=call("kv/range", key=key)["kvs"][0]["value"])
+    cluster.up()
+    assert_same(cluster.read("keptdisk", 0, MIB), DATA)

@@ -1,6 +1,7 @@
 #include "manager/etcd/candidacy.h"
 
 #include <bit>
+#include <regex>
 
 #include "manager/etcd/http.h"
 #include "manager/etcd/start.pb.h"
@@ -29,14 +30,19 @@ std::optional<Position> last_candidacy(std::string_view stream) {
 
 }  // namespace
 
-Task<std::optional<Position>> hear_candidate(Env& env, Credentials credentials, Log own,
-                                             std::string peer, uint64_t id) {
+Task<std::optional<Candidate>> hear_candidate(Env& env, Credentials credentials, Log own,
+                                              std::string peer, uint64_t id) {
   Http http(
       env, std::move(credentials),
       {"X-Server-Version: 3.4.0", "X-Min-Cluster-Version: 3.0.0",
        fmt::format("X-Etcd-Cluster-ID: {:x}", own.cluster), fmt::format("X-Raft-To: {:x}", id)});
   const std::string url = fmt::format("https://{}/raft/stream/message/{:x}", peer, own.member);
-  co_return last_candidacy((co_await http.get(url, kLongerThanElections)).unfinished);
+  const Http::Response response = co_await http.get(url, kLongerThanElections);
+  const std::optional<Position> last = last_candidacy(response.unfinished);
+  if (!last) co_return std::nullopt;
+  std::smatch name;
+  std::regex_match(response.subject, name, std::regex("CN ?= ?([-.\\w]+)"));
+  co_return Candidate{*last, name.str(1)};
 }
 
 }  // namespace millpond::etcd

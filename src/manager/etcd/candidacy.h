@@ -9,9 +9,14 @@
 
 namespace millpond::etcd {
 
+struct Candidate {
+  Position last;
+  std::string common_name;  // of its certificate; empty unless that is all of its subject
+};
+
 // Listens for a few seconds to what the member `id` at `peer` sends to the owner of `own`, which
 // must not be running. Sends it nothing. Gives nothing if it does not stand meanwhile.
-Task<std::optional<Position>> hear_candidate(Env& env, Credentials credentials, Log own,
-                                             std::string peer, uint64_t id);
+Task<std::optional<Candidate>> hear_candidate(Env& env, Credentials credentials, Log own,
+                                              std::string peer, uint64_t id);
 
 }  // namespace millpond::etcd

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "manager/etcd/database.h"
+#include "manager/etcd/kv.pb.h"
 #include "protocol/meta/value.h"
 
 namespace millpond::etcd {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr Duration kRollCallTimeout = 5s;
 constexpr Duration kPageTimeout = 20s;
+constexpr Duration kImageTimeout = 1min;
 constexpr int kComparedAtOnce = 4000;
 constexpr int kMostForeignKeys = 100;
 
@@ -207,7 +210,7 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
       }
     }
     if (!more) break;
-    co_await env_.sleep(rest_ * (env_.now() - began));
+    if (members.size() > 1) co_await env_.sleep(rest_ * (env_.now() - began));
   }
   // An etcd that an operator runs may refuse this.
   const auto key = (co_await attempt(find_outside_prefix(members.front()))).value_or(std::nullopt);
@@ -215,8 +218,27 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
   co_return std::nullopt;
 }
 
+// No other copy shows a lone member's revisions and erasures to be wrong.
+Task<std::optional<Comparison::Split>> Comparison::check_database(Member member) {
+  std::string reply = co_await gateways_[member.place].call("Maintenance/Snapshot", "",
+                                                            kImageTimeout, Sending::kRepeatable);
+  const auto find = [bytes = std::make_shared<std::string>(std::move(reply))] {
+    wire::Image image;
+    image.ParseFromString(std::exchange(*bytes, {}));
+    return find_damaged_change(absl::StrJoin(image.parts(), ""));
+  };
+  // etcd has read every page at its start, so one that is not understood here is no evidence.
+  const auto key = (co_await attempt(compute(env_, find))).value_or(std::nullopt);
+  if (!key) co_return std::nullopt;
+  co_return Split{{{member}}, "the last change of " + record_named(*key)};
+}
+
 Task<std::optional<Comparison::Split>> Comparison::split(Members members) {
-  if (members.size() == 1 && gateways_.size() == 1) co_return co_await split_by_contents(members);
+  if (members.size() == 1 && gateways_.size() == 1) {
+    std::optional<Split> found = co_await split_by_contents(members);
+    if (!found && !options_.is_shared) found = co_await check_database(members.front());
+    co_return found;
+  }
   if (members.size() < 2) co_return std::nullopt;
   if (std::optional<Split> found = co_await split_by_revision(members)) co_return found;
   co_return co_await split_by_contents(members);
@@ -228,17 +250,24 @@ std::string Comparison::addresses_of(const Members& members) const {
   });
 }
 
+Comparison::Finding Comparison::shared_damage(Members compared, const Split& damage) const {
+  return {.compared = std::move(compared),
+          .dispute = fmt::format("{} is damaged in etcd at {}", damage.subject,
+                                 addresses_of(damage.sides.front())),
+          .is_shared = true};
+}
+
+Task<Comparison::Finding> Comparison::check(Member member) {
+  const Members alone{member};
+  const std::optional<Split> found = co_await split_by_contents(alone);
+  co_return found ? shared_damage(alone, *found) : Finding{.compared = alone};
+}
+
 Task<Comparison::Finding> Comparison::judge(Members members) {
   Finding finding{.compared = members};
   const std::optional<Split> found = co_await split(members);
   if (!found) co_return finding;
-  const auto shared = [&](const Split& damage) {
-    finding.dispute = fmt::format("{} is damaged in etcd at {}", damage.subject,
-                                  addresses_of(damage.sides.front()));
-    finding.is_shared = true;
-    return finding;
-  };
-  if (found->sides.size() == 1) co_return shared(*found);
+  if (found->sides.size() == 1) co_return shared_damage(members, *found);
   const auto describe = [&](std::string* to, const Members& side) { *to += addresses_of(side); };
   finding.dispute =
       fmt::format("etcd at {} in {}, so one copy is damaged",
@@ -246,7 +275,7 @@ Task<Comparison::Finding> Comparison::judge(Members members) {
   const Members& most = *std::ranges::max_element(found->sides, {}, &Members::size);
   if (2 * most.size() <= gateways_.size()) co_return finding;
   if (const std::optional<Split> within = co_await split(most)) {
-    co_return within->sides.size() == 1 ? shared(*within) : finding;
+    co_return within->sides.size() == 1 ? shared_damage(members, *within) : finding;
   }
   finding.majority = most;
   for (const Members& side : found->sides) {

@@ -43,6 +43,8 @@ class Comparison {
 
   // Leaves out members that do not answer. Throws kUnavailable if one stops meanwhile.
   Task<Finding> run();
+  // Holds one member's copy against its checksums, with no rest. Throws likewise.
+  Task<Finding> check(Member member);
 
  private:
   struct Split {
@@ -64,7 +66,9 @@ class Comparison {
   Task<pb::ReadReply> read(Member member, pb::ReadRequest request, std::string prefix);
   Task<std::optional<std::string>> find_outside_prefix(Member member);
   Task<std::optional<Split>> split_by_contents(Members members);
+  Task<std::optional<Split>> check_database(Member member);
   Task<std::optional<Split>> split(Members members);
+  Finding shared_damage(Members compared, const Split& damage) const;
   Task<Finding> judge(Members members);
   std::string addresses_of(const Members& members) const;
 

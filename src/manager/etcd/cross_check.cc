@@ -23,7 +23,7 @@ CrossCheck::CrossCheck(Env& env, Options options, Gateway& gateway)
       options_(std::move(options)),
       gateway_(gateway),
       compared_in_(options_.endpoints.size()),
-      comparison_(env, options_, options_.endpoints.size() == 1 ? 0 : kRestPerPage),
+      comparison_(env, options_, kRestPerPage),
       comparer_(env) {
   comparer_.spawn(keep_comparing());
   if (options_.endpoints.size() == 1) return;
@@ -68,6 +68,9 @@ Task<CrossCheck::Read> CrossCheck::confirm(Hearing& hearing, size_t place) {
                   options_.endpoints[first.place], address, absl::CHexEscape(*key));
     }
   }
+  if (!hearing.confirmed) {
+    hearing.voices = {{first.place, first.member, first.term}, {place, second.member, second.term}};
+  }
   second.revision = revision;
   second.place = first.place;
   co_return second;
@@ -87,8 +90,7 @@ Task<> CrossCheck::try_to_confirm(Hearing& hearing, size_t place) {
   hearing.news.notify_all();
 }
 
-// A record whose key is damaged vanishes, or goes back to an earlier value, when etcd starts. So no
-// answer of a new term counts before the whole copy has been checked.
+// No answer of a new term counts before the whole copy has been checked: see first_check.h.
 Task<CrossCheck::Read> CrossCheck::ask_lone_member(Hearing& hearing) {
   Read read = co_await ask(hearing, gateway_);
   const std::pair term(read.cluster, read.term);
@@ -135,6 +137,7 @@ Task<CrossCheck::Read> CrossCheck::read(std::shared_ptr<const ReadBatch> batch, 
     }
     co_await hearing.news.wait_until(asked < order.size() ? slow_at : kNever);
   }
+  co_await first_check_.require_any(hearing.voices);
   co_return std::move(*hearing.confirmed);
 }
 

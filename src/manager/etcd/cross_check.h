@@ -6,7 +6,7 @@
 // nothing is read or committed. Nor is it while a record fails its checksum in most copies.
 #pragma once
 
-#include "manager/etcd/comparison.h"
+#include "manager/etcd/first_check.h"
 
 namespace millpond::etcd {
 
@@ -36,6 +36,7 @@ class CrossCheck {
     Duration timeout;
     std::optional<Read> first = std::nullopt;
     std::optional<Read> confirmed = std::nullopt;
+    std::vector<FirstCheck::Voice> voices = {};  // that gave that
     size_t failures = 0;
     std::string reason = {};  // for the last of those
     Condition news = {};
@@ -64,6 +65,7 @@ class CrossCheck {
   std::pair<uint64_t, uint64_t> checked_in_;  // a lone member's cluster and term, likewise
   Semaphore checking_{1};
   Comparison comparison_;
+  FirstCheck first_check_{env_, options_, comparison_};
   std::string dispute_;
   bool is_suspect_ = false;
   Condition suspicion_;

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <bit>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 namespace millpond::etcd {
@@ -57,10 +59,22 @@ Result<std::string> message_in(Http::Response& response, const std::string& endp
   }
   if (status != 0)
     return std::unexpected(refusal(endpoint, status, response.fields["grpc-message"]));
-  if (!response.body.starts_with(frame_for(response.body.size() - kFrameBytes))) {
-    return std::unexpected(silence(endpoint, "its message is cut short"));
+  // The messages of a stream, run together, parse as one.
+  std::string& body = response.body;
+  size_t kept = 0;
+  for (size_t at = 0; at == 0 || at < body.size();) {
+    const std::string_view rest = std::string_view(body).substr(at);
+    const size_t length =
+        rest.size() < kFrameBytes ? 0 : std::byteswap(load<uint32_t>(bytes_in(rest.substr(1))));
+    if (!rest.starts_with(frame_for(length)) || rest.size() < kFrameBytes + length) {
+      return std::unexpected(silence(endpoint, "its message is cut short"));
+    }
+    std::memmove(&body[kept], &body[at + kFrameBytes], length);
+    kept += length;
+    at += kFrameBytes + length;
   }
-  return std::move(response.body.erase(0, kFrameBytes));
+  body.resize(kept);
+  return std::move(body);
 }
 
 // "hasleader" makes a member that has no leader refuse at once, instead of after seconds.

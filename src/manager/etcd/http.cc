@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <unistd.h>
@@ -41,6 +42,17 @@ int send_only_once(void* was_sent, char* /*far*/, char* /*near*/, int /*far_port
                    int /*near_port*/) {
   return std::exchange(*static_cast<bool*>(was_sent), true) ? CURL_PREREQFUNC_ABORT
                                                             : CURL_PREREQFUNC_OK;
+}
+
+std::string subject_of(CURL* easy) {
+  curl_certinfo* chain = nullptr;
+  curl_easy_getinfo(easy, CURLINFO_CERTINFO, &chain);
+  if (chain == nullptr || chain->num_of_certs == 0) return "";
+  for (const curl_slist* field = chain->certinfo[0]; field != nullptr; field = field->next) {
+    absl::string_view text = field->data;
+    if (absl::ConsumePrefix(&text, "Subject:")) return std::string(text);
+  }
+  return "";
 }
 
 // For CURLOPT_RESOLVE, since libcurl would drop an answer that came after its request had ended.
@@ -156,10 +168,13 @@ Task<Http::Response> Http::send(const std::string& url, const std::string* body,
   if (body != nullptr) {
     transfer.set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(body->size()));
     transfer.set(CURLOPT_POSTFIELDS, body->data());
+  } else {
+    transfer.set(CURLOPT_CERTINFO, 1L);
   }
   CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
   co_await transfer.finished.wait_until(deadline);
 
+  if (body == nullptr) response.subject = subject_of(transfer.easy);
   if (!transfer.result) {
     response.unfinished =
         std::exchange(response.body, fmt::format("timed out after {} ms", timeout / 1ms));

@@ -218,7 +218,7 @@ class Starter {
       if (auto* backup = std::get_if<FetchedBackup>(&turn)) co_return Start{.backup = *backup};
       shelf_.count_start();
       co_return Start{.arguments = from_disk.arguments,
-                      .must_follow = std::get<RollCall::Turn>(turn) == RollCall::Turn::kMustFollow};
+                      .following = std::get<RollCall::Turn>(turn).following};
     }
     roll_call_.reset();
     co_await claim_learners_place(*view);

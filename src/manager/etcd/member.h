@@ -40,6 +40,7 @@ struct MemberOptions {
   // quorum to join only if the same is true of all: otherwise it could help to elect a member that
   // lacks committed entries.
   bool founding = true;
+  std::string vote_mark = {};          // a file outside its data, touched whenever it comes to vote
   std::set<std::string> excused = {};  // those that the operator has said to start without
 };
 
@@ -53,9 +54,10 @@ struct FetchedBackup {
 struct Start {
   std::vector<std::string> arguments;  // to run etcd with, without argv[0]
   uint64_t learner = 0;                // the id under which it has been admitted, if it rejoins
-  // It must not stand for election before it has caught up. So run it first with kFollowingFlags,
-  // until await_member returns. If that takes kLongestFollowing, stop it and prepare it again.
-  bool must_follow = false;
+  // Flags for one that must not lead, or vote freely, before it has caught up. Run it first with
+  // these, until await_member returns. If that takes kLongestFollowing, stop it and prepare it
+  // again.
+  std::vector<std::string> following = {};
   // The others' copies differ, so it starts from its own disk, to show which is sound. First run it
   // with kFollowingFlags and kTrialFlag until its log grows, and then ask Shelf::end_trial.
   bool on_trial = false;

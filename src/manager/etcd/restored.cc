@@ -1,10 +1,7 @@
 #include "manager/etcd/restored.h"
 
-#include <fstream>
-
 #include "manager/etcd/wal.h"
 #include "runtime/base/error.h"
-#include "runtime/base/units.h"
 #include "runtime/os/files.h"
 
 namespace millpond::etcd {
@@ -17,9 +14,13 @@ bool are_of_one_backup(std::string_view restore, std::string_view other) {
   return restore.substr(0, restore.find('-')) == other.substr(0, other.find('-'));
 }
 
-void Restored::keep(const std::filesystem::path& backup, const std::string& id) const {
+Duration age_of_file(const std::filesystem::path& file) {
+  return std::chrono::file_clock::now() - std::filesystem::last_write_time(file);
+}
+
+void Restored::keep(const std::filesystem::path& file, const std::string& id) const {
   os::create_private_directories(folder_);
-  std::filesystem::copy_file(backup, folder_ / "backup");
+  std::filesystem::copy_file(file, backup());
   os::write_private_file(folder_ / "id", id);
 }
 
@@ -29,13 +30,10 @@ std::string Restored::id() const {
   return read_log(folder_.parent_path() / "wal").last.term > 1 ? "" : os::read_file(folder_ / "id");
 }
 
-std::string Restored::read(uint64_t offset) const {
-  std::ifstream file(folder_ / "backup", std::ios::binary);
-  std::string part(kMiB, '\0');
-  file.seekg(static_cast<std::streamoff>(offset)).read(part.data(), std::ssize(part));
-  if (!file && !file.eof()) throw Error(Code::kIo, "cannot read {}/backup", folder_.native());
-  part.resize(file.gcount());
-  return part;
+void Restored::lapse() const { os::write_private_file(folder_ / "lapsed", ""); }
+
+bool Restored::has_lapsed() const {
+  return std::filesystem::exists(folder_ / "lapsed") || std::chrono::abs(age()) > 24h;
 }
 
 void Restored::forget() const {

@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "manager/etcd/candidacy.h"
+#include "manager/etcd/database.h"
 #include "manager/etcd/shelf.h"
 #include "runtime/os/files.h"
 
@@ -88,6 +89,7 @@ RollCall::RollCall(rpc::Network& network, const MemberOptions& options, std::opt
       server_(answering_, network.env().listen(options.self().peer), router_) {
   router_.on(kRoll, std::bind_front(&RollCall::answer, this));
   router_.on(kBackupPart, std::bind_front(&RollCall::give_backup, this));
+  if (!restore_.empty() && Shelf(options.directory).restored().has_lapsed()) give_up_restore();
 }
 
 Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
@@ -99,6 +101,10 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   answer.set_founding(is_founding());
   answer.set_vain_starts(vain_starts_);
   answer.set_restore(restore_);
+  if (std::filesystem::exists(options_.vote_mark)) {
+    const Duration age = age_of_file(options_.vote_mark);
+    if (age >= 0s) answer.set_voted_ms_ago(age / 1ms);
+  }
   if (log_) {
     answer.set_cluster(log_->cluster);
     answer.mutable_position()->set_term(log_->last.term);
@@ -108,11 +114,17 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
 }
 
 Task<pb::BackupPart> RollCall::give_backup(pb::BackupQuery query) {
-  if (restore_.empty() || query.restore() != restore_) {
-    throw Error(Code::kUnavailable, "{} no longer has that backup", options_.name);
+  const Shelf shelf(options_.directory);
+  if (query.database() ? !log_ : !gives_backup_ || query.restore() != restore_) {
+    throw Error(Code::kUnavailable, "{} does not give its data now", options_.name);
   }
+  const auto path = query.database() ? shelf.database() : shelf.restored().backup();
+  std::ifstream file(path, std::ios::binary);
+  std::string data(kMiB, '\0');
+  file.seekg(static_cast<std::streamoff>(query.offset())).read(data.data(), std::ssize(data));
+  if (!file && !file.eof()) throw Error(Code::kIo, "cannot read {}", path.native());
   pb::BackupPart part;
-  part.set_data(Shelf(options_.directory).restored().read(query.offset()));
+  part.set_data(data.data(), file.gcount());
   co_return part;
 }
 
@@ -133,11 +145,13 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
     const bool ahead =
         answer->has_position() &&
         (!log_ || (position == log_->last ? yields_tie_to(*answer) : position > log_->last));
-    co_return Other{.name = name,
-                    .standing = ahead ? Standing::kAhead : Standing::kBehind,
-                    .cluster = answer->cluster(),
-                    .founding = answer->founding(),
-                    .restore = answer->restore()};
+    Other other{.name = name,
+                .standing = ahead ? Standing::kAhead : Standing::kBehind,
+                .cluster = answer->cluster(),
+                .founding = answer->founding(),
+                .restore = answer->restore()};
+    if (answer->has_voted_ms_ago()) other.voted_ago = answer->voted_ms_ago() * 1ms;
+    co_return other;
   }
   // Its client address answers nothing until it has been part of a quorum.
   const std::string url = "https://" + member.peer + "/members";
@@ -188,6 +202,24 @@ std::map<uint64_t, size_t> RollCall::count_clusters(const std::vector<Other>& ot
   return counts;
 }
 
+void RollCall::give_up_restore() {
+  has_lapsed_ = true;
+  gives_backup_ = false;
+  restore_.clear();
+  log_.reset();
+}
+
+// Each machine measures by its own clock. `age` is from before the others were asked.
+void RollCall::weigh_own_restore(const std::vector<Other>& others, Duration age) {
+  gives_backup_ = std::ranges::count(others, Standing::kUnheard, &Other::standing) == 0;
+  const auto has_gone_on = [&](const Other& other) {
+    return other.cluster != log_->cluster && other.voted_ago.value_or(age) < age;
+  };
+  if (std::ranges::none_of(others, has_gone_on)) return;
+  Shelf(options_.directory).restored().lapse();
+  give_up_restore();
+}
+
 // A restore that was given up long ago must not displace a cluster that can have a quorum.
 const RollCall::Other* RollCall::find_restore_to_follow(const std::vector<Other>& others) const {
   const auto is_most = [&](const auto& each) { return each.second > options_.members.size() / 2; };
@@ -210,15 +242,11 @@ const RollCall::Other* RollCall::find_restore_to_follow(const std::vector<Other>
   return first == nullptr || first->cluster == self.cluster ? nullptr : first;
 }
 
-Task<FetchedBackup> RollCall::fetch_backup(Other source) {
-  spdlog::warn("{} takes the backup that was restored on {}", options_.name, source.name);
-  const std::string& peer =
-      std::ranges::find(options_.members, source.name, &MemberAddress::name)->peer;
+Task<std::string> RollCall::fetch(std::string member, pb::BackupQuery query) {
+  const std::string& peer = std::ranges::find(options_.members, member, &MemberAddress::name)->peer;
   const std::string path = options_.directory + "/fetched-backup";
   os::create_private_directories(options_.directory);
   std::ofstream file(path, std::ios::binary);
-  pb::BackupQuery query;
-  query.set_restore(source.restore);
   while (file) {
     const pb::BackupPart part =
         co_await network_.peer(peer).call(kBackupPart, query, kBackupPartTimeout);
@@ -227,7 +255,31 @@ Task<FetchedBackup> RollCall::fetch_backup(Other source) {
     query.set_offset(query.offset() + part.data().size());
   }
   if (!file.flush()) throw Error(Code::kIo, "cannot write {}", path);
+  co_return path;
+}
+
+Task<FetchedBackup> RollCall::fetch_backup(Other source) {
+  pb::BackupQuery query;
+  query.set_restore(source.restore);
+  const std::string path = co_await fetch(source.name, query);
+  spdlog::warn("{} takes the backup that was restored on {}", options_.name, source.name);
   co_return FetchedBackup{path, source.restore, excused_};
+}
+
+// etcd refuses a database that is older than the start of its log.
+Task<> RollCall::mend_database(std::vector<Other> others) {
+  const Shelf shelf(options_.directory);
+  if (vain_starts_ == 0 || is_whole_database(shelf.database())) co_return;
+  pb::BackupQuery query;
+  query.set_database(true);
+  for (const Other& other : others) {
+    if (other.standing != Standing::kBehind || other.cluster != log_->cluster) continue;
+    const Result<std::string> file = co_await attempt(fetch(other.name, query));
+    if (!file || !is_whole_database(*file)) continue;
+    spdlog::warn("the database of {} is damaged, so it takes that of {}", options_.name,
+                 other.name);
+    co_return shelf.replace_database(*file);
+  }
 }
 
 void RollCall::require_kin(const std::vector<Other>& others) const {
@@ -258,29 +310,53 @@ void RollCall::require_kin(const std::vector<Other>& others) const {
 Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
     std::vector<Other> others) {
   if (others.size() + 1 != options_.members.size()) co_return std::nullopt;
-  std::vector<Task<std::optional<Position>>> hearings;
+  std::vector<Task<std::optional<Candidate>>> hearings;
   for (const Other& other : others) {
     if (other.standing != Standing::kRunning) co_return std::nullopt;
     hearings.push_back(
         hear_candidate(network_.env(), options_.credentials, *log_, other.peer, other.id));
   }
-  const auto logs = co_await gather(network_.env(), std::move(hearings));
-  if (std::ranges::count(logs, std::optional<Position>()) != 0) co_return std::nullopt;
-  const Position best = *std::ranges::max(logs);
-  if (log_->last >= best) co_return Turn::kMayLead;
-  const auto would_get_its_vote = [&](const auto& log) { return log != best && log >= log_->last; };
-  if (std::ranges::any_of(logs, would_get_its_vote)) co_return std::nullopt;
-  co_return Turn::kMustFollow;
+  std::vector<Candidate> candidates;
+  for (const auto& candidate : co_await gather(network_.env(), std::move(hearings))) {
+    if (!candidate) co_return std::nullopt;
+    candidates.push_back(*candidate);
+  }
+  const Candidate best = std::ranges::max(candidates, {}, &Candidate::last);
+  if (log_->last >= best.last) co_return Turn{};
+  // Those that are left could get its vote, and must not.
+  std::erase_if(candidates, [&](const Candidate& each) {
+    return each.last == best.last || each.last < log_->last;
+  });
+  Turn turn{kFollowingFlags};
+  if (candidates.empty()) co_return turn;
+  const auto passes_for_best = [&](const Candidate& each) {
+    return each.common_name.empty() || each.common_name == best.common_name;
+  };
+  if (best.common_name.empty() || std::ranges::any_of(candidates, passes_for_best)) {
+    co_return std::nullopt;
+  }
+  turn.following.push_back("--peer-cert-allowed-cn=" + best.common_name);
+  co_return turn;
 }
 
 Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
-  std::vector<Other> others = co_await ask_all();
+  const Duration age = restore_.empty() ? 0s : Shelf(options_.directory).restored().age();
+  const std::vector<Other> others = co_await ask_all();
+  if (!restore_.empty()) weigh_own_restore(others, age);
   if (const Other* source = find_restore_to_follow(others))
     co_return co_await fetch_backup(*source);
-  co_return co_await find_turn(std::move(others));
+  const Turn turn = co_await find_turn(others);
+  co_await mend_database(others);
+  co_return turn;
 }
 
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
+  if (has_lapsed_) {
+    throw Error(Code::kUnavailable,
+                "its restore has lapsed, since etcd ran on without it or a day has passed, and the "
+                "other members have no quorum. If most have no data, stop it and restore the "
+                "newest backup");
+  }
   if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable,
                 "it has no data, and the other members have no quorum. If most have no data, see "
@@ -319,7 +395,7 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
   if (running.size() + ahead > options_.members.size() / 2 || !settled) {
     throw Error(Code::kUnavailable, "other members come first, and have not chosen a leader yet");
   }
-  co_return Turn::kMayLead;
+  co_return Turn{};
 }
 
 Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> members,

@@ -13,11 +13,15 @@
 // said that it has never been part of one, since a machine that was reinstalled cannot know.
 //
 // If all the others run and cannot elect, as when only this member reaches them all, one of them
-// has the best log. This member then starts if it can make no other log win.
+// has the best log. This member then starts so that it can make no other log win.
 //
 // A restore makes a cluster with a random id, on one member. Unless most members are of one
 // cluster, the others fetch its backup and restore it under that id, and it waits until most have.
-// If several were restored, the first by name counts.
+// If several were restored, the first by name counts. A restore lapses if any member has voted
+// since it was made, and its member then counts as empty.
+//
+// A member whose database is broken may have the best log. It takes the database of one that is
+// behind it, which holds only committed entries, and etcd applies the rest of its own log to that.
 //
 // A member that waits answers at its peer address, which etcd is not using yet.
 #pragma once
@@ -44,7 +48,9 @@ class RollCall {
 
   // Whether this member may help to found a new cluster now.
   Task<bool> may_found();
-  enum class Turn : uint8_t { kMayLead, kMustFollow };
+  struct Turn {
+    std::vector<std::string> following;  // as in a Start
+  };
   // Throws kUnavailable, with the reason, unless this member may start from its disk now, or has
   // a backup to restore first.
   Task<std::variant<Turn, FetchedBackup>> require_turn();
@@ -59,6 +65,7 @@ class RollCall {
     std::string peer = {};  // these two only if it runs
     uint64_t id = 0;
     std::string restore = {};  // as in its RollAnswer
+    std::optional<Duration> voted_ago = std::nullopt;
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.
@@ -74,7 +81,7 @@ class RollCall {
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
   Task<pb::BackupPart> give_backup(pb::BackupQuery query);
-  bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
+  bool is_founding() const { return options_.founding && !has_lapsed_ && (!log_ || log_->unused); }
   bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.
@@ -82,16 +89,22 @@ class RollCall {
   Task<std::optional<Turn>> find_turn_among_candidates(std::vector<Other> others);
   // How many of the members, with this one, have data of each cluster.
   std::map<uint64_t, size_t> count_clusters(const std::vector<Other>& others) const;
+  void give_up_restore();
+  void weigh_own_restore(const std::vector<Other>& others, Duration age);
   const Other* find_restore_to_follow(const std::vector<Other>& others) const;
+  Task<std::string> fetch(std::string member, pb::BackupQuery query);
   Task<FetchedBackup> fetch_backup(Other source);
+  Task<> mend_database(std::vector<Other> others);
   Task<Turn> find_turn(std::vector<Other> others);
   void require_kin(const std::vector<Other>& others) const;
 
   rpc::Network& network_;
   const MemberOptions& options_;
-  const std::optional<Log> log_;
+  std::optional<Log> log_;
   const uint64_t vain_starts_;
-  const std::string restore_;
+  std::string restore_;
+  bool has_lapsed_ = false;
+  bool gives_backup_ = false;  // every other member has been asked about the restore
   const Time began_;
   std::set<std::string> excused_;
   std::set<std::string> seen_waiting_;

@@ -57,6 +57,15 @@ uint64_t Shelf::cluster() const {
   return cluster != 0 ? cluster : log_in(former_).cluster;
 }
 
+void Shelf::replace_database(const fs::path& file) const {
+  const os::Descriptor written(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  os::must(fsync(written.get()), "sync", file.string());
+  std::error_code one_is_kept;
+  fs::create_hard_link(database(), data_.parent_path() / "kept-database", one_is_kept);
+  fs::rename(file, database());
+  os::sync_parent(database());
+}
+
 uint64_t Shelf::vain_starts() const {
   std::error_code error;
   const uint64_t starts = fs::file_size(data_ / kStartsTally, error);
@@ -107,7 +116,7 @@ bool Shelf::begin_trial() const {
   fs::remove_all(copy, error);
   fs::remove(data_ / kOwnDatabase, error);
   fs::copy(data_, copy, fs::copy_options::recursive, error);
-  if (!error) fs::create_hard_link(data_ / "snap/db", data_ / kOwnDatabase, error);
+  if (!error) fs::create_hard_link(database(), data_ / kOwnDatabase, error);
   if (error) throw Error(Code::kIo, "cannot copy {}: {}", data_.native(), error.message());
   const os::Descriptor folder(open(copy.c_str(), O_RDONLY | O_CLOEXEC));
   os::must(syncfs(folder.get()), "sync", copy.string());
@@ -118,7 +127,7 @@ bool Shelf::begin_trial() const {
 // etcd stores a database that it is sent as INDEX.snap.db, and then renames that over its own.
 bool Shelf::end_trial() const {
   const auto was_sent = [](const fs::path& file) { return file.native().ends_with(".snap.db"); };
-  const bool is_own = fs::equivalent(data_ / "snap/db", data_ / kOwnDatabase) &&
+  const bool is_own = fs::equivalent(database(), data_ / kOwnDatabase) &&
                       std::ranges::none_of(fs::directory_iterator(data_ / "snap"), was_sent);
   if (!is_own) hold();
   discard(is_own ? former_ : data_);

@@ -16,8 +16,11 @@ class Shelf {
 
   // A log is of no use without its database: etcd might replay it onto an empty one.
   bool has_log() const {
-    return std::filesystem::exists(data_ / "wal") && std::filesystem::exists(data_ / "snap/db");
+    return std::filesystem::exists(data_ / "wal") && std::filesystem::exists(database());
   }
+  std::filesystem::path database() const { return data_ / "snap/db"; }
+  // Moves `file` to that place. The former one is kept for an operator.
+  void replace_database(const std::filesystem::path& file) const;
   // And no learner's, which has not caught up yet.
   bool has_own_log() const { return has_log() && !std::filesystem::exists(former_); }
   // Throws if it cannot be read.

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <array>
@@ -38,6 +39,7 @@ fs::path founded_mark(const etcd::MemberOptions& member) {
 Task<> promote(Env& env, etcd::MemberOptions member) {
   co_await etcd::await_member(env, member);
   if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
+  utimensat(AT_FDCWD, founded_mark(member).c_str(), nullptr, 0);
 }
 
 // Leaves a process behind that, once the result is closed, sees the member through to its vote. It
@@ -88,9 +90,9 @@ Task<> await_following(Env& env, etcd::MemberOptions member, bool& has_caught_up
 
 // The flags would slow every later election, so this step is left to a child too.
 bool catch_up_as_follower(etcd::Start start, const etcd::MemberOptions& member) {
-  if (!start.must_follow) return true;
+  if (start.following.empty()) return true;
   spdlog::info("{} catches up before it stands for election", member.name);
-  std::ranges::copy(etcd::kFollowingFlags, std::back_inserter(start.arguments));
+  std::ranges::copy(start.following, std::back_inserter(start.arguments));
   const pid_t child = run_as_child(start.arguments);
   bool has_caught_up = false;
   os::run([&](Env& env) { return await_following(env, member, has_caught_up); });
@@ -146,6 +148,7 @@ void run_etcd(Context& context, const std::string& name) {
   config::require_usable(member);
   setup::check_etcd(member);
   member.founding = !fs::exists(founded_mark(member));
+  member.vote_mark = founded_mark(member);
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(member);

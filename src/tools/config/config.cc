@@ -143,7 +143,7 @@ class Loader {
   void read_managers(const Section& root, const Section& cluster) {
     manager::Options shared;
     shared.master_key = std::bind_front(load_master_key, config_.master_key);
-    shared.shares_etcd = config_.etcd_members.empty();
+    shared.shares_etcd = config_.etcd.is_shared = config_.etcd_members.empty();
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     shared.keep_rebuild_room = cluster.flag("keep_rebuild_room", shared.keep_rebuild_room);

@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "manager/etcd/comparison.h"
+#include "manager/etcd/membership.h"
 #include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
 #include "runtime/base/checksum.h"
@@ -62,6 +63,19 @@ uint32_t fingerprint(const fs::path& file) {
 Task<> require_stopped(Env& env, etcd::MemberAddress self) {
   if (co_await attempt(env.connect(self.peer))) {
     throw Error(Code::kBusy, "{} is running: first stop every member of etcd", self.name);
+  }
+}
+
+// What they go on to commit would be missing, were the restore to win later.
+Task<> lapse_beside_a_quorum(Env& env, etcd::MemberOptions member, etcd::Restored restored) {
+  for (const etcd::MemberAddress& other : member.members) {
+    etcd::Membership membership(env, other.client, member.credentials);
+    if (!co_await attempt(membership.list())) continue;
+    spdlog::warn(
+        "{} still has a quorum, so no member will take this backup. To restore it, stop every "
+        "member and run this again",
+        other.name);
+    co_return restored.lapse();
   }
 }
 
@@ -218,7 +232,8 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file, std::s
   const char* const restorer = etcd::restorer_for(installed_etcd());
   const etcd::MemberAddress& self = member.self();
   os::run([&](Env& env) { return require_stopped(env, self); });
-  if (id.empty()) id = etcd::restore_id(fingerprint(file), config::random_word());
+  const bool is_by_operator = id.empty();
+  if (is_by_operator) id = etcd::restore_id(fingerprint(file), config::random_word());
   const fs::path directory = member.directory;
   os::create_private_directories(directory);
   const fs::path unfinished = directory / ("restoring-" + config::random_word());
@@ -232,7 +247,13 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file, std::s
        "--initial-cluster=" + etcd::initial_cluster(member.members),
        fmt::format("--initial-cluster-token={}-{}", member.token, id)},
       restorer);
-  if (member.members.size() > 1) etcd::Restored(unfinished / "member").keep(file, id);
+  if (member.members.size() > 1) {
+    const etcd::Restored restored(unfinished / "member");
+    restored.keep(file, id);
+    if (is_by_operator) {
+      os::run([&](Env& env) { return lapse_beside_a_quorum(env, member, restored); });
+    }
+  }
   // The member runs as whoever can read its key.
   give_tree_to_owner_of(member.credentials.key, directory);
   const os::Descriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));

@@ -28,13 +28,13 @@ class TestCluster {
     const pid_t pid = getpid();
     const std::string ip =
         fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
-    issue_certificate(directory_.path(), "member", {ip, "127.0.0.1", "localhost"});
     issue_certificate(directory_.path(), "other", {ip, "127.0.0.1"});
     issue_certificate(directory_.path(), "client");
     std::vector<std::unique_ptr<Listener>> taken;
     const auto free_address = [&] { return taken.emplace_back(env.listen(ip + ":0"))->address(); };
     for (size_t i = 0; i < size; ++i) {
       members_.push_back({fmt::format("etcd{}", i), free_address(), free_address()});
+      issue_certificate(directory_.path(), members_[i].name, {ip, "127.0.0.1", "localhost"});
     }
   }
   TestCluster(const TestCluster&) = delete;
@@ -56,7 +56,7 @@ class TestCluster {
     return {.name = members_[i].name,
             .directory = directory_ / members_[i].name,
             .members = members_,
-            .credentials = credentials_in(directory_.path(), "member"),
+            .credentials = credentials_in(directory_.path(), members_[i].name),
             .token = "test",
             .founding = !has_run_[i]};
   }
@@ -66,8 +66,8 @@ class TestCluster {
   Task<> launch_as(size_t i, MemberOptions options) {
     const Start start = co_await prepare_member(network_, options);
     arguments_[i] = start.arguments;
-    if (start.must_follow) {
-      spawn(i, kFollowingFlags);
+    if (!start.following.empty()) {
+      spawn(i, start.following);
       co_await await(i);
       kill(i);
     }

@@ -1,8 +1,12 @@
 #include "manager/etcd/comparison.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <fstream>
 #include <sstream>
 
+#include "manager/etcd/database.h"
+#include "protocol/meta/value.h"
 #include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
 
@@ -56,16 +60,82 @@ Task<> rot_under_a_running_member(Env& env) {
 }
 TEST(Copies, DamageInOneIsNeverReadAndHasItRemoved) { os::run(rot_under_a_running_member); }
 
+// Until it has every commit so far, and takes none of them from its log when it starts.
+Task<> fill_database(Env& env, meta::Store& store, MemberOptions member) {
+  for (int i = 0; i < 2; ++i) {
+    const std::string mark = fmt::format("mark {}", env.random());
+    co_await store.commit(change(mark, 0, mark));
+    while (!image_of(member).contains(mark)) co_await env.sleep(20ms);
+  }
+}
+
+Task<> damage_a_key_in_every_member(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto running = open_store(env, cluster.options());
+  pb::CommitRequest request = change("sound key", 0, meta::encode_value(1, pb::Entry()));
+  meta::add_checksum(*request.mutable_puts(0));
+  co_await running->commit(request);
+  for (size_t i = 0; i < 3; ++i) co_await fill_database(env, *running, cluster.member(i));
+  for (size_t i = 0; i < 3; ++i) cluster.kill(i);
+  for (size_t i = 0; i < 3; ++i) {
+    rot(cluster.member(i), "sound key");
+    cluster.spawn(i);
+  }
+  for (size_t i = 0; i < 3; ++i) co_await cluster.await(i);
+
+  const auto started = open_store(env, cluster.options());
+  for (meta::Store* store : {running.get(), started.get()}) {
+    Result<pb::ReadReply> reply;
+    do {
+      reply = co_await attempt(store->read(lookup("sound key")));
+    } while (!reply && !std::string(reply.error().what()).contains("is damaged"));
+    EXPECT_FALSE(reply);
+  }
+}
+TEST(Copies, AKeyThatIsDamagedInAllIsNeverCalledAbsent) { os::run(damage_a_key_in_every_member); }
+
+Task<> damage_the_changes_of_a_lone_member(Env& env) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  const Revision first = (co_await store->commit(change("kept", 0, ""))).revision();
+  const Revision last = (co_await store->commit(change("kept", first, ""))).revision();
+  co_await store->commit(change("gone", 0, ""));
+  pb::CommitRequest request;
+  request.add_erases("gone");
+  for (int i = 0; i < 100; ++i) {
+    *request.add_puts() = change(std::to_string(i), 0, std::string(100UL * i, 'x')).puts(0);
+  }
+  co_await store->commit(request);
+  co_await fill_database(env, *store, cluster.member(0));
+  cluster.kill(0);
+
+  const std::string image = image_of(cluster.member(0));
+  const auto found_with = [&](const std::string& sound, const std::string& damaged) {
+    EXPECT_TRUE(image.contains(sound));
+    return find_damaged_change(absl::StrReplaceAll(image, {{sound, damaged}})).value_or("nothing");
+  };
+  const auto kept_at = [&](Revision revision) {
+    return fmt::format("kept\x10{:c}\x18{:c}", first, revision);
+  };
+  EXPECT_EQ(find_damaged_change(image), std::nullopt);
+  EXPECT_EQ(found_with(kept_at(first), kept_at(1)), "nothing");
+  EXPECT_EQ(found_with(kept_at(last), kept_at(1)), "millpond/kept");
+  EXPECT_EQ(found_with("t\n\rmillpond/gone", "u\n\rmillpond/gone"), "millpond/gone");
+  EXPECT_EQ(found_with("t\n\rmillpond/gone", "t\n\rmillpond/gond"), "millpond/gond");
+}
+TEST(Copies, ALoneOnesRevisionsAndErasuresAreChecked) {
+  os::run(damage_the_changes_of_a_lone_member);
+}
+
 // Member 0 has lost the key, so it comes to the other outcome.
 Task<> commit_through_a_damaged_member(Env& env, bool is_applied) {
   TestCluster cluster(env, 3);
   co_await cluster.start_all();
   const auto store = open_first_member(env, cluster);
   const Revision made = (co_await store->commit(change("sound key", 0, ""))).revision();
-  for (const char* mark : {"first mark", "second mark"}) {
-    co_await store->commit(change(mark, 0, mark));
-    while (!image_of(cluster.member(0)).contains(mark)) co_await env.sleep(20ms);
-  }
+  co_await fill_database(env, *store, cluster.member(0));
   for (size_t i = 0; i < 3; ++i) cluster.kill(i);
   rot(cluster.member(0), "sound key");
   for (size_t i = 0; i < 3; ++i) cluster.spawn(i);
@@ -132,6 +202,16 @@ Task<> churn(Env& env, Options options) {
                                   fmt::format(R"({{"revision":"{}"}})", reply->revision()), 1s));
   }
 }
+
+Task<> check_a_sound_lone_member(Env& env) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  TaskGroup trouble(env);
+  trouble.spawn(churn(env, cluster.options()));
+  Comparison comparison(env, cluster.options());
+  for (int i = 0; i < 100; ++i) EXPECT_EQ((co_await comparison.run()).dispute, "");
+}
+TEST(Copies, ASoundLoneOnePassesThoughItIsCompacted) { os::run(check_a_sound_lone_member); }
 
 Task<> keep_pausing(Env& env, TestCluster& cluster) {
   while (true) {
