@@ -264,7 +264,7 @@ def test_three_machines_with_one_member_are_not_ok_until_two_are_added(tmp_path:
     a = site.machines["a"]
     a.cli("init", f"a={site.addresses['a']}", *site.options("a"))
     for name in "bc":
-        site.join(name, "--address", site.addresses[name])
+        site.join(name, "--address", site.addresses[name], "--lone-etcd")
     with contextlib.ExitStack() as processes:
         processes.enter_context(site.running("a", "etcd"))
         with site.running("a", "manager"):

@@ -3,54 +3,22 @@
 import contextlib
 import json
 import re
-import ssl
-import time
 from pathlib import Path
 from typing import Callable
 
-import nbd
 import pytest
 
 from clients import Clients, Process
 from cluster import MILLPOND, Cluster, run, wait_until
 from test_monitoring import ALERTS
 from test_restore import OpenBug, require
-from test_setup import Site
 
 pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
-
-
-def found_alone(site: Site) -> str:
-    result = site.machines["a"].cli("init", f"a={site.addresses['a']}", *site.options("a"))
-    return result.stdout + result.stderr
 
 
 def test_status_warns_of_a_lone_member_of_etcd(shared_cluster: Cluster) -> None:
     assert len(shared_cluster.processes("etcd")) == 1
     require("etcd" in str(shared_cluster.status()["problems"]), "no problem names etcd")
-
-
-def test_no_node_joins_unasked_while_one_machine_has_all_the_metadata(tmp_path: Path) -> None:
-    found_alone(site := Site(tmp_path))
-    joined = run(MILLPOND, "join", "--address", site.addresses["b"], *site.options("b"),
-                 input=site.machines["a"].cli("invite", "b").stdout,
-                 env=site.machines["b"].env, status=None)
-    assert joined.returncode == 0 or "etcd" in joined.stderr
-    require(joined.returncode != 0 or len(site.machines["b"].settings()["etcd"]) > 1,
-            "its disks would be lost with the first machine")
-
-
-def test_dev_up_opens_no_disk_by_its_plain_name(shared_cluster: Cluster) -> None:
-    shared_cluster.create("private", "1M")
-    with contextlib.suppress(nbd.Error):
-        shared_cluster.open("private")
-        raise OpenBug("it opened with no attachment")
-
-
-def test_certificates_hold_on_a_clock_that_is_behind(shared_cluster: Cluster) -> None:
-    trusted = ssl.create_default_context(cafile=shared_cluster.dir / "certs/ca.crt")
-    since = ssl.cert_time_to_seconds(trusted.get_ca_certs()[0]["notBefore"])
-    require(since < time.time() - 365 * 86400, "a manager that is a year behind cannot reach etcd")
 
 
 def test_health_is_not_ok_while_a_host_knows_only_one_of_the_managers(

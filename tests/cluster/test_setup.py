@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import ssl
 import subprocess
 from pathlib import Path
 from typing import Iterator
@@ -137,6 +138,20 @@ def test_machines_whose_packets_leave_from_another_address_found_a_cluster(tmp_p
         site.machines["a"].wait_for_health("ok")
 
 
+def test_no_node_joins_unasked_while_one_machine_has_all_the_metadata(tmp_path: Path) -> None:
+    site = Site(tmp_path)
+    site.machines["a"].cli("init", f"a={site.addresses['a']}", *site.options("a"))
+    assert "etcd has one member" in site.join("b", "--address", site.addresses["b"], status=1)
+    assert not site.machines["b"].dir.exists()
+    site.join("b", "--address", site.addresses["b"], "--no-node")
+
+
+def test_certificates_hold_on_a_clock_that_is_behind(tmp_path: Path) -> None:
+    Site(tmp_path).init()
+    trusted = ssl.create_default_context(cafile=tmp_path / "a/certs/ca.crt")
+    assert ssl.cert_time_to_seconds(trusted.get_ca_certs()[0]["notBefore"]) < 0
+
+
 def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
     site = Site(tmp_path)
     site.init()
@@ -186,7 +201,7 @@ def test_a_server_with_ten_drives(tmp_path: Path) -> None:
     drives = [tmp_path / f"nvme{number}" for number in range(10)]
     told = a.cli("init", f"a={site.addresses['a']}", *site.options("a"), "--drives", *drives).stdout
     assert all(f"install -d -o millpond {drive}\n" in told for drive in drives)
-    site.join("b", "--address", site.addresses["b"], "--drives", tmp_path / "only")
+    site.join("b", "--address", site.addresses["b"], "--lone-etcd", "--drives", tmp_path / "only")
     assert list(site.machines["b"].settings()["node"]) == ["b"]
 
     with contextlib.ExitStack() as processes:

@@ -32,6 +32,7 @@ void define(CLI::App& app, Context& context) {
   add_slow_command(app, context);
   add_role_commands(app, context);
   add_setup_commands(app, context);
+  add_metadata_commands(app, context);
   add_key_commands(app, context);
   add_manual_commands(app, context);
   add_dev_commands(app, context);

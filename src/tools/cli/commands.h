@@ -17,6 +17,7 @@ void add_role_commands(CLI::App& app, Context& context);
 void add_top_command(CLI::App& app, Context& context);
 void add_slow_command(CLI::App& app, Context& context);
 void add_setup_commands(CLI::App& app, Context& context);
+void add_metadata_commands(CLI::App& app, Context& context);
 void add_key_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);

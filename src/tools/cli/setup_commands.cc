@@ -7,12 +7,9 @@
 
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
-#include "tools/cli/staging.h"
 
-#include "manager/etcd/roll_call.h"
 #include "runtime/base/address.h"
 #include "runtime/os/files.h"
-#include "tools/setup/backup.h"
 #include "tools/setup/setup.h"
 
 namespace millpond::cli {
@@ -134,6 +131,11 @@ void explain_invitations(const config::Config& config, const std::string& socket
       others.push_back(manager.name);
     }
   }
+  if (others.empty()) {
+    fmt::print(
+        "\nWith one machine named, the loss of its drive takes every disk, so this is only a "
+        "trial:\nnodes join it only with --lone-etcd. For data that matters, name three.\n");
+  }
   others.emplace_back("NAME");
   fmt::print("\nThen, on each other machine, with its name:\n");
   for (const std::string& name : others) {
@@ -196,92 +198,13 @@ void add_join(CLI::App& app, Context& context) {
       .add_option("--address", address,
                   "This machine's; by default the one from which it reaches the managers")
       ->type_name("HOST[:PORT]");
+  command.add_flag("--lone-etcd", machine.takes_lone_etcd,
+                   "For a trial: join though etcd has one member, whose loss takes every disk");
   add_machine(command, machine);
   command.callback([&] {
     explain_start(
         setup::join(config::locate(context.config_flag), read_invitation(file), address, machine));
   });
-}
-
-// Installed members all have one path, so on another machine the folder would be another's.
-const etcd::MemberOptions& member_here(const config::Config& config, const std::string& name) {
-  const auto& member = config::find_own(config, config.etcd_members, "etcd", name);
-  const setup::Place place = setup::Place::parse(member.self().peer);
-  if (member.name == config.machine || place.is_this_machine()) return member;
-  throw Error(Code::kInvalid, "run this on the machine of {}, at {}", member.name, place.host);
-}
-
-Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
-  for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
-  for (const std::string& name : names) {
-    if (co_await etcd::start_without(network, config.etcd_members.front().members, name) == 0) {
-      throw Error(Code::kNotFound, "no member of etcd is waiting: start the others first");
-    }
-  }
-}
-
-void add_start_without(CLI::App& family, Context& context) {
-  auto& names = context.make<std::vector<std::string>>();
-  CLI::App& command = add_command(
-      family, "start-without",
-      "Have waiting members of etcd trust their disks. If one is an old copy, commits are lost",
-      {"metadata start-without c"});
-  add_operands(command, "NAME", names, "The members that cannot be started");
-  command.callback([&] {
-    context.run([&](rpc::Network& network) { return excuse(network, context.config(), names); });
-  });
-}
-
-void add_backups(CLI::App& app, Context& context) {
-  CLI::App& family = add_family(app, "metadata", "Back up, restore and restart what etcd holds");
-  auto& file = context.make<std::string>();
-  CLI::App& backup =
-      add_command(family, "backup", "Write the metadata, as of one instant, to a file",
-                  {"metadata backup /var/backups/millpond.db"});
-  add_operand(backup, "FILE", file, "A new file");
-  auto& stopped = context.make<std::string>();
-  backup
-      .add_option("--from-stopped", stopped,
-                  "With no quorum left: read the folder of this stopped member, on its machine")
-      ->type_name("NAME");
-  backup.callback([&] {
-    if (file == "-")
-      throw Error(Code::kInvalid, "the metadata cannot go to standard output: name a file");
-    const config::Config& config = context.config();
-    if (std::filesystem::exists(std::filesystem::symlink_status(file))) {
-      throw Error(Code::kExists, "{} exists: choose another name", file);
-    }
-    // etcdctl syncs its own file, and puts that in the place of the one that it is given.
-    write_whole(std::filesystem::absolute(file), /*overwrite=*/false, [&](const auto& unfinished) {
-      if (stopped.empty()) return setup::back_up(config.etcd, unfinished);
-      setup::back_up_stopped(member_here(config, stopped), unfinished);
-    });
-  });
-
-  auto& name = context.make<std::string>();
-  CLI::App& restore =
-      add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
-                  {"metadata restore /var/backups/millpond.db"});
-  add_operand(restore, "FILE", file, "The backup");
-  restore
-      .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
-      ->type_name("NAME");
-  restore.callback([&] {
-    const config::Config& config = context.config();
-    const std::string former = setup::restore(member_here(config, name), file);
-    if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
-    fmt::print(stderr, "Start the cluster.{}\n",
-               config.etcd_members.size() == 1
-                   ? ""
-                   : " The other members take the backup from this one, unless most members "
-                     "still have their data: then first restore it on those too.");
-  });
-  add_start_without(family, context);
-  add_command(
-      family, "trust",
-      "Serve the metadata without the nodes that must confirm it. If it is old, writes are lost",
-      {"metadata trust"})
-      .callback([&] { context.call(admin::kTrustMetadata, {}); });
 }
 
 }  // namespace
@@ -290,7 +213,6 @@ void add_setup_commands(CLI::App& app, Context& context) {
   add_init(app, context);
   add_invite(app, context);
   add_join(app, context);
-  add_backups(app, context);
 }
 
 }  // namespace millpond::cli

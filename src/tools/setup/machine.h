@@ -44,6 +44,7 @@ struct Machine {
   std::string domain;
   std::filesystem::path socket = config::kUsualSocket;
   std::string socket_group;
+  bool takes_lone_etcd = false;  // its node may join a cluster whose etcd has one member
 };
 
 // Adds to `draft`, which has the tables that all machines share, those of this one.

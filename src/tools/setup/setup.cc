@@ -202,6 +202,14 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
 
   config::Config config = draft.parse();
   require_outward(place, managers_of(config));
+  // One node stores nothing, so this is where one drive would come to hold every disk's fate.
+  if (machine.runs_node && config.etcd_members.size() == 1 && !machine.takes_lone_etcd) {
+    throw Error(Code::kInvalid,
+                "etcd has one member, on {}, and with that one's drive every disk would be lost. "
+                "Name three machines in `millpond init`, or add two members as docs/etcd.md says. "
+                "For a trial, join with --lone-etcd",
+                config.etcd_members.front().name);
+  }
   const std::map<std::string, fs::path> secrets =
       secrets_of(config, name, invitation.secrets.contains("master_key"));
   for (const auto& [key, path] : secrets) {
