@@ -25,7 +25,7 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
-      if (error.code() != Code::kStale) throw;
+      if (error.code() != Code::kStale && !pool::may_come_back(error.what())) throw;
       missed = error.what();
     }
     probe("disk.stale_view");

@@ -161,7 +161,7 @@ void Losses::judge(pb::ClusterStatus& status) const {
   } else if (!std::ranges::includes(examined_unheard_, awaited)) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         fmt::format(
-            "{} was lost while its partners restarted, and this manager is still reading the maps",
+            "{} was lost with what may be the only good copies, and this manager is still reading the maps",
             keeper),
         "wait");
   } else if (leap() != examined_leap_ && !status.deletion_stopped()) {

@@ -7,6 +7,7 @@
 
 #include "manager/membership/pool_limit.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
@@ -298,6 +299,9 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
     }
+    // Older programs would not keep what such a node brings back.
+    node.set_overdue(overdue_.contains(record.id()) && !cluster::is_readable(node) &&
+                     level() >= cluster::kSecondKeyLevel);
     if (has_been_refusing() && admission::is_awaited(node)) {
       node.set_pool_used_bytes(std::max<uint64_t>(node.pool_capacity_bytes(), 1));
     }

@@ -45,7 +45,8 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
           picture.has_source(group)
               ? fmt::runtime("on {} are being compared with its partners' after a restart")
               : fmt::runtime("on {} may be old, and its partners are down: start "
-                             "them, or `millpond node remove --force` those that are lost"),
+                             "them, wait for the repair delay, or `millpond node remove --force` "
+                             "those that are lost"),
           node.name);
     }
     // Not with one that is joining, which may be taking its place.
@@ -57,7 +58,7 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
   const char* const absence = node.presence == Presence::kAway ? "are out of reach" : "are lost";
   const std::string lost =
       fmt::format("on {} {}", node.name, cramped ? "are missing, with no room there" : absence);
-  if (!picture.has_source(group)) return lost + ", and wait for a partner to return";
+  if (!picture.has_survivor(group)) return lost + ", and wait for a partner to return";
   if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
   if (picture.is_extra(group, id)) return {};
   if (node.down_with_others && picture.find_successor(group, id) == nullptr &&

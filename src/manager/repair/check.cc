@@ -208,6 +208,7 @@ Task<> reuse_lost_groups(pb::ClusterView view, meta::Client meta) {
     record.set_version(group.record.version());
     // One of them may have come back during the walk, and be the reason that nothing was missing.
     *record.mutable_unheard() = group.record.unheard();
+    *record.mutable_heard() = group.record.heard();
     for (const NodeId id : group.record.nodes()) note_unheard(record, id);
     for (std::vector<NodeId> members; members.size() < picture.copies;) {
       const NodeState* home = picture.find_home(members, 0);

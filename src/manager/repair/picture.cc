@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/space.h"
 #include "storage/admission/room.h"
@@ -27,6 +28,7 @@ NodeState state_of(const pb::NodeView& view, const Reports& reports, bool overdu
   return {.id = record.id(),
           .presence = failed ? Presence::kLost : (up ? Presence::kServing : while_down),
           .readable = up,
+          .is_overdue = view.overdue(),
           .draining = record.draining(),
           .is_excused = record.away_until() != 0,
           .name = record.name(),
@@ -175,15 +177,19 @@ bool Picture::is_verified(const GroupState& group, NodeId member) const {
   return nodes.contains(member) && pool::is_verified(group.record, member, node(member).boot);
 }
 
+bool Picture::has_survivor(const GroupState& group) const {
+  return std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
+    return node(id).readable && !pool::is_blank_member(group.record, id);
+  });
+}
+
 bool Picture::has_source(const GroupState& group) const {
-  bool some = false;
   bool all = true;
   for (const NodeId id : group.record.nodes()) {
     if (node(id).readable && is_verified(group, id)) return true;
-    some |= node(id).readable && !pool::is_blank_member(group.record, id);
-    all &= node(id).readable || node(id).presence == Presence::kGone;
+    all &= node(id).readable || node(id).is_overdue || node(id).presence == Presence::kGone;
   }
-  return some && all;
+  return all && has_survivor(group);
 }
 
 bool Picture::is_whole(const GroupState& group) const {
@@ -203,7 +209,8 @@ bool Picture::is_extra(const GroupState& group, NodeId member) const {
 }
 
 std::vector<NodeId> Picture::returned(const GroupState& group) const {
-  std::vector<NodeId> ids(group.record.unheard().begin(), group.record.unheard().end());
+  std::vector<NodeId> ids =
+      pool::unheard_in(group.record, [this](NodeId id) { return node(id).boot; });
   std::erase_if(ids, [this](NodeId id) { return node(id).presence != Presence::kServing; });
   return ids;
 }

@@ -21,7 +21,8 @@ enum class Presence : uint8_t {
 struct NodeState {
   NodeId id = 0;
   Presence presence = Presence::kGone;
-  bool readable = false;  // true of a failed pool that is still up
+  bool readable = false;    // true of a failed pool that is still up
+  bool is_overdue = false;  // so its partners no longer wait to be compared with it
   bool draining = false;
   bool ails = false;        // or has lately, so it is given nothing merely to even out the pools
   bool is_excused = false;  // an operator has taken it out for maintenance
@@ -81,7 +82,9 @@ class Picture {
   bool is_orphaned(const GroupState& group) const;
   // Whether the member is known to hold every committed segment, in its present boot.
   bool is_verified(const GroupState& group, NodeId member) const;
-  // Whether the members that can be read are sure to have all that is left of the group.
+  // Whether a member can be read whose pool is not blank. It may be an old copy.
+  bool has_survivor(const GroupState& group) const;
+  // Whether one of those is verified, or else no other member is still waited for.
   bool has_source(const GroupState& group) const;
   // Whether every member serves, and is verified.
   bool is_whole(const GroupState& group) const;

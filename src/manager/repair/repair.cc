@@ -57,6 +57,7 @@ class Maintainer {
       Picture picture(view(), options_.reports(), overdue);
       picture.wants_third_copies = view().copies() + 1 == pool::kImageCopies &&
                                    view().level() >= cluster::kRacksLevel && options_.has_images();
+      options_.note_overdue(overdue);
       options_.promise(room_to_rebuild(picture));
       options_.pass_over(groups_to_pass_over(picture));
       options_.split(surplus_in(picture));

@@ -6,6 +6,7 @@
 
 #include "manager/repair/garbage.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
@@ -25,7 +26,7 @@ Task<Registered> read_nodes(meta::Reader& reader, const cluster::Directory& dire
                             const pb::Group& group) {
   std::vector<NodeId> ids(group.nodes().begin(), group.nodes().end());
   ids.insert(ids.end(), group.joining().begin(), group.joining().end());
-  for (const NodeId id : group.unheard()) {
+  for (const NodeId id : pool::unheard_in(group, directory)) {
     if (directory.node(id) != nullptr && std::ranges::count(ids, id) == 0) ids.push_back(id);
   }
   std::vector<meta::Key<pb::Node>> keys;
@@ -52,22 +53,27 @@ bool is_any_verified(const pb::Group& group, const std::vector<NodeId>& nodes,
   });
 }
 
-// A whole copy can be made from one verified member, or else from all that may have a part.
+// The most that can be said of a group's registered members that cannot be read.
+enum class Absence : uint8_t { kNone, kOverdue, kAwaited };
+
+// A whole copy can be made from one verified member, or else from all that may have a part. One
+// that is overdue gives its part if it comes back.
 std::vector<NodeId> choose_sources(pool::Peers& peers, const pb::Group& group,
-                                   const Registered& registered, bool& someone_is_away) {
+                                   const Registered& registered, Absence& absence) {
   std::vector<NodeId> sources;
   for (const NodeId id : group.nodes()) {
     if (!registered.contains(id)) continue;
     const pb::NodeView* node = peers.directory().node(id);
     if (node == nullptr || !cluster::is_readable(*node)) {
-      someone_is_away = true;
+      const bool is_overdue = node != nullptr && node->overdue();
+      absence = std::max(absence, is_overdue ? Absence::kOverdue : Absence::kAwaited);
       continue;
     }
     sources.push_back(id);
   }
   const bool verified = is_any_verified(group, sources, registered);
   const auto is_blank = [&](NodeId id) { return pool::is_blank_member(group, id); };
-  if (std::ranges::all_of(sources, is_blank) || (someone_is_away && !verified)) {
+  if (std::ranges::all_of(sources, is_blank) || (absence == Absence::kAwaited && !verified)) {
     throw Error(Code::kUnavailable, "no node that is up is known to have a whole copy");
   }
   return sources;
@@ -115,18 +121,25 @@ Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
   co_return gaps;
 }
 
-// While a member is away, with what may be the only good copy, only damage to garbage is accepted.
+// A member that is away may have the only good copy of a block. So only a move accepts damage, and
+// only to garbage unless `can_go_on`. It then sets `lacks_live_blocks`.
 Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
-                               const Registered& registered, bool is_closed) {
+                               const Registered& registered, bool is_closed, bool can_go_on,
+ bool& lacks_live_blocks) {
   Gaps gaps = co_await catch_up_once(peers, request, registered);
   if (gaps.damaged.empty()) co_return;
   const pool::Nodes sources(request.sources().begin(), request.sources().end());
   if (is_closed &&
-      co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged)) {
+      (can_go_on || co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged))) {
     request.set_accept_damage(true);
     gaps = co_await catch_up_once(peers, request, registered);
     if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
       probe("repair.damage_was_garbage");
+      co_return;
+    }
+    if (can_go_on) {
+      probe("repair.moved_past_damage");
+      lacks_live_blocks = true;
       co_return;
     }
   }
@@ -178,12 +191,21 @@ pb::Group settled(const pb::Group& group, const std::vector<NodeId>& caught_up,
   return next;
 }
 
+void note_heard(pb::Group& group, const pb::Node& node) {
+  auto& unheard = *group.mutable_unheard();
+  unheard.erase(std::remove(unheard.begin(), unheard.end(), node.id()), unheard.end());
+  const auto earlier = std::ranges::find(*group.mutable_heard(), node.id(), &pb::Member::node);
+  pb::Member& heard = earlier == group.mutable_heard()->end() ? *group.add_heard() : *earlier;
+  heard.set_node(node.id());
+  heard.set_boot(node.boot());
+}
+
 // Has every member copy what it lacks from the unheard nodes that are back, which may then drop it.
 Task<> hear(pool::Peers& peers, meta::Client meta, meta::Versioned<pb::Group> found,
             const std::vector<NodeId>& members, const Registered& registered) {
   auto& [group, revision] = found;
   std::vector<NodeId> back;
-  for (const NodeId node : group.unheard()) {
+  for (const NodeId node : pool::unheard_in(group, peers.directory())) {
     if (!registered.contains(node) || !peers.is_up(node)) continue;
     // A pool that cannot list all that it has refuses this.
     if (co_await attempt(catch_up_once(peers, request_to(node, group, {}), registered))) {
@@ -198,8 +220,7 @@ Task<> hear(pool::Peers& peers, meta::Client meta, meta::Versioned<pb::Group> fo
         catch_up(peers, request_to(member, group, back), registered, /*a_source_leaves=*/true));
   }
   co_await run_all(meta.env, std::move(copies));
-  auto& unheard = *group.mutable_unheard();
-  for (const NodeId node : back) unheard.erase(std::ranges::find(unheard, node));
+  for (const NodeId node : back) note_heard(group, registered.at(node).record);
   if (co_await change_group(meta, group, revision)) probe("repair.node_heard");
 }
 
@@ -232,8 +253,9 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   auto& [group, revision] = *found;
   const Registered registered = co_await read_nodes(reader, peers.directory(), group);
 
-  bool someone_is_away = false;
-  const std::vector<NodeId> sources = choose_sources(peers, group, registered, someone_is_away);
+  Absence absence = Absence::kNone;
+  const std::vector<NodeId> sources = choose_sources(peers, group, registered, absence);
+  const bool someone_is_away = absence != Absence::kNone;
   std::vector<NodeId> behind(group.joining().begin(), group.joining().end());
   for (const NodeId node : sources) {
     if (!pool::is_verified(group, node, registered.at(node).record.boot()) &&
@@ -259,21 +281,22 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
 
   const bool a_source_leaves =
       std::ranges::find_first_of(sources, group.leaving()) != sources.end();
+  bool lacks_live_blocks = false;
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request = request_to(node, group, sources);
     copies.push_back(
         someone_is_away
-            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed())
+            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed(), absence == Absence::kOverdue, lacks_live_blocks)
             : catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 
   pb::Group next = settled(group, behind, registered);
   // The sources may all be old. One that leaves may have failed, and listed only a part.
-  if (!is_any_verified(group, sources, registered)) {
+  if (lacks_live_blocks || !is_any_verified(group, sources, registered)) {
     for (const NodeId node : group.nodes()) {
-      if (!registered.contains(node) || std::ranges::count(group.leaving(), node) > 0) {
+      if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
       }
     }

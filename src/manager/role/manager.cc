@@ -256,6 +256,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
        .has_images = [this] { return !librarian_.layers().value_or(std::set<LayerId>()).empty(); },
        .promise = std::bind_front(&Overview::promise, &overview_),
+       .note_overdue = std::bind_front(&Overview::note_overdue, &overview_),
        .pass_over = std::bind_front(&Overview::pass_over, &overview_),
        .split = std::bind_front(&cleaner::Cleaner::set_surplus, &cleaner_),
        .complain = [this](std::string why) { peers_.self().repair_trouble = std::move(why); }}));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/meta/lineage.h"
+#include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
 
@@ -11,9 +12,9 @@ namespace {
 
 constexpr Duration kHandOverTimeout = 30s;
 
-bool includes(const pb::Group& group, NodeId node) {
+bool includes(const pb::Group& group, NodeId node, const BootId& boot) {
   const auto is_in = [node](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
-  return is_in(group.nodes()) || is_in(group.joining()) || is_in(group.unheard());
+  return is_in(group.nodes()) || is_in(group.joining()) || is_in(pool::unheard_in(group, [&](NodeId /*node*/) { return boot; }));
 }
 
 // The group may have been rebuilt with holes while this node counted as gone. Throws unless every
@@ -40,12 +41,12 @@ Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
 }
 
 // The node reads the record itself, so no order that was delayed can make it drop a group.
-Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, GroupId id) {
+Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, const BootId& boot, GroupId id) {
   meta::Reader reader = meta::Reader::certain(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
   if (!cluster || cluster->record.deletion_stopped() ||
-      (group && includes(group->record, store.id()))) {
+      (group && includes(group->record, store.id(), boot))) {
     co_return;
   }
   // Restored records may not know that the group came here: see manager/membership/strays.h.
@@ -65,7 +66,7 @@ Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, GroupId
 
 }  // namespace
 
-Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta) {
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot) {
   const cluster::Directory& directory = peers.directory();
   while (true) {
     std::vector<GroupId> left;
@@ -74,10 +75,10 @@ Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta) {
       const bool has_left =
           view == nullptr
               ? held.version < meta::first_count(directory.view().leap())
-              : view->group().version() >= held.version && !includes(view->group(), store.id());
+              : view->group().version() >= held.version && !includes(view->group(), store.id(), boot);
       if (held.bytes > 0 && has_left) left.push_back(id);
     }
-    for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, id));
+    for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, boot, id));
     co_await meta.env.sleep(1s);
   }
 }

@@ -8,6 +8,6 @@
 namespace millpond::poolstore {
 
 // Until cancelled.
-Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta);
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot);
 
 }  // namespace millpond::poolstore

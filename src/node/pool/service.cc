@@ -291,7 +291,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   background.spawn(settler.run());
   background.spawn(wipe_once_hosts_pack(*state.store, directory));
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
-  co_await drop_groups_left(*state.store, handlers.peers(), meta);
+  co_await drop_groups_left(*state.store, handlers.peers(), meta, state.boot);
 }
 
 }  // namespace millpond::poolstore

@@ -29,9 +29,11 @@ void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
     const pb::NodeView* known = node(next.node().id());
     if (known == nullptr || next.up()) continue;
     if (!informed && known->node().boot() == next.node().boot()) next.set_up(known->up());
-    if (next.pool_capacity_bytes() == 0) {
+    if (next.pool_capacity_bytes() == 0 && known->pool_capacity_bytes() > 0) {
+      // A manager that has never heard the node still shows it as full once it is lost.
+      const bool is_lost = next.pool_used_bytes() > 0;
       next.set_pool_capacity_bytes(known->pool_capacity_bytes());
-      next.set_pool_used_bytes(known->pool_used_bytes());
+      next.set_pool_used_bytes(is_lost ? known->pool_capacity_bytes() : known->pool_used_bytes());
       next.set_log_used_bytes(known->log_used_bytes());
     }
   }

@@ -1,11 +1,32 @@
 // Nodes that readers do not ask, though their drives may still have a group's segments.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "protocol/cluster/directory.h"
 
 namespace millpond::pool {
+
+// Its unheard nodes, and those that have restarted since they were heard: they may have been heard
+// on a blank or old pool, while the right one was not mounted.
+inline std::vector<NodeId> unheard_in(const pb::Group& group,
+                                      const std::function<BootId(NodeId)>& boot_of) {
+  std::vector<NodeId> nodes(group.unheard().begin(), group.unheard().end());
+  for (const pb::Member& heard : group.heard()) {
+    if (boot_of(heard.node()) != heard.boot() && std::ranges::count(nodes, heard.node()) == 0) {
+      nodes.push_back(heard.node());
+    }
+  }
+  return nodes;
+}
+
+inline std::vector<NodeId> unheard_in(const pb::Group& group, const cluster::Directory& directory) {
+  return unheard_in(group, [&](NodeId id) {
+    const pb::NodeView* view = directory.node(id);
+    return view == nullptr ? BootId() : view->node().boot();
+  });
+}
 
 // Its members that have been removed or replaced, and its unheard nodes.
 inline std::set<NodeId> absent_keepers(const pb::Group& group,
@@ -25,7 +46,7 @@ inline std::set<NodeId> awaited_keepers(const pb::Group& group,
   return awaited;
 }
 
-// Ends the error for a missing segment of a group that has such nodes.
+// Ends the error for a missing or damaged segment of a group that has such nodes.
 inline constexpr std::string_view kUnlessAwaited = ", unless a node that is down has it";
 
 inline bool may_come_back(std::string_view error) { return error.ends_with(kUnlessAwaited); }

@@ -60,9 +60,9 @@ void append_data(Rope& data, SealedRuns& runs) {
 }
 
 // What is garbage on an unheard node need not be copied from it.
-std::set<NodeId> keepers_of(const pb::Group& group) {
+std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory) {
   std::set<NodeId> nodes(group.nodes().begin(), group.nodes().end());
-  nodes.insert(group.unheard().begin(), group.unheard().end());
+  for (const NodeId node : unheard_in(group, directory)) nodes.insert(node);
   return nodes;
 }
 
@@ -205,7 +205,7 @@ Task<std::vector<StoredSegment>> Client::inventory(GroupId group) {
   std::set<StoredSegment> all;
   std::vector<Task<Result<>>> lists;
   if (const pb::GroupView* view = state_->groups.find(group)) {
-    for (const NodeId node : keepers_of(view->group())) {
+    for (const NodeId node : keepers_of(view->group(), state_->peers.directory())) {
       if (!state_->peers.is_up(node)) continue;
       lists.push_back(attempt(list_copies(state_->peers, node, group, all)));
     }
@@ -228,7 +228,9 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
   for (const StoredSegment& segment : segments) {
     const pb::GroupView* view = state_->groups.find(segment.group);
     if (view == nullptr) continue;
-    for (const NodeId node : keepers_of(view->group())) by_node[node].push_back(segment);
+    for (const NodeId node : keepers_of(view->group(), state_->peers.directory())) {
+by_node[node].push_back(segment);
+}
     for (const NodeId node : view->group().joining()) by_node[node].push_back(segment);
   }
   std::vector<Task<>> calls;

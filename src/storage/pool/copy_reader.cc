@@ -76,13 +76,14 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       co_await peers_.extras().before_retry(backoff);
       continue;
     }
+    const pb::Group& group = groups_.find(address.group)->group();
+    const std::string_view unless =
+        awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited;
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
-      const pb::Group& group = groups_.find(address.group)->group();
-      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment),
-                  awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited);
+      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment),unless);
     }
-    throw Error(Code::kDamaged, "every copy of {} is damaged or lost", describe(address.segment));
+    throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment), unless);
   }
 }
 

@@ -44,7 +44,7 @@ class FatalPowerCut : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FatalPowerCut, kSeeds);
 
-TEST_P(FatalPowerCut, TheCopiesShouldBeRebuiltWithoutAnOperator) {
+TEST_P(FatalPowerCut, TheCopiesAreRebuiltWithoutAnOperator) {
   put_in_the_pool(0, 1);
   cluster.add(sim::Role::kNode);
   client->say_goodbye();
@@ -52,8 +52,7 @@ TEST_P(FatalPowerCut, TheCopiesShouldBeRebuiltWithoutAnOperator) {
   cut_power(*first);
   first->retired = true;
   world.run_for(kPastTheDelay);
-  expect_to_fail("the copies are rebuilt", command(admin::kStatus, {}).health() == "ok");
-  give_up(*first);
+  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
   world.run(stage.process, sim::await_health(stage));
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
@@ -100,7 +99,6 @@ TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
 class PowerCutWithAnOldPool : public FatalPowerCut {
  protected:
   void SetUp() override {
-    std::map<const sim::Member*, sim::Drive::Image> old;
     for (const sim::Member* node : nodes()) old[node] = node->pool().save();
     put_in_the_pool(0, 1);
     const Bytes stored = as_stored(0, client->read_bytes(0));
@@ -119,9 +117,10 @@ class PowerCutWithAnOldPool : public FatalPowerCut {
       const auto now = try_command(admin::kStatus, {});
       ASSERT_FALSE(now && now->health() == "ok");
     }
-    EXPECT_THAT(status(), HasSubstr(holders[1]->name() + " may be old"));
+    EXPECT_THAT(status(), HasSubstr("start " + keeper->name()));
   }
 
+  std::map<const sim::Member*, sim::Drive::Image> old;
   sim::Member* keeper = nullptr;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerCutWithAnOldPool, kSeeds);
@@ -142,6 +141,17 @@ TEST_P(PowerCutWithAnOldPool, WhatItLacksOutlastsALateMountOfTheOtherPool) {
   world.run_for(kPatience);
   restart(*keeper, [&] { keeper->pool().restore(whole); });
   world.run_for(kPatience);
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(PowerCutWithAnOldPool, WhatItLacksOutlastsAStartOfTheOtherOnAnOldCopy) {
+  const sim::Drive::Image whole = keeper->pool().save();
+  restart(*keeper, [&] { keeper->pool().restore(old[keeper]); });
+  world.run_for(kPatience);
+  restart(*keeper, [&] { keeper->pool().restore(whole); });
+  world.run_for(kPatience);
+  world.run(stage.process, sim::await_health(stage));
+  wipe(*keeper);
   EXPECT_EQ(open(1)->read(0), 1);
 }
 

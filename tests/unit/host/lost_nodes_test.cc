@@ -220,7 +220,7 @@ TEST_P(GivenUp, ANodeKeepsNothingThatWasDeletedMeanwhileEvenIfItCannotReadThat) 
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).pool().used_bytes() == 0; }));
 }
 
-TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
+TEST_P(LostNodes, OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 7, 64)));
   // Block 1 is written over below, and block 2 is not.
   const bool is_garbage = GetParam() != 1;
@@ -243,7 +243,16 @@ TEST_P(LostNodes, OneIsRebuiltPastABadBlockOnlyIfThatIsGarbage) {
   cluster.add(sim::Role::kNode);
   world.run_for(3min);
   EXPECT_EQ(command(admin::kStatus, {}).health() == "ok", is_garbage);
+  const pb::ClusterStatus status = command(admin::kStatus, {});
+  EXPECT_EQ(std::ranges::find(status.nodes(), holders[1]->name(), &pb::NodeStatus::name)->groups(),
+            0);
+  client = open(1);
+  const Client::Ticket read = client->send_read(2);
+  EXPECT_EQ(client->read(3), 7);
+  world.run_for(1min);
   cluster.start(*holders[1]);
+  EXPECT_TRUE(client->succeeds(read));
+  client->say_goodbye();
   world.run_for(10s);
   await_health();
   holders[0]->process.kill();
