@@ -6,9 +6,12 @@
 
 **Cause.** The absent node might have the only good copy, and would have dropped it once the group had moved.
 
-**Open.** In d7466315 the move finished, and that node was recorded as unheard. Readers that found every member's copy damaged waited for it.
-An independent test, by a model, showed two harms. The cleaner reads dead blocks too, and waited while it kept destage out, so a guest's writes hung. And an unheard node that
-[starts without its pool](a-power-cut-that-kills-a-node-needs-an-operator.md) passes for heard. It was undone. The first needs only that upkeep does not wait; the second must be cured first.
+**Fix.** After the repair delay the move finishes, and that node is recorded as [unheard](a-power-cut-that-kills-a-node-needs-an-operator.md). The error for the block says that it may come back,
+and a guest's read tries again, as for a missing segment. To all other readers it is damage as before.
+
+**Tried, and undone.** In d7466315 every reader waited for the node. An independent test, by a model, showed that the cleaner reads dead blocks too, and waited while it kept destage out, so a guest's writes hung.
+
+**Test.** `LostNodes.OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack`.
 
 **What no system can do.** A node that cannot read the only good copy of a block still cannot be drained. A drain promises that no copy is missing,
 and that block can only stay or be given up. Its partner has fetched the rest of the segment, so stopping and removing the node costs that block alone.

@@ -8,6 +8,7 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -35,9 +36,10 @@ class NodeLink {
     admission::Credits credits{network.env()};
     Tenants tenants;
     Window window;
-    NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
-    uint64_t renewals = 0;    // that have been sent
-    Condition news;           // a node has been heard from after a silence, or under a new boot id
+    std::map<NodeId, pb::BootCount> counts;  // as each link's log last gave it
+    NodeId ailing_spare = 0;                 // it gets only hedges, so its grant holds no disk back
+    uint64_t renewals = 0;                   // that have been sent
+    Condition news;  // a node has been heard from after a silence, or under a new boot id
     std::function<bool()> reaches_pool = [] { return true; };
   };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/meta/obstacle.h"
+#include "protocol/meta/skipped_logs.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -67,6 +68,8 @@ void Census::take(const pb::Entry& entry) {
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
   disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
+  disk.skipped = meta::has_skipped_writes(record_) && !record_.removed();
+  disk.skipped_acknowledged = meta::has_skipped_acknowledged_writes(record_);
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.logs.clear();
   for (const pb::Epoch& epoch : record_.epochs()) {
@@ -101,6 +104,9 @@ Census::Count Census::count() const {
       continue;
     }
     if (disk.doubtful) count.doubtful.add(disk.name);
+    if (disk.skipped) {
+      (disk.skipped_acknowledged ? count.skipped_acknowledged : count.skipped).add(disk.name);
+    }
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
     if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);

@@ -29,8 +29,10 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
-    Tally doubtful;  // it may lack an acknowledged write
-    Tally stuck;     // its log cannot be destaged
+    Tally doubtful;              // it may lack an acknowledged write
+    Tally skipped;               // a log has writes that it went on without
+    Tally skipped_acknowledged;  // in place of that, if the log shows as much
+    Tally stuck;                 // its log cannot be destaged
     std::string obstacle;
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
   };
@@ -49,6 +51,8 @@ class Census {
     absl::InlinedVector<std::pair<NodeId, size_t>, 3> logs;  // with a hash of the boot; sorted
     bool lost = false;
     bool doubtful = false;
+    bool skipped = false;
+    bool skipped_acknowledged = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it
   };

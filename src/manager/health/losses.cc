@@ -160,9 +160,9 @@ void Losses::judge(pb::ClusterStatus& status) const {
         "one had, and this manager is still reading the maps", "wait, or run `millpond check`");
   } else if (!std::ranges::includes(examined_unheard_, awaited)) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
-        fmt::format(
-            "{} was lost with what may be the only good copies, and this manager is still reading the maps",
-            keeper),
+        fmt::format("{} was lost with what may be the only good copies, and this manager is still "
+                    "reading the maps",
+                    keeper),
         "wait");
   } else if (leap() != examined_leap_ && !status.deletion_stopped()) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",

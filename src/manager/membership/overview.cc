@@ -7,7 +7,6 @@
 
 #include "manager/membership/pool_limit.h"
 #include "protocol/cluster/ailment.h"
-#include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"

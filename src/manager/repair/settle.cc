@@ -125,12 +125,12 @@ Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
 // only to garbage unless `can_go_on`. It then sets `lacks_live_blocks`.
 Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
                                const Registered& registered, bool is_closed, bool can_go_on,
- bool& lacks_live_blocks) {
+                               bool& lacks_live_blocks) {
   Gaps gaps = co_await catch_up_once(peers, request, registered);
   if (gaps.damaged.empty()) co_return;
   const pool::Nodes sources(request.sources().begin(), request.sources().end());
-  if (is_closed &&
-      (can_go_on || co_await lack_only_garbage(peers, meta, request.group(), sources, gaps.damaged))) {
+  if (is_closed && (can_go_on || co_await lack_only_garbage(peers, meta, request.group(), sources,
+                                                            gaps.damaged))) {
     request.set_accept_damage(true);
     gaps = co_await catch_up_once(peers, request, registered);
     if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
@@ -285,10 +285,11 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
   std::vector<Task<>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request = request_to(node, group, sources);
-    copies.push_back(
-        someone_is_away
-            ? catch_up_without_absent(peers, meta, std::move(request), registered, group.closed(), absence == Absence::kOverdue, lacks_live_blocks)
-            : catch_up(peers, std::move(request), registered, a_source_leaves));
+    copies.push_back(someone_is_away
+                         ? catch_up_without_absent(peers, meta, std::move(request), registered,
+                                                   group.closed(), absence == Absence::kOverdue,
+                                                   lacks_live_blocks)
+                         : catch_up(peers, std::move(request), registered, a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 

@@ -11,7 +11,12 @@ struct Span {
   Seq through = UINT64_MAX;
 };
 
-Span what_counts(const pb::Release& release, log::EpochId epoch) {
+Span what_counts(const pb::Release& release, NodeId node, log::EpochId epoch) {
+  for (const pb::SkippedLog& skipped : release.skipped_logs()) {
+    if (skipped.node() == node && skipped.epoch() == epoch) {
+      return {.after = std::min(release.destaged(), skipped.last())};
+    }
+  }
   // The release was made before this term began, and says nothing about it.
   if (log::term_of(epoch) > release.term()) return {};
   bool superseded = log::term_of(epoch) < release.term();
@@ -89,7 +94,9 @@ void Index::add(const Listing& listing) {
   const Entry& entry = listing.entry;
   space_.add(listing);
   Disk& disk = disks_[listing.disk];
-  if (disk.epochs.empty()) disk.since = space_.distance(entry.position());
+  if (disk.epochs.empty() || (disk.since == UINT64_MAX && !disk.skipped.contains(listing.epoch))) {
+    disk.since = space_.distance(entry.position());
+  }
   Entries& entries = disk.epochs[listing.epoch];
   auto place = entry.seq > disk.last_seq ? entries.end() : entries.lower_bound(entry.seq);
   if (place != entries.end() && place->seq == entry.seq) {
@@ -116,19 +123,29 @@ void Index::drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator fr
 
 void Index::release(const pb::Release& release) {
   marks_.forget_if(release.disk(), [&](log::EpochId epoch, Seq seq) {
-    const Span counts = what_counts(release, epoch);
+    const Span counts = what_counts(release, node_, epoch);
     return seq <= counts.after || counts.through != UINT64_MAX;
   });
   const auto found = disks_.find(release.disk());
   if (found == disks_.end()) return;
   auto& [id, disk] = *found;
   const uint64_t live_before = space_.live_bytes();
+  const size_t skipped_before = std::exchange(disk.skipped, {}).size();
+  for (const pb::SkippedLog& skipped : release.skipped_logs()) {
+    if (skipped.node() == node_) disk.skipped.emplace(skipped.epoch(), skipped);
+  }
   for (auto& [epoch, entries] : disk.epochs) {
-    const Span counts = what_counts(release, epoch);
+    const Span counts = what_counts(release, node_, epoch);
     drop(id, disk, epoch, entries.upper_bound(counts.through), entries.end());
     drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
+    if (!disk.skipped.contains(epoch) || !disk.skipped.at(epoch).has_more()) continue;
+    // A lost one has nothing to keep, and would make the log useless to later takeovers.
+    for (auto entry = entries.upper_bound(disk.skipped.at(epoch).last()); entry != entries.end();) {
+      if (entry->lost) forget(disk, {id, epoch, *entry});
+      entry = entry->lost ? entries.erase(entry) : std::next(entry);
+    }
   }
-  if (space_.live_bytes() != live_before) tidy(id);
+  if (space_.live_bytes() != live_before || disk.skipped.size() != skipped_before) tidy(id);
 }
 
 void Index::release_before(DiskId id, Generation generation) {
@@ -151,6 +168,7 @@ void Index::tidy(DiskId id) {
   std::erase_if(disk.epochs, [](const auto& epoch) { return epoch.second.empty(); });
   disk.since = UINT64_MAX;
   for (const auto& [epoch, entries] : disk.epochs) {
+    if (disk.skipped.contains(epoch)) continue;
     disk.since = std::min(disk.since, space_.distance(entries.begin()->position()));
   }
   if (disk.epochs.empty()) disks_.erase(id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/log/skipped.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -122,7 +123,8 @@ std::vector<DiskId> Reclaimer::choose_stragglers() {
     const Watch& state = watch(id, disk, now);
     const bool active =
         state.owner && state.owner->is_open() && now < state.stored_at + kQuietAfter;
-    if (now >= state.patience.audit_at && (!active || state.patience.overdue)) {
+    if (now >= state.patience.audit_at &&
+        (!active || state.patience.overdue || has_unreported(disk))) {
       due.emplace_back(state.patience.audit_at, id);
     }
   }
@@ -164,10 +166,13 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
     } else if (trust_absence) {
       index_.release_all(disks[i]);
     } else {
-      index_.release_before(disks[i], live_floor_.stored());
+      index_.release_before(disks[i], note_.live_floor());
     }
   }
   if (space_.live_bytes() < live_before) probe("log.released_by_audit");
+  for (const auto& record : records) {
+    if (record) co_await attempt(report_skipped(meta, index_, *record));
+  }
 }
 
 Task<> Reclaimer::audit_all(meta::Client meta) {

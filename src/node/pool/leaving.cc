@@ -14,7 +14,8 @@ constexpr Duration kHandOverTimeout = 30s;
 
 bool includes(const pb::Group& group, NodeId node, const BootId& boot) {
   const auto is_in = [node](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
-  return is_in(group.nodes()) || is_in(group.joining()) || is_in(pool::unheard_in(group, [&](NodeId /*node*/) { return boot; }));
+  return is_in(group.nodes()) || is_in(group.joining()) ||
+         is_in(pool::unheard_in(group, [&](NodeId /*node*/) { return boot; }));
 }
 
 // The group may have been rebuilt with holes while this node counted as gone. Throws unless every
@@ -41,7 +42,8 @@ Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
 }
 
 // The node reads the record itself, so no order that was delayed can make it drop a group.
-Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, const BootId& boot, GroupId id) {
+Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, const BootId& boot,
+                    GroupId id) {
   meta::Reader reader = meta::Reader::certain(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
@@ -72,10 +74,10 @@ Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, Boo
     std::vector<GroupId> left;
     for (const auto& [id, held] : store.groups()) {
       const pb::GroupView* view = directory.group(id);
-      const bool has_left =
-          view == nullptr
-              ? held.version < meta::first_count(directory.view().leap())
-              : view->group().version() >= held.version && !includes(view->group(), store.id(), boot);
+      const bool has_left = view == nullptr
+                                ? held.version < meta::first_count(directory.view().leap())
+                                : view->group().version() >= held.version &&
+                                      !includes(view->group(), store.id(), boot);
       if (held.bytes > 0 && has_left) left.push_back(id);
     }
     for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, boot, id));

@@ -229,8 +229,8 @@ Task<> Client::erase(std::vector<StoredSegment> segments) {
     const pb::GroupView* view = state_->groups.find(segment.group);
     if (view == nullptr) continue;
     for (const NodeId node : keepers_of(view->group(), state_->peers.directory())) {
-by_node[node].push_back(segment);
-}
+      by_node[node].push_back(segment);
+    }
     for (const NodeId node : view->group().joining()) by_node[node].push_back(segment);
   }
   std::vector<Task<>> calls;

@@ -81,9 +81,10 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
         awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited;
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
-      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment),unless);
+      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment), unless);
     }
-    throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment), unless);
+    throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment),
+                unless);
   }
 }
 
