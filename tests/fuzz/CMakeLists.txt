@@ -1,3 +1,9 @@
+# Addresses steer libFuzzer, so a seed decides its inputs only where they can be kept the same.
+execute_process(COMMAND setarch -R true RESULT_VARIABLE addresses_vary OUTPUT_QUIET ERROR_QUIET)
+if(addresses_vary EQUAL 0)
+  set(same_addresses setarch -R)
+endif()
+
 # millpond_fuzzer(NAME RUNS DEPENDENCY...): NAME.cc as the libFuzzer program NAME_fuzz, and a test
 # that gives it a fixed number of inputs. docs/testing.md says how to fuzz at length.
 function(millpond_fuzzer name runs)
@@ -6,7 +12,8 @@ function(millpond_fuzzer name runs)
   target_compile_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
   target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
-  add_test(NAME fuzz_${name} COMMAND ${name}_fuzz -seed=1 -runs=${runs} -len_control=0 -verbosity=0 -print_funcs=0)
+  add_test(NAME fuzz_${name} COMMAND ${same_addresses} $<TARGET_FILE:${name}_fuzz>
+           -seed=1 -runs=${runs} -len_control=0 -verbosity=0 -print_funcs=0)
 endfunction()
 
 millpond_fuzzer(nbd 10000 host_nbd sim_world)

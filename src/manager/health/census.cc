@@ -1,10 +1,10 @@
 #include "manager/health/census.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
 #include <algorithm>
 
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/obstacle.h"
 #include "protocol/meta/skipped_logs.h"
 #include "runtime/base/probe.h"
@@ -71,6 +71,10 @@ void Census::take(const pb::Entry& entry) {
   disk.skipped = meta::has_skipped_writes(record_) && !record_.removed();
   disk.skipped_acknowledged = meta::has_skipped_acknowledged_writes(record_);
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
+  disk.users.clear();
+  for (const pb::Attachment& each : record_.attachments()) {
+    if (meta::is_in_use(record_, each)) disk.users.push_back(absl::HashOf(each.client().host()));
+  }
   disk.logs.clear();
   for (const pb::Epoch& epoch : record_.epochs()) {
     for (const pb::Member& member : epoch.members()) {
@@ -94,7 +98,9 @@ Census::Count Census::count() const {
   const auto is_up = [&](const auto& log) { return boots.contains(log.second); };
 
   Count count;
+  absl::flat_hash_set<size_t> users;
   for (const auto& [key, disk] : disks_) {
+    users.insert(disk.users.begin(), disk.users.end());
     for (size_t i = 0; i < disk.logs.size(); ++i) {
       const NodeId node = disk.logs[i].first;
       if (i == 0 || disk.logs[i - 1].first != node) ++count.log_disks[node];
@@ -110,6 +116,9 @@ Census::Count Census::count() const {
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
     if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);
+  }
+  for (const auto& [name, host] : context_.roster.records().hosts) {
+    if (users.contains(absl::HashOf(name))) count.needed_hosts.insert(name);
   }
   return count;
 }

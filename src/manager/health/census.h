@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -35,6 +36,7 @@ class Census {
     Tally stuck;                 // its log cannot be destaged
     std::string obstacle;
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
+    absl::flat_hash_set<std::string> needed_hosts;    // where a disk is in use
   };
 
   explicit Census(Context& context);
@@ -49,6 +51,7 @@ class Census {
     std::string name;
     std::optional<SessionId> owner;
     absl::InlinedVector<std::pair<NodeId, size_t>, 3> logs;  // with a hash of the boot; sorted
+    absl::InlinedVector<size_t, 1> users;  // hashes of the names of the hosts where it is in use
     bool lost = false;
     bool doubtful = false;
     bool skipped = false;

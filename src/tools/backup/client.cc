@@ -2,15 +2,21 @@
 
 #include <libnbd.h>
 
+#include <thread>
+
+#include "protocol/admin/uri.h"
+
 namespace millpond::backup {
 namespace {
 
 // NBD counts in 32 bits. A zeroing may be this long only if it asks to be fast.
 constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
 
+Error last_error() { return {Code::kIo, "{}", nbd_get_error()}; }
+
 template <class T>
 T checked(T result) {
-  if (result < 0) throw Error(Code::kIo, "{}", nbd_get_error());
+  if (result < 0) throw last_error();
   return result;
 }
 
@@ -32,23 +38,60 @@ void leave(nbd_handle* handle) {
 
 }  // namespace
 
-Client::Client(const std::string& uri, const std::vector<std::string>& contexts)
-    : handle_(nbd_create(), leave) {
+Client::Client(std::string uri, std::vector<std::string> contexts, std::function<void()> check)
+    : uri_(std::move(uri)),
+      contexts_(std::move(contexts)),
+      check_(std::move(check)),
+      handle_(nullptr, leave) {
+  if (!connect()) throw last_error();
+  check_();
+}
+
+bool Client::connect() {
+  handle_.reset(nbd_create());
   CHECK(handle_ != nullptr);
-  for (const std::string& context : contexts) {
+  for (const std::string& context : contexts_) {
     checked(nbd_add_meta_context(handle_.get(), context.c_str()));
   }
-  checked(nbd_connect_uri(handle_.get(), uri.c_str()));
+  return nbd_connect_uri(handle_.get(), uri_.c_str()) == 0;
+}
+
+// No two requests of a command overlap, so it does no harm if a write lands twice.
+void Client::persist(const std::function<void()>& requests) {
+  using Clock = std::chrono::steady_clock;
+  for (auto deadline = Clock::time_point::max();; check_()) {
+    try {
+      return requests();
+    } catch (const Error&) {
+      if (nbd_aio_is_dead(handle_.get()) == 0 && nbd_aio_is_closed(handle_.get()) == 0) throw;
+      deadline = std::min(deadline, Clock::now() + admin::kToolsReconnectFor);
+      do {
+        if (Clock::now() >= deadline) throw;
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      } while (!connect());
+    }
+  }
 }
 
 std::vector<Client::Run> Client::status(uint64_t offset, uint64_t length) {
   std::vector<Run> runs;
-  checked(nbd_block_status(handle_.get(), std::min(length, kMostRangeBytes), offset,
-                           {.callback = collect, .user_data = &runs}, 0));
+  persist([&] {
+    runs.clear();
+    checked(nbd_block_status(handle_.get(), std::min(length, kMostRangeBytes), offset,
+                             {.callback = collect, .user_data = &runs}, 0));
+  });
   return runs;
 }
 
 void Client::read(std::span<Change> changes) {
+  persist([&] { read_once(changes); });
+}
+
+void Client::write(std::span<const Change> changes) {
+  persist([&] { write_once(changes); });
+}
+
+void Client::read_once(std::span<Change> changes) {
   std::vector<int64_t> cookies;
   for (Change& change : changes) {
     if (change.data.empty()) continue;
@@ -58,7 +101,7 @@ void Client::read(std::span<Change> changes) {
   await(cookies);
 }
 
-void Client::write(std::span<const Change> changes) {
+void Client::write_once(std::span<const Change> changes) {
   std::vector<int64_t> cookies;
   for (const auto& [offset, length, data] : changes) {
     for (uint64_t done = 0; done < length; done += kMostRangeBytes) {

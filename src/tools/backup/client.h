@@ -1,6 +1,8 @@
-// A blocking NBD client, for moving a backup's changes. Every call throws kIo.
+// A blocking NBD client, for moving a backup's changes. Every call throws kIo. If its connection
+// breaks it makes another, and repeats the call.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -18,8 +20,9 @@ class Client {
     bool flagged = false;  // a hole, or dirty, as the context has it
   };
 
-  // The server must select one of `contexts`, for block status.
-  Client(const std::string& uri, const std::vector<std::string>& contexts);
+  // The server must select one of `contexts`, for block status. `check` is called once each
+  // connection is open, and may throw.
+  Client(std::string uri, std::vector<std::string> contexts, std::function<void()> check = [] {});
 
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);
@@ -28,8 +31,15 @@ class Client {
   void write(std::span<const Change> changes);
 
  private:
+  bool connect();
+  void persist(const std::function<void()>& requests);
+  void read_once(std::span<Change> changes);
+  void write_once(std::span<const Change> changes);
   void await(const std::vector<int64_t>& cookies);
 
+  std::string uri_;
+  std::vector<std::string> contexts_;
+  std::function<void()> check_;
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
 };
 

@@ -28,10 +28,10 @@ void for_each_run(Client& client, uint64_t offset, uint64_t length, const Visit&
 class Saver {
  public:
   Saver(const std::string& uri, const Label& label, std::ostream& out,
-        const OnProgress& on_progress)
+        const OnProgress& on_progress, const std::function<void()>& check)
       : label_(label),
         on_progress_(on_progress),
-        snapshot_(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION}),
+        snapshot_(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION}, check),
         writer_(out, label) {}
 
   void save(uint64_t offset, uint64_t length) {
@@ -83,15 +83,13 @@ class Saver {
 uint64_t save(const std::string& uri, const std::string& base, const Label& label,
               std::ostream& out, const OnProgress& on_progress,
               const std::function<void()>& check) {
-  Saver saver(uri, label, out, on_progress);
+  Saver saver(uri, label, out, on_progress, check);
   if (label.base_identity == 0) {
-    check();
     saver.save(0, label.size);
   } else {
     // On a connection of its own, or each question would have the whole chain's maps read too.
     // Hosts before 0.8.1 take only the plain name.
-    Client bitmap(uri, {"qemu:dirty-bitmap:" + base, "qemu:dirty-bitmap:" + label.base});
-    check();
+    Client bitmap(uri, {"qemu:dirty-bitmap:" + base, "qemu:dirty-bitmap:" + label.base}, check);
     for_each_run(bitmap, 0, label.size, [&](uint64_t offset, uint64_t length, bool dirty) {
       if (dirty) saver.save(offset, length);
     });
@@ -101,8 +99,7 @@ uint64_t save(const std::string& uri, const std::string& base, const Label& labe
 
 void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnProgress& on_progress,
             const std::function<void()>& check) {
-  Client snapshot(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
-  check();
+  Client snapshot(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION}, check);
   for (uint64_t offset = 0; offset < size;) {
     std::vector<Change> batch;
     for (; offset < size && batch.size() < kBatchChanges; offset += batch.back().length) {

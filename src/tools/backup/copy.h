@@ -11,8 +11,8 @@ namespace millpond::backup {
 using OnProgress = std::function<void(double)>;
 
 // This and `apply` return how many bytes of data the backup holds. `uri` is the snapshot that
-// `label` describes, and `base` the printed name of its base. `check` is called once its
-// connections are open: each stays with its snapshot.
+// `label` describes, and `base` the printed name of its base. `check` is called whenever a
+// connection has opened: each stays with its snapshot.
 uint64_t save(const std::string& uri, const std::string& base, const Label& label,
               std::ostream& out, const OnProgress& on_progress, const std::function<void()>& check);
 // Likewise, but writes every one of the snapshot's `size` bytes as it is.

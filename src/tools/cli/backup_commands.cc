@@ -184,13 +184,14 @@ void import_diff(Context& context, const BackupArguments& arguments) {
   const std::string host = local_host(context);
 
   uint64_t bytes = 0;
-  const auto apply = [&](const std::string& uri) {
+  const auto apply = [&](const pb::Outcome& attached) {
     pb::ResizeRequest resize;
     resize.set_name(staged.name);
     resize.set_size(label.size);
     context.call(admin::kResize, resize);
     Progress progress;
-    bytes = backup::apply(reader, uri, shown_on(progress, "Importing " + plan.snapshot()));
+    bytes =
+        backup::apply(reader, attached.uri(), shown_on(progress, "Importing " + plan.snapshot()));
   };
   const auto create = [&] { create_staged(context, staged, base, label.size); };
   with_temporary(context, staged, create, [&] {

@@ -215,7 +215,7 @@ void explain_refusal(const std::function<void()>& check, const std::function<voi
     read();
   } catch (const Error& error) {
     const std::string_view said = error.what();
-    if (said.contains("nbd_connect_uri") || said.contains("Could not open 'nbd")) check();
+    if (said.contains("nbd_connect_uri") || said.contains("Could not open 'json:")) check();
     throw;
   }
 }

@@ -193,7 +193,8 @@ void print_hosts(const pb::ClusterStatus& status) {
   Table table({"NAME", "STATE", ">DISKS", ">MAPS", ">HITS", ">WARM IMAGES", "ADDRESS", "SOCKET"});
   for (const pb::HostStatus& host : status.hosts()) {
     std::string state = host.up() ? "up" : "down";
-    if (host.draining()) state += host.disks() == 0 ? ", drained" : ", draining";
+    const bool is_needed = host.disks() != 0 || host.has_clients() || !status.etcd_up();
+    if (host.draining()) state += is_needed ? ", draining" : ", drained";
     table.add({host.name(), state, std::to_string(host.disks()), human_size(host.map_bytes()),
                hits_text(host.cache().read_bytes(), host.cache().node_read_bytes()),
                std::to_string(host.cache().warm_size()), host.address(), host.socket()});

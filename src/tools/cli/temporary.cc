@@ -84,8 +84,8 @@ void with_temporary(Context& context, const Temporary& temporary,
 }
 
 void fill(Context& context, const Temporary& disk, const std::string& host,
-          const std::function<void(const std::string& uri)>& write) {
-  const std::string uri = attach_as_tool(context, disk.name, host).uri();
+          const std::function<void(const pb::Outcome&)>& write) {
+  const pb::Outcome attached = attach_as_tool(context, disk.name, host);
   // This fails once the temporary has given up its name.
   pb::RenewalRequest renewal;
   renewal.set_made_by(disk.intent);
@@ -93,11 +93,11 @@ void fill(Context& context, const Temporary& disk, const std::string& host,
   // An attachment outlasts a restart of the host, and only a connection can let go of it.
   absl::Cleanup let_go = [&] {
     try {
-      const backup::Client closed_at_once(uri, {"base:allocation"});
+      const backup::Client closed_at_once(attached.uri(), {"base:allocation"});
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it then ends with this process
     }
   };
-  write(uri);
+  write(attached);
   std::move(let_go).Cancel();
 }
 

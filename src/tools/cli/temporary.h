@@ -26,8 +26,9 @@ struct Temporary {
 void with_temporary(Context& context, const Temporary& temporary,
                     const std::function<void()>& create, const std::function<void()>& use);
 
-// Calls `write` with a URI on `host` that opens the temporary disk, and no other of its name.
+// Calls `write` with an attachment on `host` that opens the temporary disk, and no other of its
+// name.
 void fill(Context& context, const Temporary& disk, const std::string& host,
-          const std::function<void(const std::string& uri)>& write);
+          const std::function<void(const pb::Outcome&)>& write);
 
 }  // namespace millpond::cli

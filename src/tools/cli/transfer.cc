@@ -1,5 +1,6 @@
 #include "tools/cli/transfer.h"
 
+#include "protocol/admin/uri.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/wording.h"
 #include "tools/backup/copy.h"
@@ -15,6 +16,12 @@ namespace fs = std::filesystem;
 
 using image::Image;
 using image::Target;
+
+Image image_of(const pb::Outcome& attached) {
+  const std::string& name =
+      attached.export_name().empty() ? attached.name() : attached.export_name();
+  return image::nbd_export(attached.socket(), name, admin::kToolsReconnectFor);
+}
 
 // `check` is called once `from` is surely open, and as early as that is known.
 void write_image(const std::string& activity, const Image& from, const fs::path& file,
@@ -55,9 +62,9 @@ void import_disk(Context& context, const Transfer& transfer) {
     context.call(admin::kCreateDisk, staged.creating(request));
   };
   with_temporary(context, staged, create, [&] {
-    fill(context, staged, host, [&](const std::string& uri) {
+    fill(context, staged, host, [&](const pb::Outcome& attached) {
       Progress progress;
-      source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
+      source.copy_to(image_of(attached), shown_on(progress, "Importing " + transfer.name));
     });
     pb::DetachRequest detach;
     detach.add_names(staged.name);
@@ -88,16 +95,16 @@ void export_disk(Context& context, const Transfer& transfer) {
   const auto write_from = [&](const std::string& snapshot) {
     const meta::Path read = meta::parse_path(snapshot);
     const pb::SnapshotInfo info = snapshot_info(context, read);
-    const Image image{.location = attach_as_tool(context, snapshot, host).uri(),
-                      .format = "raw",
-                      .size = info.size()};
+    const pb::Outcome attached = attach_as_tool(context, snapshot, host);
+    Image image = image_of(attached);
+    image.size = info.size();
     const std::string activity = "Exporting " + transfer.name;
     const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
     const auto copy = [&] {
       if (pipe == nullptr)
         return write_image(activity, image, file, format, transfer.overwrite, check);
       Progress progress;
-      backup::stream(image.location, image.size, *pipe, shown_on(progress, activity), check);
+      backup::stream(attached.uri(), image.size, *pipe, shown_on(progress, activity), check);
     };
     try {
       explain_refusal(check, copy);

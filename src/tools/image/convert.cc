@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "runtime/base/bytes.h"
 #include "runtime/base/error.h"
 #include "runtime/base/units.h"
@@ -35,6 +37,15 @@ std::string cache_mode(const Image& from, const Image& to, Target target) {
 }
 
 }  // namespace
+
+Image nbd_export(const std::string& socket, const std::string& name,
+                 std::chrono::seconds patience) {
+  const nlohmann::json graph{{"driver", "nbd"},
+                             {"server", {{"type", "unix"}, {"path", socket}}},
+                             {"export", name},
+                             {"reconnect-delay", patience.count()}};
+  return {.location = "json:" + nlohmann::json{{"file", graph}}.dump(), .format = "raw"};
+}
 
 const std::vector<std::string>& formats() {
   static const std::vector<std::string> names{"raw", "qcow2", "vmdk", "vhdx", "vhd", "vdi"};

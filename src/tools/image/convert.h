@@ -1,6 +1,7 @@
 // Copying a disk from one format to another, with qemu-img.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -9,11 +10,14 @@
 namespace millpond::image {
 
 struct Image {
-  // An absolute path, which qemu-img never takes for a protocol; an NBD URI; or a block graph.
+  // An absolute path, which qemu-img never takes for a protocol, or a block graph.
   std::string location;
-  std::string format;  // empty for a block graph
+  std::string format;  // empty if the graph has it
   uint64_t size = 0;   // whole sectors
 };
+
+// An export, to which qemu-img reconnects for so long after a break.
+Image nbd_export(const std::string& socket, const std::string& name, std::chrono::seconds patience);
 
 // Is given the share that is done, and may throw.
 using OnProgress = std::function<void(double)>;

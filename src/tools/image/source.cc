@@ -229,12 +229,12 @@ std::string Source::describe() const {
   return fmt::format("{}, from {}", format_, fmt::join(names, ", "));
 }
 
-void Source::copy_to(const std::string& uri, const OnProgress& on_progress) const {
+void Source::copy_to(const Image& disk, const OnProgress& on_progress) const {
   try {
-    convert({.location = graph_}, {.location = uri, .format = "raw"}, Target::kZeroedDisk,
-            on_progress);
+    convert({.location = graph_}, disk, Target::kZeroedDisk, on_progress);
   } catch (const Error& error) {
-    throw explained(error);
+    throw explained(
+        {error.code(), "{}", absl::StrReplaceAll(error.what(), {{disk.location, "the new disk"}})});
   }
 }
 
