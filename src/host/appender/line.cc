@@ -29,6 +29,17 @@ void Line::append(uint16_t notice, ByteSpan preamble, const Bytes& data) {
   connection_->notify_bytes(notice, preamble, {data});
 }
 
+void Line::tell_of_manager(Time heard) {
+  if (std::exchange(told_of_manager_, heard) != heard) say_still_here(/*heard_manager=*/true);
+}
+
+void Line::say_still_here(bool heard_manager) {
+  pb::StillHere here;
+  here.set_session(session_);
+  here.set_heard_manager(heard_manager);
+  connection_->notify(log::kStillHere, here);
+}
+
 void Line::release(const pb::Release& release) {
   if (connected()) connection_->notify(log::kRelease, release);
 }
@@ -46,11 +57,7 @@ Task<> Line::watch_connection() {
   set_connection(co_await network_.connect(address, &router_));
   // If the log has moved, what answers here may be another drive of its machine.
   while (connected() && !is_silent(env().now(), kAppendTimeout) && address == events_.address()) {
-    if (unanswered_ > 0) {
-      pb::StillHere here;
-      here.set_session(session_);
-      connection_->notify(log::kStillHere, here);
-    }
+    if (unanswered_ > 0) say_still_here(/*heard_manager=*/false);
     co_await env().sleep_until(ticks_.next(env().now(), kRenewEvery));
   }
 }
@@ -59,6 +66,7 @@ void Line::set_connection(std::shared_ptr<rpc::Connection> connection) {
   if (connection_) connection_->close();
   connection_ = std::move(connection);
   unanswered_ = 0;
+  told_of_manager_.reset();
   events_.reconnected();
 }
 

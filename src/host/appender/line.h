@@ -39,11 +39,14 @@ class Line {
 
   // It must be connected.
   void append(uint16_t notice, ByteSpan preamble, const Bytes& data);
+  // Likewise. `heard` is when a manager last answered.
+  void tell_of_manager(Time heard);
   void release(const pb::Release& release);
 
  private:
   Env& env() const { return network_.env(); }
 
+  void say_still_here(bool heard_manager);
   Task<> keep_connected();
   Task<> watch_connection();
   void set_connection(std::shared_ptr<rpc::Connection> connection);
@@ -57,6 +60,7 @@ class Line {
   std::shared_ptr<rpc::Connection> connection_;
   uint64_t unanswered_ = 0;
   Time progress_;  // the last answer, or the first append after a time with none unanswered
+  std::optional<Time> told_of_manager_;
   TaskGroup tasks_;
 };
 

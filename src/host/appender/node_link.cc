@@ -110,7 +110,9 @@ bool NodeLink::append(ByteSpan preamble, const Bytes& data, bool is_light) {
   const bool passes =
       is_light && express_->connected() && express_->unanswered() < line_.unanswered();
   if (passes) probe("appender.passed_queue");
-  (passes ? *express_ : line_).append(log::kAppend.id, preamble, data);
+  Line& line = passes ? *express_ : line_;
+  line.tell_of_manager(shared_.directory.confirmed_at());
+  line.append(log::kAppend.id, preamble, data);
   return passes;
 }
 

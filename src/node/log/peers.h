@@ -17,6 +17,8 @@ namespace millpond::logstore {
 struct Peer {
   std::shared_ptr<rpc::Connection> connection;
   std::vector<log::Ack> unsent;
+  SessionId session = 0;             // zero unless its host says when it hears a manager
+  uint64_t bytes_since_manager = 0;  // appended since then
 };
 
 class Peers {

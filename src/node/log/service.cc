@@ -59,6 +59,7 @@ class Service::State {
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
+  bool has_had_its_part(const Peer& peer) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
   pb::Vitals vitals() const;
@@ -131,12 +132,27 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     figures.mutable_log()->clear_renewals();
     return cluster::stamped(env_, std::move(figures));
   });
-  router_.on(log::kStillHere, [this](const ConnectionPtr& /*from*/, const pb::StillHere& here) {
+  router_.on(log::kStillHere, [this](const ConnectionPtr& from, const pb::StillHere& here) {
     sessions_.note_life(here.session(), env_.now());
+    if (!here.heard_manager()) return;
+    Peer& peer = *peers_.of(from);
+    peer.session = here.session();
+    peer.bytes_since_manager = 0;
   });
-  router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
+  router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
+    peers_.of(from)->bytes_since_manager = 0;
     index_.release(release);
   });
+}
+
+// A host that has lost the managers can release nothing, and may fill the log before it knows. So
+// between two of their answers it leaves the other hosts as much room as it takes.
+bool Service::State::has_had_its_part(const Peer& peer) const {
+  const Space& space = storage_->space;
+  if (peer.session == 0 || peer.bytes_since_manager < space.whole_bytes() / 16) return false;
+  const double taken = space.fill() * static_cast<double>(space.ordinary_bytes());
+  return peer.bytes_since_manager + static_cast<uint64_t>(taken) > space.whole_bytes() &&
+         sessions_.has_rival(peer.session, env_.now());
 }
 
 // The answer to an append that is not to be written.
@@ -163,10 +179,16 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
     return;
   }
+  if (header.recovery == 0 && has_had_its_part(*peer)) {
+    probe("log.host_had_its_part");
+    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
+    return;
+  }
   const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
   storage_->note.note_use();
   Listing listing = Listing::of(header);
   if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
+  peer->bytes_since_manager += listing.stored_bytes();
   if (listing.entry.pieces) storage_->device.expect_pieces();
   writer_.submit(
       {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});

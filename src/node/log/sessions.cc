@@ -8,10 +8,14 @@ constexpr Duration kSessionMemory = 10min;
 }  // namespace
 
 void Sessions::note_renewal(const pb::RenewRequest& request, Time now) {
-  if (request.hears_manager() && !request.disks().empty()) manager_heard_ = now;
+  const auto [found, is_new] = renewals_.try_emplace(request.session());
+  Renewal& last = found->second;
+  last.time = now;
+  if (request.hears_manager() && !request.disks().empty())
+    manager_heard_ = last.manager_heard = now;
   // The disks of a host that yields take no part of the intake.
-  const uint64_t weight = must_yield(request, now) ? 0 : request.weight();
-  if (!renewals_.insert_or_assign(request.session(), Renewal{now, weight}).second) return;
+  last.weight = must_yield(request, now) ? 0 : request.weight();
+  if (!is_new) return;
   absl::erase_if(renewals_,
                  [now](const auto& renewal) { return renewal.second.time + kSessionMemory < now; });
 }
@@ -19,6 +23,15 @@ void Sessions::note_renewal(const pb::RenewRequest& request, Time now) {
 bool Sessions::must_yield(const pb::RenewRequest& request, Time now) const {
   return request.has_hears_manager() && !request.hears_manager() &&
          now - log::kLease < manager_heard_;
+}
+
+bool Sessions::has_rival(SessionId session, Time now) const {
+  return now - log::kLease < manager_heard_ &&
+         std::ranges::any_of(
+             renewals_,
+             [&](const auto& each) {
+               return each.first != session && now - log::kLease < each.second.manager_heard;
+             });
 }
 
 void Sessions::note_life(SessionId session, Time now) {

@@ -19,6 +19,8 @@ class Sessions {
   // Whether the host cannot release records for want of a manager, while another can. What it
   // stored in a log that is short of room would be taken from that other.
   bool must_yield(const pb::RenewRequest& request, Time now) const;
+  // Whether another host with disks here hears a manager.
+  bool has_rival(SessionId session, Time now) const;
   // Of all the sessions whose leases have not run out.
   uint64_t weight(Time now) const;
   // Adds the age of each session's last renewal. One that is left out has been silent for many
@@ -29,6 +31,7 @@ class Sessions {
   struct Renewal {
     Time time;
     uint64_t weight = 0;
+    Time manager_heard = Time::min();
   };
 
   absl::btree_map<SessionId, Renewal> renewals_;

@@ -63,7 +63,8 @@ inline constexpr rpc::Notice<pb::Release> kRelease{0x0306};
 inline constexpr rpc::Notice<pb::DestageWanted> kDestageWanted{0x0307};
 
 // Host to node, among its appends, which get through a congested link when renewals do not. It
-// keeps the host from being taken for dead, and grants nothing.
+// keeps the host from being taken for dead, and grants nothing. One that says `heard_manager`
+// lets the appends that follow it take half of the log's free room.
 inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0321};
 
 Bytes encode_acks(std::span<const Ack> acks);

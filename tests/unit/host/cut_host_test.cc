@@ -74,5 +74,29 @@ TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
   EXPECT_GT(keep_busy(), 11 * kMiB);
 }
 
+using QuicklyFilledLogs = Site;
+INSTANTIATE_TEST_SUITE_P(Seeds, QuicklyFilledLogs, kSeeds);
+
+TEST_P(QuicklyFilledLogs, AFastHostThatLosesTheManagersStopsNoOthersWrites) {
+  constexpr uint32_t kWriteBlocks = 16;
+  const uint64_t blocks = 2 * plan.log_bytes / kBlockBytes;
+  create("busy", blocks);
+  const auto busy = open(1, "busy");
+  busy->write(0, 1);
+  wires.cut(host(1), manager());
+  uint64_t block = 0;
+  while (block < blocks && busy->succeeds(busy->send_write(block, 1, kWriteBlocks))) {
+    block += kWriteBlocks;
+  }
+  ASSERT_LT(block, blocks);
+  bool goes_on = true;
+  for (block = 0; goes_on && block < kDiskBlocks; block += kWriteBlocks) {
+    goes_on = client->succeeds(client->send_write(block, 1, kWriteBlocks));
+  }
+  EXPECT_TRUE(goes_on);
+  wires.heal_all();
+  busy->write(0, 2);
+}
+
 }  // namespace
 }  // namespace millpond::host

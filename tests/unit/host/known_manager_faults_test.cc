@@ -66,25 +66,6 @@ TEST_P(KnownManagerFaults, AHostThatReachesOneNodeLosesItsDisksThoughAnotherNode
   expect_to_fail("the disk has moved", record().owner() != host(0).name());
 }
 
-TEST_P(KnownManagerFaults, AFastHostThatLosesTheManagersStopsNoOthersWrites) {
-  constexpr uint32_t kWriteBlocks = 16;
-  const uint64_t blocks = 2 * plan.log_bytes / kBlockBytes;
-  create("busy", blocks);
-  const auto busy = open(1, "busy");
-  busy->write(0, 1);
-  wires.cut(host(1), manager());
-  uint64_t block = 0;
-  while (block < blocks && busy->succeeds(busy->send_write(block, 1, kWriteBlocks))) {
-    block += kWriteBlocks;
-  }
-  ASSERT_LT(block, blocks);
-  bool goes_on = true;
-  for (block = 0; goes_on && block < kDiskBlocks; block += kWriteBlocks) {
-    goes_on = client->succeeds(client->send_write(block, 1, kWriteBlocks));
-  }
-  expect_to_fail("the other host writes on", goes_on);
-}
-
 TEST_P(KnownManagerFaults, HealthIsNotOkJustAfterACutOfAHostThatTheManagerCannotCall) {
   wires.block_new(manager(), host(0));
   wires.reset_connections(manager());
