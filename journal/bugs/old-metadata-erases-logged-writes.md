@@ -11,8 +11,7 @@ superseded. Only disks with no record at all were spared while deletion was stop
 **Fix.** While the metadata has gone back unasked and deletion is stopped, an audit releases nothing. No disk is open then, so the
 logs cannot fill.
 
-**Cost.** One more read of etcd for each audit. After a restore that was asked for, later epochs are
-still released at once: they would otherwise fill the logs before the operator could try a disk.
+**Cost.** One more read of etcd for each audit.
 
 **Test.** `tests/cluster/test_restore.py`: `test_logged_writes_outlast_a_start_with_an_old_folder`, and
 `tests/unit/logstore/reclaim_test.cc`: `AStoreThatWentBackUnaskedSupersedesNothingUntilItIsAccepted`. The first test of a folder

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/meta/lineage.h"
+
 namespace millpond::logstore {
 namespace {
 
@@ -121,10 +123,23 @@ void Index::drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator fr
   disk.epochs.at(epoch).erase(from, to);
 }
 
-void Index::release(const pb::Release& release) {
+void Index::drop_if(DiskId id, Disk& disk, log::EpochId epoch,
+                    const std::function<bool(const Entry&)>& is_spent) {
+  Entries& entries = disk.epochs.at(epoch);
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const bool goes = is_spent(*entry);
+    if (goes) forget(disk, {id, epoch, *entry});
+    entry = goes ? entries.erase(entry) : std::next(entry);
+  }
+}
+
+void Index::release(const pb::Release& release, Generation spared_from) {
+  const auto is_spared = [&](log::EpochId epoch) {
+    return spared_from != kSpareNone && meta::is_leap_between(log::term_of(epoch), release.term());
+  };
   marks_.forget_if(release.disk(), [&](log::EpochId epoch, Seq seq) {
     const Span counts = what_counts(release, node_, epoch);
-    return seq <= counts.after || counts.through != UINT64_MAX;
+    return !is_spared(epoch) && (seq <= counts.after || counts.through != UINT64_MAX);
   });
   const auto found = disks_.find(release.disk());
   if (found == disks_.end()) return;
@@ -136,14 +151,19 @@ void Index::release(const pb::Release& release) {
   }
   for (auto& [epoch, entries] : disk.epochs) {
     const Span counts = what_counts(release, node_, epoch);
-    drop(id, disk, epoch, entries.upper_bound(counts.through), entries.end());
-    drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
+    if (is_spared(epoch)) {
+      drop_if(id, disk, epoch, [&](const Entry& entry) {
+        return (entry.seq <= counts.after || entry.seq > counts.through) &&
+               (entry.lost || space_.generation_at(entry.position()) < spared_from);
+      });
+    } else {
+      drop(id, disk, epoch, entries.upper_bound(counts.through), entries.end());
+      drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
+    }
     if (!disk.skipped.contains(epoch) || !disk.skipped.at(epoch).has_more()) continue;
     // A lost one has nothing to keep, and would make the log useless to later takeovers.
-    for (auto entry = entries.upper_bound(disk.skipped.at(epoch).last()); entry != entries.end();) {
-      if (entry->lost) forget(disk, {id, epoch, *entry});
-      entry = entry->lost ? entries.erase(entry) : std::next(entry);
-    }
+    const Seq last = disk.skipped.at(epoch).last();
+    drop_if(id, disk, epoch, [last](const Entry& entry) { return entry.lost && entry.seq > last; });
   }
   if (space_.live_bytes() != live_before || disk.skipped.size() != skipped_before) tidy(id);
 }
@@ -154,11 +174,9 @@ void Index::release_before(DiskId id, Generation generation) {
   Disk& disk = found->second;
   const uint64_t live_before = space_.live_bytes();
   for (auto& [epoch, entries] : disk.epochs) {
-    for (auto entry = entries.begin(); entry != entries.end();) {
-      const bool stays = space_.generation_at(entry->position()) >= generation;
-      if (!stays) forget(disk, {id, epoch, *entry});
-      entry = stays ? std::next(entry) : entries.erase(entry);
-    }
+    drop_if(id, disk, epoch, [&](const Entry& entry) {
+      return space_.generation_at(entry.position()) < generation;
+    });
   }
   if (space_.live_bytes() != live_before) tidy(id);
 }
@@ -179,7 +197,7 @@ void Index::release_all(DiskId disk) {
   everything.set_disk(disk);
   everything.set_term(UINT32_MAX);
   everything.set_destaged(UINT64_MAX);
-  release(everything);
+  release(everything, kSpareNone);
 }
 
 }  // namespace millpond::logstore

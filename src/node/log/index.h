@@ -61,7 +61,10 @@ class Index {
   // Replaces any earlier copy of the record.
   void add(const Listing& listing);
   // Drops the records that no longer count. Any committed state of the disk is safe, however old.
-  void release(const pb::Release& release);
+  // After a restore, a newer backup may need those from before the leap. So they stay, unless they
+  // lie in generations before `spared_from`.
+  static constexpr Generation kSpareNone = UINT64_MAX;
+  void release(const pb::Release& release, Generation spared_from = 0);
   void release_all(DiskId disk);
   // Those of the disk that lie in earlier generations.
   void release_before(DiskId id, Generation generation);
@@ -71,6 +74,8 @@ class Index {
   void forget(Disk& disk, const Listing& listing);
   void drop(DiskId id, Disk& disk, log::EpochId epoch, Entries::iterator from,
             Entries::iterator to);
+  void drop_if(DiskId id, Disk& disk, log::EpochId epoch,
+               const std::function<bool(const Entry&)>& is_spent);
 
   Space& space_;
   NodeId node_;

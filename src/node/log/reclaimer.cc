@@ -146,6 +146,8 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   const auto records = co_await reader.get_all(keys);
   // Its terms have leapt past every epoch, and its newest state would need them.
   if (co_await meta::went_back_unasked(reader)) co_return;
+  const auto state = co_await reader.get(meta::cluster_key());
+  const bool is_on_trial = state && state->record.deletion_stopped();
 
   // A disk's record is made before its first append, and this read began after one. So a disk with
   // no record has been deleted, unless it is the store that has lost it.
@@ -160,7 +162,8 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   const uint64_t live_before = space_.live_bytes();
   for (size_t i = 0; i < disks.size(); ++i) {
     if (records[i]) {
-      index_.release(log::release_for(records[i]->record));
+      index_.release(log::release_for(records[i]->record),
+                     is_on_trial ? note_.live_floor() : Index::kSpareNone);
     } else if (confirmed[i]) {
       continue;
     } else if (trust_absence) {
