@@ -6,12 +6,15 @@
 
 **Cause.** The copy had the same last start, and the other client had made up the revision that the nodes had noted.
 
-**Fix.** On such an etcd a manager that has committed records a start again at its next inspection. An older copy lacks that start, whatever its revision.
+**First fix.** On such an etcd a manager that had committed recorded a start again at its next inspection. That missed a copy which lacked only the last two seconds.
 
-**Not taken.** A start before each commit's answer. Managers that start, and nodes that refute, would keep losing the race for that record.
+**Fix.** There, before it answers a change, a manager writes its own id and the revision into one record, and nodes note the latest pair. No other client can make that up. Nor can another manager, or the same one after a restart, since each run has an id of its own. A manager that runs on looks before it writes. The extra starts stop once the upgrade is complete.
 
-**Cost.** Up to one commit of 4 KB a second for each manager, on an operator's own etcd only.
+| Not chosen | Because |
+|---|---|
+| A start before each answer | Managers that start, and nodes that refute, would keep losing the race for that record, and its 200 starts would last for seconds |
+| One key whose revision counts | Any other manager's next commit would make it up |
 
-**What is left.** There, a copy that lacks only the last two seconds' commits can still be missed.
+**Cost.** On an operator's own etcd only, each change waits for a read and a second commit, which concurrent changes share. A drive's note has 24 more bytes, which older releases ignore.
 
-**Tests.** `PutBackMetadata.IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision`. `ShouldBeNoticedThenIfItLacksOnlyTheLastMoment` is expected to fail.
+**Tests.** `PutBackMetadata.IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision`, `IsNoticedThenIfItLacksOnlyTheLastMoment`, `IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce` and `IsNotSuspectedOfASharedStoreThatHasEverything`.

@@ -74,9 +74,9 @@ std::vector<pb::Node> Notaries::choose() const {
 Task<pb::Sight> Notaries::look() {
   const pb::Sight wanted = wanted_;
   meta::Reader reader({network_.env(), store_, 0s}, meta::Urgency::kUrgent);
-  const auto lineage = co_await attempt(reader.get(meta::lineage_key()));
-  if (!lineage || !*lineage || (*lineage)->record.has_refuted()) co_return wanted;
-  const pb::Sight whole = meta::sight_of((*lineage)->record, reader.revision());
+  const Result<meta::Standing> now = co_await attempt(meta::read_standing(reader));
+  if (!now || now->lineage.revision == 0 || now->lineage.record.has_refuted()) co_return wanted;
+  const pb::Sight whole = now->sight();
   co_return meta::is_as_late(whole, wanted) ? whole : wanted;
 }
 

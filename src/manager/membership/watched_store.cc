@@ -27,6 +27,20 @@ bool in_roster(std::string_view key) {
          key.starts_with(meta::groups().text);
 }
 
+// It does no harm if it is applied late, so it needs no Transaction.
+pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& changes,
+                                    const pb::LastChange& last) {
+  pb::CommitRequest request;
+  request.set_urgent(true);
+  pb::Compare& compare = *request.add_compares();
+  compare.set_key(meta::last_changes_key().text);
+  compare.set_revision(changes.revision);
+  pb::Entry& put = *request.add_puts();
+  put.set_key(compare.key());
+  put.set_value(meta::encode_value(0, meta::with_change(changes.record, last)));
+  return request;
+}
+
 }  // namespace
 
 void WatchedStore::check_may_serve(uint64_t cluster) const {
@@ -76,9 +90,39 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && changes && !refutes) {
     sight.set_revision(reply->revision());
+    if (is_shared_) {
+      co_await record_change(reply->revision());
+      sight = recorded_;
+    }
     co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);
+}
+
+// Commits that wait here share one record.
+Task<> WatchedStore::record_change(Revision revision) {
+  const Semaphore::Permit turn = co_await recording_.acquire();
+  while (recorded_.leap() != leap() || recorded_.last_change().revision() < revision) {
+    // Or each that waits would sit out a timeout of its own.
+    if (const auto reason = outage()) throw Error(Code::kUnavailable, "etcd: {}", *reason);
+    std::vector sights{seen_, recorded_};
+    Found found = co_await find();
+    co_await weigh(found, std::move(sights));
+    if (!trusted_ || found.lineage.record.leap() != leap() || found.revision < revision) {
+      throw Error(Code::kUnavailable, "the metadata has gone back in time");
+    }
+    pb::LastChange change = recorded_.last_change();
+    if (change.manager() == 0) change.set_manager(meta::new_id(env_));
+    change.set_revision(found.revision);
+    pb::CommitRequest request = commit_for_change(found.changes, change);
+    Keys keys{meta::last_changes_key().text};
+    const pb::CommitReply reply = co_await store_.commit(std::move(request));
+    ledger_.note(found.history, std::move(keys), reply);
+    if (!reply.applied()) continue;
+    recorded_.set_leap(found.lineage.record.leap());
+    recorded_.set_revision(reply.revision());
+    *recorded_.mutable_last_change() = change;
+  }
 }
 
 Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuery query) {
@@ -173,16 +217,20 @@ Task<WatchedStore::Found> WatchedStore::find() {
   request.set_urgent(true);
   request.add_ranges()->set_begin(meta::cluster_key().text);
   request.add_ranges()->set_begin(meta::lineage_key().text);
+  request.add_ranges()->set_begin(meta::last_changes_key().text);
   const pb::ReadReply reply = co_await read_and_compare(request);
-  Found found{.store_id = reply.store_id(), .revision = reply.revision()};
+  Found found;
+  found.store_id = reply.store_id();
+  found.revision = reply.revision();
   for (const pb::Entry& entry : reply.results(0).entries()) {
-    meta::decode_value(entry, found.cluster.record);
-    found.cluster.revision = entry.revision();
+    found.cluster = meta::Reader::decode<pb::Cluster>(entry);
     found.history = meta::history_of(entry);
   }
   for (const pb::Entry& entry : reply.results(1).entries()) {
-    meta::decode_value(entry, found.lineage.record);
-    found.lineage.revision = entry.revision();
+    found.lineage = meta::Reader::decode<pb::Lineage>(entry);
+  }
+  for (const pb::Entry& entry : reply.results(2).entries()) {
+    found.changes = meta::Reader::decode<pb::LastChanges>(entry);
   }
   co_return found;
 }
@@ -207,14 +255,12 @@ Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   }
   for (const pb::Sight& sight : sights) {
     if (sight.cluster() != 0 && sight.cluster() != found.cluster.record.id()) continue;
-    if (to_pass_ >= sight.leap() || !meta::contradicts(found.lineage, found.revision, sight)) {
+    if (to_pass_ >= sight.leap() || !found.contradicts(sight)) {
       continue;
     }
     // The read may have been a stale one.
     meta::Reader reader = meta::Reader::certain({env_, store_, 0s}, meta::Urgency::kUrgent);
-    const auto now = co_await reader.get(meta::lineage_key());
-    if (!meta::contradicts(now.value_or(meta::Versioned<pb::Lineage>{}), reader.revision(),
-                           sight)) {
+    if (!(co_await meta::read_standing(reader)).contradicts(sight)) {
       throw Error(Code::kUnavailable, "etcd answered from an old revision");
     }
     suspect("a process has seen a later state", sight.leap());
@@ -255,7 +301,7 @@ Task<bool> WatchedStore::is_refuted_by_nodes(const Found& found) {
   const auto groups = co_await reader.list(meta::groups());
   const Sights sights = co_await ask_what_nodes_remember(nodes);
   for (const auto& [node, sight] : sights) {
-    if (!meta::contradicts(found.lineage, found.revision, sight)) continue;
+    if (!found.contradicts(sight)) continue;
     if (co_await meta::refute(meta, sight)) co_return true;
   }
   // No disk changes in a store that is known to have gone back.
@@ -312,7 +358,7 @@ void WatchedStore::trust(Found found) {
 
 Task<> WatchedStore::settle_cluster() {
   for (;;) {
-    std::vector sights{seen_, heard_};
+    std::vector sights{seen_, heard_, recorded_};
     Found found = co_await find();
     co_await weigh(found, std::move(sights));
     const pb::Lineage& lineage = found.lineage.record;
@@ -326,8 +372,9 @@ Task<> WatchedStore::settle_cluster() {
       co_await record_start(std::move(found));
     } else if (found.cluster.revision == 0 || !started_) {
       if (!co_await is_refuted_by_nodes(found)) co_await record_start(std::move(found));
-    } else if (std::exchange(committed_, 0) > found.lineage.revision && is_shared_) {
-      // Others' commits can hide that it has gone back, unless it then lacks a start.
+    } else if (std::exchange(committed_, 0) > found.lineage.revision && is_shared_ &&
+               found.cluster.record.level() < cluster::kSecondKeyLevel) {
+      // Older nodes note no last change, but would miss a start.
       co_await record_start(std::move(found));
     } else {
       co_return trust(std::move(found));

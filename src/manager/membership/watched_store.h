@@ -13,6 +13,7 @@
 #include "protocol/meta/store.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::manager {
 
@@ -77,12 +78,10 @@ class WatchedStore : public meta::Store {
 
  private:
   // What an inspection reads.
-  struct Found {
+  struct Found : meta::Standing {
     meta::Versioned<pb::Cluster> cluster;
-    meta::Versioned<pb::Lineage> lineage;
     uint64_t history = 0;
     uint64_t store_id = 0;
-    Revision revision = 0;
   };
 
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
@@ -93,6 +92,7 @@ class WatchedStore : public meta::Store {
   // Throws kUnavailable if too few have answered.
   Task<bool> is_refuted_by_nodes(const Found& found);
   Task<> record_start(Found found);
+  Task<> record_change(Revision revision);
   void trust(Found found);
   void distrust();
   // The store needs a leap past `leap`.
@@ -110,6 +110,8 @@ class WatchedStore : public meta::Store {
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
+  pb::Sight recorded_;   // when it last recorded a change of its own
+  Semaphore recording_{1};
   bool unasked_ = false;
   std::vector<std::string> unheard_;
   bool is_excused_ = false;          // its next start waits for no node

@@ -43,12 +43,20 @@ struct LevelNote {
   uint32_t checksum = 0;
 };
 
+// And that. Releases before 0.8.2 leave zeros there.
+struct ChangeNote {
+  uint64_t manager = 0;
+  int64_t revision = 0;
+  uint64_t checksum = 0;  // of the whole, with this field zero
+};
+
 struct Notes {
   Note note;
   RestoreList restores;
   LevelNote level;
+  ChangeNote change;
 };
-static_assert(sizeof(Notes) == 448);
+static_assert(sizeof(Notes) == 472);
 
 Notes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
@@ -60,11 +68,13 @@ Notes encode(const pb::Sight& sight) {
   }
   list.checksum = checksum(bytes_of(list));
   const uint32_t level = sight.level();
-  return {note, list, {level, checksum(bytes_of(level))}};
+  ChangeNote change{sight.last_change().manager(), sight.last_change().revision()};
+  change.checksum = checksum(bytes_of(change));
+  return {note, list, {level, checksum(bytes_of(level))}, change};
 }
 
 pb::Sight decode(const Bytes& block) {
-  auto [note, list, level] = load<Notes>(block);
+  auto [note, list, level, change] = load<Notes>(block);
   const uint32_t stored = std::exchange(note.checksum, 0);
   pb::Sight sight;
   if (stored != checksum(bytes_of(note))) return sight;
@@ -75,6 +85,10 @@ pb::Sight decode(const Bytes& block) {
   sight.set_leap(note.leap);
   sight.set_origin(note.origin);
   if (level.checksum == checksum(bytes_of(level.level))) sight.set_level(level.level);
+  if (const uint64_t sum = std::exchange(change.checksum, 0); sum == checksum(bytes_of(change))) {
+    sight.mutable_last_change()->set_manager(change.manager);
+    sight.mutable_last_change()->set_revision(change.revision);
+  }
   if (const uint32_t sum = std::exchange(list.checksum, 0); sum != checksum(bytes_of(list))) {
     return sight;
   }
@@ -120,9 +134,12 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
   const auto has_it = [&] {
     return wanted.revision() == 0 || (is_kept_ && meta::is_as_late(sight_, wanted));
   };
-  // After the same start, a later revision continues an earlier one, and needs no look.
+  // After the same start, a later revision continues an earlier one, and needs no look. In a
+  // shared store that holds only for the changes of one manager.
   if (!has_it() && *cleared_ && !is_passing_ && wanted.start() != 0 &&
-      wanted.start() == sight_.start()) {
+      wanted.start() == sight_.start() &&
+      wanted.last_change().manager() == sight_.last_change().manager() &&
+      wanted.last_change().revision() >= sight_.last_change().revision()) {
     co_await keep(wanted, false);
   }
   if (!has_it()) {
@@ -151,21 +168,21 @@ Task<> Witness::look() {
   const pb::Sight before = sight_;
   const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
   meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
-  const auto lineage =
-      (co_await reader.get(meta::lineage_key())).value_or(meta::Versioned<pb::Lineage>{});
+  const meta::Standing standing = co_await meta::read_standing(reader);
+  const auto& lineage = standing.lineage;
   if (lineage.record.leaping() || lineage.record.has_refuted()) {
     throw Error(Code::kUnavailable, "the metadata has gone back in time");
   }
   // The pool refuses another cluster. A manager that keeps no lineage gives nothing to compare.
   const bool is_ours = lineage.record.cluster() == before.cluster();
-  if (is_ours && meta::contradicts(lineage, reader.revision(), before)) {
+  if (is_ours && standing.contradicts(before)) {
     *cleared_ = false;
     co_await meta::refute(meta_, before);
     co_return;
   }
   clear();
   if (lineage.revision == 0 || (!is_ours && before.cluster() != 0)) co_return;
-  pb::Sight now = meta::sight_of(lineage.record, reader.revision());
+  pb::Sight now = standing.sight();
   if (before.level() < cluster::kOwnLevel) {
     const auto cluster = co_await reader.get(meta::cluster_key());
     if (cluster) now.set_level(cluster->record.level());

@@ -125,7 +125,6 @@ class Reader {
   Task<> scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit);
   Task<pb::ReadReply> read(pb::ReadRequest request);
 
- private:
   template <class Record>
   static Versioned<Record> decode(const pb::Entry& entry) {
     Versioned<Record> versioned{.revision = entry.revision()};
@@ -133,6 +132,7 @@ class Reader {
     return versioned;
   }
 
+ private:
   std::optional<std::vector<std::optional<pb::Entry>>> recall(
       const std::vector<std::string>& keys) const;
 

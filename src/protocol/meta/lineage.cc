@@ -10,6 +10,7 @@ namespace millpond::meta {
 namespace {
 
 constexpr int kStartsKept = 200;
+constexpr int kLastChangesKept = 64;
 
 const pb::Restore* find_restore(const pb::Sight& sight, const pb::Restore& restore) {
   const auto found = std::ranges::find(sight.restores(), restore.store(), &pb::Restore::store);
@@ -59,6 +60,42 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
   return (next != 0 ? next : lineage.revision) <= sight.revision();
 }
 
+pb::Sight Standing::sight() const {
+  pb::Sight now = sight_of(lineage.record, revision);
+  const auto& listed = changes.record.managers();
+  if (!listed.empty()) *now.mutable_last_change() = *listed.rbegin();
+  return now;
+}
+
+bool Standing::contradicts(const pb::Sight& earlier) const {
+  if (meta::contradicts(lineage, revision, earlier)) return true;
+  const pb::LastChange& seen = earlier.last_change();
+  const auto& listed = changes.record.managers();
+  const auto found = std::ranges::find(listed, seen.manager(), &pb::LastChange::manager);
+  return earlier.leap() == lineage.record.leap() &&
+         seen.revision() > (found == listed.end() ? changes.record.forgotten() : found->revision());
+}
+
+Task<Standing> read_standing(Reader& reader) {
+  const auto entries = co_await reader.get_entries({lineage_key().text, last_changes_key().text});
+  Standing standing{.revision = reader.revision()};
+  if (entries[0]) standing.lineage = Reader::decode<pb::Lineage>(*entries[0]);
+  if (entries[1]) standing.changes = Reader::decode<pb::LastChanges>(*entries[1]);
+  co_return standing;
+}
+
+pb::LastChanges with_change(pb::LastChanges changes, const pb::LastChange& last) {
+  auto& listed = *changes.mutable_managers();
+  const auto own = std::ranges::find(listed, last.manager(), &pb::LastChange::manager);
+  if (own != listed.end()) listed.erase(own);
+  *listed.Add() = last;
+  if (listed.size() > kLastChangesKept) {
+    changes.set_forgotten(listed.begin()->revision());
+    listed.erase(listed.begin());
+  }
+  return changes;
+}
+
 // A leap ends with the first start.
 bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision) {
   const pb::Lineage& record = lineage.record;
@@ -68,10 +105,10 @@ bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision) {
 
 Task<bool> refute(Client client, pb::Sight sight) {
   Reader reader = Reader::certain(client, Urgency::kUrgent);
-  auto lineage = (co_await reader.get(lineage_key())).value_or(Versioned<pb::Lineage>{});
-  pb::Lineage& record = lineage.record;
+  Standing standing = co_await read_standing(reader);
+  pb::Lineage& record = standing.lineage.record;
   if (record.leaping() || record.has_refuted()) co_return true;
-  if (record.cluster() != sight.cluster() || !contradicts(lineage, reader.revision(), sight)) {
+  if (record.cluster() != sight.cluster() || !standing.contradicts(sight)) {
     co_return false;
   }
   probe("node.metadata_refuted");
@@ -84,7 +121,7 @@ Task<bool> refute(Client client, pb::Sight sight) {
     record.set_unasked(true);
   }
   Transaction transaction(client, Urgency::kUrgent);
-  transaction.expect(lineage_key(), lineage.revision);
+  transaction.expect(lineage_key(), standing.lineage.revision);
   transaction.put(lineage_key(), record);
   co_await transaction.commit();
   co_return true;

@@ -4,6 +4,10 @@
 // manager records its start, and a Sight names the last start as well as a revision. A store that
 // continues a Sight has that start, and no later one at or before that revision.
 //
+// If other programs share the store, their commits can make up the revision before any start. There
+// each manager also records its last change before it answers, and a Sight names the latest. Only
+// that manager could make that up, and it looks first.
+//
 // Once a store is known to have gone back its counters leap, and Sights from before prove nothing.
 //
 // Only a restore may go back, and each only once. So a Sight also lists the restores that came
@@ -16,6 +20,7 @@
 namespace millpond::meta {
 
 inline Key<pb::Lineage> lineage_key() { return {"lineage"}; }
+inline Key<pb::LastChanges> last_changes_key() { return {"changes"}; }
 inline Prefix<pb::Compared> compared() { return {"compared/"}; }  // by node
 
 // A leap moves the terms of disks and layers, and the versions of groups, to this. Each leap is
@@ -37,6 +42,19 @@ inline constexpr int kRestoresKept = 24;
 pb::Sight with_restores_of(const pb::Sight& earlier, pb::Sight later);
 // Whether that store has lost something that it had at `sight`. It must have been read afterwards.
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
+
+// All that a Sight is made of and held against, as of one revision.
+struct Standing {
+  Versioned<pb::Lineage> lineage;
+  Versioned<pb::LastChanges> changes;
+  Revision revision = 0;
+
+  pb::Sight sight() const;
+  bool contradicts(const pb::Sight& earlier) const;
+};
+Task<Standing> read_standing(Reader& reader);
+pb::LastChanges with_change(pb::LastChanges changes, const pb::LastChange& last);
+
 // Whether its last leap ended after that revision.
 bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision);
 inline bool is_as_late(const pb::Sight& sight, const pb::Sight& as) {

@@ -47,9 +47,12 @@ class PutBackMetadata : public Site {
     world.run_for(3s);
     return cluster.store().save();
   }
-  void lose_a_command_of_a_shared_store_after(Duration wait) {
+  void share_the_store() {
     cluster.shares_store = true;
     restart(*cluster.members(sim::Role::kManager)[0]);
+  }
+  void lose_a_command_of_a_shared_store_after(Duration wait) {
+    share_the_store();
     Copy old = copy_when_detached();
     create("last");
     world.run_for(wait);
@@ -206,10 +209,35 @@ TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
   expect_alarm();
 }
 
-TEST_P(PutBackMetadata, ShouldBeNoticedThenIfItLacksOnlyTheLastMoment) {
+TEST_P(PutBackMetadata, IsNoticedThenIfItLacksOnlyTheLastMoment) {
   lose_a_command_of_a_shared_store_after(0s);
+  expect_alarm();
+  EXPECT_TRUE(command(admin::kStatus, {}).deletion_stopped());
+}
+
+TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
+  share_the_store();
+  Copy old = copy_when_detached();
+  create("last");
+  old.revision = cluster.store().revision() + 100;
+  cluster.store().put_back(std::move(old));
+  pb::CreateDiskRequest request;
+  request.set_name("next");
+  request.set_size(kMiB);
+  EXPECT_FALSE(try_command(admin::kCreateDisk, request));
+  expect_alarm();
+}
+
+TEST_P(PutBackMetadata, IsNotSuspectedOfASharedStoreThatHasEverything) {
+  share_the_store();
+  for (int i = 0; i < 70; ++i) {
+    create(fmt::format("d{}", i));
+    restart(*cluster.members(sim::Role::kManager)[0]);
+    if (i == 0) spare->process.cut_power();
+  }
+  restart_all_with(cluster.store().save());
   world.run_for(5s);
-  expect_to_fail("it is noticed", command(admin::kStatus, {}).deletion_stopped());
+  EXPECT_FALSE(command(admin::kStatus, {}).deletion_stopped());
 }
 
 TEST_P(PutBackMetadata, OfAnotherClusterTakesNothingFromRunningNodes) {
@@ -344,6 +372,9 @@ class RestoredMetadata : public PutBackMetadata {
     cluster.store().commit_now(change);
     world.run_for(10s);
   }
+  void turn_logs_over(Client& guest) {
+    write_noise(guest, static_cast<int>(2 * plan.log_bytes / (16 * kBlockBytes)));
+  }
   uint64_t logged_bytes() {
     const pb::ClusterStatus status = command(admin::kStatus, {});
     uint64_t most = 0;
@@ -372,6 +403,49 @@ TEST_P(RestoredMetadata, KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged) {
   ASSERT_TRUE(command(admin::kStatus, {}).deletion_stopped());
   EXPECT_GE(logged_bytes(), tail);
   EXPECT_LT(logged_bytes(), tail + 2 * kMiB);
+}
+
+TEST_P(RestoredMetadata, ThatIsOnlyTriedFreesNoWriteThatANewerBackupNeeds) {
+  client->write(2, 6);
+  create("e");
+  Copy older = cluster.store().save();
+  const std::unique_ptr<Client> other = open(0, "e");
+  other->write(0, 7);
+  Copy newer = cluster.store().save();
+
+  restore_after_a_power_cut(std::move(older));
+  detach();
+  turn_logs_over(*open(0, "e"));
+  world.run_for(40s);
+  restore_after_a_power_cut(std::move(newer));
+  command(admin::kResumeDeletion, {});
+  ProcessName afresh = sim::kOldProgram;
+  ++afresh.pid;
+  // Logs that have turned over cannot show that nothing came after what they have kept.
+  for (const char* name : {"d", "e"}) {
+    ASSERT_FALSE(try_open(0, name, afresh));
+    pb::AcceptLossRequest request;
+    request.set_name(name);
+    command(admin::kAcceptLoss, request);
+  }
+  ++afresh.pid;
+  EXPECT_EQ(open(0, "d", afresh)->read(2), 6);
+  EXPECT_EQ(open(0, "e", afresh)->read(0), 7);
+}
+
+TEST_P(RestoredMetadata, TakesWritesBesideThoseThatItKeepsAndFreesThemOnceItIsAccepted) {
+  Copy backup = copy_when_detached();
+  client = open(0);
+  write_noise(*client, 20);
+  restore_after_a_power_cut(std::move(backup));
+  client = open(0);
+  turn_logs_over(*client);
+  client->say_goodbye();
+  detach();
+  EXPECT_GT(logged_bytes(), kMiB);
+  command(admin::kResumeDeletion, {});
+  world.run_for(40s);
+  EXPECT_EQ(logged_bytes(), 0);
 }
 
 TEST_P(RestoredMetadata, ShouldTakeWritesThoughALaterDiskHadFilledTheLogs) {
