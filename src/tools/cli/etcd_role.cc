@@ -22,6 +22,7 @@
 #include "tools/config/lasting.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/backup.h"
+#include "tools/setup/ownership.h"
 
 namespace millpond::cli {
 namespace {
@@ -145,6 +146,9 @@ void follow_restore(const etcd::FetchedBackup& backup, etcd::MemberOptions& memb
 void run_etcd(Context& context, const std::string& name) {
   etcd::MemberOptions member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
+  const fs::path folder = member.directory;
+  setup::become_owner_of(fs::exists(folder) ? folder : folder.parent_path(),
+                         member.credentials.key);
   config::require_usable(member);
   setup::check_etcd(member);
   member.founding = !fs::exists(founded_mark(member));

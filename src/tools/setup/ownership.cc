@@ -1,5 +1,7 @@
 #include "tools/setup/ownership.h"
 
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,6 +24,23 @@ void give_tree_to_owner_of(const fs::path& model, const fs::path& tree) {
            tree.string());
   const fs::file_status kind = fs::symlink_status(tree);
   if (fs::is_directory(kind) || fs::is_regular_file(kind)) os::sync_file(tree);
+}
+
+void become_owner_of(const fs::path& folder, const fs::path& key) {
+  struct stat of_folder{};
+  struct stat of_key{};
+  if (geteuid() != 0 || stat(folder.c_str(), &of_folder) != 0 || stat(key.c_str(), &of_key) != 0 ||
+      of_folder.st_uid != of_key.st_uid || of_key.st_uid == 0) {
+    return;
+  }
+  const passwd* user = getpwuid(of_key.st_uid);
+  if (user == nullptr) return;
+  const std::string name = user->pw_name;
+  const gid_t group = user->pw_gid;
+  give_tree_to_owner_of(key, folder);
+  os::must(initgroups(name.c_str(), group), "take the groups of", name);
+  os::must(setgid(group), "take the group of", name);
+  os::must(setuid(of_key.st_uid), "become", name);
 }
 
 }  // namespace millpond::setup
