@@ -252,6 +252,11 @@ def needs_every_member(cluster: Cluster) -> bool:
     return is_said
 
 
+def test_status_warns_of_a_lone_member_of_etcd(cluster: Cluster) -> None:
+    assert len(cluster.processes("etcd")) == 1
+    assert "no member of etcd may stop" in str(cluster.status()["problems"])
+
+
 def test_health_is_not_ok_with_two_members(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(etcd=2, hosts=1)
     wait_until(lambda: needs_every_member(cluster), "a verdict on etcd")

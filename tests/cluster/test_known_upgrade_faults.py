@@ -1,7 +1,6 @@
 """Open bugs in the upgrade from 0.6.0. Each test ends with what should hold."""
 
 import contextlib
-import os
 from typing import Iterator
 
 import nbd
@@ -9,7 +8,7 @@ import pytest
 
 import test_upgrade
 from clients import Clients
-from cluster import MIB, MILLPOND, Cluster, wait_until
+from cluster import MILLPOND, Cluster
 from test_restore import OpenBug, require
 from test_upgrade import RELEASE
 
@@ -61,15 +60,3 @@ def test_a_forced_attach_lets_a_new_vm_in_on_an_old_host(old: Cluster, clients: 
     vm = clients.vm(old.attach("d", "host0", "--force"))
     assert not vm.refusal or "disk attach" in vm.refusal
     require(not vm.refusal, vm.refusal)
-
-
-def test_status_says_that_the_conversion_has_outdated_the_backup(old: Cluster) -> None:
-    old.create("d", "1M")
-    old.write("d", 0, os.urandom(MIB))
-    old.cli("disk", "detach", "d")
-    old.cli("metadata", "backup", old.dir / "db")
-    old.kill_all()
-    old.program = MILLPOND
-    old.up()
-    wait_until(lambda: old.status()["pool"]["unencrypted_bytes"] == 0, "the conversion")
-    require("metadata backup" in str(old.status()["problems"]), "nothing asks for a new backup")

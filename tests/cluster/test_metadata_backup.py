@@ -1,11 +1,12 @@
-"""What `metadata backup` leaves beside its file."""
+"""What `metadata backup` leaves beside its file, and what `status` says of it."""
 
 import os
 import shutil
 from pathlib import Path
 from signal import SIGKILL
 
-from cluster import Cluster, run
+from cluster import MIB, MILLPOND, Cluster, run, wait_until
+from test_upgrade import old, sizes  # noqa: F401
 
 
 def test_a_backup_spares_a_file_of_etcdctls_unfinished_name(
@@ -28,3 +29,31 @@ def test_a_backup_that_was_killed_can_be_repeated(shared_cluster: Cluster, tmp_p
     assert not (folder / "b").exists()
     cluster.cli("metadata", "backup", folder / "b")
     assert os.listdir(folder) == ["b"]
+
+
+def test_status_says_when_data_has_been_freed_since_the_backup(cluster: Cluster) -> None:
+    assert "no backup is on record" in cluster.cli("status").stdout
+    cluster.create("d", "1M")
+    cluster.write("d", 0, os.urandom(MIB))
+    cluster.cli("disk", "detach", "d")
+    cluster.cli("metadata", "backup", cluster.dir / "db")
+    assert not cluster.status()["metadata_backup"]["outdated"]
+    cluster.cli("disk", "rm", "d")
+    wait_until(lambda: cluster.status()["pool"]["used_bytes"] == 0, "the cleaner")
+    assert cluster.status()["metadata_backup"]["outdated"]
+
+
+def test_status_says_that_the_conversion_has_outdated_the_backup(
+    old: Cluster  # noqa: F811
+) -> None:
+    old.create("d", "1M")
+    old.write("d", 0, os.urandom(MIB))
+    old.cli("disk", "detach", "d")
+    old.cli("metadata", "backup", old.dir / "db")
+    old.kill_all()
+    old.program = MILLPOND
+    old.up()
+    wait_until(lambda: old.status()["pool"]["unencrypted_bytes"] == 0, "the conversion")
+    assert "metadata backup" in str(old.status()["problems"])
+    old.cli("metadata", "backup", old.dir / "new-db")
+    assert "metadata backup" not in str(old.status()["problems"])

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "manager/health/metadata.h"
 #include "manager/health/node_status.h"
 #include "manager/health/overdue.h"
 #include "manager/health/problems.h"
@@ -217,20 +218,6 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
   }
 }
 
-// A cluster with fewer machines has nowhere to put two more.
-void judge_lone_member(pb::ClusterStatus& status, const Roster::Records& records) {
-  if (status.etcd_members_size() != 1) return;
-  std::set<std::string> machines{std::string(host_of(status.etcd_members(0).address()))};
-  for (const pb::Node& node : records.nodes) machines.emplace(host_of(node.log_address()));
-  for (const auto& [name, host] : records.hosts) machines.emplace(host_of(host.address()));
-  if (machines.size() < 3) return;
-  add(status, Problem::DEGRADED, "no member of etcd may stop",
-      "it has only one, and with that one's drive every disk would be lost",
-      "add two members on other machines: give each an [etcd.NAME] table in every machine's "
-      "configuration, `millpond invite` it and start `millpond etcd` there. docs/etcd.md has the "
-      "steps");
-}
-
 void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
   if (link.empty()) return;
   add(status, Problem::DEGRADED, "the metadata is damaged, so nothing is being deleted", link,
@@ -323,6 +310,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   pb::ClusterStatus status;
   if (!outage) {
     judge_etcd(status, co_await store_.members());
+    co_await judge_backup(status, {context_.env(), store_, 0s});
     if (const auto read = co_await attempt(std::move(disks_read)); !read)
       outage = read.error().what();
   }

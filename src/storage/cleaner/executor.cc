@@ -1,6 +1,7 @@
 #include "storage/cleaner/executor.h"
 
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/last_backup.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -21,6 +22,7 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   order.set_disk(layer.record.disk());
   order.set_layer(layer.record.id());
   if (!takes_orders(layer)) throw Error(Code::kBusy, "an earlier order is late");
+  if (order.converts()) co_await meta::wear_backup(tools_.meta, pb::LastBackup::CONVERTED);
   if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
   Revision committed = 0;
   pb::Cleaned cleaned =
@@ -142,8 +144,9 @@ Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
   }
   meta::Reader reader(tools_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
-  if (cluster && !cluster->record.deletion_stopped())
-    co_await tools_.pool.erase(std::move(segments));
+  if (!cluster || cluster->record.deletion_stopped()) co_return;
+  co_await meta::wear_backup(tools_.meta, pb::LastBackup::FREED);
+  co_await tools_.pool.erase(std::move(segments));
 }
 
 }  // namespace millpond::cleaner

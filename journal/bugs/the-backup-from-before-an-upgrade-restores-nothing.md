@@ -1,0 +1,16 @@
+# The backup from before an upgrade restored nothing
+
+**Found by.** An independent test of upgrades, by a model.
+
+**How it showed.** The changelog asked for a `metadata backup` before the upgrade. Half a minute after it, that backup gave back 0 of 48 MiB, and nothing had said so.
+
+**Cause.** A backup names segments, and keeps none. The conversion to encrypted blocks moves them all.
+
+**Fix.** The manual says what such a backup is worth, and to take one after the conversion. `metadata backup` notes itself in etcd before and after, and the cleaner marks that note before it deletes or converts anything.
+`status` shows the note, and warns from a conversion until the next backup.
+
+**Not chosen.** Holding the last backup's segments. The conversion would need room for all data twice, and could not wipe the plain text. A warning at any deletion: a busy cluster would always have it.
+
+**What is left.** A backup still restores only what the cleaner has left in place. The note does not know whether the backup named what was freed, or whether its file still exists.
+
+**Tests.** `test_status_says_that_the_conversion_has_outdated_the_backup` and `test_status_says_when_data_has_been_freed_since_the_backup`.
