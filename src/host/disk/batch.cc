@@ -33,8 +33,9 @@ void split_at_blocks(Piece piece, Visit visit) {
 // Builds a Batch from parts that come in order.
 class Assembler {
  public:
-  Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key* key)
-      : survivors_(survivors), bases_(bases), key_(key), keys_(packing::Keys::of(key)) {}
+  Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key* key,
+            packing::Keys keys)
+      : survivors_(survivors), bases_(bases), key_(key), keys_(std::move(keys)) {}
 
   void add(Piece part) {
     const TailRecord& record = survivors_.records.at(part.seq);
@@ -202,8 +203,9 @@ Survivors find_survivors(const std::vector<TailRecord>& records) {
 }
 
 Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
-               const std::optional<packing::Key>& key) {
-  Assembler assembler(survivors, bases, key ? &*key : nullptr);
+               const std::optional<packing::Key>& key, packing::Keys other_keys) {
+  if (key) other_keys.add(*key);
+  Assembler assembler(survivors, bases, key ? &*key : nullptr, std::move(other_keys));
   for (const Piece& piece : survivors.pieces) {
     split_at_blocks(piece, [&](Piece part) { assembler.add(part); });
   }

@@ -95,6 +95,11 @@ void Destager::hurry() {
   wake_.notify_all();
 }
 
+void Destager::retire_first_key(Seq through) {
+  first_key_through_ = through;
+  hurry();
+}
+
 void Destager::on_log_asks() {
   const Time now = context_.env.now();
   if (now < oldest_record_ + kShortLogLasts) log_is_short_until_ = now + kShortLogLasts;
@@ -438,10 +443,9 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
     flight.reading_since = kNever;
   }
   const auto key = tenure_.key() != nullptr ? std::optional(*tenure_.key()) : std::nullopt;
-  co_return co_await compute(context_.env,
-                             [survivors = std::move(survivors), bases = std::move(bases), key] {
-                               return assemble(survivors, bases, key);
-                             });
+  co_return co_await compute(
+      context_.env, [survivors = std::move(survivors), bases = std::move(bases), key,
+                     keys = tenure_.keys()] { return assemble(survivors, bases, key, keys); });
 }
 
 Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
@@ -479,6 +483,10 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     layer = stack_.filling().record;
     map.store_in(layer);
     if (const packing::Key* key = tenure_.key()) keys::add_to(layer, key->name);
+    if (tenure_.uses_second_key()) {
+      if (flight.after < first_key_through_) keys::add_to(layer, keys::name_of(disk));
+      if (end >= first_key_through_) disk.set_tenant(packing::kSecondTenant);
+    }
     writer.prepare_commit(transaction, layer);
     // A sweep would take the next batch's segments for garbage.
     if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);

@@ -36,6 +36,8 @@ class Destager {
 
   // Everything acknowledged so far is to be destaged without delay.
   void hurry();
+  // No later record has it.
+  void retire_first_key(Seq through);
   void on_log_asks();
   void on_record();
   void on_cut() { wake_.notify_all(); }
@@ -99,6 +101,7 @@ class Destager {
 
   Semaphore writing_{kMostFlights};
   std::deque<Flight> flights_;
+  Seq first_key_through_ = std::numeric_limits<Seq>::max();
   Seq wanted_ = 0;
   Seq trimmed_ = 0;  // the map has had all trims up to here
   // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.

@@ -79,6 +79,7 @@ void Disk::begin_serving() {
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
+  if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }
 
 Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position position) {
@@ -115,6 +116,9 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
     co_await turnstile_.pass(write.header(done), position_at(done));
     request.note_admitted();
   }
+  const int counted = tenure_.uses_second_key() ? 0 : 1;
+  first_key_writes_ += counted;
+  const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
   if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {

@@ -96,6 +96,8 @@ class Disk {
  private:
   Task<> obtain_key(const Recovered& recovered);
   Task<> obtain_key_after_upgrade();
+  Task<> await_key(packing::KeyName name);
+  Task<> change_to_second_key();
   packing::Effort effort() const;
   // False if it is a job for the next.
   bool try_pack(Arrival& write) const;
@@ -135,6 +137,7 @@ class Disk {
   bool leaving_ = false;
   Time found_slow_to_leave_ = Time::min();
   bool paused_ = false;
+  int first_key_writes_ = 0;  // in progress
   admission::Turnstile turnstile_;
   Tenure tenure_;
   Meter meter_;

@@ -1,7 +1,8 @@
 // How a Disk gets its key, and packs its writes.
 //
 // It packs whenever the host has its key, and asks for the key once every machine can read packed
-// blocks. So only in a cluster that is being upgraded is anything written plain.
+// blocks. So only in a cluster that is being upgraded is anything written plain. If the master key
+// is replaced, it goes on to a second key, and keeps the first for what its log has.
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
@@ -15,6 +16,8 @@ namespace {
 
 // A shorter write takes less time to pack than its neighbours would notice.
 constexpr uint64_t kLeastBytesForWorkers = 64 * kKiB;
+// Views change too often for each to wake every disk.
+constexpr Duration kBetweenLooksAtTenant = 2s;
 
 }  // namespace
 
@@ -23,8 +26,11 @@ Task<> Disk::obtain_key(const Recovered& recovered) {
   const auto is_packed = [](const log::Record& record) {
     return record.header.kind == log::Kind::kPieces;
   };
-  if (context_.directory.view().level() >= cluster::kRacksLevel ||
-      std::ranges::any_of(recovered.records, is_packed)) {
+  if (context_.directory.view().tenant() != packing::kDefaultTenant) {
+    co_await obtain_keys(context_, {keys::name_of(record()), tenure_.second_key_name()});
+    tenure_.use_second_key();
+  } else if (context_.directory.view().level() >= cluster::kRacksLevel ||
+             std::ranges::any_of(recovered.records, is_packed)) {
     co_await obtain_keys(context_, {keys::name_of(record())});
   } else {
     tasks_.spawn(obtain_key_after_upgrade());
@@ -35,9 +41,22 @@ Task<> Disk::obtain_key_after_upgrade() {
   while (context_.directory.view().level() < cluster::kRacksLevel) {
     co_await context_.directory.changed().wait();
   }
-  while (!co_await attempt(obtain_keys(context_, {keys::name_of(record())}))) {
-    co_await context_.env.sleep(1s);
+  co_await await_key(keys::name_of(record()));
+}
+
+Task<> Disk::await_key(packing::KeyName name) {
+  while (!co_await attempt(obtain_keys(context_, {name}))) co_await context_.env.sleep(1s);
+}
+
+Task<> Disk::change_to_second_key() {
+  while (!tenure_.uses_second_key() &&
+         context_.directory.view().tenant() == packing::kDefaultTenant) {
+    co_await context_.env.sleep(kBetweenLooksAtTenant);
   }
+  co_await await_key(tenure_.second_key_name());
+  tenure_.use_second_key();
+  while (first_key_writes_ > 0) co_await context_.env.sleep(100ms);
+  destager_.retire_first_key(appender_->numbered());
 }
 
 packing::Effort Disk::effort() const {

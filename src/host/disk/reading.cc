@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kFetchedTogether = kMiB;
 constexpr size_t kFetchesAtOnce = 4;
+constexpr int kTriesForSecondKey = 10;
 
 // One try at a read that the tail covers in whole or in part. It keeps no record's buffer, which
 // may be far larger than the read: each piece is copied out as soon as it can be had.
@@ -69,7 +70,7 @@ class MixedRead {
     Part& part = parts_.at(seq);
     if (data.empty() || log::data_checksum_of(data) != part.record.checksum) return false;
     const RecordData blocks(part.record.range, data, part.record.is_packed);
-    const packing::Keys keys = packing::Keys::of(reading_.tenure.key());
+    const packing::Keys keys = reading_.tenure.keys();
     for (const Piece& piece : part.pieces) blocks.copy(keys, piece, place_of(piece));
     part.copied = checksum_of(part);
     return true;
@@ -138,12 +139,27 @@ class MixedRead {
   Bytes result_;
 };
 
+// An earlier owner may have had it, though this host's view, or restored metadata, does not say so.
+Task<bool> obtain_second_key(const Reading& reading) {
+  const packing::KeyName name = reading.tenure.second_key_name();
+  for (int tries = 0; tries < kTriesForSecondKey; ++tries) {
+    if (co_await attempt(obtain_keys(reading.context, {name}))) co_return true;
+    co_await reading.context.env.sleep(1s);
+  }
+  co_return false;
+}
+
 // To be overtaken by destage is no sign that the chain is stale, and needs no metadata.
 Task<Rope> read_mixed(const Reading& reading, Piece range) {
-  for (;;) {
+  for (bool asked_for_key = false;;) {
     const std::shared_ptr<const LayerView> view = reading.stack.view();
     MixedRead read(reading, *view, reading.tail.find(range.offset, range.length), range);
-    if (co_await read.run()) co_return Rope{read.result()};
+    const Result<bool> is_done = co_await attempt(read.run());
+    if (!is_done && is_done.error().code() == Code::kNoKey && !std::exchange(asked_for_key, true) &&
+        co_await obtain_second_key(reading)) {
+      continue;
+    }
+    if (unwrap(is_done)) co_return Rope{read.result()};
     reading.tenure.check();
     if (range.length > kOvertakenPieceBytes) throw Error(Code::kStale, "the tail has moved on");
     if (reading.stack.view() == view) co_await reading.context.env.sleep(1ms);

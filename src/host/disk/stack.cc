@@ -122,7 +122,8 @@ Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names) {
 
 Task<> obtain_keys_of(Context& context, pb::Disk disk) {
   if (context.directory.view().level() < cluster::kRacksLevel) co_return;
-  std::vector names{keys::name_of(disk)};
+  std::vector<packing::KeyName> names{keys::name_of(disk),
+                                      {disk.id(), context.directory.view().tenant()}};
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   for (LayerId id = disk.layer(); id != 0;) {
     const std::optional<VersionedLayer> layer = co_await reader.get(meta::layers() / id);

@@ -83,6 +83,12 @@ Task<> Tenure::declare_loss(std::string what, std::string advice) {
   check();
 }
 
+packing::Keys Tenure::keys() const {
+  packing::Keys keys = packing::Keys::of(context_.keys.find({.owner = record().id()}));
+  if (const packing::Key* second = context_.keys.find(second_key_name())) keys.add(*second);
+  return keys;
+}
+
 void Tenure::end(Error why) {
   if (why_) return;
   why_ = std::move(why);

@@ -51,7 +51,12 @@ class Tenure {
   void end(Error why);
   void end_by_takeover();
   // The disk's own. Null while the cluster has machines that cannot read packed blocks.
-  const packing::Key* key() const { return context_.keys.find(keys::name_of(record())); }
+  const packing::Key* key() const { return context_.keys.find({record().id(), tenant_}); }
+  // Those of the disk's own that the host has, of both tenants.
+  packing::Keys keys() const;
+  packing::KeyName second_key_name() const { return {record().id(), packing::kSecondTenant}; }
+  bool uses_second_key() const { return tenant_ == packing::kSecondTenant; }
+  void use_second_key() { tenant_ = packing::kSecondTenant; }
   bool has_ended() const { return why_.has_value(); }
   void check() const;
   Task<Error> ended();
@@ -60,6 +65,7 @@ class Tenure {
   Context& context_;
   const uint32_t term_;
   meta::Versioned<pb::Disk> disk_;
+  uint32_t tenant_ = disk_.record.tenant();
   std::function<void()> on_reread_;
   std::function<void()> on_end_;
   Semaphore mutex_;

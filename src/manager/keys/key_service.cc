@@ -63,13 +63,9 @@ Task<> KeyService::run() {
     if (record().digest().empty()) co_await attempt(create());
     if (!record().digest().empty()) {
       open();
-      copies_.offer(keystore_);
-      if (!record().is_on_nodes() && !keystore_.empty() && copies_.is_durable(keystore_)) {
-        co_await attempt(change_record([this](pb::KeystoreRecord& stored) {
-          stored.set_is_on_nodes(true);
-          return stored.digest() == digest_;
-        }));
-      }
+      const std::string& latest = second_.empty() ? keystore_ : second_;
+      copies_.offer(latest);
+      if (!record().is_on_nodes() || !second_.empty()) co_await attempt(record_if_durable(latest));
     }
     note_trouble();
     stepped_.notify_all();
@@ -100,14 +96,74 @@ void KeyService::open() {
     keystore_.clear();
     tenants_.clear();
   }
-  if (keystore_.empty()) keystore_ = copies_.find(record());
-  if (!tenants_.empty() || !*master_) return;
-  const keys::Secret& master = (*master_)->secret;
-  if (keystore_.empty()) {
-    std::string first = keys::first_keystore(master);
-    if (keys::record_of(first).digest() == digest_) keystore_ = std::move(first);
+  const auto is_recorded = [this](const std::string& keystore) {
+    return keys::record_of(keystore).digest() == digest_;
+  };
+  if (keystore_.empty()) keystore_ = copies_.find(is_recorded);
+  second_ = choose_second();
+  if (!tenants_.empty()) return;
+  if (const keys::Secret* master = key_in_use()) {
+    const std::optional<keys::Secret>& former = (*master_)->former;
+    std::string made = former && record().tenant() != packing::kDefaultTenant
+                           ? keys::second_keystore(*former, *master)
+                           : keys::first_keystore(*master);
+    if (is_recorded(made)) keystore_ = std::move(made);
+    tenants_ = keys::unwrap_keys(*master, keystore_);
+  } else if (!second_.empty()) {
+    tenants_ = keys::unwrap_keys((*master_)->secret, second_);
+    tenants_.erase(packing::kSecondTenant);
   }
-  tenants_ = keys::unwrap_keys(master, keystore_);
+}
+
+const keys::Secret* KeyService::key_in_use() const {
+  if (!*master_) return nullptr;
+  const MasterKey& own = **master_;
+  if (keys::fingerprint_of(own.secret) == record().master()) return &own.secret;
+  return own.former && keys::fingerprint_of(*own.former) == record().master() ? &*own.former
+                                                                              : nullptr;
+}
+
+std::string KeyService::find_second(uint64_t master) const {
+  return copies_.find([&](const std::string& held) {
+    const std::string first = keys::first_part_of(held);
+    return held != first && keys::record_of(first).digest() == record().digest() &&
+           (master == 0 || keys::record_of(held).master() == master);
+  });
+}
+
+std::vector<std::string> KeyService::managers_without(uint64_t master) const {
+  std::vector<std::string> addresses;
+  for (const Peers::Peer& peer : peers_.all()) {
+    if (peer.master != master) addresses.push_back(peer.address);
+  }
+  return addresses;
+}
+
+// A node's copy proves that every manager has had the key, so metadata that has gone back catches
+// up without them.
+std::string KeyService::choose_second() const {
+  if (!*master_ || record().tenant() != packing::kDefaultTenant) return {};
+  const uint64_t own = keys::fingerprint_of((*master_)->secret);
+  if (own == record().master()) return {};
+  if (!find_second(0).empty()) return find_second(own);
+  const keys::Secret* former = key_in_use();
+  const bool is_due = former != nullptr && keystore_ == keys::first_keystore(*former) &&
+                      overview_.level() >= cluster::kSecondKeyLevel &&
+                      managers_without(own).empty() && copies_.commonest();
+  return is_due ? keys::second_keystore(*former, (*master_)->secret) : "";
+}
+
+Task<> KeyService::record_if_durable(std::string keystore) {
+  if (keystore.empty() || !copies_.is_durable(keystore)) co_return;
+  co_await change_record([&](pb::KeystoreRecord& stored) {
+    if (stored.digest() != digest_) return false;
+    if (keystore == second_) {
+      stored = keys::record_of(keystore);
+      stored.set_master_was_shown(true);  // it came from the operator's file
+    }
+    stored.set_is_on_nodes(true);
+    return true;
+  });
 }
 
 void KeyService::note_trouble() {
@@ -115,7 +171,7 @@ void KeyService::note_trouble() {
   if (!*master_) {
     trouble = fmt::format("it has no master key: {}", master_->error().what());
   } else if (const uint64_t own = keys::fingerprint_of((*master_)->secret);
-             !record().digest().empty() && own != record().master()) {
+             !record().digest().empty() && key_in_use() == nullptr && second_.empty()) {
     trouble = fmt::format("its master key has the fingerprint {:016x}, and the cluster's {:016x}",
                           own, record().master());
   } else if (record().digest().empty() && (*master_)->is_on_every_machine &&
@@ -129,6 +185,7 @@ void KeyService::note_trouble() {
     spdlog::error("this manager cannot open the keystore, since {}", trouble);
   }
   peers_.self().key_trouble = trouble_ = trouble;
+  peers_.self().master = *master_ ? keys::fingerprint_of((*master_)->secret) : 0;
 }
 
 Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change) {
@@ -199,7 +256,8 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
                 "the manager at {} has another master key, and no keystore says yet which is right",
                 peers_.self().address);
   }
-  if (request.master() != record().master()) {
+  request.set_is_second(record().tenant() != packing::kDefaultTenant || !find_second(0).empty());
+  if (request.master() != record().master() && find_second(request.master()).empty()) {
     throw Error(Code::kNoKey,
                 "that is not this cluster's recovery key: its fingerprint is {:016x}, and the "
                 "cluster's {:016x}",
@@ -214,7 +272,24 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
   co_return request;
 }
 
-void KeyService::describe(pb::ClusterStatus& status) const {
+void KeyService::describe_replacement(pb::ClusterStatus& status) const {
+  const auto ahead = std::ranges::find_if(peers_.all(), [this](const Peers::Peer& peer) {
+    return peer.master != 0 && peer.master != record().master() && peer.key_trouble.empty();
+  });
+  if (ahead != peers_.all().end()) {
+    const std::vector<std::string> behind = managers_without(ahead->master);
+    add(status, pb::Problem::WARNING, "the new master key is not in use yet",
+        "it waits for " + (behind.empty() ? "the nodes" : names_text("manager", behind)),
+        "start them, and give the same file to `millpond key replace` on every manager's machine");
+  } else if (trouble_.empty() && *master_ && (*master_)->is_on_every_machine) {
+    add(status, pb::Problem::WARNING, "any machine's files give the master key",
+        "it was derived from cluster.key",
+        "write a new recovery key to a file with `openssl rand -hex 32`, and give that to "
+        "`millpond key replace` on every manager's machine");
+  }
+}
+
+void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const {
   const auto is_sound = [](const Peers::Peer& peer) { return peer.up && peer.key_trouble.empty(); };
   const bool keys_can_be_had = !is_locked() || std::ranges::any_of(peers_.all(), is_sound);
   const auto severity = overview_.level() < cluster::kRacksLevel ? pb::Problem::WARNING
@@ -225,18 +300,22 @@ void KeyService::describe(pb::ClusterStatus& status) const {
     add(status, severity, fmt::format("the manager at {} cannot open the keystore", peer.address),
         peer.key_trouble, std::string(kRestoreRemedy));
   }
+  if (record().tenant() != packing::kDefaultTenant && unconverted != 0) {
+    add(status, pb::Problem::WARNING, "the former master key may still open some data",
+        unconverted ? fmt::format("disks and snapshots left to convert: {}", *unconverted)
+                    : "this manager has not looked yet",
+        "wait. The conversion needs free room and those disks' hosts, and stops while deletion "
+        "does");
+  }
   if (!serves()) return;
-  if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {
+  if (const auto nodes = copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
+      !nodes.empty()) {
     add(status, pb::Problem::WARNING, "another keystore is on " + names_text("node", nodes),
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",
         "if none of it is wanted, retire those nodes one at a time, and add them again blank");
   }
-  if (trouble_.empty() && *master_ && (*master_)->is_on_every_machine) {
-    add(status, pb::Problem::WARNING, "any machine's files give the master key",
-        "it was derived from cluster.key",
-        "once every manager's machine has master.key, stop all roles and replace cluster.key");
-  }
+  describe_replacement(status);
   if (trouble_.empty() && *master_ && (*master_)->is_derived && !record().master_was_shown()) {
     add(status, pb::Problem::WARNING, "the recovery key has not been saved",
         "disks are now encrypted, and without it they are lost with the managers' machines",

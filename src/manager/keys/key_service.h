@@ -2,7 +2,8 @@
 // keys that hosts ask for. See docs/formats/keys.md.
 //
 // The cluster's record names one keystore, and no key of any other is given out. Nor is one before
-// the record says that the nodes have it.
+// the record says that the nodes have it. If the master key is replaced, the record goes on to the
+// second keystore, which has all that the first had.
 #pragma once
 
 #include "manager/keys/keystore_copies.h"
@@ -22,7 +23,8 @@ class KeyService {
   void route(rpc::Router& router);
   // If this manager cannot open the keystore, it asks the others.
   Task<pb::DerivedKeys> derive(pb::KeyNames names);
-  void describe(pb::ClusterStatus& status) const;
+  // `unconverted` is Cleaner::layers_to_rekey().
+  void describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const;
 
  private:
   const pb::KeystoreRecord& record() const { return roster_.records().cluster.keystore(); }
@@ -34,6 +36,14 @@ class KeyService {
   Task<> run();
   Task<> create();
   void open();
+  // Whichever of this manager's master keys the record names.
+  const keys::Secret* key_in_use() const;
+  // A node's keystore that follows the recorded one, under that master key, or any for zero.
+  std::string find_second(uint64_t master) const;
+  std::vector<std::string> managers_without(uint64_t master) const;
+  std::string choose_second() const;
+  Task<> record_if_durable(std::string keystore);
+  void describe_replacement(pb::ClusterStatus& status) const;
   void note_trouble();
   // Does nothing if `change` returns false.
   Task<> change_record(std::function<bool(pb::KeystoreRecord&)> change);
@@ -53,6 +63,7 @@ class KeyService {
   std::string digest_;                       // in the record that the next two are of
   std::string keystore_;
   keys::TenantKeys tenants_;
+  std::string second_;  // the keystore that is to follow the recorded one
   std::string trouble_;
   bool was_asked_ = false;
   TaskGroup tasks_;

@@ -24,7 +24,7 @@ void KeystoreCopies::offer(const std::string& keystore) {
     copies_.insert(earlier.extract(node.boot()));
     std::shared_ptr<Copy>& copy = copies_[node.boot()];
     if (!copy) copy = std::make_shared<Copy>(Copy{.listed = now});
-    if (copy->keystore && !copy->keystore->empty()) continue;
+    if (copy->keystore && !keystore.empty() && !keys::extends(keystore, *copy->keystore)) continue;
     if (copy->is_awaited || now < copy->next_try) continue;
     if (keystore.empty() && now < copy->answered + kAskInterval) continue;
     if (liveness_.settled() && !liveness_.node_up(node.boot())) continue;
@@ -43,7 +43,8 @@ Task<> KeystoreCopies::ask(std::string address, std::string keystore, std::share
   if (held) {
     copy->keystore = held->keystore();
     copy->answered = network_.env().now();
-  } else {
+  }
+  if (!held || keys::extends(keystore, held->keystore())) {
     copy->next_try = network_.env().now() + copy->backoff.next();
   }
   changed_.notify_all();
@@ -79,11 +80,9 @@ std::optional<std::string> KeystoreCopies::commonest() const {
   return std::ranges::max_element(votes, {}, [](const auto& each) { return each.second; })->first;
 }
 
-std::string KeystoreCopies::find(const pb::KeystoreRecord& record) const {
+std::string KeystoreCopies::find(const std::function<bool(const std::string&)>& fits) const {
   for (const auto& [boot, copy] : copies_) {
-    if (copy->keystore && keys::record_of(*copy->keystore).digest() == record.digest()) {
-      return *copy->keystore;
-    }
+    if (copy->keystore && fits(*copy->keystore)) return *copy->keystore;
   }
   return {};
 }
@@ -96,7 +95,7 @@ std::vector<std::string> KeystoreCopies::nodes_with_other_than(const std::string
   std::vector<std::string> names;
   for (const pb::Node& node : roster_.records().nodes) {
     const std::string* held = held_by(node);
-    if (held != nullptr && !held->empty() && *held != keystore) names.push_back(node.name());
+    if (held != nullptr && !keystore.starts_with(*held)) names.push_back(node.name());
   }
   return names;
 }

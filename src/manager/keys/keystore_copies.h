@@ -11,7 +11,7 @@
 
 namespace millpond::manager {
 
-// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
+// Every node gets one, so any node that a disk needs has one too. It is only ever extended.
 class KeystoreCopies {
  public:
   // `changed` is notified after each answer.
@@ -23,17 +23,18 @@ class KeystoreCopies {
         changed_(changed),
         calls_(network.env()) {}
 
-  // Offers `keystore` to the nodes that are not known to have one in their present boots. If it is
-  // empty, they are only asked what they have.
+  // Offers `keystore` to the nodes that are not known to have it, or another that it does not
+  // extend, in their present boots. If it is empty, all are asked what they have.
   void offer(const std::string& keystore);
 
   // The one that most nodes have, or an empty one. Nothing until enough nodes have said, and the
   // others have had some seconds to.
   std::optional<std::string> commonest() const;
-  // Empty if no node is known to have it.
-  std::string find(const pb::KeystoreRecord& record) const;
+  // Empty if no node is known to have one that fits.
+  std::string find(const std::function<bool(const std::string&)>& fits) const;
   // Whether it is in as many failure domains as data would be.
   bool is_durable(const std::string& keystore) const;
+  // Not those that have a part of it.
   std::vector<std::string> nodes_with_other_than(const std::string& keystore) const;
 
  private:

@@ -205,6 +205,7 @@ void Overview::update() {
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(level());
+  next.set_tenant(roster_.records().cluster.keystore().tenant());
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
       std::cmp_equal(nodes_heard_, next.nodes().size()) ||

@@ -104,6 +104,7 @@ Task<> Peers::watch(Peer& peer) {
         hears_more ? std::min(peer.hears_more_since, network_.env().now()) : kNever;
     peer.repair_trouble = reply ? reply->repair_trouble() : "";
     peer.key_trouble = reply ? reply->key_trouble() : "";
+    peer.master = reply ? reply->master() : 0;
     peer.held_back.clear();
     peer.full_etcd_members.clear();
     if (reply) {

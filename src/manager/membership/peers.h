@@ -31,6 +31,7 @@ class Peers {
     std::set<DiskId> held_back;
     std::string repair_trouble;
     std::string key_trouble;
+    uint64_t master = 0;                         // the fingerprint of the master key in its file
     std::vector<std::string> full_etcd_members;  // on its machine
     Time hears_more_since = kNever;              // nodes than this manager does
   };

@@ -228,7 +228,9 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
-  status_.judge_keys = std::bind_front(&KeyService::describe, &keys_);
+  status_.judge_keys = [this](pb::ClusterStatus& status) {
+    keys_.describe(status, context_.cleaner.layers_to_rekey());
+  };
   add_routes();
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
   tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
@@ -380,6 +382,7 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
     reply.set_level(cluster::kOwnLevel);
     reply.set_repair_trouble(peers_.self().repair_trouble);
     reply.set_key_trouble(peers_.self().key_trouble);
+    reply.set_master(peers_.self().master);
     for (const std::string& member : peers_.self().full_etcd_members) {
       reply.add_full_etcd_members(member);
     }

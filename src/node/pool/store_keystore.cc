@@ -1,4 +1,5 @@
 #include "node/pool/store.h"
+#include "protocol/keys/keystore.h"
 
 namespace millpond::poolstore {
 
@@ -6,7 +7,7 @@ Task<pb::KeystoreCopy> Store::offer_keystore(pb::KeystoreCopy offer) {
   if (offer.keystore().size() > kMostKeystoreBytes) {
     throw Error(Code::kInvalid, "a keystore has at most {} bytes", kMostKeystoreBytes);
   }
-  if (keystore_.empty() && !offer.keystore().empty()) {
+  if (keys::extends(offer.keystore(), keystore_)) {
     const Promise<> done;
     tasks_.spawn(relay(write_keystore(offer.keystore()), done));
     co_await done.get();
@@ -17,10 +18,10 @@ Task<pb::KeystoreCopy> Store::offer_keystore(pb::KeystoreCopy offer) {
 
 Task<> Store::write_keystore(std::string keystore) {
   const Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
-  if (!keystore_.empty()) co_return;
+  if (!keys::extends(keystore, keystore_)) co_return;
   check_writable();
   // A write may tear, so the other superblock must be sound first.
-  co_await audit_superblock(*file_, superblock_, {});
+  co_await audit_superblock(*file_, superblock_, keystore_);
   co_await write_superblock(*file_, superblock_, keystore);
   keystore_ = std::move(keystore);
 }

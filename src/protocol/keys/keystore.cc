@@ -66,6 +66,22 @@ std::string first_keystore(const Secret& master) {
   return wrap_keys(master, {{packing::kDefaultTenant, derive(master, "default tenant")}});
 }
 
+std::string second_keystore(const Secret& former, const Secret& master) {
+  const std::string first = first_keystore(former);
+  TenantKeys tenants = unwrap_keys(former, first);
+  tenants[packing::kSecondTenant] = derive(master, "second tenant");
+  return first + wrap_keys(master, tenants);
+}
+
+std::string first_part_of(const std::string& keystore) {
+  pb::Keystore parsed;
+  if (!parsed.ParseFromString(keystore) || parsed.keys().empty()) return keystore;
+  while (parsed.keys().rbegin()->master() != parsed.keys(0).master()) {
+    parsed.mutable_keys()->RemoveLast();
+  }
+  return parsed.SerializeAsString();
+}
+
 pb::KeystoreRecord record_of(const std::string& keystore) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
   SHA256(bytes_in(keystore).data(), keystore.size(), digest.data());
@@ -73,7 +89,8 @@ pb::KeystoreRecord record_of(const std::string& keystore) {
   record.set_digest(digest.data(), digest.size());
   pb::Keystore parsed;
   if (parsed.ParseFromString(keystore) && !parsed.keys().empty()) {
-    record.set_master(parsed.keys(0).master());
+    record.set_master(parsed.keys().rbegin()->master());
+    if (record.master() != parsed.keys(0).master()) record.set_tenant(packing::kSecondTenant);
   }
   return record;
 }

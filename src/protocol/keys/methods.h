@@ -7,8 +7,8 @@
 
 namespace millpond::keys {
 
-// From a manager to a pool. It takes the keystore only if it has none, and answers with the one
-// that is on its drive.
+// From a manager to a pool. It takes the keystore only if that extends its own, or it has none,
+// and answers with the one that is on its drive.
 inline constexpr rpc::Method<pb::KeystoreCopy, pb::KeystoreCopy> kOfferKeystore{0x0288};
 
 // From a manager that lacks the master key to another, which asks no third.

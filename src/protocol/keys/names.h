@@ -14,7 +14,7 @@ inline packing::KeyName name_of(const pb::KeyName& stored) {
   return {.owner = stored.owner(), .tenant = stored.tenant()};
 }
 
-// The key of what is written to the disk.
+// The earliest key that the records in the disk's log may have.
 inline packing::KeyName name_of(const pb::Disk& disk) {
   return {.owner = disk.id(), .tenant = disk.tenant()};
 }
@@ -26,8 +26,13 @@ inline pb::KeyName stored(packing::KeyName name) {
   return message;
 }
 
+inline bool is_of_default(const pb::KeyName& name) {
+  return name.tenant() == packing::kDefaultTenant;
+}
+
 // Records that the layer's pieces may use this key. False if it says so already.
 inline bool add_to(pb::Layer& layer, packing::KeyName name) {
+  if (name.tenant == packing::kDefaultTenant) layer.clear_rekeyed_blocks();
   const auto is_it = [&](const pb::KeyName& each) { return name_of(each) == name; };
   if (std::ranges::any_of(layer.keys(), is_it)) return false;
   *layer.add_keys() = stored(name);

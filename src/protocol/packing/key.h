@@ -13,6 +13,8 @@
 namespace millpond::packing {
 
 inline constexpr uint32_t kDefaultTenant = 0;
+// It takes the place of `default` when the master key is replaced.
+inline constexpr uint32_t kSecondTenant = 1;
 
 struct KeyName {
   uint64_t owner = 0;  // the disk that wrote the block, or the layer in which it was converted

@@ -123,6 +123,10 @@ PieceList split(const Bytes& pieces, size_t count) {
   return list;
 }
 
+KeyName key_of(ByteSpan pieces) {
+  return pieces.size() < sizeof(PieceHeader) ? KeyName() : load<PieceHeader>(pieces).key();
+}
+
 void list_keys(ByteSpan pieces, std::vector<KeyName>& names) {
   while (!pieces.empty()) {
     const PieceHeader header = header_of(pieces);

@@ -25,6 +25,9 @@ struct Packed {
 std::optional<Packed> pack(const Key& key, uint64_t offset, ByteSpan data, uint32_t data_checksum,
                            Effort effort = Effort::kQuick);
 
+// That the first piece names. It checks nothing.
+KeyName key_of(ByteSpan pieces);
+
 // Whatever is wrong with pieces that have passed their checksum is the same in every copy, and so
 // is never called damage: the rest throw kNoKey, or kIo for bytes that are no pieces.
 

@@ -5,6 +5,7 @@
 
 #include "storage/cleaner/audit.h"
 #include "storage/cleaner/collector.h"
+#include "storage/cleaner/rekeying.h"
 #include "storage/cleaner/reshaper.h"
 
 namespace millpond::cleaner {
@@ -48,6 +49,7 @@ struct Cleaner::State {
         images(env, cluster, options.images),
         executor(tools, network, std::bind_front(&ImageLayout::is_of_image, &images)),
         reshaper(tools, executor, options.is_mine),
+        rekeyer(env, executor, options.is_mine),
         collector(tools, executor, scales, cluster, options.is_mine, images) {}
 
   // Returns whether there was work, and so may be more.
@@ -56,7 +58,8 @@ struct Cleaner::State {
     co_await reader.get(meta::cluster_key());
     const bool converts = has_data_to_convert();
     collector.set_converting(converts);
-    if (reader.revision() != revision || converts || collector.has_surplus() ||
+    const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
+    if (reader.revision() != revision || converts || rekeys || collector.has_surplus() ||
         collector.has_images_to_move()) {
       last_change = env.now();
     }
@@ -78,6 +81,7 @@ struct Cleaner::State {
     LayerSet touched = taker.take_touched();
     executor.herald().note(touched);
     reshaper.note(touched);
+    rekeyer.note(census, touched);
     touched.merge(stock.take_touched());
     collector.note(touched);
     revision = census.revision;
@@ -88,8 +92,13 @@ struct Cleaner::State {
     // Reshaping changes records, after which this census would plan work that cannot be done.
     const bool collected = co_await collector.collect(stock, census, kSlice.after(survey));
     const bool reshaped = co_await reshaper.reshape(census, env.now() + kSlice.after(survey));
-    if (collected || reshaped) last_change = env.now();
-    co_return collected || reshaped;
+    const bool rekeyed =
+        rekeys && !collector.is_behind() &&
+        co_await rekeyer.advance(census, guest_room(directory.view()).value_or(0) / 2,
+                                 env.now() + kSlice.after(survey));
+    const bool worked = collected || reshaped || rekeyed;
+    if (worked) last_change = env.now();
+    co_return worked;
   }
 
   // Ends early if the pool fills quickly.
@@ -117,6 +126,7 @@ struct Cleaner::State {
   ImageLayout images;
   Executor executor;
   Reshaper reshaper;
+  Rekeyer rekeyer;
   Collector collector;
 
   Revision revision = 0;
@@ -149,6 +159,10 @@ std::optional<ImageCopies> Cleaner::copies_of_image(LayerId layer) const {
 }
 
 const std::string& Cleaner::broken_link() const { return state_->broken_link; }
+
+std::optional<size_t> Cleaner::layers_to_rekey() const {
+  return state_->revision == 0 ? std::nullopt : std::optional(state_->rekeyer.layers_left());
+}
 
 Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
   std::vector<uint64_t> bytes;

@@ -75,6 +75,8 @@ class Cleaner {
 
   // As in the last Census. Nothing is cleaned unless it is empty.
   const std::string& broken_link() const;
+  // How many may have blocks of the tenant `default`. Nothing before the first Census.
+  std::optional<size_t> layers_to_rekey() const;
 
   // For each of `layers`, the layer of one disk or snapshot: the bytes, of one copy, that it reads
   // and nothing else does. Removing it alone frees them.

@@ -13,6 +13,11 @@ constexpr uint32_t kReadBlocks = 128;
 constexpr size_t kLookupsInFlight = 16;
 constexpr size_t kLeastApartBlocks = 16;
 
+bool has_second_key(const pool::Block& block) {
+  return pool::is_packed(block.data) &&
+         packing::key_of(block.data).tenant == packing::kSecondTenant;
+}
+
 }  // namespace
 
 Task<> Mover::empty(const Victims& victims) {
@@ -113,9 +118,19 @@ Task<> Mover::write_survivors() {
           return std::move(all);
         });
   }
+  // Blocks with a former key will soon be dead, and others must not keep them on the drive.
+  const auto later = std::ranges::stable_partition(blocks, std::not_fn(has_second_key));
+  std::vector<pool::Block> apart(later.begin(), later.end());
+  blocks.erase(later.begin(), later.end());
+  co_await write(std::move(blocks));
+  co_await write(std::move(apart));
+}
+
+Task<> Mover::write(std::vector<pool::Block> blocks) {
+  if (blocks.empty()) co_return;
   const pool::Address first = co_await sink_.write(blocks);
   for (size_t i = 0; i < blocks.size(); ++i) {
-    map::append(moves_, {{block_of(blocks[i]), 1}, first + i});
+    map::append(moves_, {{pool::block_of(blocks[i].tag), 1}, first + i});
   }
   *cleaned_.add_survivors() = to_message(pool::segment_of(first, blocks));
 }

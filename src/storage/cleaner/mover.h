@@ -37,6 +37,7 @@ class Mover {
   Task<> keep_live(pool::Address first, std::vector<pool::Block> blocks);
   Task<> find_out(uint64_t block, pool::Address address, uint8_t& live);
   Task<> write_survivors();
+  Task<> write(std::vector<pool::Block> blocks);
 
   Tools tools_;
   map::LayerMap map_;

@@ -5,6 +5,7 @@
 #include "runtime/io/task_group.h"
 #include "storage/cleaner/liveness.h"
 #include "storage/cleaner/mover.h"
+#include "storage/cleaner/rekeying.h"
 #include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
@@ -148,12 +149,14 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
   pb::Cleaned cleaned;
   CountingSink counting(sink, cleaned);
   if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
+  if (order.rekeys()) co_await rekey(tools, layer, counting, cleaned);
 
   const map::LayerMap map(tools.pages, layer);
   Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
   if (order.converts()) {
-    // Plain data is from before there were other tenants.
-    const packing::KeyName name{.owner = layer.id()};
+    meta::Reader reader(tools.meta);
+    const auto cluster = co_await reader.get(meta::cluster_key());
+    const packing::KeyName name{layer.id(), cluster ? cluster->record.keystore().tenant() : 0};
     const packing::Keys found = co_await tools.pool.keys().get({name});
     mover.convert(*found.find(name),
                   layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
@@ -182,12 +185,12 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
 uint64_t memory_for(const pb::Cleaning& order) {
   // An extent is in a list or two, and then in a row of a page.
   constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
-  uint64_t blocks = 0;
+  uint64_t blocks = order.rekeys() ? kRekeyedBlocks : 0;
   for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
     for (const pb::Segment& victim : *victims) blocks += victim.blocks();
   }
   return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * pool::kMostStoredBytes *
-             (order.converts() ? 2 : 1) +
+             (order.converts() || order.rekeys() ? 2 : 1) +
          (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
 }
 

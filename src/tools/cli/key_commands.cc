@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "protocol/cluster/level.h"
 #include "protocol/keys/keystore.h"
 #include "protocol/keys/methods.h"
 #include "runtime/os/descriptor.h"
@@ -11,12 +12,11 @@
 namespace millpond::cli {
 namespace {
 
-// False if the cluster has no keys yet. Throws if it has another master key.
-bool check_master_key(Context& context, const tls::Key& key, bool was_shown = false) {
+pb::MasterKeyCheck check_master_key(Context& context, const tls::Key& key, bool was_shown = false) {
   pb::MasterKeyCheck request;
   request.set_master(keys::fingerprint_of(key.bytes));
   request.set_shown(was_shown);
-  return context.call(keys::kCheckMasterKey, request).master() != 0;
+  return context.call(keys::kCheckMasterKey, request);
 }
 
 manager::MasterKey own_master_key(const config::Config& config) {
@@ -28,10 +28,21 @@ manager::MasterKey own_master_key(const config::Config& config) {
   }
 }
 
+// Until every manager has a new master key, that is the former one.
+tls::Key key_in_use(Context& context, const manager::MasterKey& own) {
+  try {
+    if (own.former) check_master_key(context, {own.secret});
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoKey) throw;
+    return {own.former.value()};
+  }
+  return {own.secret};
+}
+
 void show_key(Context& context) {
   const manager::MasterKey own = own_master_key(context.config());
-  const tls::Key key{own.secret};
-  const bool is_in_use = check_master_key(context, key);
+  const tls::Key key = key_in_use(context, own);
+  const bool is_in_use = check_master_key(context, key).master() != 0;
   if (!is_in_use && own.is_on_every_machine) {
     throw Error(Code::kNoKey,
                 "the cluster has no recovery key yet: make one with `openssl rand -hex 32`, and "
@@ -59,6 +70,35 @@ void restore_key(Context& context, const std::string& file) {
              config.master_key.file.string());
 }
 
+void replace_key(Context& context, const std::string& file) {
+  const config::Config& config = context.config();
+  if (!std::filesystem::is_regular_file(file)) {
+    throw Error(Code::kInvalid,
+                "{} is not a file: the new recovery key must be in one, for you to keep", file);
+  }
+  const auto key = tls::Key::from_hex(os::read_file(file));
+  const tls::Key present = key_in_use(context, own_master_key(config));
+  const pb::MasterKeyCheck found = check_master_key(context, present);
+  if (found.master() == 0 || context.call(admin::kStatus, {}).level() < cluster::kSecondKeyLevel) {
+    throw Error(Code::kInvalid,
+                "finish the upgrade first: `millpond status` says what it waits for");
+  }
+  if (found.is_second() != (key.bytes == present.bytes)) {
+    throw Error(Code::kInvalid, "{}",
+                found.is_second()
+                    ? "the master key has been replaced already, which can be done only once"
+                    : "that is the present master key");
+  }
+  if (!found.is_second()) config::replace_master_key(config.master_key, present.bytes, key.bytes);
+  for (const std::filesystem::path& each : {config.master_key.former(), config.master_key.file}) {
+    setup::give_tree_to_owner_of(config.key_file, each);
+  }
+  fmt::print(stderr,
+             "{} holds the new master key, which is used once every manager has it.\n"
+             "Keep {} outside the cluster: it is the new recovery key. Keep the former one too.\n",
+             config.master_key.file.string(), file);
+}
+
 void pin_key(const config::Config& config) {
   if (config.master_key.fallback.empty()) return;
   config::pin_master_key(config.master_key);
@@ -79,6 +119,12 @@ void add_key_commands(CLI::App& app, Context& context) {
                   {"key restore recovery.key"});
   restore.add_option("FILE", file, "The recovery key; by default standard input")->type_name("");
   restore.callback([&] { restore_key(context, file); });
+
+  CLI::App& replace = add_command(
+      family, "replace", "Replace a master key that others may have, on each manager's machine",
+      {"key replace new-recovery.key"});
+  add_operand(replace, "FILE", file, "The new recovery key, from `openssl rand -hex 32`");
+  replace.callback([&] { replace_key(context, file); });
 
   add_command(family, "pin", "Give a derived master key its own file, as a manager's start does",
               {"key pin"})

@@ -16,11 +16,11 @@ bool may_exist(const std::filesystem::path& file) {
   return symlink_status(file, ignored).type() != std::filesystem::file_type::not_found;
 }
 
-bool holds_key(const std::filesystem::path& file, const packing::Secret& key) {
+std::optional<packing::Secret> key_in(const std::filesystem::path& file) {
   try {
-    return tls::Key::load(file).bytes == key;
+    return tls::Key::load(file).bytes;
   } catch (const Error&) {
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -56,7 +56,8 @@ manager::MasterKey load_master_key(const MasterKeyFiles& files) {
       falls_back(files) ? derive_from(files.fallback) : tls::Key::load(files.file).bytes;
   return {.secret = secret,
           .is_derived = !files.fallback.empty(),
-          .is_on_every_machine = gives_key(files.cluster_key, secret)};
+          .is_on_every_machine = gives_key(files.cluster_key, secret),
+          .former = key_in(files.former())};
 }
 
 void pin_master_key(const MasterKeyFiles& files) {
@@ -66,12 +67,12 @@ void pin_master_key(const MasterKeyFiles& files) {
     tls::Key{secret}.save(files.file);
   } catch (const Error&) {
     // Managers may share a folder.
-    if (!holds_key(files.file, secret)) throw;
+    if (key_in(files.file) != secret) throw;
   }
 }
 
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key) {
-  if (holds_key(files.file, key)) return {};
+  if (key_in(files.file) == key) return {};
   std::filesystem::path former;
   if (may_exist(files.file)) {
     former = fmt::format("{}.before-restore-{}", files.file.string(), random_word());
@@ -79,6 +80,23 @@ std::filesystem::path restore_master_key(const MasterKeyFiles& files, const pack
   }
   tls::Key{key}.save(files.file);
   return former;
+}
+
+void replace_master_key(const MasterKeyFiles& files, const packing::Secret& former,
+                        const packing::Secret& key) {
+  if (gives_key(files.cluster_key, key) || key_in(files.cluster_key) == key) {
+    throw Error(Code::kInvalid, "that key comes from cluster.key, which every machine has");
+  }
+  restore_master_key({.file = files.former()}, former);
+  if (key_in(files.file) != former) {
+    restore_master_key(files, key);
+    return;
+  }
+  // At no moment is there no file.
+  const std::filesystem::path next = fmt::format("{}.new-{}", files.file.string(), random_word());
+  tls::Key{key}.save(next);
+  std::filesystem::rename(next, files.file);
+  os::sync_parent(files.file);
 }
 
 }  // namespace millpond::config

@@ -14,6 +14,8 @@ struct MasterKeyFiles {
   // In a cluster that was set up without that file: the secret that stands in for it.
   std::filesystem::path fallback;
   std::filesystem::path cluster_key;
+
+  std::filesystem::path former() const { return file.string() + ".former"; }
 };
 
 // For a new cluster only. It keeps one that is there.
@@ -27,5 +29,10 @@ void pin_master_key(const MasterKeyFiles& files);
 
 // Returns where it has moved a file that held anything else, or an empty path.
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key);
+
+// Keeps `former` in a file of its own, and then puts `key` in its place. Throws kInvalid if every
+// machine has `key`.
+void replace_master_key(const MasterKeyFiles& files, const packing::Secret& former,
+                        const packing::Secret& key);
 
 }  // namespace millpond::config

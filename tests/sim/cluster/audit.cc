@@ -35,6 +35,14 @@ bool mentions(const pb::ClusterStatus& status, std::string_view words) {
   });
 }
 
+Task<> require_rekeying(Stage& stage) {
+  const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
+  const bool has_all = std::ssize(stage.cluster.members(Role::kManager)) == stage.plan.managers;
+  if (mentions(status, has_all ? "master key" : "former master key")) {
+    throw Error(Code::kUnavailable, "the former master key is still in use");
+  }
+}
+
 Task<> require_health(Stage& stage) {
   const pb::ClusterStatus status = co_await stage.admin.call(admin::kStatus, {});
   const auto up = [](const auto& members) {
@@ -214,6 +222,10 @@ Task<> finish_upgrade(Stage& stage) {
 
 Task<> await_conversion(Stage& stage) {
   return eventually(stage, [&stage] { return require_conversion(stage); });
+}
+
+Task<> await_rekeying(Stage& stage) {
+  return eventually(stage, [&stage] { return require_rekeying(stage); });
 }
 
 Task<> check_copies(Stage& stage) {

@@ -17,6 +17,8 @@ void hold_back_upgrade(Stage& stage, uint32_t level);
 Task<> finish_upgrade(Stage& stage);
 // No node has anything plain left.
 Task<> await_conversion(Stage& stage);
+// The former master key opens no live block, unless a manager was lost before it had the new one.
+Task<> await_rekeying(Stage& stage);
 // `millpond check` finds nothing that it cannot mend.
 Task<> check_copies(Stage& stage);
 // Removes every snapshot and disk. The pool and the metadata store must return to empty.

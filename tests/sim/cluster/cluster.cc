@@ -50,7 +50,7 @@ void log_commit(Revision revision, const pb::CommitRequest& commit) {
 
 manager::MasterKey master_key_of(const Member& member) {
   if (!member.master_key) throw Error(Code::kNotFound, "its file is gone");
-  return {*member.master_key};
+  return {.secret = *member.master_key, .former = member.former_master_key};
 }
 
 // Only its own drives may stop a role. An operator erases those that it cannot start from.
@@ -254,11 +254,11 @@ void Cluster::note_durable(int rack, ByteSpan block) {
   if (durable_writes_) durable_writes_->note_durable(rack, block);
 }
 
-packing::Key Cluster::key_of(DiskId disk) {
-  static const keys::Secret kTenantKey =
-      keys::unwrap_keys(true_master_key(), keys::first_keystore(true_master_key())).at(0);
-  packing::Key key{{.owner = disk}};
-  std::ranges::copy(keys::derive_key(kTenantKey, keys::stored(key.name)).secret(),
+packing::Key Cluster::key_of(DiskId disk, uint32_t tenant) {
+  static const keys::TenantKeys kTenantKeys = keys::unwrap_keys(
+      second_master_key(), keys::second_keystore(true_master_key(), second_master_key()));
+  packing::Key key{{disk, tenant}};
+  std::ranges::copy(keys::derive_key(kTenantKeys.at(tenant), keys::stored(key.name)).secret(),
                     key.secret.begin());
   return key;
 }

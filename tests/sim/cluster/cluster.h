@@ -22,6 +22,8 @@ inline keys::Secret true_master_key() {
   return keys::derive(bytes_in("a manager's file"), "master");
 }
 
+inline keys::Secret second_master_key() { return keys::derive(bytes_in("another"), "master"); }
+
 struct Member {
   const std::string& name() const { return process.name(); }
   Drive& cache() const { return process.drive("cache"); }  // of a host
@@ -41,6 +43,7 @@ struct Member {
   Remote<node::Controls> controls{};
   Condition reconfigured{};
   std::optional<keys::Secret> master_key = true_master_key();
+  std::optional<keys::Secret> former_master_key{};
 };
 
 class Cluster {
@@ -72,7 +75,7 @@ class Cluster {
   Process& store_process() { return world_.process("etcd"); }
   Condition& committed() { return committed_; }
 
-  static packing::Key key_of(DiskId disk);
+  static packing::Key key_of(DiskId disk, uint32_t tenant = packing::kDefaultTenant);
   // It looks at all that the nodes write from its first use on, which takes time.
   DurableWrites& durable_writes();
 

@@ -31,8 +31,8 @@ void DurableWrites::note_durable(size_t rack, ByteSpan block) {
 }
 
 void DurableWrites::note_pieces(size_t rack, ByteSpan block) {
-  static_assert(packing::kDefaultTenant == 0);
-  constexpr size_t kTenantAt = offsetof(PieceStart, tenant);
+  // Past its first byte, a tenant is zeros.
+  constexpr size_t kTenantAt = offsetof(PieceStart, tenant) + 1;
   const std::string_view text(reinterpret_cast<const char*>(block.data()),
                               block.size() - sizeof(PieceStart) + kTenantAt + 1);
   for (size_t at = text.find('\0', kTenantAt); at != std::string_view::npos;
@@ -41,10 +41,12 @@ void DurableWrites::note_pieces(size_t rack, ByteSpan block) {
     const size_t run_end = std::min(text.find_first_not_of('\0', at), text.size());
     at = std::max(at, run_end - 8);
     const auto start = load<PieceStart>(block, at - kTenantAt);
-    if (start.tenant != 0 || start.owner == 0 || !disks_.contains(start.owner)) continue;
+    if (start.tenant > packing::kSecondTenant || start.owner == 0 || !disks_.contains(start.owner))
+      continue;
     by_mac_[start.mac] |= Holders{1} << rack;
-    std::erase(writers_, start.owner);
-    writers_.push_back(start.owner);
+    const packing::KeyName writer{start.owner, start.tenant};
+    std::erase(writers_, writer);
+    writers_.push_back(writer);
   }
 }
 
@@ -65,7 +67,7 @@ int DurableWrites::copies_of(Stamp stamp, uint64_t first, uint32_t count) {
   const Bytes data = stamped_sectors(stamp, first, count);
   Holders packed = 0;
   for (auto disk = writers_.rbegin(); packed == 0 && disk != writers_.rend(); ++disk) {
-    packed = holders_of(disks_.at(*disk), first * kSectorBytes, data);
+    packed = holders_of(disks_.at(disk->owner)[disk->tenant], first * kSectorBytes, data);
   }
   return std::popcount(packed | (stamp < by_stamp_.size() ? by_stamp_[stamp] : 0));
 }

@@ -15,10 +15,12 @@ namespace millpond::sim {
 
 class DurableWrites {
  public:
-  explicit DurableWrites(std::function<packing::Key(DiskId)> key_of) : key_of_(std::move(key_of)) {}
+  using KeyOf = std::function<packing::Key(DiskId, uint32_t tenant)>;
+
+  explicit DurableWrites(KeyOf key_of) : key_of_(std::move(key_of)) {}
 
   void note_disk(DiskId disk) {
-    if (!disks_.contains(disk)) disks_.emplace(disk, key_of_(disk));
+    if (!disks_.contains(disk)) disks_[disk] = {key_of_(disk, 0), key_of_(disk, 1)};
   }
   void note_durable(size_t rack, ByteSpan block);
 
@@ -31,9 +33,9 @@ class DurableWrites {
   void note_pieces(size_t rack, ByteSpan block);
   Holders holders_of(const packing::Key& key, uint64_t offset, const Bytes& data) const;
 
-  std::function<packing::Key(DiskId)> key_of_;
-  std::map<DiskId, packing::Key> disks_;
-  std::vector<DiskId> writers_;  // those with durable pieces, the latest last
+  KeyOf key_of_;
+  std::map<DiskId, std::array<packing::Key, 2>> disks_;  // by tenant
+  std::vector<packing::KeyName> writers_;  // those with durable pieces, the latest last
   std::vector<Holders> by_stamp_;
   absl::flat_hash_map<uint64_t, Holders> by_mac_;
 };

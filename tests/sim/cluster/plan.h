@@ -38,9 +38,10 @@ struct Plan {
   bool open_by_name = true;
   bool confirm_reads = true;
 
-  bool upgrades = false;  // hosts begin to pack only during the chaos
-  bool drill;             // one timed fault, instead of all that follows
-  Duration chaos;         // how long faults and clients run
+  bool upgrades = false;      // hosts begin to pack only during the chaos
+  bool replaces_key = false;  // the master key, during the chaos
+  bool drill;                 // one timed fault, instead of all that follows
+  Duration chaos;             // how long faults and clients run
   int fault_streams;
   Duration fault_gap;
   Duration longest_fault;

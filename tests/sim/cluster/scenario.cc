@@ -7,6 +7,7 @@
 #include "sim/cluster/audit.h"
 #include "sim/cluster/cache_faults.h"
 #include "sim/cluster/drill.h"
+#include "sim/cluster/key_replacement.h"
 #include "sim/cluster/nemesis.h"
 #include "sim/cluster/strangers.h"
 #include "sim/cluster/transfers.h"
@@ -33,6 +34,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
   if (stage.plan.upgrades) actors.push_back(finish_upgrade(stage));
+  if (stage.plan.replaces_key) actors.push_back(replace_master_key(stage));
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
@@ -65,6 +67,11 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
     co_await await_conversion(stage);
     co_await read_everything(stage, people);
   }
+  if (stage.plan.replaces_key && !stage.plan.pool_may_fill) {
+    begin("rekeying");
+    co_await await_rekeying(stage);
+    co_await read_everything(stage, people);
+  }
   begin("check");
   co_await check_copies(stage);
   if (stage.random.chance(0.1)) {
@@ -85,6 +92,7 @@ Verdict run_scenario(uint64_t seed) {
   World world(seed);
   Plan plan = Plan::draw(world.random());
   plan.upgrades = seed % 5 == 4 && !plan.drill;
+  plan.replaces_key = seed % 7 == 3 && !plan.drill;
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
   stage.cluster.durable_writes();

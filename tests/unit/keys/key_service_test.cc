@@ -7,7 +7,7 @@
 #include "protocol/keys/keystore.h"
 #include "protocol/keys/methods.h"
 #include "protocol/keys/names.h"
-#include "sim/cluster/stage.h"
+#include "sim/cluster/key_replacement.h"
 #include "unit/keys/plan.h"
 
 namespace millpond::keys {
@@ -70,6 +70,9 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   void forget_keystore() {
     pb::Cluster changed = record();
     changed.clear_keystore();
+    put_record(changed);
+  }
+  void put_record(const pb::Cluster& changed) {
     pb::CommitRequest request;
     request.add_puts()->set_key(meta::cluster_key().text);
     request.mutable_puts(0)->set_value(meta::encode_value(1, changed));
@@ -271,6 +274,74 @@ TEST_P(KeyServiceTest, OneNodeAndTheMasterKeyGiveTheKeysOfOtherTenants) {
   start({nodes[2]});
   EXPECT_EQ(ask(0, 7)->secret(), derive_key(Secret{7}, stored({.owner = 5})).secret());
   EXPECT_THAT(ask(0, 8)->refusal(), HasSubstr("no key for that tenant"));
+}
+
+TEST_P(KeyServiceTest, NoSecondKeyIsGivenBeforeEveryManagerHasItsMasterKey) {
+  world.run_for(5s);
+  for (const size_t manager : {0, 1}) sim::give_second_master_key(*managers[manager]);
+  world.run_for(10s);
+  EXPECT_THAT(status().problems(0).why(), HasSubstr("waits for manager " + address_of(2)));
+  managers[2]->process.kill();
+  sim::give_second_master_key(*managers[2]);
+  world.run_for(10s);
+  EXPECT_EQ(ask(0, packing::kSecondTenant)->secret(), "");
+  EXPECT_TRUE(gives_the_key(0));
+  start({managers[2]});
+  EXPECT_NE(ask(0, packing::kSecondTenant)->secret(), "");
+}
+
+TEST_P(KeyServiceTest, TheRecordedMasterKeyAloneGivesEveryKeyAfterAPowerCutInItsReplacement) {
+  const std::string second = second_keystore(master, sim::second_master_key());
+  const auto has_it = [&](const Member* node) { return holds(*node, second, 3); };
+  world.run_for(5s);
+  // The nodes take it one after another, and the power fails as each does.
+  for (int taken = 0; record().keystore().tenant() == 0;) {
+    for (int node = 0; node < 4; ++node)
+      nodes[node]->pool().write_latency = {20ms * node + 1ms, 20ms * node + 1ms};
+    for (Member* manager : managers) sim::give_second_master_key(*manager);
+    while (std::ranges::count_if(nodes, has_it) <= taken && record().keystore().tenant() == 0) {
+      ASSERT_LT(world.now(), 5min);
+      world.run_for(500us);
+    }
+    cut_power();
+    ++taken;
+    world.run_for(3s);
+    const bool is_replaced = record().keystore().tenant() != 0;
+    EXPECT_TRUE(!is_replaced || std::ranges::count_if(nodes, has_it) >= 2);
+    for (Member* manager : managers) manager->former_master_key.reset();
+    give_managers(is_replaced ? sim::second_master_key() : master);
+    start(cluster.members());
+    if (!ask(0)) world.run_for(1s);  // its connection broke with the power
+    EXPECT_TRUE(gives_the_key(0));
+    EXPECT_EQ(unwrap(ask(0, packing::kSecondTenant)).secret().empty(), !is_replaced);
+  }
+  EXPECT_TRUE(std::ranges::all_of(nodes, has_it));
+  EXPECT_FALSE(unwrap_keys(master, second).contains(packing::kSecondTenant));
+}
+
+TEST_P(KeyServiceTest, MetadataOlderThanASecondMasterKeyLetsNoThirdIn) {
+  world.run_for(5s);
+  const pb::Cluster old = record();
+  for (Member* manager : managers) sim::give_second_master_key(*manager);
+  world.run_for(10s);
+  const std::string key = ask(0, packing::kSecondTenant)->secret();
+  cut_power();
+  put_record(old);
+  give_managers(kOtherMaster);
+  nodes[0]->damaged = nodes[1]->damaged = true;
+  for (const size_t node : {0, 1}) std::ranges::for_each(nodes[node]->files(), &sim::Drive::wipe);
+  start(cluster.members(), 10s);
+  if (!ask(0)) world.run_for(1s);  // its connection broke with the power
+  trust_metadata(0);
+  world.run_for(10s);
+  EXPECT_EQ(ask(0, packing::kSecondTenant)->secret(), "");
+
+  pb::MasterKeyCheck request;
+  request.set_master(fingerprint_of(sim::second_master_key()));
+  EXPECT_TRUE(call(address_of(0), kCheckMasterKey, request));
+  managers[0]->master_key = sim::second_master_key();
+  world.run_for(5s);
+  EXPECT_EQ(unwrap(ask(0, packing::kSecondTenant)).secret(), key);
 }
 
 }  // namespace
