@@ -7,8 +7,8 @@
 namespace millpond {
 namespace {
 
-// Nobody is put out sooner, so a crowd of real clients does not undo its own handshakes. At this
-// pace a full listen queue still passes through before a client gives up connecting.
+// Nobody is put out sooner, so a crowd of real clients does not undo its own handshakes. But
+// once a whole lobby has been put out in vain, waiting would only fill the listen queue.
 constexpr Duration kShortestStay = 100ms;
 
 }  // namespace
@@ -33,16 +33,19 @@ Task<> Lobby::receive_from(Listener& listener) {
 
 Task<> Lobby::make_room() {
   while (taken_ >= places_) {
-    const auto weight = [](const auto& from) {
-      return std::pair(from.second.size(), Time() - from.second.front().since);
+    const auto weight = [free = static_cast<ptrdiff_t>(places_ / 16 + 1)](const auto& from) {
+      const auto& [stays, is_known] = from.second;
+      return std::pair(std::ssize(stays) - (is_known ? free : 0), Time() - stays.front().since);
     };
-    Stay& longest = std::ranges::max_element(by_address_, {}, weight)->second.front();
+    Party& largest = std::ranges::max_element(by_address_, {}, weight)->second;
+    Stay& longest = largest.stays.front();
     const Time due = longest.since + kShortestStay;
-    if (scheduler_.now() < due) {
+    if (scheduler_.now() < due && (largest.is_known || put_out_ < places_)) {
       co_await left_.wait_until(due);
       continue;
     }
     probe("lobby.stranger_put_out");
+    ++put_out_;
     longest.over.notify_all();
     co_await left_.wait();
   }
@@ -50,11 +53,14 @@ Task<> Lobby::make_room() {
 
 Task<> Lobby::attend(std::unique_ptr<Stream> stream) {
   const auto from = by_address_.try_emplace(stream->peer().address).first;
-  const auto stay = from->second.emplace(from->second.end(), scheduler_.now());
+  std::list<Stay>& stays = from->second.stays;
+  from->second.is_known = known_.contains(from->first);
+  const auto stay = stays.emplace(stays.end(), scheduler_.now());
+  if (taken_ < places_ / 2) put_out_ = 0;
   ++taken_;
   const absl::Cleanup leave = [&] {
-    from->second.erase(stay);
-    if (from->second.empty()) by_address_.erase(from);
+    stays.erase(stay);
+    if (stays.empty()) by_address_.erase(from);
     --taken_;
     left_.notify_all();
   };
@@ -62,6 +68,10 @@ Task<> Lobby::attend(std::unique_ptr<Stream> stream) {
   vetting.spawn(deliver(vet_(std::move(stream)), stay->outcome, stay->over));
   co_await stay->over.wait_until(stay->since + patience_);
   if (stay->outcome && !*stay->outcome) refused_(stay->outcome->error());
+  if (stay->outcome && *stay->outcome && known_.insert(from->first).second) {
+    from->second.is_known = true;
+    put_out_ = 0;
+  }
 }
 
 }  // namespace millpond

@@ -1,12 +1,14 @@
 // Where a listener's connections stay until they have proved a key. It belongs to one thread.
 //
 // Strangers cannot keep others out by filling it. When it is full, the longest stay of the address
-// with most connections is ended, so those who come from elsewhere lose nothing.
+// with most connections is ended, so those who come from elsewhere lose nothing. An address that
+// has ever proved the key may have a sixteenth of the places before any of them counts.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
@@ -31,7 +33,10 @@ class Lobby {
     Condition over;
     std::optional<Result<>> outcome;
   };
-  using Stays = std::list<Stay>;  // oldest first
+  struct Party {
+    std::list<Stay> stays;  // oldest first
+    bool is_known = false;
+  };
 
   Task<> make_room();
   Task<> attend(std::unique_ptr<Stream> stream);
@@ -41,7 +46,9 @@ class Lobby {
   const Duration patience_;
   const Vet vet_;
   const std::function<void(const Error&)> refused_;
-  std::map<std::string, Stays> by_address_;
+  std::map<std::string, Party> by_address_;
+  std::set<std::string> known_;  // addresses that have proved the key
+  size_t put_out_ = 0;           // since one became known, or half the places were free
   size_t taken_ = 0;
   Condition left_;
 };

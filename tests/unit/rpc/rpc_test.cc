@@ -312,6 +312,43 @@ TEST_F(RpcTest, StrangersThatFillEveryPlaceKeepNobodyOut) {
   EXPECT_GE(reached(), silent.size() - 512);
 }
 
+// Silent connections come from 2,000 addresses, 10,000 in a second.
+class RpcAmongManyStrangers : public RpcTest {
+ protected:
+  std::unique_ptr<Stream> dial() { return world.run(client, client.env().connect("server:2")); }
+  bool is_served(Stream& stream) {
+    stream.write(Bytes::copy("!"));
+    stream.write(encode_header({.kind = Kind::kPing}));
+    return run(with_timeout(client.env(), 200ms, stream.read(sizeof(FrameHeader)))).has_value();
+  }
+  Task<> loiter(Env& env) { silent.push_back(co_await env.connect("server:2")); }
+  void let_strangers_come_for(Duration time) {
+    for (int i = 0; i < time / 100us; ++i) {
+      Env& env = world.process(fmt::format("stranger{}", i % 2000)).env();
+      arriving.emplace_back(env).spawn(loiter(env));
+      world.run_for(100us);
+    }
+  }
+
+  const StalledHandshake until_a_byte{};
+  Network guarded{server_process.env(), until_a_byte};
+  const Server guarded_server{guarded, server_process.env().listen("server:2"), router};
+  std::vector<std::unique_ptr<Stream>> silent;
+  std::deque<TaskGroup> arriving;
+};
+
+TEST_F(RpcAmongManyStrangers, APeerThatHasProvedTheKeyBeforeKeepsItsPlace) {
+  ASSERT_TRUE(is_served(*dial()));
+  const auto slow = dial();
+  let_strangers_come_for(300ms);
+  EXPECT_TRUE(is_served(*slow));
+}
+
+TEST_F(RpcAmongManyStrangers, ANewPeerDoesNotQueueBehindThem) {
+  let_strangers_come_for(600ms);
+  EXPECT_TRUE(is_served(*dial()));
+}
+
 TEST(RouterDeathTest, TakesOneHandlerForEachId) {
   const auto ignore = [](const std::shared_ptr<Connection>& /*from*/, const Bytes& /*note*/) {};
   Router router;
