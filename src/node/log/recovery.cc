@@ -156,6 +156,12 @@ Task<Window> Recovery::read(uint64_t start, uint64_t end) {
   for (Backoff backoff(1ms, 500ms);; co_await env_.sleep(backoff.next())) {
     Result<Window> window = co_await attempt(device_.read(start, end));
     if (window) co_return std::move(*window);
+    // Blocks that have outlasted one wait get no other.
+    if (bad_blocks_.lower_bound(start) != bad_blocks_.lower_bound(end)) {
+      std::set<uint64_t> bad = bad_blocks_;
+      window = co_await attempt(device_.salvage(start, end, bad));
+      if (window && bad == bad_blocks_) co_return std::move(*window);
+    }
     probe("log.start_waited_for_read");
     if (env_.now() >= deadline) co_return co_await device_.salvage(start, end, bad_blocks_);
   }

@@ -1,3 +1,4 @@
+#include "protocol/pool/unreadable.h"
 #include "rig.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
@@ -257,6 +258,15 @@ TEST_F(DamageTest, ABadSectorWhereNothingWasWrittenIsNoDamage) {
   restart();
   EXPECT_FALSE(survey(1).damaged());
   EXPECT_EQ(names_in(survey(1)).size(), 3);
+}
+
+TEST_F(DamageTest, AStartWaitsOnlyOnceForABadSector) {
+  append_through(3);
+  drive().bad_byte = Layout::kFirstChunkAt;
+  const Duration began = world.now();
+  restart();
+  EXPECT_GE(world.now() - began, pool::kReadErrorsPass);
+  EXPECT_LT(world.now() - began, 2 * pool::kReadErrorsPass);
 }
 
 TEST_F(DamageTest, BadDataBeforeAGoodBatchIsDamageToThatDiskAlone) {
