@@ -8,6 +8,8 @@
 
 **Fix.** libvirt has the save open while it runs the hook. The hook reads its header through `/proc`, and refuses XML with another stamp.
 
-**What remains.** `virsh save-image-define` with another run's XML overwrites the only place where a save says whose it is. What is left is a valid save of that run, so no check can tell. A save that the hook cannot read, as on NFS that squashes root, is judged by the XML alone.
+**What remains.** `virsh save-image-define` with another run's XML overwrites the only place where a save says whose it is. What is left is a valid save of that run, so no check can tell.
 
-**Test.** `test_an_old_save_does_not_pass_with_a_later_runs_xml`.
+**A save that root cannot open,** as on NFS, was judged by the XML alone. The hook now borrows libvirt's own descriptor, with `pidfd_getfd`, and refuses the restore if that fails too. The test takes root's capabilities away; NFS itself was not tried.
+
+**Test.** `test_an_old_save_does_not_pass_with_a_later_runs_xml` and `test_a_save_that_root_cannot_open_is_checked_against_its_xml`.

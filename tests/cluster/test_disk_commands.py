@@ -154,7 +154,8 @@ def test_the_xml_suits_the_machines_libvirt(
         run(cluster.program, "disk", "attach", name, "--libvirt", env=env).stdout)
     delays = [each.get("delay") for each in disk.findall("source/reconnect")]
     policies = [disk.findall("driver")[0].get(key) for key in ("error_policy", "rerror_policy")]
-    assert (delays, policies) == ((["300"], [None, None]) if reconnects else ([], ["stop", "stop"]))
+    assert (delays, policies) == (
+        (["31536000"], [None, None]) if reconnects else ([], ["stop", "stop"]))
 
 
 def test_resize_shows_zeros_and_only_grows(shared_cluster: Cluster) -> None:

@@ -58,7 +58,8 @@ class Fields {
 struct Selection {
   std::string name;
   bool allocation = false;
-  std::shared_ptr<Bitmap> bitmap;
+  std::shared_ptr<Bitmap> bitmap{};
+  std::optional<Error> refusal{};
 };
 
 class Handshake {
@@ -195,6 +196,8 @@ class Handshake {
     if (found) co_return std::move(*found);
     const Code code = found.error().code();
     if (code == Code::kNotFound || code == Code::kInvalid) co_return nullptr;
+    // QEMU passes over this refusal, and without its bitmap would then reconnect without end.
+    if (code == Code::kExists) selection_ = {.name = name, .refusal = found.error()};
     throw rejection_for(found.error());
   }
 
@@ -240,6 +243,7 @@ class Handshake {
   }
 
   Task<> open(std::string name) {
+    if (selection_.name == name && selection_.refusal) throw rejection_for(*selection_.refusal);
     std::unique_ptr<Opened> opened = co_await open_while_wanted(name);
     if (selection_.name == name && selection_.bitmap &&
         selection_.bitmap->export_id != opened->info().id) {

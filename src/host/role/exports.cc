@@ -38,6 +38,21 @@ Error not_that_snapshot(const meta::Path& path) {
           path.disk, path.snapshot};
 }
 
+// A namesake that replaces a base under its reader is later than the snapshot that is read. So only
+// an earlier one's plain name is sure to mean what it meant to an earlier connection.
+bool has_sure_name(const pb::Snapshot& base, const pb::Snapshot& snapshot, const Caller& caller) {
+  return caller.is_simple_tool() || (base.number() != 0 ? base.number() <= snapshot.number()
+                                                        : base.created() <= snapshot.created());
+}
+
+pb::Snapshot with_sure_name(pb::Snapshot base, const pb::Snapshot& snapshot, const Caller& caller) {
+  if (has_sure_name(base, snapshot, caller)) return base;
+  throw Error(Code::kExists,
+              "the bitmap's base {0} was taken after {1}, so it may have replaced the one that was "
+              "meant. Give the name that `millpond disk attach {2}@{0}` prints",
+              base.name(), snapshot.name(), caller.name.path.disk);
+}
+
 bool is_qemu(const Peer& peer) {
   return peer.program.starts_with("qemu-") || peer.program == "kvm";
 }
@@ -124,11 +139,14 @@ Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
 Task<std::vector<std::string>> Exports::list_bitmaps(std::string name, Peer peer) {
   std::vector<std::string> bases;
   if (!name.contains('@')) co_return bases;
-  const pb::Snapshot snapshot = co_await find_snapshot_for(identify(name, std::move(peer)), false);
+  const Caller caller = identify(name, std::move(peer));
+  const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
   meta::Reader reader(context_.meta);
   for (const auto& other : co_await from_metadata(context_.env, kLongPatience,
                                                   reader.list(meta::snapshots(snapshot.disk())))) {
-    if (other.record.layer() != snapshot.layer()) bases.push_back(other.record.name());
+    if (other.record.layer() != snapshot.layer() && has_sure_name(other.record, snapshot, caller)) {
+      bases.push_back(other.record.name());
+    }
   }
   co_return bases;
 }
@@ -154,11 +172,13 @@ Task<pb::Snapshot> Exports::find_base(Caller caller, pb::Snapshot snapshot, std:
     auto sibling = co_await from_metadata(context_.env, kLongPatience,
                                           reader.get(meta::snapshots(snapshot.disk()) / text));
     if (!sibling) throw caller.refusal();
-    co_return std::move(sibling->record);
+    co_return with_sure_name(std::move(sibling->record), snapshot, caller);
   }
   const meta::ExportName name = meta::parse_export_name(text);
   pb::Snapshot base = co_await find_snapshot_though_renamed(name);
-  if (name.token != 0 || base.disk() == snapshot.disk() || caller.may_come_by_name) co_return base;
+  if (name.token != 0) co_return base;
+  if (base.disk() == snapshot.disk()) co_return with_sure_name(std::move(base), snapshot, caller);
+  if (caller.may_come_by_name) co_return base;
   disk::SnapshotReader own(context_, std::move(snapshot));
   co_await own.open();
   if (own.view()->below.from(base.layer()) == map::Chain()) throw caller.refusal();

@@ -22,6 +22,10 @@ constexpr auto kProxies = std::to_array<std::string_view>(
 // It serves many VMs, and has one connection for each drive.
 constexpr std::string_view kStorageDaemon = "qemu-storage-da";
 
+bool is_simple(std::string_view program) {
+  return program == "fio" || program == "nbdcopy" || program == "nbdinfo";
+}
+
 std::string route_of(const Peer& peer) {
   return peer.address.empty() ? std::to_string(peer.user) : "tcp";
 }
@@ -200,6 +204,8 @@ void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
 }
 
 }  // namespace
+
+bool Caller::is_simple_tool() const { return is_simple(peer.program); }
 
 bool Caller::is_process_of(const pb::Attachment& attachment) const {
   if (peer.process.pid == 0) return false;

@@ -18,6 +18,8 @@ struct Caller {
   bool may_come_by_name = false;
   bool may_bring_token = false;  // that a manager of 0.6.0 has printed, and not recorded
 
+  // Whether it is a local program that is known to be no proxy, and never to reconnect.
+  bool is_simple_tool() const;
   bool is_process_of(const pb::Attachment& attachment) const;
   // The same for every name, so that it tells a stranger nothing.
   Error refusal() const;

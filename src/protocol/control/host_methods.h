@@ -42,8 +42,11 @@ inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
 // it.
 inline constexpr rpc::Method<pb::VmOrder, pb::PendingMigration> kKeepVm{0x0527};
 // No memory carries `stamp` but the save in which its VM stopped. Or, with `running` instead: no
-// memory of that VM carries the stamp that it started with. 0.8.0 used 0x052f for the opposite.
+// memory of that VM carries the stamp that it started with.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVouchForVm{0x0528};
+// Only hosts before 0.8.1 serve this. They take any memory of a stopped VM for a save, unless its
+// stamp has a lower serial than `resumes`.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{0x0510};
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{0x0511};

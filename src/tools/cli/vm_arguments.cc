@@ -12,8 +12,8 @@
 namespace millpond::cli {
 namespace {
 
-// Longer than an upgrade of the host, or a wait for etcd to elect a leader.
-constexpr int kReconnectSeconds = 300;
+// After this QEMU gives the guest errors. It has no value for waiting without end.
+constexpr int kReconnectSeconds = 365 * 24 * 3600;
 
 std::string xml_text(const std::string& text) {
   return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}});

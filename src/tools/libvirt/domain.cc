@@ -1,6 +1,8 @@
 #include "tools/libvirt/domain.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -43,6 +45,11 @@ std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
     stamp.process.set_pid(element.attribute("pid").as_uint());
     stamp.process.set_started(element.attribute("started").as_ullong());
     stamp.process.set_serial(element.attribute("serial").as_uint());
+    const std::string drives = element.attribute("drives").value();
+    for (const auto drive : absl::StrSplit(drives, ' ', absl::SkipEmpty())) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(drive, '=');
+      stamp.drives.insert(parts);
+    }
     for (const pugi::xml_node snapshot : element.children()) {
       stamp.snapshots[snapshot.attribute("name").value()] = snapshot.attribute("layer").as_ullong();
     }
@@ -125,8 +132,9 @@ Domain parse_domain(const std::string& xml) {
 
 std::string Stamp::xml() const {
   std::string text =
-      fmt::format("<process boot='{}' pid='{}' started='{}' serial='{}'>", process.boot(),
-                  process.pid(), process.started(), process.serial());
+      fmt::format("<process boot='{}' pid='{}' started='{}' serial='{}' drives='{}'>",
+                  process.boot(), process.pid(), process.started(), process.serial(),
+                  absl::StrJoin(drives, " ", absl::PairFormatter("=")));
   for (const auto& [name, layer] : snapshots) {
     text += fmt::format("<snapshot name='{}' layer='{}'/>", name, layer);
   }

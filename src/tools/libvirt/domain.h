@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,10 +33,14 @@ struct NbdDisk {
 // The id of each, by name.
 using Snapshots = std::map<std::string, uint64_t>;
 
+// Each target, with the name of a disk or a snapshot that it reads.
+using Drives = std::set<std::pair<std::string, std::string>>;
+
 // Names one run of a VM, in its live XML. A save and a migration carry it along with the memory.
 struct Stamp {
   pb::Process process;    // whose serial rises after each copy of its memory
   Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
+  Drives drives{};        // which may be a moment behind a plug
 
   // The element of kStampNamespace that parse_domain() reads.
   std::string xml() const;

@@ -60,18 +60,21 @@ std::string attach(const VmDisks& disks, const Domain& domain, const Memory& mem
   return attached.in_use;
 }
 
-void check_xml_is_the_saves(const Domain& domain) {
-  for (const Domain& save : read_open_saves()) {
-    if (save.uuid == domain.uuid && way_text(kRestore, save) != way_text(kRestore, domain)) {
+void check_xml_is_the_saves(const config::Config& config, const VmDisks& disks,
+                            const Domain& domain) {
+  for (const Domain& save : read_open_saves(domain.uuid)) {
+    if (way_text(kRestore, save) != way_text(kRestore, domain)) {
       throw Error(Code::kExists,
                   "this XML has another stamp than its save: begin with what `virsh "
                   "save-image-dumpxml` prints");
     }
+    disks.check_drives(VmDisks(config, save).drives());
   }
 }
 
-Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
-  check_xml_is_the_saves(domain);
+Verdict attach_for_restore(const config::Config& config, const VmDisks& disks,
+                           const Domain& domain) try {
+  check_xml_is_the_saves(config, disks, domain);
   if (!domain.stamp) {
     throw Error(Code::kExists,
                 "this save has no stamp to check against its disks: it was made under an earlier "
@@ -88,7 +91,10 @@ Verdict attach_for_restore(const VmDisks& disks, const Domain& domain) try {
 
 Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool checks) try {
   Memory memory{.migrating = true};
-  if (checks) memory.resumes = domain.stamp.value_or(Stamp());
+  if (checks) {
+    memory.resumes = domain.stamp.value_or(Stamp());
+    disks.check_drives(memory.resumes->drives);
+  }
   const std::string in_use = attach(disks, domain, memory);
   if (in_use.empty())
     return {{kMigrate, kBoot}, "a migration of this VM was begun meanwhile: try again"};
@@ -109,13 +115,14 @@ Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool ch
   throw Error(Code::kExists, "{}. Nor can it boot here: {}", refusal, obstacle);
 }
 
-Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
+Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, const Domain& domain) {
   const std::optional<std::string> note = way_note(domain.name).take();
   const bool checks = !allowance_note(domain.name).take();
   const bool migrating = note == way_text(kMigrate, domain);
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
-  if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
+  if (checks && note == way_text(kRestore, domain))
+    return attach_for_restore(config, disks, domain);
   if (checks) disks.check_firmware();
   attach(disks, domain);
   if (!checks) return {{kBoot, kRestore, kMigrate}};
@@ -132,8 +139,8 @@ Verdict attach_as_noted(const VmDisks& disks, const Domain& domain) {
   }
 }
 
-void start(const VmDisks& disks, const Domain& domain) {
-  const Verdict verdict = attach_as_noted(disks, domain);
+void start(const config::Config& config, const VmDisks& disks, const Domain& domain) {
+  const Verdict verdict = attach_as_noted(config, disks, domain);
   std::string text;
   for (const std::string& way : verdict.ways) text += way + " ";
   verdict_note(domain.name).leave(text + "\n" + verdict.refusal);
@@ -173,7 +180,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
   if (disks.empty()) return;
   if (operation == "start") {
     // Not at `prepare`, when libvirt has yet to read which disks back a file.
-    start(disks, domain);
+    start(config, disks, domain);
   } else if (operation == "started") {
     check_started(disks, domain);
   } else if (operation == "stopped") {

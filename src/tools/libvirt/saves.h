@@ -6,7 +6,8 @@
 
 namespace millpond::libvirt {
 
-// Of all that the libvirt which runs this hook has open, itself or through a helper.
-std::vector<Domain> read_open_saves();
+// Of all of that VM's that the libvirt which runs this hook has open, itself or through a helper.
+// Throws kExists if there is none, but a file that cannot be read.
+std::vector<Domain> read_open_saves(const std::string& uuid);
 
 }  // namespace millpond::libvirt

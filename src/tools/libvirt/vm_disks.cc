@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/admin/client.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/stopped_vms.h"
@@ -34,6 +35,24 @@ const host::Options* any_host(const config::Config& config) {
   return config.hosts.empty() ? nullptr : &config.hosts.front();
 }
 
+bool is_printed_snapshot(const std::string& name) try {
+  const meta::ExportName parsed = meta::parse_export_name(name);
+  return !parsed.path.snapshot.empty() && parsed.token != 0;
+} catch (const Error&) {
+  return false;
+}
+
+Task<std::string> address_for_orders(rpc::Network& network, const host::Options& host) {
+  if (!host.address.empty()) co_return host.address;
+  admin::Client client(network, host.managers);
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  const pb::ClusterStatus status = co_await client.call(admin::kStatus, request);
+  const auto up = std::ranges::find_if(status.hosts(), &pb::HostStatus::up);
+  if (up == status.hosts().end()) throw Error(Code::kUnavailable, "no host is up");
+  co_return up->address();
+}
+
 // Nothing from a host of an earlier release, which does not know the order.
 template <class Reply>
 Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Options& host,
@@ -42,8 +61,9 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
   Env& env = network.env();
   const Time deadline = env.now() + kRestartWait;
   for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(env)) {
+    const std::string address = co_await address_for_orders(network, host);
     const Result<Reply> reply =
-        co_await attempt(network.peer(host.address).call(method, order, kOrderTimeout));
+        co_await attempt(network.peer(address).call(method, order, kOrderTimeout));
     if (reply) co_return *reply;
     const Error& error = reply.error();
     if (std::string_view(error.what()).ends_with(rpc::kNotServed)) co_return std::nullopt;
@@ -90,6 +110,11 @@ Task<> keep_one(rpc::Network& network, const host::Options& host, pb::VmOrder or
   co_await send_patiently(network, host, control::kKeepVm, order);
 }
 
+Task<> release_one(rpc::Network& network, const host::Options& host, pb::VmOrder order) {
+  if (host.address.empty()) co_return;
+  co_await attempt(network.peer(host.address).call(control::kReleaseVm, order, kReleaseTimeout));
+}
+
 Task<> with_network(Env& env, const rpc::Handshake& handshake,
                     const std::function<std::vector<Task<Result<>>>(rpc::Network&)>& make) {
   rpc::Network network(env, handshake);
@@ -110,17 +135,24 @@ void check_snapshots(const Snapshots& snapshots, const Stamp& stamp) {
 }
 
 VmDisks::VmDisks(const config::Config& config, const Domain& domain)
-    : config_(config), vm_(domain.name), stamp_(domain.stamp) {
+    : config_(config),
+      vm_(domain.name),
+      stamp_(domain.stamp),
+      elsewhere_(std::make_shared<host::Options>()) {
+  elsewhere_->name = "that the managers named";
+  elsewhere_->managers = config.manager_addresses;
   for (const NbdDisk& disk : domain.disks) {
     const host::Options* host = host_of(config, disk);
     const std::string id = disk.has_printed_name() ? meta::parse_export_name(disk.name).id : "";
     const std::string name = id.empty() ? disk.name : disk.name.substr(0, disk.name.find('~'));
     if (host == nullptr && !id.empty()) remote_ = name;
+    if (is_printed_snapshot(name)) drives_.emplace(disk.target, name);
     if ((host == nullptr && id.empty()) || name.contains('~')) continue;
+    drives_.emplace(disk.target, name);
     if (disk.target.empty() && !disk.reconnects) impatient_firmware_ = name;
     const bool is_remote = host == nullptr;
     if (is_remote) host = any_host(config);
-    if (host == nullptr) continue;
+    if (host == nullptr) host = elsewhere_.get();
     const auto same = std::ranges::find_if(disks_, [&](const Disk& each) {
       return each.host == host && each.order.name() == name && each.order.id() == id;
     });
@@ -143,13 +175,24 @@ bool VmDisks::are_all_snapshots() const {
          });
 }
 
+void VmDisks::check_drives(const Drives& before) const {
+  for (const auto& [target, name] : drives_) {
+    if (before.contains({target, name})) continue;
+    for (const auto& [old_target, old_name] : before) {
+      if (old_name != name && !(old_target == target && is_printed_snapshot(name))) continue;
+      throw Error(Code::kExists, "this VM knows {} as {}, but this XML has {} as {}", old_name,
+                  old_target, name, target);
+    }
+  }
+}
+
 // QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.
 void VmDisks::check_firmware() const {
   if (impatient_firmware_.empty()) return;
   throw Error(
       Code::kInvalid,
       "a restart of the host would lose UEFI variables on disk {0}, since QEMU would not "
-      "wait for it. Add <reconnect delay='300'/> to the <source> of <nvram>. Before libvirt "
+      "wait for it. Add <reconnect delay='31536000'/> to the <source> of <nvram>. Before libvirt "
       "9.2, use a file instead, which `millpond disk export {0} FILE` makes",
       impatient_firmware_);
 }
@@ -216,10 +259,16 @@ void VmDisks::vouch(const Voucher& voucher) const {
   });
 }
 
+void VmDisks::void_stamps_before(const pb::Process& fresh) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_resumes() = fresh;
+    return without_reply(send_patiently(network, *disk.host, control::kVoidStamps, disk.order));
+  });
+}
+
 void VmDisks::release() const {
   for_each([&](rpc::Network& network, const Disk& disk) {
-    return without_reply(attempt(
-        network.peer(disk.host->address).call(control::kReleaseVm, disk.order, kReleaseTimeout)));
+    return release_one(network, *disk.host, disk.order);
   });
 }
 

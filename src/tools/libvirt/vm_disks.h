@@ -30,15 +30,19 @@ void check_snapshots(const Snapshots& snapshots, const Stamp& stamp);
 
 class VmDisks {
  public:
-  // Not those with a snapshot's printed name, which opens nothing else.
+  // A snapshot's printed name needs no order, since it opens nothing else.
   VmDisks(const config::Config& config, const Domain& domain);
 
   bool empty() const { return disks_.empty() && remote_.empty(); }
   bool are_all_snapshots() const;
+  const Drives& drives() const { return drives_; }
+  // Throws kExists if memory that had the drives `before` would find other contents in one. Each
+  // disk can tell only whether the VM had it at all.
+  void check_drives(const Drives& before) const;
   // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
   void check_firmware() const;
 
-  // These five wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These six wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced, or a disk that cannot be checked.
   Attached attach(const Memory& memory) const;
   // `is_plugged`: the VM has a drive for it already, and so knows its contents.
@@ -47,6 +51,7 @@ class VmDisks {
   // Calls off the migrations that it has not followed. Throws kStale if it begins another.
   void keep(const pb::Process& process) const;
   void vouch(const Voucher& voucher) const;
+  void void_stamps_before(const pb::Process& fresh) const;
   // As keep, for a VM that has stopped. A host that is away is not waited for.
   void keep_stopped(const pb::Process& process) const;
   // A host that misses this sees the process exit.
@@ -66,7 +71,9 @@ class VmDisks {
   const config::Config& config_;
   std::string vm_;
   std::optional<Stamp> stamp_;
+  std::shared_ptr<host::Options> elsewhere_;  // with no address, if this machine has no host
   std::vector<Disk> disks_;
+  Drives drives_;
   std::string remote_;  // the name of such a disk
   std::string impatient_firmware_;
 };

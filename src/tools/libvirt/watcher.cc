@@ -137,6 +137,11 @@ class Watcher {
     Duty confirm;
     Duty keep;
     Duty stamp;
+    Duty voiding;
+
+    bool is_busy() const {
+      return confirm.is_busy() || keep.is_busy() || stamp.is_busy() || voiding.is_busy();
+    }
   };
 
   static bool has_ended(const RunName& run) {
@@ -191,18 +196,19 @@ class Watcher {
     const std::optional<Status> vm = find_running(name);
     if (!vm || VmDisks(config_, vm->domain).empty()) {
       unlink(meta::handover_file(pid_file_of(name)).c_str());
-      if (duties.confirm.is_busy() || duties.keep.is_busy() || duties.stamp.is_busy()) return false;
+      if (duties.is_busy()) return false;
       duties_.erase(name);
       return true;
     }
     if (vm->has_handed_over) show_handover(name);
     const auto run = runs_.find({name, vm->process.pid()});
     if (run == runs_.end()) return false;
-    Stamp fresh{vm->process, noted_snapshots(name)};
+    Stamp fresh{vm->process, noted_snapshots(name), VmDisks(config_, vm->domain).drives()};
     fresh.process.set_serial(run->second.copies.fresh_serial());
     const bool confirmed = confirm(duties.confirm, *vm);
     const bool kept = keep(duties.keep, *vm, fresh);
-    return stamp(duties.stamp, *vm, fresh) && confirmed && kept;
+    const bool voided = void_stamps(duties.voiding, *vm, fresh);
+    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided;
   }
 
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
@@ -221,6 +227,19 @@ class Watcher {
     if (fresh.process.serial() == 0 || vm.may_leave() || duty.is_done_for(fresh.xml())) return true;
     duty.start("keep the disks of", vm.domain.name, fresh.xml(),
                [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.keep(at); });
+    return false;
+  }
+
+  // For a host that has not been restarted since the upgrade from 0.8.0.
+  bool void_stamps(Duty& duty, const Status& vm, const Stamp& fresh) const {
+    if (fresh.process.serial() == 0 || vm.job == Job::kSave || vm.may_leave() ||
+        duty.is_done_for(fresh.xml())) {
+      return true;
+    }
+    duty.start("void the stamps of", vm.domain.name, fresh.xml(),
+               [disks = VmDisks(config_, vm.domain), at = fresh.process] {
+                 disks.void_stamps_before(at);
+               });
     return false;
   }
 

@@ -1,0 +1,111 @@
+"""A VM's memory is checked on unusual machines too, and against XML that has been edited."""
+
+import contextlib
+import os
+import re
+import signal
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+import test_libvirt
+import test_libvirt_memory
+from cluster import MILLPOND, Cluster, wait_until
+from libvirt_machine import create_guest, device_xml, domain_xml, export_of
+from test_libvirt import Machines, boot, site
+from test_libvirt_memory import PROXY
+from test_upgrade_from_last import LAST
+
+shared_site, shared_cluster = test_libvirt.shared_site, test_libvirt.shared_cluster
+machines, vm, proxies = test_libvirt.machines, test_libvirt.vm, test_libvirt_memory.proxies
+
+
+@contextlib.contextmanager
+def changed_command(machines: Machines, old: str, new: str) -> Iterator[None]:
+    """Changes how the hooks and the services run millpond."""
+
+    def change(before: str, after: str) -> None:
+        for machine in machines:
+            machine.stop_service()
+            script = machine.root / "millpond"
+            script.write_text(script.read_text().replace(before, after))
+            machine.start_service()
+
+    change(old, new)
+    try:
+        yield
+    finally:
+        change(new, old)
+
+
+@pytest.mark.parametrize("edit", ["disks", "snapshot"])
+def test_no_xml_gives_a_vms_drives_other_contents(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path, edit: str
+) -> None:
+    (a, b), file = machines, tmp_path / "edited.xml"
+    xml = a.virsh("dumpxml", "vm", "--migratable")
+    if edit == "disks":
+        xml = re.sub(f"name='{vm}(-idle)?'", lambda m: f"name='{vm}{'' if m[1] else '-idle'}'", xml)
+    else:
+        shared_cluster.cli("snapshot", "create", other := f"{vm}@other")
+        xml = re.sub(f"name='{vm}@new[^']*", f"name='{export_of(shared_cluster, other)}", xml)
+    file.write_text(xml)
+    assert "but this XML has" in a.migrate(b, f"--xml={file}", status=1)
+    a.wait_for_stamp(serial=1)
+    a.virsh("save", "vm", tmp_path / "save")
+    file.write_text(xml.replace('serial="0"', 'serial="1"'))
+    assert "but this XML has" in a.virsh("restore", tmp_path / "save", "--xml", file, status=1)
+    a.virsh("restore", tmp_path / "save")
+    a.wait_for_work()
+
+
+def test_a_save_that_root_cannot_open_is_checked_against_its_xml(
+    machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, xml = machines[0], tmp_path / "later.xml"
+    for name in ("old", "later"):
+        xml.write_text(a.virsh("dumpxml", "vm", "--migratable"))
+        a.virsh("save", "vm", tmp_path / name)
+        if name == "old":
+            a.virsh("restore", tmp_path / name)
+            a.wait_for_work()
+        os.chown(tmp_path / name, 1, 1)
+    squashed = "setpriv --bounding-set=-dac_override,-dac_read_search"
+    with a.replaced_hook(a.hook.read_text().replace("exec millpond", f"exec {squashed} millpond")):
+        assert squashed in a.hook.read_text()
+        assert "another stamp" in a.virsh("restore", tmp_path / "old", "--xml", xml, status=1)
+        a.virsh("restore", tmp_path / "later", "--xml", xml)
+    a.wait_for_work()
+
+
+def test_no_disk_is_copied_onto_itself_between_machines_with_no_host(
+    shared_cluster: Cluster, machines: Machines, proxies: None, vm: str, tmp_path: Path
+) -> None:
+    tables = re.split(r"(?m)^(?=\[)", shared_cluster.config.read_text())
+    bare = shared_cluster.dir / "no-host.toml"
+    bare.write_text("".join(table for table in tables if not table.startswith("[host")))
+    with changed_command(machines, str(shared_cluster.config), str(bare)):
+        test_libvirt_memory.test_no_migration_copies_a_disk_with_a_token_onto_itself(
+            shared_cluster, machines, proxies, vm, tmp_path, PROXY)
+
+
+def test_a_memory_image_from_before_its_hosts_upgrade_is_not_restored(tmp_path: Path) -> None:
+    if not LAST.exists():
+        pytest.skip("run scripts/build-release")
+    with site(tmp_path, str(LAST)) as (cluster, (a, b)):
+        create_guest(cluster, "vm", tmp_path)
+        boot((a, b), domain_xml(device_xml(cluster, "vm")), tmp_path)
+        a.virsh("managedsave", "vm")
+        a.virsh("start", "vm")
+        a.wait_for_work()
+        a.virsh("snapshot-create-as", "vm", "--no-metadata", "--diskspec", "vda,snapshot=no",
+                "--memspec", f"file={tmp_path}/image")
+        a.wait_for_work()
+        log = a.root / "service.log"
+        wait_until(lambda: "stamps of the VM vm: done" in log.read_text(), "the word to the host")
+        a.virsh("destroy", "vm")
+        cluster.kill("host0", number=signal.SIGTERM)
+        cluster.program = MILLPOND
+        cluster.start("host0")
+        assert "memory image" in a.virsh("restore", tmp_path / "image", status=1)
