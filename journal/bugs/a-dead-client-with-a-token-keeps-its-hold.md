@@ -21,3 +21,10 @@ whose processes end with their connections. The refusal names `disk detach --for
 
 **Tried, and taken out.** A remote client's hanging up ended its hold, as in 0.4.0. Eight tests failed, among them `AToolDoesNotWriteWithThatOfAVmThatIsAway`: a killed client and a restarted tunnel
 close a connection alike, so promises 3b and 3c cannot both hold there.
+
+## With attachments
+
+They lost the first half: even a local QEMU's token stayed in use after its exit. An attachment already names the local process that opened it last. If that is a QEMU, and no `qemu-nbd` or storage daemon, its exit now makes the attachment idle.
+
+**Tests.** `Attachments.ALocalQemuWithATokenLetsGoByExiting` and `test_a_client_with_a_token_that_exits_unseen_lets_go`. A third of the simulator's local tokens are such a QEMU's, and its checker excuses none that stays held.
+`test_a_client_that_is_killed_out_of_sight_lets_go` is still expected to fail.

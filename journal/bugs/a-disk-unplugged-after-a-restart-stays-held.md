@@ -23,3 +23,9 @@ would miss events while it is down. It was not built, and is the fix that is lef
 QEMU 7.2 and no delay, an idle drive kept its socket. An unplugged one had none, and neither had one whose requests had failed while the host
 was down. That one came back by itself, but only once its process ran: stopped, it looked unplugged for as long as I left it, and then read its data. So no time
 limit is safe.
+
+## Under libvirt
+
+The service now reads every status that libvirt saves. When a disk leaves a VM's XML it tells the host, which makes the attachment idle unless it has a connection. Plain QEMU, and an unplug while the service is down, remain.
+
+**Tests.** `VmOrders.ADiskThatIsUnpluggedAfterARestartIsFree`; `test_a_disk_that_leaves_its_vm_after_a_restart_is_free`.

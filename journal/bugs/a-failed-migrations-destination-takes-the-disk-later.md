@@ -15,6 +15,9 @@ So that the source's later exit is not taken for consent, three parties call the
 
 **Cost.** Post-copy needs the service on the source too.
 
-**What remains.** A source whose host is silent loses the disk, as any client does, unless the migration has been called off by then. And each disk is decided by itself, so a source that is resumed within those milliseconds can keep only some.
+**With a second fault.** If the source's service was down, the silence of its host counted as consent. Now the destination waits for that host. So a VM whose old machine is lost for good in that moment must be started afresh.
+And if the host is down as a resumed source stops, the hook leaves it a file that says so.
 
-**Tests.** `test_the_destination_of_a_failed_migration_takes_no_disk_later`; `VmOrders.ADestinationTakesNoDiskFromASourceThatMayRun` and the three after it.
+**What remains.** With the service down, a reboot of the source's machine before the destination asks leaves no sign that the source ran on. And each disk is decided by itself, so a source that is resumed within those milliseconds can keep only some.
+
+**Tests.** `test_the_destination_of_a_failed_migration_takes_no_disk_later`; `VmOrders.ADestinationTakesNoDiskFromASourceThatMayRun` and the five after it.

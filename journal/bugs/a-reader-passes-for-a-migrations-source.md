@@ -1,7 +1,5 @@
 # A reader on the old host passed for a migration's source
 
-The two writers are fixed. A second migration still cuts the VM off while the reader stays, which loses no data.
-
 **Found by** an independent test of VMs under libvirt, by a model.
 
 **How it showed.** A VM migrated while a script read its disk on the old host, and did not write afterwards. A second start on the old host succeeded, and the two VMs wrote in turn. Or the next migration cut the running VM off until the script exited.
@@ -16,8 +14,8 @@ It also failed 6 of the first 5,731 new seeds of the simulator, where the 100 th
 
 **Rejected.** Taking the recorded writer for the source. That is merely the first client to open the disk, which may be the reader.
 
-**What stays open.** Nothing says which client on the old host was the source. The VM stays a visitor until it writes or all of them have gone, and a further migration cuts it off. A cure needs the VM's identity in its hold.
+**The second migration.** `disk migrate` now always gives the destination an attachment. A further migration is then refused while the reader stays, and the VM runs on.
 
 **Cost.** No new client, not even a tool that reads, opens the disk on the old host while the VM is a visitor. Beside a reader that stays, that lasts until the VM writes.
 
-**Tests.** `MigratingBesideAReader` in `tests/unit/host/migration_test.cc`. Its two tests of the next migration are expected to fail.
+**Tests.** `MigratingBesideAReader` in `tests/unit/host/migration_test.cc`.

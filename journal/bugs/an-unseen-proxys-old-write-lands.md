@@ -24,3 +24,14 @@ token, and may have many connections. A client with a token that ends without `N
 
 **What is left.** An unlisted proxy with *no* token. Open, open, write on the second, write on the first: that is also a script
 with two connections, which is promised to work. So no rule can serve both, and Tokens.AProxyThatIsNotKnownShouldBeSafeWithNone is expected to fail.
+
+## Tools' names
+
+Attachments left that case for the name that a plain `disk attach` prints. The script can be told apart after all, by asking it: that name now takes one connection, unless the attach has `--multi-conn`.
+fio, `nbdcopy` and `nbdinfo` still get several, since they never reconnect. That list fails closed. The list of proxies stays, for its early advice and for plain names.
+
+**Cost.** A script with several connections needs the option. Names that were printed earlier keep theirs.
+
+**Tests.** `Attachments.AnUnknownProxysOldWriteDoesNotLandOnANewerOne`; `test_a_script_has_one_connection_unless_it_asks_for_more`. Half of the simulator's tools have one connection.
+
+**What is left.** Plain names under `open_by_name`, which [no default turns on](dev-up-opens-any-disk-by-name.md).

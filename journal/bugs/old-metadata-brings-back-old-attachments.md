@@ -16,6 +16,6 @@ ordinary power cut, and that write was most likely never acknowledged.
 A manager now has each owner take its disks over after a leap, and `status` counts them as unserved until then.
 
 **By plain names.** With `open_by_name`, the older metadata may never have known the client. A host refuses the name to any QEMU that started before it heard of the leap.
-A host that has restarted since cannot tell, and nor are other programs refused.
+So that a restart does not forget that, the host's record has the leap, and the time of its first start under it. Other programs do not reconnect unasked, and are not refused.
 
 **Tests.** `tests/unit/host/older_contents_test.cc`.

@@ -63,7 +63,8 @@ def test_list_and_info_show_nothing_that_would_not_open(strict: Cluster) -> None
         assert client.get_size() == 1 << 20
 
 
-@pytest.mark.parametrize("flags, many", [([], True), (["--qemu"], False), (["--token"], False)])
+@pytest.mark.parametrize("flags, many", [
+    ([], False), (["--multi-conn"], True), (["--qemu"], False), (["--token"], False)])
 def test_info_and_go_agree(strict: Cluster, flags: list[str], many: bool) -> None:
     client = nbd.NBD()
     client.set_opt_mode(True)

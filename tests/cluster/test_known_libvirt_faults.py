@@ -58,21 +58,6 @@ def test_a_backing_disk_gives_no_error_after_a_restart(
     require("E" not in serial.read_text(), "the guest had an I/O error")
 
 
-def test_blockcommit_works_after_a_restart_on_an_overlay(
-    shared_site: Site, disk: str, tmp_path: Path
-) -> None:
-    cluster, (a, b) = shared_site
-    boot((a, b), domain_xml(device_xml(cluster, disk)), tmp_path)
-    a.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata",
-            "--diskspec", f"vda,file={tmp_path}/overlay")
-    a.virsh("destroy", "vm")
-    a.virsh("start", "vm")
-    a.wait_for_work(stamp=False)
-    said = refusal(a, "blockcommit", "vm", "vda", "--active", "--pivot")
-    assert not said or "read-only" in said
-    require(not said, said)
-
-
 def test_two_vms_that_share_a_read_only_disk_both_migrate(
     shared_site: Site, disk: str, tmp_path: Path
 ) -> None:

@@ -1,4 +1,4 @@
-"""A VM's memory is checked on unusual machines too, and against XML that has been edited."""
+"""VMs under libvirt whose drives change, or whose machines are unusual."""
 
 import contextlib
 import os
@@ -13,7 +13,7 @@ import test_libvirt
 import test_libvirt_memory
 from cluster import MILLPOND, Cluster, wait_until
 from libvirt_machine import create_guest, device_xml, domain_xml, export_of
-from test_libvirt import Machines, boot, site
+from test_libvirt import SOURCE, Machines, boot, site
 from test_libvirt_memory import PROXY
 from test_upgrade_from_last import LAST
 
@@ -109,3 +109,32 @@ def test_a_memory_image_from_before_its_hosts_upgrade_is_not_restored(tmp_path: 
         cluster.program = MILLPOND
         cluster.start("host0")
         assert "memory image" in a.virsh("restore", tmp_path / "image", status=1)
+
+
+def test_blockcommit_works_after_a_restart_on_an_overlay(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, b = machines
+    boot(machines, domain_xml(device_xml(shared_cluster, vm)), tmp_path)
+    a.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata",
+            "--diskspec", f"vda,file={tmp_path}/overlay")
+    a.virsh("destroy", "vm")
+    a.virsh("start", "vm")
+    a.wait_for_work()
+    a.virsh("blockcommit", "vm", "vda", "--active", "--pivot")
+    a.migrate(b)
+    b.wait_for_work()
+
+
+def test_a_disk_that_leaves_its_vm_after_a_restart_is_free(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    medium = f"{vm}-idle"
+    drive = f"<disk type='network' device='cdrom'>{SOURCE.format(medium)}<target dev='hdc'/></disk>"
+    boot(machines, domain_xml(device_xml(shared_cluster, vm) + drive), tmp_path)
+    shared_cluster.restart_host()
+    machines[0].wait_for_work()
+    assert "in use" in shared_cluster.refused("disk", "rm", medium)
+    machines[0].virsh("change-media", "vm", "hdc", "--eject", "--force")
+    wait_until(lambda: not shared_cluster.cli("disk", "rm", medium, status=None).returncode,
+               "its removal")

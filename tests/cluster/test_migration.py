@@ -113,14 +113,20 @@ def test_a_relayed_sources_destination_is_relayed(strict: Cluster, clients: Clie
     assert (client["host"], client["kind"], client["role"]) == ("host1", "relayed", "writer")
 
 
+def name_on_host1(cluster: Cluster, disk: str) -> str:
+    return str(cluster.json("disk", "migrate", disk, "--to", "host1")[0]["export"])
+
+
 def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     cluster.create("vm")
     first = cluster.open("vm")
     with pytest.raises(nbd.Error):
         cluster.open("vm", "host1")
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
+    name = name_on_host1(cluster, "vm")
     assert cluster.json("disk", "info", "vm")["migrating_to"] == "host1"
-    second, sibling = cluster.open("vm", "host1"), cluster.open("vm", "host1")
+    with pytest.raises(nbd.Error):
+        cluster.open("vm", "host1")
+    second = cluster.open(name, "host1")
     for _ in range(20):
         first.pwrite(data := os.urandom(BLOCK), 0)
         assert second.pread(BLOCK, 0) == data
@@ -134,8 +140,8 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     assert_denied(lambda: first.pwrite(bytes(BLOCK), 0))
     assert_denied(lambda: first.pread(BLOCK, 0))
     first.flush()
-    assert sibling.pread(BLOCK, 0) == data
-    sibling.pwrite(data, BLOCK)
+    assert second.pread(BLOCK, 0) == data
+    second.pwrite(data, BLOCK)
     assert second.pread(2 * BLOCK, 0) == 2 * data
 
     info = cluster.json("disk", "info", "vm")
@@ -143,7 +149,6 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     roles = {client["host"]: client["role"] for client in info["clients"]}
     assert roles == {"host0": "former", "host1": "writer"}
     second.shutdown()
-    sibling.shutdown()
     with pytest.raises(nbd.Error):
         cluster.open("vm")
 
@@ -152,8 +157,7 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
 def test_a_cancelled_destination_is_cut_off(cluster: Cluster, writes: bool) -> None:
     cluster.create("vm", SIZE)
     guest = Guest(cluster, "vm")
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    visitor = cluster.open("vm", "host1")
+    visitor = cluster.open(name_on_host1(cluster, "vm"), "host1")
     cluster.cli("disk", "migrate", "vm", "--cancel")
     with pytest.raises(nbd.Error):
         visitor.pwrite(bytes(BLOCK), 0) if writes else visitor.pread(BLOCK, 0)
@@ -165,8 +169,7 @@ def test_a_cancelled_destination_is_cut_off(cluster: Cluster, writes: bool) -> N
 def test_a_migration_outlives_the_sources_host(cluster: Cluster) -> None:
     cluster.create("vm")
     cluster.open("vm").pwrite(data := os.urandom(BLOCK), 0)
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    visitor = cluster.open("vm", "host1")
+    visitor = cluster.open(name_on_host1(cluster, "vm"), "host1")
     cluster.kill("host0")
     assert visitor.pread(BLOCK, 0) == data
     # Reading takes nothing away from the source.

@@ -75,8 +75,8 @@ def test_a_vm_starts_where_it_once_migrated_from(
 ) -> None:
     source = clients.vm("d")
     assert source.does("write -P 1")
-    cluster.cli("disk", "migrate", "d", "--to", "host1")
-    assert clients.vm("d", "host1").does("write -P 2")
+    [printed] = cluster.json("disk", "migrate", "d", "--to", "host1")
+    assert clients.vm(printed["export"], "host1").does("write -P 2")
     source.kill()
     cluster.kill("host1")
     again = clients.vm("d")

@@ -231,7 +231,6 @@ def test_a_client_that_is_killed_out_of_sight_lets_go(
         raise Unmet
 
 
-@pytest.mark.xfail(strict=True, raises=Unmet, reason="a host cannot tell it from an idle VM")
 def test_a_client_with_a_token_that_exits_unseen_lets_go(
     strict: Cluster, clients: Clients, token: str
 ) -> None:
@@ -239,5 +238,4 @@ def test_a_client_with_a_token_that_exits_unseen_lets_go(
     assert vm.does("write -P 1")
     strict.restart_host()
     vm.kill()
-    if not is_removable(strict):
-        raise Unmet
+    assert is_removable(strict)

@@ -20,7 +20,6 @@ def printed_uri(cluster: Cluster, name: str) -> str:
 def test_a_tools_name_serves_one_process_at_a_time(strict: Cluster, clients: Clients) -> None:
     name = strict.attach("d")
     for byte in (1, 2, 3):
-        assert strict.attach("d") == name
         tool = clients.vm(name)
         assert tool.does(f"read -P {byte - 1}") and tool.does(f"write -P {byte}")
         if byte == 1:
@@ -28,6 +27,7 @@ def test_a_tools_name_serves_one_process_at_a_time(strict: Cluster, clients: Cli
         [tool.close, tool.kill, tool.quit][byte - 1]()
         run("qemu-img", "info", strict.uri(name))
     assert [one["role"] for one in strict.json("disk", "info", "d")["clients"]] == ["idle"]
+    assert strict.attach("d") != name
     strict.cli("disk", "rm", "d")
 
 
@@ -45,6 +45,18 @@ def test_a_tool_reads_beside_a_vm_and_an_idle_name_ends_when_one_starts(
     reader.shutdown()
     assert f"pid {vm.pid}" in strict.refused("disk", "rm", "d")
     assert vm.does("read -P 1") and vm.does("write -P 2")
+
+
+def test_a_script_has_one_connection_unless_it_asks_for_more(strict: Cluster) -> None:
+    only = strict.open(name := strict.attach("d"))
+    assert not only.can_multi_conn()
+    with pytest.raises(nbd.Error):
+        strict.open(name)
+    only.shutdown()
+    name = strict.attach("d", "host0", "--multi-conn")
+    one, other = strict.open(name), strict.open(name)
+    one.pwrite(b"1" * 512, 0)
+    assert other.can_multi_conn() and other.pread(512, 0) == b"1" * 512
 
 
 def test_nbdcopy_has_many_connections(strict: Cluster, tmp_path: Path) -> None:

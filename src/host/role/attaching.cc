@@ -90,26 +90,16 @@ uint64_t migration_of(const pb::Disk& disk, const pb::Process& vm) {
   return follows && meta::is_pending(disk, id) ? id : 0;
 }
 
-// Gives the id of the attachment, which for a tool may be an earlier one's.
-std::string add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastRecord last) {
-  const bool is_tool = attachment.kind() == pb::Attachment::TOOL;
-  for (pb::Attachment& other : *disk.mutable_attachments()) {
-    const pb::Client& client = other.client();
-    if (client.id() == attachment.client().id()) return client.id();
-    if (is_tool && other.kind() == pb::Attachment::TOOL && !client.id().empty() &&
-        client.host() == attachment.client().host() &&
-        meta::state_of(disk, other) == pb::Attachment::IDLE) {
-      other.clear_route();
-      return client.id();
-    }
-  }
+void add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastRecord last) {
+  const auto id_of = [](const pb::Attachment& each) { return each.client().id(); };
+  if (std::ranges::count(disk.attachments(), id_of(attachment), id_of) != 0) return;
   if (must_write) {
     check_room_for(disk, attachment, last);
-  } else if (!is_tool && find_firm_writer(disk, last) != nullptr) {
+  } else if (attachment.kind() != pb::Attachment::TOOL && find_firm_writer(disk, last) != nullptr) {
     if (!last) throw Error(Code::kStale, "the disk's log has not been recovered");
     attachment.set_role(pb::Attachment::READER);
   }
-  return meta::add_attachment(disk, std::move(attachment)).client().id();
+  meta::add_attachment(disk, std::move(attachment));
 }
 
 }  // namespace
@@ -140,18 +130,18 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
       network_, uplink_, rest, hosts_in_the_way(rest, context_.host, true), question);
   if (order.attachment().must_write()) co_await clients_.await_departures(order.disk());
 
-  const auto id = std::make_shared<std::string>();
-  const pb::Attachment fresh =
+  pb::Attachment fresh =
       meta::new_attachment(context_.env, context_.host, order.attachment().kind());
+  fresh.set_one_connection(order.attachment().one_connection());
   const pb::Disk disk = co_await bring(order, [=, this](pb::Disk& record) {
     const meta::LastRecord last = disks_.last_record(record);
     meta::end_attachments(record, is_meant, last);
     clear_the_way(record, context_.host, true, silent, last);
-    if (order.has_attachment()) *id = add(record, fresh, order.attachment().must_write(), last);
+    if (order.has_attachment()) add(record, fresh, order.attachment().must_write(), last);
   });
   pb::Attached attached;
   for (const pb::Attachment& attachment : disk.attachments()) {
-    if (id->empty() || attachment.client().id() != *id) continue;
+    if (attachment.client().id() != fresh.client().id()) continue;
     attached.set_export_name(meta::export_name(disk, attachment));
     attached.set_is_reader(attachment.role() == pb::Attachment::READER);
   }
@@ -183,6 +173,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
+  attachment.set_is_backing(order.is_backing());
   note_stamp(attachment, order);
   Result<pb::VmAttached> attached = co_await attempt(try_attach_vm(order, attachment, pid));
   if (!attached && attached.error().code() == Code::kBusy && order.migrating()) {
@@ -347,6 +338,25 @@ Task<> Attaching::vouch_for_vm(pb::VmOrder order) {
   disk = co_await disks_.edit(disk->id(), clients_.tidying(vouch), true);
   if (!disk || order.has_running()) co_return;
   co_await meta::vouch_in_snapshots(context_.meta, *disk, order.stamp());
+}
+
+// It only becomes idle, so that an order which is late costs a VM that has plugged it again
+// nothing.
+Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
+  const std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
+  if (!disk) co_return {};
+  const Places::Hold hold = disks_.hold(disk->id());
+  const auto let_go = [this, order](pb::Disk& record) {
+    for (pb::Attachment& own : *record.mutable_attachments()) {
+      if (is_for_vm(own, context_.host, order) && meta::is_active(record, own) &&
+          meta::is_same_process(meta::vm_of(own), order.running()) &&
+          clients_.whereabouts(record.id(), own.client()) != pb::Whereabouts::CONNECTED) {
+        meta::make_idle(record, own, disks_.last_record(record));
+      }
+    }
+  };
+  co_await disks_.edit(disk->id(), clients_.tidying(let_go), true);
+  co_return {};
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {

@@ -23,6 +23,7 @@ class Attaching {
   Task<> confirm_vm(pb::VmOrder order);
   Task<pb::PendingMigration> keep_vm(pb::VmOrder order);
   Task<> vouch_for_vm(pb::VmOrder order);
+  Task<pb::Done> unplug_from_vm(pb::VmOrder order);
   Task<> release_vm(pb::VmOrder order);
 
  private:

@@ -18,6 +18,12 @@ Task<> update_alone(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, met
   co_await owned->disk->update(std::move(edit), era);
 }
 
+// A VM's own process, and no proxy's.
+bool is_qemu_itself(std::string_view program) {
+  return program.starts_with("qemu-system") || program == "qemu-kvm" || program == "kvm" ||
+         program == "qemu-io" || program == "qemu-img";
+}
+
 // Whoever opens it next is a new client.
 void free_for_next_tool(pb::Attachment& attachment) {
   attachment.mutable_client()->clear_process();
@@ -61,7 +67,7 @@ Clients::Use::~Use() {
 void Clients::Use::note_opening(const pb::Disk& disk) {
   const pb::Attachment* own = meta::find_attachment(disk, attachment_.client());
   if (own != nullptr && meta::is_in_use(disk, *own)) return;
-  const bool keeps_it = own != nullptr || takes_one_connection(attachment_);
+  const bool keeps_it = own != nullptr || meta::kind_of(attachment_) != pb::Attachment::TOOL;
   presence_->outcome = keeps_it ? Outcome::kIdle : Outcome::kLetsGo;
   presence_->is_unsure = true;
 }
@@ -129,7 +135,12 @@ Clients::Outcome Clients::outcome_of(DiskId disk, const pb::Attachment& attachme
   if (client.host() != context_.host) return Outcome::kStays;
   const std::shared_ptr<Presence> presence = find(disk, client);
   if (presence && !presence->uses.empty()) return Outcome::kStays;
-  const bool is_unseen_tool = !takes_one_connection(attachment) && !client.has_process();
+  if (attachment.has_peer() && is_qemu_itself(attachment.program()) &&
+      !context_.env.age_of(meta::from_record(attachment.peer()))) {
+    return Outcome::kIdle;
+  }
+  const bool is_unseen_tool =
+      meta::kind_of(attachment) == pb::Attachment::TOOL && !client.has_process();
   if (has_exited(client) || (is_unseen_tool && !client.id().empty())) return Outcome::kLetsGo;
   const auto is_kept = [&](uint64_t socket) {
     return !presence->sockets.contains(socket) && context_.env.is_open(socket);
@@ -159,6 +170,7 @@ void Clients::tidy_connected(pb::Disk& disk, meta::LastRecord last) const {
 
 void Clients::tidy(pb::Disk& disk) const {
   const meta::LastRecord last = disks_.last_record(disk);
+  meta::call_off_if_source_stayed(context_.env, disk, context_.host);
   tidy_connected(disk, last);
   meta::Processes unpinned;
   std::vector<pb::Client> gone;
@@ -236,8 +248,11 @@ void Clients::check_may_connect(const pb::Disk& disk, const pb::Attachment& atta
     probe("host.second_connection_refused");
     throw Error(Code::kBusy,
                 "that name of disk {0} has a connection already, and takes one at a time. If that "
-                "one is dead, drop it with `millpond disk disconnect {0}`",
-                disk.name());
+                "one is dead, drop it with `millpond disk disconnect {0}`{1}",
+                disk.name(),
+                attachment.one_connection() ? ". For a tool that needs several, and is behind no "
+                                              "proxy, attach the disk with --multi-conn"
+                                            : "");
   }
 }
 
@@ -289,7 +304,8 @@ std::optional<Error> Clients::objection_to_write(const pb::Disk& disk, const Pre
   }
   // A VM that has left its source is still the disk's writer, though it has not taken it yet.
   const pb::Attachment* next = meta::find_next(disk);
-  const bool may_write = !presence.refused && may_become_writer(*own, last) &&
+  const bool may_write = !presence.refused &&
+                         (may_become_writer(*own, last) || may_commit_into(disk, *own)) &&
                          (next == nullptr || meta::may_be_source(*own, *next));
   const pb::Attachment* writer = find_firm_writer(disk, last);
   if (writer != nullptr && writer != own) {
@@ -428,11 +444,11 @@ void Clients::let_go(DiskId disk) {
   for (const auto& presence : present_.at(disk)) presence->outcome = Outcome::kStays;
 }
 
-// Only a tool's role can change, and what a client is told must not.
+// Only a tool's or a backing disk's role can change, and what a client is told must not.
 nbd::ExportInfo export_info(const pb::Disk& disk, const pb::Attachment& attachment) {
   return {.size = disk.size(),
           .read_only = attachment.kind() != pb::Attachment::TOOL &&
-                       attachment.role() == pb::Attachment::READER,
+                       attachment.role() == pb::Attachment::READER && !attachment.is_backing(),
           .id = disk.id(),
           .exclusive = takes_one_connection(attachment)};
 }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/migration.h"
 #include "storage/cleaner/rewrite.h"
 
 namespace millpond::host {
@@ -56,6 +57,10 @@ Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
   std::vector<Task<pb::Whereabouts::Answer>> searches;
   for (const pb::ClientsQuery::Entry& entry : query.entries()) {
     searches.push_back(loops_.on_loop_of(entry.disk(), [entry](Loop& loop) {
+      if (!entry.pid_file().empty() &&
+          loop.context.env.has_other_link(meta::handover_file(entry.pid_file()))) {
+        return pb::Whereabouts::HANDED_OVER;
+      }
       return loop.clients.whereabouts(entry.disk(), entry.client());
     }));
   }

@@ -13,6 +13,7 @@ constexpr Duration kDetachTimeout = 30s;
 // Longer than it takes for a dead host to count as silent: 5 s, if its log nodes died with it.
 constexpr Duration kUnreachableFor = 7s;
 constexpr Duration kPoll = 100ms;
+constexpr Duration kQuestionTimeout = 2s;
 constexpr Duration kNudgeTimeout = 500ms;
 
 Task<std::string> address_of(meta::Client meta, std::string host) {
@@ -134,6 +135,20 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
     }
   }
   co_return hosts;
+}
+
+Task<bool> is_said_to_run(rpc::Network& network, meta::Client meta, DiskId disk,
+                          pb::Attachment source) {
+  const Result<std::string> address = co_await attempt(address_of(meta, source.client().host()));
+  if (!address) co_return false;
+  pb::ClientsQuery query;
+  pb::ClientsQuery::Entry& entry = *query.add_entries();
+  entry.set_disk(disk);
+  *entry.mutable_client() = source.client();
+  entry.set_pid_file(source.pid_file());
+  const Result<pb::Whereabouts> found =
+      co_await attempt(network.peer(*address).call(control::kFindClients, query, kQuestionTimeout));
+  co_return found && found->answers_size() == 1 && found->answers(0) <= pb::Whereabouts::CONNECTED;
 }
 
 Task<> nudge_owner(rpc::Network& network, meta::Client meta, pb::Disk disk) {

@@ -35,6 +35,10 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
                                               pb::Disk disk, std::set<std::string> hosts,
                                               pb::UnusedOrder order);
 
+// Whether the host of a source that libvirt runs says, and soon, that it has not been stopped.
+Task<bool> is_said_to_run(rpc::Network& network, meta::Client meta, DiskId disk,
+                          pb::Attachment source);
+
 // Tells the disk's owner, if that answers soon, that its record has changed.
 Task<> nudge_owner(rpc::Network& network, meta::Client meta, pb::Disk disk);
 

@@ -8,6 +8,7 @@
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/control/slow.h"
+#include "protocol/meta/lineage.h"
 
 namespace millpond::host {
 namespace {
@@ -56,6 +57,22 @@ class Host {
     }
   }
 
+  // An earlier session heard of it no later than the first that registered under it.
+  Task<> recall_leap(pb::Host& record) {
+    meta::Reader reader(uplink_.meta(), meta::Urgency::kUrgent);
+    const auto lineage = co_await reader.get(meta::lineage_key());
+    if (!lineage || lineage->record.leap() == 0) co_return;
+    meta::Reader later(uplink_.meta(), meta::Urgency::kUrgent);
+    const auto old = co_await later.get(meta::hosts() / record.name());
+    Time heard = network_.env().now();
+    if (old && old->record.leap() == lineage->record.leap()) {
+      heard = std::min(heard, Time(Duration(old->record.leap_heard_at_ns())));
+    }
+    record.set_leap(lineage->record.leap());
+    record.set_leap_heard_at_ns(heard.time_since_epoch().count());
+    first_.exports.went_back_at = std::max(first_.exports.went_back_at, heard);
+  }
+
   Task<> start(Promise<> stop) {
     try {
       co_await listen_and_register(stop);
@@ -85,6 +102,7 @@ class Host {
     record.set_opens_by_name(options_.open_by_name);
     record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
+    co_await recall_leap(record);
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     if (options_.commit_memory) context_.pool.cache().commit_memory();

@@ -12,9 +12,8 @@ namespace {
 
 constexpr int kMostSockets = 4;
 
-// A tool may have many connections, and through these an old one could deliver a late write, or be
-// another client's. A VM's attachment would end with the proxy's process. The kernel keeps 15
-// characters of a program's name.
+// Their clients would let go whenever the proxy hangs up or exits, so they are told at once to use
+// a token. The kernel keeps 15 characters of a program's name.
 constexpr auto kProxies = std::to_array<std::string_view>(
     {"socat",   "socat1", "ssh",   "sshd",       "sshd-session", "dropbear",       "dbclient",
      "nc",      "netcat", "ncat",  "nc.openbsd", "stunnel",      "stunnel4",       "spiped",
@@ -124,6 +123,7 @@ void bind_process(const pb::Disk& disk, pb::Attachment& attachment, const Caller
                 "from `millpond disk attach {0}`",
                 disk.name(), caller.host, meta::client_text(attachment));
   }
+  attachment.set_program(printable(caller.peer.program));
   attachment.mutable_client()->clear_process();
   if (caller.peer.process.pid == 0) return;
   *attachment.mutable_client()->mutable_process() = meta::to_record(caller.peer.process);
@@ -168,6 +168,7 @@ void displace_others(pb::Disk& disk, const pb::Client& client, Seq last) {
     if (!meta::is_active(disk, other)) continue;
     const bool is_own = meta::is_same(other.client(), client);
     other.set_role(is_own ? pb::Attachment::WRITER : pb::Attachment::READER);
+    other.clear_is_backing();
   }
 }
 
@@ -245,8 +246,10 @@ pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {
   return attachment;
 }
 
+// Through a proxy, a connection that its client has given up could deliver a write at any time.
 bool takes_one_connection(const pb::Attachment& attachment) {
-  return meta::kind_of(attachment) != pb::Attachment::TOOL;
+  return meta::kind_of(attachment) != pb::Attachment::TOOL ||
+         (attachment.one_connection() && !is_simple(attachment.program()));
 }
 
 void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta::LastRecord last) {
@@ -326,8 +329,8 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
   if (!own.client().has_process() && caller.peer.process.pid != 0) {
     *attachment.mutable_peer() = meta::to_record(caller.peer.process);
   }
+  if (is_idle || attachment.has_peer()) attachment.set_program(printable(caller.peer.program));
   if (is_idle) {
-    attachment.set_program(printable(caller.peer.program));
     if (visits) {
       attachment.set_state(pb::Attachment::NEXT);
       *disk.mutable_migration()->mutable_client() = own.client();
@@ -356,6 +359,14 @@ bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last)
          (find_firm_writer(disk, last) == &attachment ||
           std::ranges::none_of(disk.attachments(),
                                std::bind_front(ends_at_a_write, std::cref(disk))));
+}
+
+bool may_commit_into(const pb::Disk& disk, const pb::Attachment& attachment) {
+  return attachment.is_backing() &&
+         std::ranges::none_of(disk.attachments(), [&](const pb::Attachment& other) {
+           return &other != &attachment && other.kind() != pb::Attachment::TOOL &&
+                  meta::is_active(disk, other);
+         });
 }
 
 bool may_become_writer(const pb::Attachment& attachment, Seq last) {

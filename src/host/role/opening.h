@@ -54,6 +54,9 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
 const pb::Attachment* find_firm_writer(const pb::Disk& disk, meta::LastRecord last);
 // Whether the record would show it as the writer if it wrote now, with no commit.
 bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last);
+// Whether a reader may write after all, since the disk backs its VM's overlay and no other VM has
+// it.
+bool may_commit_into(const pb::Disk& disk, const pb::Attachment& attachment);
 // False if it is a reader, or the disk has been written since it came.
 bool may_become_writer(const pb::Attachment& attachment, Seq last);
 // For a client that is about to write.

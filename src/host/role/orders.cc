@@ -56,6 +56,9 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
     const uint32_t pid = attaching_.pid_of(order);
     return despite_lost_races([this, order, pid] { return attaching_.expect_vm(order, pid); });
   });
+  router_.on(control::kUnplugFromVm, [this](const pb::VmOrder& order) {
+    return despite_lost_races([this, order] { return attaching_.unplug_from_vm(order); });
+  });
   router_.on(control::kKeepVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.keep_vm(order); });
   });

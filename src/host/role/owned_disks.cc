@@ -218,6 +218,10 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
                                                                Promise<> unwanted) {
   // An owner that gives way has done this. One that is silent, or of 0.6.0, has not.
   const Edit finish = [this, migration](pb::Disk& record) {
+    if (const pb::Attachment* source = meta::find_resumable_source(record, migration)) {
+      throw Error(Code::kBusy, "the VM may still run on {}, which does not answer: start that host",
+                  source->client().host());
+    }
     meta::finish_migration(record, migration, last_record(record));
   };
   pb::AttachOrder order;

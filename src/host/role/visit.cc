@@ -1,6 +1,7 @@
 #include "host/role/visit.h"
 
 #include "host/appender/appender.h"
+#include "host/role/handover.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
@@ -114,7 +115,11 @@ Task<> Visit::await_confirmation() {
   if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience)))
     co_return;
   // Only a source that runs can be copying the disk. The guest must not get an error, and resends.
-  if (network_.env().now() > source_seen_at_ + kSourceRemembered) {
+  bool source_runs = network_.env().now() <= source_seen_at_ + kSourceRemembered;
+  if (source_runs && resumable_source_) {
+    source_runs = co_await is_said_to_run(network_, meta_, disk_, *resumable_source_);
+  }
+  if (!source_runs) {
     throw Error(Code::kBusy,
                 "the migration has not been confirmed: see that millpond-libvirt runs");
   }
@@ -172,6 +177,8 @@ Task<> Visit::follow_record() {
     const pb::Attachment* own = meta::find_attachment(disk, use_->attachment().client());
     if (own == nullptr || !meta::is_in_use(disk, *own)) co_return;
     if (meta::has_source(disk, *own)) source_seen_at_ = env.now();
+    if (const auto* source = meta::find_resumable_source(disk, migration_))
+      resumable_source_ = *source;
     if (!own->unconfirmed()) use_->confirmed.set();
     if (meta::is_active(disk, *own)) {
       use_->confirmed.set();

@@ -64,6 +64,7 @@ class Visit : public nbd::Export {
   std::unique_ptr<nbd::Export> client_;  // set before `arrived_`
   Promise<> gone_;
   Time source_seen_at_ = Time::min();
+  std::optional<pb::Attachment> resumable_source_;
 };
 
 // The owner's side.

@@ -99,6 +99,9 @@ std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request
   pb::NewAttachment attachment;
   attachment.set_kind(request.token() ? pb::Attachment::RELAYED : request.kind());
   attachment.set_must_write(request.kind() == pb::Attachment::VM);
+  // Only Millpond's own tools ask for an id.
+  attachment.set_one_connection(attachment.kind() == pb::Attachment::TOOL &&
+                                !request.many_connections() && !request.needs_id());
   return attachment;
 }
 

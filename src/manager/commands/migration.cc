@@ -76,7 +76,8 @@ std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
                                              const pb::Disk& disk, const pb::Host& host) {
   if (host.level() < cluster::kAttachmentsLevel || request.incoming_only()) return std::nullopt;
   if (is_for_relayed(request, disk)) return pb::Attachment::RELAYED;
-  return opens_by_name(host) ? std::nullopt : std::optional(pb::Attachment::VM);
+  if (opens_by_name(host) && !request.needs_id()) return std::nullopt;
+  return pb::Attachment::VM;
 }
 
 void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const pb::Host& host,

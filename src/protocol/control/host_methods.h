@@ -44,6 +44,8 @@ inline constexpr rpc::Method<pb::VmOrder, pb::PendingMigration> kKeepVm{0x0527};
 // No memory carries `stamp` but the save in which its VM stopped. Or, with `running` instead: no
 // memory of that VM carries the stamp that it started with.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVouchForVm{0x0528};
+// The VM `running` no longer has the disk, though its QEMU may have had no connection to close.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kUnplugFromVm{0x0529};
 // Only hosts before 0.8.1 serve this. They take any memory of a stopped VM for a save, unless its
 // stamp has a lower serial than `resumes`.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f};

@@ -13,7 +13,9 @@
 namespace millpond::meta {
 namespace {
 
+// Of each kind. The second counts those that many clients may be about to open together.
 constexpr ptrdiff_t kMostIdle = 16;
+constexpr ptrdiff_t kMostAwaited = 256;
 
 // Its client uses the disk no more.
 void retire(pb::Disk& disk, pb::Attachment& attachment, LastRecord last) {
@@ -145,13 +147,27 @@ bool may_have_written(const pb::Attachment& attachment, LastRecord last) {
 }
 
 pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment) {
-  const auto is_spare = [&](const pb::Attachment& each) {
-    return !each.client().id().empty() && state_of(disk, each) == pb::Attachment::IDLE &&
-           each.migration() == 0;
-  };
-  ptrdiff_t surplus = std::ranges::count_if(disk.attachments(), is_spare) + 1 - kMostIdle;
-  erase_attachments(disk,
-                    [&](const pb::Attachment& each) { return is_spare(each) && surplus-- > 0; });
+  const pb::Attachment::Kind kind = attachment.kind();
+  for (const bool awaited : {false, true}) {
+    const auto is_spare = [&](const pb::Attachment& each) {
+      // Of the names that are printed for VMs, the first to be opened ends the others.
+      const bool is_awaited =
+          each.route().empty() && (kind != pb::Attachment::VM || !each.pid_file().empty());
+      return each.kind() == kind && is_awaited == awaited && !each.client().id().empty() &&
+             state_of(disk, each) == pb::Attachment::IDLE && each.migration() == 0;
+    };
+    const bool is_token = kind == pb::Attachment::RELAYED;
+    ptrdiff_t surplus = std::ranges::count_if(disk.attachments(), is_spare) + 1 -
+                        (awaited || is_token ? kMostAwaited : kMostIdle);
+    if (surplus > 0 && awaited && is_token && attachment.migration() == 0) {
+      throw Error(Code::kBusy,
+                  "disk {0} has {1} tokens that were never opened. Use one of them, or end all its "
+                  "attachments with `millpond disk detach {0} --force`",
+                  disk.name(), kMostAwaited);
+    }
+    erase_attachments(disk,
+                      [&](const pb::Attachment& each) { return is_spare(each) && surplus-- > 0; });
+  }
   attachment.set_incarnation(disk.intent());
   return *disk.add_attachments() = std::move(attachment);
 }

@@ -61,7 +61,8 @@ inline bool is_in_use(const pb::Disk& disk, const pb::Attachment& attachment) {
 // False of the writer only if the disk is known to have had no record since it came.
 bool may_have_written(const pb::Attachment& attachment, LastRecord last);
 
-// The oldest idle ones make way once there are many.
+// The oldest idle ones of its kind make way once there are many. A token that has yet to be opened
+// never does: this throws kBusy instead.
 pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment);
 // For an active one.
 void make_idle(pb::Disk& disk, pb::Attachment& attachment, LastRecord last);

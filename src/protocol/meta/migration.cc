@@ -43,6 +43,7 @@ bool awaits_client_by_name(const pb::Disk& disk, int64_t now) {
 // A writer follows the writer. Where clients come by name, that may not have shown itself yet.
 bool may_be_source(const pb::Attachment& active, const pb::Attachment& next) {
   return next.role() == pb::Attachment::READER || active.role() == pb::Attachment::WRITER ||
+         active.is_backing() ||
          (active.role() == pb::Attachment::CANDIDATE && active.client().id().empty());
 }
 
@@ -68,6 +69,14 @@ const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migra
 bool may_run(const Env& env, const pb::Attachment& source) {
   return !env.has_other_link(handover_file(source.pid_file())) &&
          env.age_of(from_record(source.client().process()));
+}
+
+void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string& host) {
+  const pb::Attachment* source = find_resumable_source(disk, disk.migration().id());
+  if (source != nullptr && source->client().host() == host &&
+      env.read_pid_file(stay_file(source->pid_file())) == source->client().process().pid()) {
+    call_off(disk, disk.migration().id());
+  }
 }
 
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination) {

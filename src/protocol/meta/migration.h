@@ -31,6 +31,9 @@ const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migra
 // before it resumes a VM, which leaves the link as that file's only one.
 inline std::string handover_file(const std::string& pid_file) { return pid_file + ".handover"; }
 bool may_run(const Env& env, const pb::Attachment& source);
+// Its exit is consent too, unless libvirt's hook has put its pid in this file.
+inline std::string stay_file(const std::string& pid_file) { return pid_file + ".stayed"; }
+void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string& host);
 
 // All three call off any earlier migration.
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);

@@ -174,6 +174,11 @@ void add_attach(CLI::App& family, Context& context) {
   CLI::Option* libvirt =
       command.add_flag("--libvirt", arguments.libvirt, "Print libvirt's XML, not the NBD URI")
           ->excludes(qemu);
+  command
+      .add_flag_callback(
+          "--multi-conn", [&arguments] { arguments.request.set_many_connections(true); },
+          "For a tool that makes several connections at once, and is behind no proxy")
+      ->excludes(token, qemu, libvirt);
   command.add_option("--vm", arguments.vm, "The running VM, on this machine, that is to plug them")
       ->type_name("VM")
       ->needs(libvirt)
@@ -199,6 +204,7 @@ pb::Outcomes with_directions(Context& context, const pb::MigrateRequest& migrati
 void add_migrate(CLI::App& family, Context& context) {
   auto& names = context.make<Names>();
   auto& request = context.make<pb::MigrateRequest>();
+  request.set_needs_id(true);
   CLI::App& command =
       add_command(family, "migrate", "Let a running VM's disks follow it to another host",
                   {"disk migrate alice --to host1 --qemu", "disk migrate alice --cancel"});

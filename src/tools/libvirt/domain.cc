@@ -29,6 +29,7 @@ void add_sources(pugi::xml_node layer, NbdDisk disk, std::vector<NbdDisk>& disks
     disks.push_back(disk);
   }
   add_sources(source.child("dataStore"), disk, disks);
+  disk.is_backing = disk.is_backing || !disk.read_only;
   disk.read_only = true;
   add_sources(layer.child("backingStore"), disk, disks);
 }

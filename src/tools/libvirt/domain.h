@@ -23,6 +23,7 @@ struct NbdDisk {
   std::string name;
   std::string socket;  // empty if it is reached by TCP
   bool read_only = false;
+  bool is_backing = false;  // it is read-only just because it lies under an overlay
   bool reconnects = false;  // QEMU keeps its requests while the server is away
 
   // Whether it is the name of an attachment, as `disk attach` prints it.

@@ -1,7 +1,9 @@
 #include "tools/libvirt/hook.h"
 
+#include <fstream>
 #include <thread>
 
+#include "protocol/meta/migration.h"
 #include "tools/libvirt/notes.h"
 #include "tools/libvirt/saves.h"
 #include "tools/libvirt/vm_disks.h"
@@ -30,7 +32,7 @@ Note allowance_note(const std::string& vm) { return {"allowed", vm, 10min}; }
 
 // With the stamp in it, few notes that are left over match a later start.
 std::string way_text(const std::string& way, const Domain& domain) {
-  return way + (domain.stamp ? domain.stamp->xml() : "");
+  return way + (domain.stamp ? Stamp{domain.stamp->process, domain.stamp->snapshots}.xml() : "");
 }
 
 std::string with_advice(const std::string& problem, const std::string& advice,
@@ -141,6 +143,7 @@ Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, cons
 
 void start(const config::Config& config, const VmDisks& disks, const Domain& domain) {
   const Verdict verdict = attach_as_noted(config, disks, domain);
+  std::filesystem::remove(meta::stay_file(pid_file_of(domain.name)));
   std::string text;
   for (const std::string& way : verdict.ways) text += way + " ";
   verdict_note(domain.name).leave(text + "\n" + verdict.refusal);
@@ -164,12 +167,22 @@ void check_started(const VmDisks& disks, const Domain& domain) {
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
 }
 
+// For a host that is down, and must not take the exit for the end of a migration.
+void note_stay(const std::string& vm, const pb::Process& process) {
+  const std::string file = meta::stay_file(pid_file_of(vm));
+  std::ofstream(file) << process.pid();
+  std::error_code ignored;
+  std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
+}
+
 void note_stopped(const VmDisks& disks, const Domain& domain) {
   const std::optional<Status> last = read_status(status_file_of(domain.name));
   if (!domain.stamp || !last || !last->serial()) return;
   if (last->job == Job::kSave) Voucher{Voucher::Kind::kRequested, domain}.store();
   // The service may have missed the failure of a migration.
-  if (!last->may_leave()) disks.keep_stopped(domain.stamp->process);
+  if (!last->may_leave() && !disks.keep_stopped(domain.stamp->process)) {
+    note_stay(domain.name, domain.stamp->process);
+  }
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 

@@ -166,6 +166,7 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
     order.set_id(id);
     order.set_pid_file(pid_file_of(domain.name));
     order.set_read_only(read_only);
+    order.set_is_backing(disk.is_backing);
   }
 }
 
@@ -241,12 +242,15 @@ void VmDisks::keep(const pb::Process& process) const {
   });
 }
 
-void VmDisks::keep_stopped(const pb::Process& process) const {
+bool VmDisks::keep_stopped(const pb::Process& process) const try {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
-    return without_reply(attempt(with_timeout(network.env(), kReleaseTimeout,
-                                              keep_one(network, *disk.host, disk.order, vm_))));
+    return with_timeout(network.env(), kReleaseTimeout,
+                        keep_one(network, *disk.host, disk.order, vm_));
   });
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 // A host of 0.8.0 needs no voucher.
@@ -256,6 +260,13 @@ void VmDisks::vouch(const Voucher& voucher) const {
     *(is_saved ? disk.order.mutable_stamp() : disk.order.mutable_running()) =
         stamp_.value_or(Stamp()).process;
     return without_reply(send_patiently(network, *disk.host, control::kVouchForVm, disk.order));
+  });
+}
+
+void VmDisks::unplug(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_running() = process;
+    return without_reply(send_patiently(network, *disk.host, control::kUnplugFromVm, disk.order));
   });
 }
 

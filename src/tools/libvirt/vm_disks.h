@@ -42,7 +42,7 @@ class VmDisks {
   // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
   void check_firmware() const;
 
-  // These six wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These seven wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced, or a disk that cannot be checked.
   Attached attach(const Memory& memory) const;
   // `is_plugged`: the VM has a drive for it already, and so knows its contents.
@@ -51,9 +51,10 @@ class VmDisks {
   // Calls off the migrations that it has not followed. Throws kStale if it begins another.
   void keep(const pb::Process& process) const;
   void vouch(const Voucher& voucher) const;
+  void unplug(const pb::Process& process) const;
   void void_stamps_before(const pb::Process& fresh) const;
-  // As keep, for a VM that has stopped. A host that is away is not waited for.
-  void keep_stopped(const pb::Process& process) const;
+  // As keep, for a VM that has stopped. False if its host is away.
+  bool keep_stopped(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;
 

@@ -131,16 +131,19 @@ class Watcher {
   using RunName = std::pair<std::string, uint32_t>;  // with QEMU's pid
   struct Run {
     Copies copies;
-    bool has_inherited = false;  // a stamp, for which it has no voucher
+    bool has_inherited = false;            // a stamp, for which it has no voucher
+    std::map<std::string, NbdDisk> disks;  // all that it has had, by name
   };
   struct Duties {
     Duty confirm;
     Duty keep;
     Duty stamp;
     Duty voiding;
+    Duty unplug;
 
     bool is_busy() const {
-      return confirm.is_busy() || keep.is_busy() || stamp.is_busy() || voiding.is_busy();
+      return confirm.is_busy() || keep.is_busy() || stamp.is_busy() || voiding.is_busy() ||
+             unplug.is_busy();
     }
   };
 
@@ -159,6 +162,7 @@ class Watcher {
     unsettled_.insert(status.domain.name);  // it may have ended already
     Run& run = runs_[{status.domain.name, status.process.pid()}];
     run.copies.note(status, after_gap);
+    for (const NbdDisk& disk : status.domain.disks) run.disks[disk.name] = disk;
     if (!status.serial()) {
       run.has_inherited = run.has_inherited || (status.domain.stamp && status.job == Job::kStart);
     } else if (std::exchange(run.has_inherited, false) && run.copies.are_just(std::nullopt, {})) {
@@ -194,21 +198,22 @@ class Watcher {
   bool attend(const std::string& name) {
     Duties& duties = duties_[name];
     const std::optional<Status> vm = find_running(name);
+    const auto run = vm ? runs_.find({name, vm->process.pid()}) : runs_.end();
+    const bool unplugged = !vm || run == runs_.end() || unplug(duties.unplug, *vm, run->second);
     if (!vm || VmDisks(config_, vm->domain).empty()) {
       unlink(meta::handover_file(pid_file_of(name)).c_str());
-      if (duties.is_busy()) return false;
+      if (!unplugged || duties.is_busy()) return false;
       duties_.erase(name);
       return true;
     }
     if (vm->has_handed_over) show_handover(name);
-    const auto run = runs_.find({name, vm->process.pid()});
     if (run == runs_.end()) return false;
     Stamp fresh{vm->process, noted_snapshots(name), VmDisks(config_, vm->domain).drives()};
     fresh.process.set_serial(run->second.copies.fresh_serial());
     const bool confirmed = confirm(duties.confirm, *vm);
     const bool kept = keep(duties.keep, *vm, fresh);
     const bool voided = void_stamps(duties.voiding, *vm, fresh);
-    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided;
+    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided && unplugged;
   }
 
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
@@ -227,6 +232,22 @@ class Watcher {
     if (fresh.process.serial() == 0 || vm.may_leave() || duty.is_done_for(fresh.xml())) return true;
     duty.start("keep the disks of", vm.domain.name, fresh.xml(),
                [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.keep(at); });
+    return false;
+  }
+
+  // QEMU cannot close a connection that a restart of the host has broken.
+  bool unplug(Duty& duty, const Status& vm, const Run& run) const {
+    Domain gone = vm.domain;
+    gone.disks.clear();
+    std::string goal;
+    for (const auto& [name, disk] : run.disks) {
+      if (std::ranges::count(vm.domain.disks, name, &NbdDisk::name) != 0) continue;
+      gone.disks.push_back(disk);
+      goal += name + " ";
+    }
+    if (duty.is_done_for(goal)) return true;
+    duty.start("release the disks of", vm.domain.name, goal,
+               [disks = VmDisks(config_, gone), at = vm.process] { disks.unplug(at); });
     return false;
   }
 

@@ -93,6 +93,7 @@ struct History {
     // Only if the hook said that it is next. It starts at kForever if it was never asked for.
     std::optional<Interval> confirmed = std::nullopt;
     bool is_reader = false;  // the command said so
+    bool is_single = false;  // a tool's that has not asked for several connections
   };
 
   // A process that opens one disk, or a VM behind proxies.

@@ -59,25 +59,18 @@ class Openings {
     const History::Client& first = history_.clients[*earlier.client];
     const History::Attachment::Kind kind = history_.attachment_of(session.client)->kind;
     const bool overlap = session.opened + kNoticing < earlier.closed;
-    if (first.route != history_.clients[*session.client].route &&
-        !may_be_reprinted(earlier, session)) {
+    if (first.route != history_.clients[*session.client].route) {
       return "was opened by another route than its attachment's first";
     }
-    if (overlap && kind != History::Attachment::kTool) return "was given a second connection";
+    if (overlap &&
+        (kind != History::Attachment::kTool || history_.attachment_of(session.client)->is_single)) {
+      return "was given a second connection";
+    }
     if (earlier.client == session.client || kind == History::Attachment::kRelayed) return "";
     if (kind == History::Attachment::kVm) return "was opened by the name of another VM";
     const bool stays =
         overlap || (first.steady && session.opened < std::min(first.leaving, first.life.end));
     return stays ? "was opened by a name that another process had not let go" : "";
-  }
-
-  // Whoever is given a tool's name again may be another user.
-  bool may_be_reprinted(const History::Session& earlier, const History::Session& session) const {
-    return history_.attachment_of(session.client)->kind == History::Attachment::kTool &&
-           std::ranges::any_of(history_.attaches, [&](const History::Attach& attach) {
-             return attach.disk == session.disk && attach.host == session.host &&
-                    attach.time.overlaps({earlier.opened, session.opened});
-           });
   }
 
   // The command passes over a client whose attachment has ended, which its host may not know yet.

@@ -58,7 +58,7 @@ class Excuses {
   }
 
   bool has_another_connection() const {
-    return own_->kind != History::Attachment::kTool &&
+    return (own_->kind != History::Attachment::kTool || own_->is_single) &&
            std::ranges::any_of(history_.sessions, [&](const History::Session& session) {
              return history_.attachment_of(session.client) == own_ &&
                     refusal_.time.overlaps({session.dialled, session.closed});

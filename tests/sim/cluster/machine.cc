@@ -6,10 +6,19 @@ namespace millpond::sim {
 
 namespace {
 
-Peer looks_of(uint32_t route) {
-  if (route == kOverTcp) return {.address = "10.0.0.1"};
-  Peer looks{.program = "guest"};
-  looks.user = route;
+bool has_token(const History& history, const Target& target) {
+  return target.attachment &&
+         history.attachments[*target.attachment].kind == History::Attachment::kRelayed;
+}
+
+bool is_qemu_with_token(const History& history, const Target& target) {
+  return has_token(history, target) && target.route != kOverTcp && *target.attachment % 3 == 0;
+}
+
+Peer looks_of(const History& history, const Target& target) {
+  if (target.route == kOverTcp) return {.address = "10.0.0.1"};
+  Peer looks{.program = is_qemu_with_token(history, target) ? "qemu-system-x86" : "guest"};
+  looks.user = target.route;
   return looks;
 }
 
@@ -19,16 +28,15 @@ Machine::Machine(Stage& stage, const Target& target)
     : stage_(stage),
       snapshot_(target.snapshot),
       host_(target.host),
-      looks_(looks_of(target.route)),
+      looks_(looks_of(stage.history, target)),
       program_(stage.world.wires(), looks_),
       index_(stage.history.clients.size()) {
-  const bool relayed = target.attachment && stage.history.attachments[*target.attachment].kind ==
-                                                History::Attachment::kRelayed;
-  stage.history.clients.push_back({.life = {.start = stage.tick()},
-                                   .disk = target.disk,
-                                   .proxied = relayed,
-                                   .attachment = target.attachment,
-                                   .route = target.route});
+  stage.history.clients.push_back(
+      {.life = {.start = stage.tick()},
+       .disk = target.disk,
+       .proxied = has_token(stage.history, target) && !is_qemu_with_token(stage.history, target),
+       .attachment = target.attachment,
+       .route = target.route});
 }
 
 const std::string& Machine::export_name() const {

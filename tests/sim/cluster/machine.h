@@ -26,7 +26,8 @@ struct Target {
 };
 
 // The process of a virtual machine or a tool, which exits when this is destroyed. A relayed one is
-// out of its host's sight: each of its connections comes from a new proxy, or over TCP.
+// a QEMU beside its host, or else out of its sight: each of its connections comes from a new proxy,
+// or over TCP.
 class Machine {
  public:
   Machine(Stage& stage, const Target& target);

@@ -181,6 +181,7 @@ Task<std::optional<Target>> Operator::attach(size_t disk, size_t host, bool forc
   request.set_host(Cluster::host_name(host));
   request.set_force(force);
   request.set_for_libvirt(!kind);
+  request.set_many_connections(stage_.history.attaches.size() % 2 == 0);
   request.set_token(kind == Kind::kRelayed);
   if (kind == Kind::kVm) request.set_kind(pb::Attachment::VM);
   History::Attach& record =
@@ -198,7 +199,8 @@ Task<std::optional<Target>> Operator::attach(size_t disk, size_t host, bool forc
                        .kind = kind.value_or(Kind::kVm),
                        .name = told.export_name(),
                        .made = record.time,
-                       .is_reader = told.warning().contains("only reads")});
+                       .is_reader = told.warning().contains("only reads"),
+                       .is_single = !request.many_connections()});
 }
 
 Task<std::optional<Target>> Operator::attach_snapshot(size_t snapshot, size_t host) {
@@ -376,6 +378,7 @@ Task<std::optional<Target>> Operator::allow_migration(size_t disk, std::optional
   request.add_names(stage_.history.disks[disk].name);
   if (host) request.set_host(Cluster::host_name(*host));
   request.set_token(host && random_.chance(0.2));
+  request.set_needs_id(stage_.history.migrations.size() % 2 == 0);
   const size_t index = stage_.history.migrations.size();
   History::Migration& record = stage_.history.migrations.emplace_back(
       History::Migration{disk, host, {.start = stage_.tick()}});

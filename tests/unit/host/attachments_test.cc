@@ -163,7 +163,10 @@ TEST_P(Attachments, AResetARenameAndARemovalEndIdleOnes) {
 
 TEST_P(Attachments, AToolsNameServesOneProcessAtATime) {
   stop_vm();
-  const std::string name = name_for(kTool, 0);
+  pb::AttachRequest request;
+  request.set_host(host(0).name());
+  request.set_many_connections(true);
+  const std::string name = printed(admin::kAttach, request, "d");
   const ProcessName& copier = newcomer();
   auto one = open(0, name, copier);
   auto two = open(0, name, copier);
@@ -174,7 +177,19 @@ TEST_P(Attachments, AToolsNameServesOneProcessAtATime) {
   two.reset();
   open(0, name, newcomer())->write(0, 4);
   world.run_for(1s);
-  EXPECT_EQ(name_for(kTool, 0), name);
+  EXPECT_NE(name_for(kTool, 0), name);
+}
+
+TEST_P(Attachments, AnUnknownProxysOldWriteDoesNotLandOnANewerOne) {
+  stop_vm();
+  const std::string name = name_for(kTool, 0);
+  const ProcessName proxy = newcomer({.program = "relay"});
+  auto abandoned = open(0, name, proxy);
+  EXPECT_FALSE(try_open(0, name, proxy));
+  EXPECT_THAT(refusal, HasSubstr("--multi-conn"));
+  abandoned->write(0, 3);
+  abandoned.reset();
+  open(0, name, proxy)->write(0, 4);
 }
 
 TEST_P(Attachments, ANameIsForTheUserWhoFirstOpenedIt) {
@@ -286,6 +301,30 @@ TEST_P(Attachments, UnusedOnesDoNotPileUp) {
   for (int i = 0; i < 40; ++i) vms_name = name_for(kVm, 0);
   EXPECT_LE(record().attachments_size(), 16);
   open(0, vms_name, newcomer())->write(0, 3);
+}
+
+TEST_P(Attachments, NoTokenEndsForBeingOneOfMany) {
+  const std::string oldest = name_with_token(0);
+  const std::string tools = name_for(kTool, 0);
+  for (int i = 0; i < 20; ++i) name_for(kTool, 0);
+  for (int i = 1; i < 256; ++i) ASSERT_NE(name_with_token(0), "");
+  EXPECT_EQ(name_with_token(0), "");
+  EXPECT_THAT(refusal, HasSubstr("never opened"));
+  EXPECT_TRUE(try_open(0, oldest, newcomer()));
+  EXPECT_TRUE(try_open(0, tools, newcomer()));
+}
+
+TEST_P(Attachments, ALocalQemuWithATokenLetsGoByExiting) {
+  stop_vm();
+  const std::string token = name_with_token(0);
+  for (const char* program : {"socat", "qemu-system-x86", "qemu-nbd", "qemu-system-x86"}) {
+    vm = start({.program = program});
+    open(0, token, vm->name())->write(0, 3);
+    restart_host(0);
+    EXPECT_THAT(run(admin::kDetach), HasSubstr("in use"));
+    stop_vm();
+    EXPECT_EQ(run(admin::kDetach).empty(), std::string_view(program).contains("system")) << program;
+  }
 }
 
 TEST_P(Attachments, OnlyThePrintedNameIsAMigrationsDestination) {

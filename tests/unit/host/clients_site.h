@@ -95,6 +95,7 @@ class ClientsSite : public Site {
   std::string name_of_next(size_t to) {
     pb::MigrateRequest request;
     request.set_host(host(to).name());
+    request.set_needs_id(true);
     return printed(admin::kMigrate, request, "d");
   }
   template <class Request>

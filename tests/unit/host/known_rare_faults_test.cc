@@ -64,42 +64,8 @@ TEST_P(KnownStorageFaults, ACopyIsMendedThoughItsFileSystemHasJustFilled) {
 class KnownAbsenceFaults : public ClientsSite {
  protected:
   KnownAbsenceFaults() : ClientsSite(/*open_by_name=*/false) {}
-
-  static pb::VmOrder order_on(size_t index) {
-    pb::VmOrder order;
-    order.set_name("d");
-    order.set_pid_file(fmt::format("/run/{}.pid", index));
-    return order;
-  }
-  template <class Reply>
-  Result<Reply> ask(size_t index, rpc::Method<pb::VmOrder, Reply> method, pb::VmOrder order) {
-    rpc::Caller& peer = stage.network.peer(sim::Cluster::address_of(host(index).name()));
-    return world.run(stage.process, attempt(peer.call(method, std::move(order), kPatience)));
-  }
-  std::unique_ptr<Client> run_qemu(size_t index, const pb::VmOrder& order, const ProcessName& as) {
-    unwrap(ask(index, control::kAttachVm, order));
-    wires.pid_files[order.pid_file()] = as.pid;
-    return open(index, "d", as);
-  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownAbsenceFaults, testing::Values(1));
-
-// libvirt has resumed the source, and the service is down on both machines.
-TEST_P(KnownAbsenceFaults, AFailedMigrationsDestinationTakesNoDiskFromASilentHost) {
-  stop_vm();
-  const ProcessName resumed = newcomer();
-  const auto source = run_qemu(0, order_on(0), resumed);
-  pb::VmOrder incoming = order_on(1);
-  incoming.set_migrating(true);
-  *incoming.mutable_resumes() = meta::to_record(resumed);
-  const auto stale = run_qemu(1, incoming, newcomer());
-  source->write(0, 3);
-  host(0).kill();
-  world.run_for(10s);
-  std::ignore = ask(1, control::kConfirmVm, order_on(1));
-  const bool has_written = stale->succeeds(stale->send_write(0, 9));
-  expect_to_fail("the older memory cannot write", !has_written);
-}
 
 // `host ls` calls a draining host drained once it counts no disks.
 TEST_P(KnownAbsenceFaults, AHostIsNotListedAsDrainedWhileAnIdleVmNeedsIt) {

@@ -3,7 +3,6 @@
 
 #include "runtime/base/checksum.h"
 #include "unit/host/clients_site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -28,7 +27,7 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
   const auto moved = open(1, "d", newcomer());
   int flips = 0;
   host(1).on_received = [&](Bytes bytes) {
-    if (bytes.size() > kBlockBytes && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
+    if (bytes.text().contains(right.text()) && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
   };
   EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
   host(1).on_received = nullptr;
@@ -42,6 +41,12 @@ TEST_P(Migrating, DamagedGreetingsCostAReadThatIsPassedOnOnlyTime) {
   cluster.handshake().failures = 10;
   EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
   EXPECT_EQ(cluster.handshake().failures, 0);
+}
+
+TEST_P(Migrating, AStrangerDoesNotPassForTheDestination) {
+  const std::string next = name_of_next(1);
+  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  open(1, next, newcomer())->write(0, 3);
 }
 
 TEST_P(Migrating, ARepeatedCommandLeavesADestinationAlone) {
@@ -206,8 +211,7 @@ class MigratingBesideAReader : public ClientsSite {
     reader = open(0, "d", newcomer(std::move(other)));
     vm = start(qemu());
     client = open(0, "d", vm->name());
-    ASSERT_EQ(migrate(1), "");
-    moved = open(1, "d", newcomer(qemu()));
+    moved = open(1, name_of_next(1), newcomer(qemu()));
   }
   void finish() {
     stop_vm();
@@ -230,9 +234,9 @@ TEST_P(MigratingBesideAReader, ASecondStartIsRefusedOnceTheSourceHasGone) {
 TEST_P(MigratingBesideAReader, TheNextMigrationLeavesTheVmItsDisk) {
   begin();
   finish();
-  migrate(0);
+  name_of_next(0);
   world.run_for(5s);
-  expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
+  EXPECT_TRUE(moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
 TEST_P(MigratingBesideAReader, TheSourceKeepsTheDiskWhenTheReaderGoes) {
@@ -262,9 +266,9 @@ TEST_P(MigratingBesideAReader, ThatIsAVmNoLaterVmWrites) {
 TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
   begin(qemu());
   finish();
-  migrate(2);
+  name_of_next(2);
   world.run_for(5s);
-  expect_to_fail("the VM reads on", moved->is_open() && moved->succeeds(moved->send_read(0)));
+  EXPECT_TRUE(moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
 TEST_P(MigratingBesideAReader, AfterALateCancelOnlyASecondStartWrites) {

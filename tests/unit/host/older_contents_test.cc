@@ -1,6 +1,5 @@
 // A disk that goes back serves nobody who knew its later contents.
 #include "unit/host/clients_site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -144,7 +143,11 @@ TEST_P(OlderContentsByName, AreKeptFromAQemuThatTheOlderMetadataLacks) {
   EXPECT_EQ(open(0, "d", newcomer(qemu))->read(0), 2);
 
   restart_host(0);
-  expect_to_fail("a host that has restarted refuses it too", !try_open(0, "d", running));
+  EXPECT_FALSE(try_open(0, "d", running));
+  const ProcessName& later = newcomer(qemu);
+  restart_host(0);
+  EXPECT_FALSE(try_open(0, "d", running));
+  EXPECT_TRUE(try_open(0, "d", later));
 }
 
 }  // namespace

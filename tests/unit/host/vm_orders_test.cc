@@ -353,6 +353,68 @@ TEST_P(VmOrders, NorFromOneThatHasWrittenSinceAndThenStopped) {
   EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
 }
 
+TEST_P(VmOrders, NorFromOneWhoseHostIsSilent) {
+  const Vm source = boot(0);
+  const Vm stale = migrate_in(1, source);
+  host(0).kill();
+  world.run_for(10s);
+  EXPECT_FALSE(tell(1, control::kConfirmVm, order_for(1)));
+  EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+  EXPECT_FALSE(stale.disk->is_open()) << "it may be the rightful one, and must get no error";
+  restart_host(0);
+  open(0, "d", source.process->name())->write(0, 3);
+}
+
+TEST_P(VmOrders, NorFromOneThatStayedAndExitedWhileItsHostWasDown) {
+  Vm source = boot(0);
+  const Vm stale = migrate_in(1, source);
+  host(0).kill();
+  wires.pid_files[meta::stay_file(order_for(0).pid_file())] = source.process->name().pid;
+  source = {};
+  restart_host(0, 10s);
+  tell(1, control::kConfirmVm, order_for(1));
+  EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+}
+
+// In post-copy, the source has stopped for good but keeps the disk open.
+TEST_P(VmOrders, AVmInPostCopyGetsNoErrorWhileItsConfirmationIsLate) {
+  const Vm source = boot(0);
+  const Vm moved = migrate_in(1, source);
+  hand_over();
+  const Client::Ticket write = moved.disk->send_write(0, 4);
+  world.run_for(30s);
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  EXPECT_TRUE(moved.disk->succeeds(write) || !moved.disk->is_open());
+}
+
+TEST_P(VmOrders, ADiskThatIsUnpluggedAfterARestartIsFree) {
+  const Vm running = boot(0);
+  ASSERT_TRUE(tell(0, control::kUnplugFromVm, plugging(running))) << refusal;
+  running.disk->write(0, 3);
+  restart_host(0);
+  EXPECT_THAT(reset(), HasSubstr("in use"));
+  ASSERT_TRUE(tell(0, control::kUnplugFromVm, plugging(running))) << refusal;
+  EXPECT_EQ(reset(), "");
+}
+
+TEST_P(VmOrders, AVmCommitsIntoItsBackingDiskUnlessAnotherHasThat) {
+  const auto boot_on_overlay = [&](const char* pid_file) {
+    pb::VmOrder order = order_for(0);
+    order.set_pid_file(pid_file);
+    order.set_read_only(true);
+    order.set_is_backing(true);
+    return launch(0, order);
+  };
+  const pb::Process saved = write_and_save();
+  const Vm one = boot_on_overlay("/run/a.pid");
+  Vm other = boot_on_overlay("/run/b.pid");
+  EXPECT_FALSE(other.disk->succeeds(other.disk->send_write(0, 4)));
+  other = {};
+  one.disk->write(0, 5);
+  detach(/*force=*/true);
+  expect_unfit(saved);
+}
+
 TEST_P(VmOrders, ItDoesFromOneThatHasStoppedThoughAFailoverHasMovedTheDisk) {
   const Vm source = boot(0);
   const Vm moved = migrate_in(1, source);
