@@ -50,10 +50,11 @@ Task<> Note::read(Device& device) {
 Task<> Note::keep(Env& env, Device& device, const Space& space, uint64_t boot) {
   drive::WatchedFile& file = device.drive();
   for (;;) {
+    const bool was_used = std::exchange(is_used_, false);
     co_await env.sleep(log::kCountEvery);
     // With nothing pinned before it, the batches say as much.
     const bool has_risen = space.live_floor() > std::max(live_floor_, space.floor());
-    if (!std::exchange(is_used_, false) && !has_risen) continue;
+    if (!was_used && !has_risen) continue;
     NoteBlock block{FloorNote::of(has_risen ? space.live_floor() : live_floor_, device.id()),
                     counts_};
     const uint64_t count = counts_.of(boot) + 1;
