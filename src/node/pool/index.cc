@@ -12,6 +12,8 @@ constexpr uint64_t kGrowthPages = 8;
 constexpr uint64_t kLoadPages = 128;
 constexpr uint64_t kAuditPages = 16;
 constexpr size_t kWritesInFlight = 8;
+// Far too few to look like the end of the table once they are zeros.
+constexpr size_t kMostBadSectors = 16;
 
 }  // namespace
 
@@ -31,10 +33,26 @@ Task<Bytes> Index::read_pages(uint64_t first, uint64_t count) {
     // A device that has failed once is not waited for again.
     const Result<Bytes> one =
         co_await (unreadable_.empty() ? patiently(env_, read) : attempt(read()));
-    if (!one) unreadable_ = one.error().what();
+    if (!one) {
+      unreadable_ = one.error().what();
+      unreadable_blocks_.push_back(block);
+    }
     blocks.push_back(one ? *one : Bytes::zeros(kBlockBytes));
   }
   co_return flatten(blocks);
+}
+
+bool Index::has_bad_sectors() const {
+  return !unreadable_blocks_.empty() && unreadable_blocks_.size() <= kMostBadSectors;
+}
+
+Task<> Index::erase_bad_sectors() {
+  for (const uint64_t block : std::exchange(unreadable_blocks_, {})) {
+    if (co_await attempt(device_.read_blocks({block, 1}))) continue;
+    probe("poolstore.index_sector_erased");
+    co_await device_.write_blocks(block, Bytes::zeros(kBlockBytes));
+  }
+  co_await device_.sync();
 }
 
 // Whether the page has ever been written.

@@ -28,6 +28,10 @@ class Index {
   Task<> load();
   // Set if a block could not be read. What was loaded may then lack entries, or have old ones.
   const std::string& unreadable() const { return unreadable_; }
+  // Whether those blocks are few enough to be bad sectors, and have not been written over.
+  bool has_bad_sectors() const;
+  // Writes zeros over those that still fail, which makes a drive replace them.
+  Task<> erase_bad_sectors();
 
   size_t size() const { return pages_.size() * kEntriesPerPage; }
   const Entry& operator[](Slot slot) const {
@@ -79,6 +83,7 @@ class Index {
   absl::btree_set<uint64_t> changed_;
   uint64_t serial_ = 0;
   std::string unreadable_;
+  std::vector<uint64_t> unreadable_blocks_;
 
   Semaphore growing_;
 };

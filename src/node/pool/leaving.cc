@@ -41,22 +41,45 @@ Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
   if (!is_taken) throw Error(Code::kUnavailable, "no member that is up is known to be whole");
 }
 
+// Restored records may not know which groups came here: see manager/membership/strays.h.
+Task<bool> may_delete(meta::Reader& reader, NodeId self, uint32_t& leap) {
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || cluster->record.deletion_stopped()) co_return false;
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  leap = lineage ? lineage->record.leap() : 0;
+  if (leap == 0) co_return true;
+  const auto compared = co_await reader.get(meta::compared() / self);
+  co_return compared.has_value() && compared->record.leap() == leap;
+}
+
+// What the index hides may be of any group. So each must be whole without this node.
+Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Client meta,
+                                     const BootId& boot) {
+  const auto is_needed = [&](const pb::Group& group) {
+    return includes(group, store.id(), boot) || std::ranges::none_of(group.nodes(), [&](NodeId id) {
+             return peers.is_up(id) &&
+                    pool::is_verified(group, id, peers.directory().node(id)->node().boot());
+           });
+  };
+  if (std::ranges::any_of(peers.directory().view().groups(), is_needed, &pb::GroupView::group))
+    co_return;
+  meta::Reader reader = meta::Reader::certain(meta);
+  uint32_t leap = 0;
+  if (!co_await may_delete(reader, store.id(), leap)) co_return;
+  const auto groups = co_await reader.list(meta::groups());
+  if (std::ranges::any_of(groups, is_needed, &meta::Versioned<pb::Group>::record)) co_return;
+  co_await store.erase_bad_sectors();
+}
+
 // The node reads the record itself, so no order that was delayed can make it drop a group.
 Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, const BootId& boot,
                     GroupId id) {
   meta::Reader reader = meta::Reader::certain(meta);
-  const auto cluster = co_await reader.get(meta::cluster_key());
   const auto group = co_await reader.get(meta::groups() / id);
-  if (!cluster || cluster->record.deletion_stopped() ||
-      (group && includes(group->record, store.id(), boot))) {
+  uint32_t leap = 0;
+  if ((group && includes(group->record, store.id(), boot)) ||
+      !co_await may_delete(reader, store.id(), leap)) {
     co_return;
-  }
-  // Restored records may not know that the group came here: see manager/membership/strays.h.
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  const uint32_t leap = lineage ? lineage->record.leap() : 0;
-  if (leap != 0) {
-    const auto compared = co_await reader.get(meta::compared() / store.id());
-    if (!compared || compared->record.leap() != leap) co_return;
   }
   if (!group && leap == 0) co_return;
   if (group) co_await hand_over(peers, store.id(), group->record);
@@ -81,6 +104,9 @@ Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, Boo
       if (held.bytes > 0 && has_left) left.push_back(id);
     }
     for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, boot, id));
+    if (store.has_bad_sectors()) {
+      co_await attempt(erase_bad_sectors_if_unneeded(store, peers, meta, boot));
+    }
     co_await meta.env.sleep(1s);
   }
 }

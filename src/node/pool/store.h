@@ -137,6 +137,9 @@ class Store {
   const std::string& failure() const { return failure_; }
   // False if the start could not read all: the device may have segments that the catalog lacks.
   bool knows_all_segments() const { return knows_all_segments_; }
+  // See Index. What those sectors held is then lost, and the next start takes writes again.
+  bool has_bad_sectors() const { return index_.has_bad_sectors(); }
+  Task<> erase_bad_sectors() { return index_.erase_bad_sectors(); }
 
  private:
   // What a segment held until it left the catalog.

@@ -2,7 +2,6 @@
 #include "node/pool/format.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -53,12 +52,18 @@ TEST_P(RecoveringDrives, NoneIsStoppedWhileItCouldNotJoinAgain) {
   EXPECT_TRUE(eventually([&] { return recovered() == 2; }, 1min));
 }
 
-// A write would mend the sector, but the pool cannot know what it held.
 TEST_P(RecoveringDrives, OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain) {
   restart(*first, [&] { first->pool().bad_blocks = {poolstore::kFirstIndexBlock}; });
   ASSERT_TRUE(eventually([&] { return is_failed(); }));
   world.run_for(5min);
-  expect_to_fail("it takes data again", !is_failed());
+  EXPECT_FALSE(is_failed());
+}
+
+TEST_P(RecoveringDrives, ItWritesNothingOverThatSectorWhileAPartnerIsDown) {
+  second->process.kill();
+  restart(*first, [&] { first->pool().bad_blocks = {poolstore::kFirstIndexBlock}; });
+  world.run_for(5min);
+  EXPECT_FALSE(first->pool().bad_blocks.empty());
 }
 
 }  // namespace
