@@ -10,8 +10,8 @@
 
 **Cost.** No copy is rebuilt until the operator has chosen.
 
-**Still so.** From reading only: a pool that mends a bad block in that time stores the leapt version for that one group, which then leaks if it leaves that node.
+**The same elsewhere.** A pool that mended a bad block in that time stored the leapt version for that one group. Mending and `check` now keep the version that the pool has.
 
-**Test.** `PutBackMetadata.LeavesNoCopyBehindOnceTheNewestIsBack`.
+**Tests.** `PutBackMetadata.LeavesNoCopyBehindOnceTheNewestIsBack` and `MendingUnderOldMetadata.*`.
 
 **Tried.** On paper: letting a pool drop a group whatever version it holds from a later leap. That version is what stops a slow drop from erasing a group that has come back.

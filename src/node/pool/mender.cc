@@ -26,6 +26,12 @@ constexpr uint64_t kMinScrubBytesPerSecond = kMiB;
 // A small transfer costs a device about as much as one of this size.
 constexpr uint64_t kMinTransferBytes = 32 * kKiB;
 
+// Mending says nothing of who is in a group, and the record's version may be from metadata that has
+// gone back and leapt. The newest would then never let the node drop the group.
+uint32_t stored_version(const Store& store, GroupId group) {
+  return store.groups().contains(group) ? store.groups().at(group).version : 0;
+}
+
 }  // namespace
 
 // One call's share of catching up.
@@ -230,6 +236,7 @@ Task<pb::CatchUpReply> Mender::catch_up(pb::CatchUpRequest request) {
   if (!request.scrub() && !store_.knows_all_segments()) {
     throw Error(Code::kIo, "{}", store_.failure());
   }
+  if (request.scrub()) request.set_version(stored_version(store_, request.group()));
   store_.note_version(request.group(), static_cast<uint32_t>(request.version()));
   const auto is_missing = [this](const pool::StoredSegment& segment) {
     return store_.blocks_in({segment.group, segment.id}) == 0;
@@ -273,7 +280,7 @@ Task<> Mender::mend(Name name) {
   if (view == nullptr || std::ranges::count(view->group().nodes(), store_.id()) == 0) co_return;
   Order order{.name = name,
               .blocks = store_.blocks_in(name),
-              .group_version = static_cast<uint32_t>(view->group().version())};
+              .group_version = stored_version(store_, name.group)};
   bool someone_is_away = false;
   for (const NodeId node : view->group().nodes()) {
     if (node == store_.id() || peers_.directory().node(node) == nullptr) continue;
