@@ -16,6 +16,7 @@ it formats the pool and joins. The log is only read for this.
 **A node that stopped between clearing that mark and its registration** still waited, until 0.8.1. Its log is the same as that of a registered node that has had no write,
 whose pool may hold data, and any new mark would come before or after the commit too. So it now asks the others: it joins once every listed node has served for 15 s, and none has disputed the metadata.
 
-**What remains.** A registered node's log has the mark for some seconds after it was replaced. If it stops then, loses its pool too, and the metadata has gone back unnoticed to before it joined, it passes for new.
+**A log that had just been replaced** has the mark too, for some seconds. If its node stopped then, lost its pool, and the metadata had gone back unnoticed to before it joined, it passed for new.
+Since 0.8.2 the superblock says that a log replaces another: `ANodeWhoseLogWasJustReplacedDoesNotPassForNew`.
 
 **Tests.** `BlankPool.ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided`. `ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided`, which was expected to fail before.

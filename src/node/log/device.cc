@@ -37,7 +37,8 @@ struct Superblock {
   uint32_t own_checksum = 0;  // of the whole block, with this field zero
   NodeId node = 0;
   Layout layout;
-  std::array<uint8_t, kBlockBytes - 48> unused{};
+  uint8_t replaces = 0;
+  std::array<uint8_t, kBlockBytes - 49> unused{};
 
   uint32_t expected_checksum() const {
     Superblock copy = *this;
@@ -112,7 +113,8 @@ void check_usable(const Superblock& superblock, const std::string& path, uint64_
 
 }  // namespace
 
-Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, NodeId node) {
+Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, NodeId node,
+                          bool replaces) {
   std::unique_ptr<File> file = co_await env.open(path, size_if_new);
   const uint64_t size = round_down(file->size(), kBlockBytes);
   if (size < kMinLogBytes) {
@@ -128,6 +130,7 @@ Task<Device> Device::open(Env& env, std::string path, uint64_t size_if_new, Node
                   path);
     }
     superblock = new_superblock(env, size, node);
+    superblock.replaces = replaces;
   }
   check_usable(superblock, path, size, node);
   // Version 2 is the same without pointers, and 1 without LZ4 records too. Their programs would
@@ -183,7 +186,7 @@ Task<NodeId> Device::owner(Env& env, std::string path, uint64_t size_if_new) {
 Task<Device::Use> Device::use_of(Env& env, std::string path, uint64_t size_if_new) {
   const std::unique_ptr<File> file = co_await env.open(path, size_if_new);
   const Superblock superblock = superblock_in(co_await read_front(*file));
-  if (!superblock.intact()) co_return Use::kUsed;
+  if (!superblock.intact() || superblock.replaces != 0) co_return Use::kUsed;
   check_usable(superblock, path, file->size(), superblock.node);
   const Layout layout = superblock.layout;
   Use use = Use::kUnused;

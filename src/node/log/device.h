@@ -17,13 +17,15 @@ namespace millpond::logstore {
 class Device {
  public:
   // Formats it if it is blank. Throws kInvalid if it is too small, or holds anything other than
-  // the log of `node`.
-  static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node);
+  // the log of `node`. With `replaces`, a blank one follows another that the node has had.
+  static Task<Device> open(Env& env, std::string path, uint64_t size_if_new, NodeId node,
+                           bool replaces = false);
   // Whether open() would format it.
   static Task<bool> is_blank(Env& env, std::string path, uint64_t size_if_new);
   // The node whose log it holds, or zero.
   static Task<NodeId> owner(Env& env, std::string path, uint64_t size_if_new);
   // A log with no record is kUnused until it is found to lack none, as when a new node registers.
+  // One that replaces another is kUsed.
   enum class Use : uint8_t { kUnused, kEmpty, kUsed };
   // Writes nothing.
   static Task<Use> use_of(Env& env, std::string path, uint64_t size_if_new);

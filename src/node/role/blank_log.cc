@@ -28,7 +28,13 @@ Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options, pb::Pool
     if (id == 0) co_return false;
     meta::Reader reader(meta);
     const auto node = co_await attempt(reader.get(meta::nodes() / options.name));
-    if (node) co_return *node && (*node)->record.id() == id && !(*node)->record.may_format_log();
+    if (node) {
+      if (!*node || (*node)->record.id() != id) co_return false;
+      if (!(*node)->record.may_format_log()) co_return true;
+      co_await logstore::Device::open(meta.env, options.log_path, options.log_bytes, id,
+                                      /*replaces=*/true);
+      co_return false;
+    }
     if (node.error().code() == Code::kDenied) throw Error(node.error());
   }
 }

@@ -12,8 +12,9 @@
 namespace millpond::node {
 
 // True while the log is blank, the metadata lists the pool's node, and no operator has said that
-// the log was replaced. For a blank log beside a pool, it first waits for the metadata. Managers
-// may wait for the pool's word in turn, so `word` is given its node and its sight meanwhile.
+// the log was replaced; once one has, this formats it. For a blank log beside a pool, it first
+// waits for the metadata. Managers may wait for the pool's word in turn, so `word` is given its
+// node and its sight meanwhile.
 Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options, pb::PoolReport& word);
 
 }  // namespace millpond::node

@@ -36,6 +36,32 @@ TEST_P(BlankPool, ItsNodeKeepsItsLogThoughOldMetadataDoesNotListIt) {
   EXPECT_TRUE(status_of(late).up());
 }
 
+TEST_P(BlankPool, ANodeWhoseLogWasJustReplacedDoesNotPassForNew) {
+  sim::MemoryStore::Copy old = cluster.store().save();
+  sim::Member& late = cluster.add(sim::Role::kNode);
+  world.run_for(10s);
+  const auto is_blank = [](sim::Drive& drive) {
+    return drive.peek(0, kBlockBytes) == Bytes::zeros(kBlockBytes);
+  };
+  restart(late, [&] { late.log().wipe(); });
+  pb::MemberRequest replacement;
+  replacement.set_name(late.name());
+  command(admin::kReplaceLog, replacement);
+  ASSERT_TRUE(eventually([&] { return !is_blank(late.log()); }));
+  world.run_for(100ms);
+
+  // The other nodes would notice that the metadata has gone back.
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  cluster.store().put_back(std::move(old));
+  late.pool().wipe();
+  cluster.start(late);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(10s);
+  std::ignore = try_command(admin::kTrustMetadata, {});
+  world.run_for(30s);
+  EXPECT_TRUE(is_blank(late.pool()));
+}
+
 TEST_P(BlankPool, ANewNodeThatLosesItsPoolBeforeItHasRegisteredJoinsUnaided) {
   sim::Member& late = cluster.add(sim::Role::kNode);
   wires.isolate(late.process);
