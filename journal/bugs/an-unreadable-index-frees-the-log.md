@@ -18,5 +18,4 @@ found damaged is held too while any pin is missing: one bad batch cost 27 blocks
 **Tried or rejected.** Holding only the chunks that are reported as damaged. Rot in the last batch passes for a tear, so the test still
 failed. Holding every chunk while any pin is missing would fill an old log for good.
 
-**What remains.** A damaged head is closed with a sound summary, so a second start no longer holds it. That takes damage to the only copy,
-and no partner by then.
+A second start [still freed such a chunk](a-second-start-frees-sound-blocks.md).

@@ -39,10 +39,17 @@ void Lender::free_unneeded() {
   if (kept_.empty() || held_.contains(kEveryChunk)) return;
   const bool lacks_pins = !missing().empty();
   std::erase_if(kept_, [&](const Kept& kept) {
-    if (kept.is_damaged && lacks_pins) return false;
+    if ((kept.is_damaged || kept.may_have_blocks) && lacks_pins) return false;
     space_.unpin(kept.chunk);
     return true;
   });
+}
+
+void Lender::keep_only(const std::vector<uint64_t>& positions) {
+  absl::btree_set<ChunkId> needed;
+  for (const uint64_t position : positions) needed.insert(layout_.chunk_at(position));
+  for (Kept& kept : kept_) kept.may_have_blocks = needed.contains(kept.chunk);
+  free_unneeded();
 }
 
 Pins Lender::missing() const {

@@ -6,8 +6,9 @@
 // finds a pin again only if the chunk is as it was, up to that record: a wiped, old or reused log
 // has none.
 //
-// What a start cannot match to a pin may still be needed. So it keeps its damaged chunks while any
-// pin is missing, and all its chunks while the pool holds kEveryChunk.
+// What a start cannot match to a pin may still be needed. So while any pin is missing it keeps the
+// chunks in which the pool finds sound blocks, and the damaged ones. It keeps all its chunks until
+// the pool has looked, and while the pool holds kEveryChunk.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -55,6 +56,8 @@ class Lender {
   void free_unneeded();
   // Those that recovery did not find.
   Pins missing() const;
+  // Where the segments of those have blocks that may be sound.
+  void keep_only(const std::vector<uint64_t>& positions);
 
   // Finds and pins in one step. Nothing while the log needs its room back.
   std::optional<Loan> lend(DiskId disk, std::span<const Wanted> wanted);
@@ -74,6 +77,7 @@ class Lender {
   struct Kept {
     ChunkId chunk;
     bool is_damaged;
+    bool may_have_blocks = true;
   };
 
   uint64_t pin_of(const Listing& listing) const;

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "protocol/pool/lost_sectors.h"
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 
@@ -117,6 +118,47 @@ Task<> Borrower::reconcile() {
                  log_path_, hollow);
   }
   co_await open_log();
+}
+
+// One that cannot be read may be sound too.
+Task<> Borrower::find_sound_blocks(File& log, Name name, std::vector<uint64_t>& positions) {
+  const std::shared_ptr<const Location> location = store_.locate(name);
+  if (!location || !is_scattered(location->form)) co_return;
+  const uint32_t blocks = location->blocks;
+  const Bytes table = co_await read_table(store_.drive(), *location);
+  const pool::SealedRun run =
+      (co_await read_blocks(env_, {store_.drive(), &log}, *location, name.address(), blocks)).run;
+  for (uint32_t slot = 0; slot < blocks; ++slot) {
+    if (!is_intact(name.address(slot), run.seal(slot), run.block(slot)) &&
+        !pool::is_unreadable(run.seal(slot))) {
+      continue;
+    }
+    for (uint32_t piece = 0; piece < places_per_slot(location->form); ++piece) {
+      if (is_packed(location->form)) {
+        const Stretch stretch = stretches_in(table, location->form, blocks, slot).at(piece);
+        if (stretch.length > 0 && !stretch.is_own) positions.push_back(stretch.position);
+      } else if (const Place place = place_in(table, blocks, piece * blocks + slot);
+                 !place.is_own()) {
+        positions.push_back(place.sector * kSectorBytes);
+      }
+    }
+  }
+}
+
+Task<> Borrower::keep_sound_blocks() {
+  std::vector<Name> hollow;
+  for (const auto& [name, flaw] : store_.flaws()) {
+    if (flaw.is_hollow) hollow.push_back(name);
+  }
+  if (hollow.empty()) co_return;
+  const Result<std::unique_ptr<File>> log = co_await attempt(env_.open_to_read(log_path_));
+  if (!log) co_return;
+  std::vector<uint64_t> positions;
+  for (const Name& name : hollow) {
+    while (!co_await attempt(find_sound_blocks(**log, name, positions))) co_await env_.sleep(1s);
+  }
+  co_await attempt(lender_.call(
+      env_, [positions = std::move(positions)](Lender& lender) { lender.keep_only(positions); }));
 }
 
 Task<> Borrower::give_back(Pins pins) {

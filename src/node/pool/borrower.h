@@ -16,6 +16,9 @@ class Borrower {
   // any read or inventory. It returns at once if there are no scattered segments.
   Task<> reconcile();
 
+  // Tells the log which of its chunks those segments still need. It keeps them all until then.
+  Task<> keep_sound_blocks();
+
   // See pool::kWriteByReference. `segment` has no blocks yet.
   Task<pb::PoolDone> put(NewSegment segment, pool::ByReference message);
 
@@ -24,6 +27,7 @@ class Borrower {
 
  private:
   Task<> open_log();
+  Task<> find_sound_blocks(File& log, Name name, std::vector<uint64_t>& positions);
   Task<> give_back(Pins pins);
 
   Env& env_;

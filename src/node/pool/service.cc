@@ -289,6 +289,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   TaskGroup background(meta.env);
   background.spawn(borrower.return_pins());
   background.spawn(settler.run());
+  background.spawn(borrower.keep_sound_blocks());
   background.spawn(wipe_once_hosts_pack(*state.store, directory));
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
   co_await drop_groups_left(*state.store, handlers.peers(), meta, state.boot);
