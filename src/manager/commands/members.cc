@@ -168,8 +168,7 @@ Task<bool> try_take_out(Context& context, const pb::Node& seen, const pb::Member
     }
     std::set<std::string> names(request.along_with().begin(), request.along_with().end());
     names.insert(seen.name());
-    const std::string obstacle =
-        repair::obstacle_to_stopping(names, view, context.env().unix_seconds());
+    const std::string obstacle = repair::obstacle_to_stopping(names, view);
     if (!obstacle.empty()) {
       throw Error(Code::kBusy,
                   "{}; take out one failure domain at a time, end another's time with `millpond "
@@ -178,6 +177,7 @@ Task<bool> try_take_out(Context& context, const pb::Node& seen, const pb::Member
     }
   }
   node->record.set_away_until(until);
+  node->record.set_away_seconds(request.seconds());
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.put(key, node->record);
@@ -291,8 +291,11 @@ Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
   pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
   if (request.cancel()) {
-    co_await converge(context,
-                      [&] { return try_change_node(context, seen, &pb::Node::clear_away_until); });
+    const auto end = [](pb::Node& node) {
+      node.clear_away_until();
+      node.clear_away_seconds();
+    };
+    co_await converge(context, [&] { return try_change_node(context, seen, end); });
     co_return {};
   }
   co_await until_settled(context);

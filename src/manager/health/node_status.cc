@@ -6,10 +6,11 @@
 #include <cmath>
 
 #include "manager/health/problems.h"
-#include "manager/membership/log_replacements.h"
+#include "manager/membership/lapses.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/away.h"
 #include "runtime/base/timing.h"
 #include "storage/admission/room.h"
 
@@ -189,7 +190,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     const pb::Node& record = each.node();
     const Diagnosis& diagnosis = diagnoses.at(record.id());
     pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis, groups[record.id()]);
-    if (now < record.away_until()) node.set_away_until(record.away_until());
+    if (meta::is_away(record)) node.set_away_until(now + meta::seconds_away(record, now));
     if (count) {
       const auto found = count->log_disks.find(record.id());
       node.set_log_disks(found == count->log_disks.end() ? 0 : found->second);

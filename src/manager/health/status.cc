@@ -74,7 +74,7 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
                     view.copies(), all_domains.size()),
         "bring back the nodes named below, or add one in another failure domain");
   } else if (domains.size() < view.copies()) {
-    add(status, Problem::DEGRADED, "writes may wait once the logs are full",
+    add(status, Problem::DEGRADED, "a drain is set aside, and no further node may stop",
         fmt::format("the pool needs {} failure domains, and the nodes that work and are not "
                     "draining span {}",
                     view.copies(), domains.size()),
@@ -339,6 +339,9 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
   add_nodes(status, context_, view, diagnoses, count);
   add_hosts(status);
+  for (pb::HostStatus& host : *status.mutable_hosts()) {
+    host.set_has_clients(count && count->needed_hosts.contains(host.name()));
+  }
   add_managers(status);
   judge_keys(status);
   judge_etcd_room(status, peers_);

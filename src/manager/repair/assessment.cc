@@ -1,6 +1,7 @@
 #include "manager/repair/assessment.h"
 
 #include <fmt/core.h>
+#include "protocol/meta/away.h"
 
 #include <algorithm>
 #include <ranges>
@@ -169,8 +170,7 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
   return holdings;
 }
 
-std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view,
-                                 int64_t now) {
+std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view) {
   const Picture picture(view, {});
   std::set<NodeId> stopping;
   std::set<NodeId> staying;
@@ -180,7 +180,7 @@ std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::C
     if (!picture.node(node.id()).readable) continue;
     if (nodes.contains(node.name())) {
       stopping.insert(node.id());
-    } else if (now >= node.away_until()) {
+    } else if (!meta::is_away(node)) {
       staying.insert(node.id());
       if (picture.node(node.id()).takes_groups()) domains.insert(node.domain());
     }

@@ -39,9 +39,7 @@ struct Holdings {
 
 Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& reports);
 
-// Why `nodes` must not stop, given those that are down or, at the Unix time `now`, out for
-// maintenance. Empty if they may.
-std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view,
-                                 int64_t now);
+// Why `nodes` must not stop, given those that are down or out for maintenance. Empty if they may.
+std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view);
 
 }  // namespace millpond::repair

@@ -7,6 +7,7 @@
 #include "manager/repair/settle.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/away.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
@@ -88,7 +89,7 @@ class Maintainer {
       // A node that starts has ended its time away a moment before it is seen to be up.
       if (node.node().away_until() == 0 && excused_.contains(id)) down_since_.erase(id);
       down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
-      if (env_.unix_seconds() < node.node().away_until()) {
+      if (meta::is_away(node.node())) {
         excused.insert(id);
       } else if (env_.now() >= down_since[id] + options_.delay) {
         overdue.insert(id);

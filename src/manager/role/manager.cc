@@ -16,7 +16,7 @@
 #include "manager/keys/key_service.h"
 #include "manager/membership/checksums.h"
 #include "manager/membership/dealer.h"
-#include "manager/membership/log_replacements.h"
+#include "manager/membership/lapses.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
 #include "manager/membership/pool_limit.h"
@@ -239,7 +239,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   const auto tends_records = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); };
-  tasks_.spawn(end_unused_replacements(meta_, roster_, liveness_, tends_records));
+  tasks_.spawn(let_orders_lapse(meta_, roster_, liveness_, tends_records));
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {

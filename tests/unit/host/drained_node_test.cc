@@ -30,6 +30,7 @@ TEST_P(NeededDrainedNode, StandsInForOneThatIsDownAndIsEmptiedAgainAfterwards) {
     ASSERT_TRUE(client->succeeds(client->send_write(block % kDiskBlocks, 2, kStep))) << block;
   }
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).degraded_bytes() == 0; }, 3min));
+  EXPECT_THAT(command(admin::kStatus, {}).DebugString(), testing::HasSubstr("drain is set aside"));
   cluster.start(*first);
   ASSERT_TRUE(becomes_drained());
   spare->process.kill();

@@ -1,5 +1,5 @@
-// Open bugs that take a manager which is cut off, or wrong about the time. The last
-// line of each test states what should hold.
+// Open bugs that take a manager which is cut off. The last line of each test states what should
+// hold.
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -19,31 +19,8 @@ class KnownManagerFaults : public Site {
     world.run_for(30s);
     ASSERT_GT(groups_of_first(), 0);
   }
-  // The manager's clock is wrong only while it takes the command.
-  void stop_first_for(Duration time, Duration clock_lead) {
-    pb::MemberRequest request;
-    request.set_name(first->name());
-    request.set_seconds(time / 1s);
-    manager().clock_lead = clock_lead;
-    command(admin::kExcuseNode, request);
-    manager().clock_lead = 0s;
-    first->process.kill();
-    world.run_for(3 * plan.repair_delay);
-  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownManagerFaults, testing::Values(1));
-
-TEST_P(KnownManagerFaults, ANodesTimeAwayEndsThoughAClockWasAhead) {
-  add_fourth_node();
-  stop_first_for(5s, 2h);
-  expect_to_fail("its copies are rebuilt", groups_of_first() == 0);
-}
-
-TEST_P(KnownManagerFaults, ANodesTimeAwayLastsThoughAClockWasBehind) {
-  add_fourth_node();
-  stop_first_for(1h, -2h);
-  expect_to_fail("its copies stay", groups_of_first() > 0);
-}
 
 TEST_P(KnownManagerFaults, ALoneManagerDoesNotEmptyANodeThatHostsReach) {
   add_fourth_node();

@@ -34,10 +34,10 @@ class Parting : public testing::Test {
 };
 
 TEST_F(Parting, ADrainedNodeDoesNotStandInForOneThatStops) {
-  EXPECT_EQ(obstacle_to_stopping({"1"}, view, 0), "");
+  EXPECT_EQ(obstacle_to_stopping({"1"}, view), "");
   view.mutable_nodes(2)->mutable_node()->set_draining(true);
-  EXPECT_THAT(obstacle_to_stopping({"1"}, view, 0), testing::HasSubstr("writes would wait"));
-  EXPECT_EQ(obstacle_to_stopping({"3"}, view, 0), "");
+  EXPECT_THAT(obstacle_to_stopping({"1"}, view), testing::HasSubstr("writes would wait"));
+  EXPECT_EQ(obstacle_to_stopping({"3"}, view), "");
 }
 
 TEST_F(Parting, APartnerWithBadBlocksIsNoWholeCopy) {

@@ -1,0 +1,85 @@
+#include "manager/membership/lapses.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/meta/away.h"
+#include "protocol/meta/keys.h"
+
+namespace millpond::manager {
+namespace {
+
+// When each node's orders end, by this manager's own clock.
+class Lapses {
+ public:
+  Lapses(Env& env, const Liveness& liveness) : env_(env), liveness_(liveness) {}
+
+  // Each record that is out of date, and what it should be.
+  std::vector<std::pair<pb::Node, pb::Node>> review(std::span<const pb::Node> nodes) {
+    earlier_ = std::exchange(ends_, {});
+    std::vector<std::pair<pb::Node, pb::Node>> changes;
+    for (const pb::Node& node : nodes) {
+      const bool has_kept_log = node.may_format_log() && liveness_.node_up(node.boot()) &&
+                                seconds_left({node.boot(), 0}, kReplacementLapses) == 0;
+      const std::optional<uint32_t> away = next_count(node);
+      if (!has_kept_log && !away) continue;
+      pb::Node& next = changes.emplace_back(node, node).second;
+      if (has_kept_log) next.clear_may_format_log();
+      if (away) next.set_away_seconds(*away);
+    }
+    return changes;
+  }
+
+ private:
+  using Order = std::pair<BootId, int64_t>;  // with its `away_until`, or zero for a replacement
+
+  uint32_t seconds_left(const Order& order, Duration at_most) {
+    Time& end = ends_[order] = env_.now() + at_most;
+    if (earlier_.contains(order)) end = std::clamp(earlier_.at(order), env_.now(), end);
+    return static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(end - env_.now()).count());
+  }
+
+  // The record follows once a minute, for a manager that starts later.
+  std::optional<uint32_t> next_count(const pb::Node& node) {
+    if (!meta::is_away(node)) return std::nullopt;
+    const uint32_t left = seconds_left({node.boot(), node.away_until()},
+                                       meta::seconds_away(node, env_.unix_seconds()) * 1s);
+    const auto minutes = [](uint64_t seconds) { return (seconds + 59) / 60; };
+    if (node.has_away_seconds() && minutes(left) == minutes(node.away_seconds()))
+      return std::nullopt;
+    return left;
+  }
+
+  Env& env_;
+  const Liveness& liveness_;
+  std::map<Order, Time> ends_;
+  std::map<Order, Time> earlier_;  // as of the review before
+};
+
+Task<> store_lapse(meta::Client meta, pb::Node seen, pb::Node next) {
+  const meta::Key<pb::Node> key = meta::nodes() / seen.name();
+  meta::Reader reader(meta);
+  const auto node = co_await reader.get(key);
+  if (!node || node->record.SerializeAsString() != seen.SerializeAsString()) co_return;
+  meta::Transaction transaction(meta);
+  transaction.expect(key, node->revision);
+  transaction.put(key, next);
+  const bool is_stored = (co_await transaction.commit()).has_value();
+  if (is_stored && seen.may_format_log() != next.may_format_log()) {
+    spdlog::info("`node replace-log {}` has lapsed, since the node has kept its log", seen.name());
+  }
+}
+
+}  // namespace
+
+Task<> let_orders_lapse(meta::Client meta, const Roster& roster, const Liveness& liveness,
+                        std::function<bool()> is_mine) {
+  for (Lapses lapses(meta.env, liveness);; co_await meta.env.sleep(1s)) {
+    const auto changes = lapses.review(roster.records().nodes);
+    if (!is_mine()) continue;
+    for (const auto& [seen, next] : changes) {
+      std::ignore = co_await attempt(store_lapse(meta, seen, next));
+    }
+  }
+}
+
+}  // namespace millpond::manager
