@@ -95,6 +95,7 @@ Verdict run_scenario(uint64_t seed) {
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
+  stage.cluster.shares_store = seed % 6 == 1 && !plan.drill;
   stage.cluster.durable_writes();
   Operator people(stage);
   Nemesis nemesis(stage);
