@@ -71,7 +71,7 @@ void log_changes(const cluster::Directory& before, const pb::ClusterView& after,
 }  // namespace
 
 Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store,
-                   const Peers& peers)
+                   Peers& peers)
     : env_(env), roster_(roster), liveness_(liveness), store_(store), peers_(peers), tasks_(env) {
   tasks_.spawn(keep_current());
 }
@@ -96,6 +96,7 @@ uint32_t Overview::gaps() const {
 
 pb::PulseReply Overview::answer(const pb::Pulse& pulse, SessionId session) {
   pb::PulseReply reply;
+  peers_.introduce(pulse, reply);
   reply.set_reaches_store(!store_.outage());
   reply.set_informed(informed_);
   reply.set_nodes_heard(nodes_heard_);

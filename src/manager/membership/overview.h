@@ -23,8 +23,7 @@ namespace millpond::manager {
 // that had a recent list of either is sent only what has changed.
 class Overview {
  public:
-  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store,
-           const Peers& peers);
+  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store, Peers& peers);
 
   // For this manager's own background work.
   cluster::Directory& directory() { return directory_; }
@@ -79,7 +78,7 @@ class Overview {
   Roster& roster_;
   Liveness& liveness_;
   const WatchedStore& store_;
-  const Peers& peers_;
+  Peers& peers_;
 
   Diagnoses diagnoses_;
   std::map<NodeId, uint64_t> promised_;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kTimeout = 500ms;
 // Managers do not notice a node's death or return at quite the same moment.
 constexpr Duration kOutheardAfter = 1s;
+constexpr Duration kIntroducedFor = 5s;
 
 // The same in every process, which absl::Hash is not.
 uint64_t weight(uint64_t seed, uint64_t key) {
@@ -63,6 +64,14 @@ void Peers::announce(Revision revision) {
   news_.notify_all();
 }
 
+void Peers::introduce(const pb::Pulse& pulse, pb::PulseReply& reply) {
+  const Time now = network_.env().now();
+  if (!pulse.manager().empty()) last_calls_[pulse.manager()] = now;
+  for (const auto& [address, called] : last_calls_) {
+    if (now - called < kIntroducedFor) reply.add_other_managers(address);
+  }
+}
+
 Task<std::vector<pb::ChangeList>> Peers::ask_ledgers(pb::ChangeQuery query, Duration grace) {
   std::vector<Task<Result<pb::ChangeList>>> calls;
   for (const Peer& peer : peers_) {
@@ -92,6 +101,7 @@ Task<> Peers::watch(Peer& peer) {
     const Time next = network_.env().now() + cluster::kPulseInterval;
     pb::Pulse pulse;
     pulse.set_changed(announced_);
+    pulse.set_manager(self_);
     const auto reply =
         co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
     peer.up = reply.has_value();

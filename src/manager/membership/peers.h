@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/store.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/task_group.h"
@@ -50,6 +52,9 @@ class Peers {
   bool hold_back(DiskId disk) const;
   // Tells the others at once that the roster changed at `revision`.
   void announce(Revision revision);
+  // Tells nodes and hosts of the managers that have lately called this one, whether or not its own
+  // configuration lists them.
+  void introduce(const pb::Pulse& pulse, pb::PulseReply& reply);
   // Leaves out this manager, and any that does not answer. One that is late has `grace` more.
   Task<std::vector<pb::ChangeList>> ask_ledgers(pb::ChangeQuery query, Duration grace);
   // Throws once most managers are too old for this one, which must then not act in their cluster.
@@ -62,6 +67,7 @@ class Peers {
   std::string self_;
   std::function<uint32_t()> nodes_heard_;
   std::vector<Peer> peers_;
+  std::map<std::string, Time> last_calls_;
   Revision announced_ = 0;
   Condition news_;
   Condition found_old_;

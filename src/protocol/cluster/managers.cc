@@ -145,6 +145,7 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
     }
     if (reply->unlisted() && pulse.revision() >= wanted_revision_) unlisted_.notify_all();
     if (reply->highest_number() > pulses_) rewound_.notify_all();
+    learn_of_managers(*reply);
     manager.standing = std::move(*reply);
   }
   if (manager.usefulness() != was) {
@@ -157,6 +158,17 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
     spdlog::warn("no manager answers ({}: {})", manager.address, reply.error().what());
   } else {
     spdlog::info("the manager at {} answers", manager.address);
+  }
+}
+
+// If as many answer as there are, an unknown address is only another name for one of them.
+void Managers::learn_of_managers(const pb::PulseReply& reply) {
+  if (std::ranges::count(managers_, false, &Manager::failed) > reply.other_managers_size()) return;
+  for (const std::string& address : reply.other_managers()) {
+    if (std::ranges::count(managers_, address, &Manager::address) != 0) continue;
+    probe("cluster.manager_learnt");
+    spdlog::warn("there is also a manager at {}: see that the configuration lists it", address);
+    managers_.push_back({.address = address, .failed = true});
   }
 }
 

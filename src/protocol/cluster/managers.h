@@ -1,6 +1,7 @@
 // The managers as one thread of a host or node sees them.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <string>
@@ -36,7 +37,8 @@ class ManagerCalls : public meta::Store {
 };
 
 // Sends heartbeats to every manager, and relies on one at a time for the view and for calls. It
-// starts with a random one, which spreads the load, and moves on when another stands better.
+// starts with a random one, which spreads the load, and moves on when another stands better. It
+// learns of those that have been added from the others.
 //
 // At a large site a host with nothing new to say rests between heartbeats, for as long as each
 // manager tells it: the others for longer than the one that it relies on. They hear of it from its
@@ -82,6 +84,7 @@ class Managers : public ManagerCalls {
   Task<> pulse(Manager& manager, pb::Heartbeat heartbeat);
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
   void note_refusal(Manager& manager, const Result<pb::PulseReply>& reply);
+  void learn_of_managers(const pb::PulseReply& reply);
   bool has_wrong_key() const;
   void choose();
   Manager& choose_for_normal_call();
@@ -91,7 +94,7 @@ class Managers : public ManagerCalls {
 
   rpc::Network& network_;
   std::function<Task<pb::Heartbeat>()> report_;
-  std::vector<Manager> managers_;
+  std::deque<Manager> managers_;
   Manager* chosen_;
   bool cut_off_ = false;
   bool accepted_ = false;  // some manager has answered

@@ -1,0 +1,35 @@
+"""Managers that nodes and hosts were not told of."""
+
+import re
+from typing import Callable
+
+from clients import Clients, Process
+from cluster import MIB, MILLPOND, Cluster, wait_until
+
+
+def test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(managers=2, hosts=1)
+    earlier = cluster.dir / "earlier.toml"
+    text, count = re.subn(r"\[manager\.manager1\][^[]*", "", cluster.config.read_text())
+    assert count == 1
+    earlier.write_text(text)
+    unaware = ["manager0", *cluster.processes("node"), "host0"]
+    cluster.kill("manager1", *unaware)
+    with Clients(cluster) as started:
+        first, *_ = [
+            started.keep(Process(MILLPOND, "--config", earlier, name[:-1], "--name", name))
+            for name in unaware
+        ]
+        cluster.wait_for_health("ok")
+        cluster.start("manager1")
+        later = cluster.dir / "later.toml"
+        later.write_text(re.sub(r"\[manager\.manager0\][^[]*", "", cluster.config.read_text()))
+        cluster.env["MILLPOND_CONFIG"] = str(later)
+        wait_until(lambda: cluster.status()["health"] == "ok", "the new one hearing them", 30)
+        first.kill()
+
+        cluster.create("d", "1M")
+        cluster.write("d", 0, b"d" * MIB)
+        assert cluster.read("d") == b"d" * MIB
