@@ -17,3 +17,6 @@ So the copy's log is first marked as committed to its end. With 16 writers cut o
 
 **Test.** `test_the_last_member_with_data_gives_a_backup_of_every_commit`. Only etcd 3.4.23 was tried.
 `test_etcd_recovers_unaided_from_the_last_member_with_data` is expected to fail.
+
+**Looked at again, on paper,** now that managers wait for the nodes' word. The survivor could go on alone, and the nodes would refute it if it were behind. But two members whose drives are mounted late look just the same.
+They would then copy the survivor into folders that their mounts are about to hide, and an ordinary boot would end in two histories. And the nodes do not note every commit. So it stays a wait for the operator.

@@ -23,3 +23,6 @@ is enough to stop an owner that hears it, so the owner must be cut from the thir
 
 **Tried.** Fencing every term below the leap's first count needs no read, but a disk that is made after a leap counts from the start.
 The first version watched the directory of the log's thread, which is never filled.
+
+**Why those writes cannot be kept.** Disks are promised to go on while etcd is down, and until a manager has compared it with the nodes, an etcd that has gone back looks like one that is down. So some writes are acknowledged.
+They lie on top of maps whose roots only the lost commits had. Replayed onto the older disk they would give contents that no guest ever saw. It takes old or empty disks on most members at once, or an operator's `start-without` for an old one.
