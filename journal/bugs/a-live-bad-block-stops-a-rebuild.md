@@ -11,6 +11,8 @@ and a guest's read tries again, as for a missing segment. To all other readers i
 
 **Tried, and undone.** In d7466315 every reader waited for the node. An independent test, by a model, showed that the cleaner reads dead blocks too, and waited while it kept destage out, so a guest's writes hung.
 
+**That fix bred a bug,** which another such test found: a read of over 256 KiB takes its own path, and got EIO.
+
 **Test.** `LostNodes.OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack`.
 
 **What no system can do.** A node that cannot read the only good copy of a block still cannot be drained. A drain promises that no copy is missing,

@@ -12,6 +12,10 @@
 
 namespace millpond::disk {
 
+inline bool may_pass(const Error& error) {
+  return error.code() == Code::kStale || pool::may_come_back(error.what());
+}
+
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
 template <class Source, class Use>
 std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& source, Use use) {
@@ -25,7 +29,7 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
-      if (error.code() != Code::kStale && !pool::may_come_back(error.what())) throw;
+      if (!may_pass(error)) throw;
       missed = error.what();
     }
     probe("disk.stale_view");
@@ -58,7 +62,7 @@ Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint
     const std::shared_ptr<const LayerView> view = source.view();
     co_return co_await read(*view, offset, length);
   } catch (const Error& error) {
-    if (error.code() != Code::kStale) throw;
+    if (!may_pass(error)) throw;
   }
   probe("disk.long_read_overtaken");
   std::vector<Task<Rope>> pieces;

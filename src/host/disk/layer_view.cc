@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "host/disk/fresh_view.h"
 #include "host/disk/patches.h"
 #include "host/disk/salvage.h"
-#include "protocol/pool/absent_keepers.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::disk {
@@ -99,9 +99,7 @@ Task<Rope> LayerView::read_or_salvage(Env& env, pool::Client& pool, uint64_t off
   const Missing missing = has_patches() ? Missing::kLost : Missing::kStale;
   if (data || !means_lost(data.error(), missing)) co_return unwrap(std::move(data));
   Result<Rope> rest = co_await attempt(salvage_range(env, pool, *this, offset, length, missing));
-  const bool may_pass =
-      data.error().code() == Code::kStale || pool::may_come_back(data.error().what());
-  co_return unwrap(std::move(rest || !may_pass ? rest : data));
+  co_return unwrap(std::move(rest || !may_pass(data.error()) ? rest : data));
 }
 
 Task<Rope> LayerView::read_patched(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,

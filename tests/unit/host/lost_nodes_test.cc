@@ -248,10 +248,12 @@ TEST_P(LostNodes, OneIsRebuiltPastABadBlockWhichItGivesIfItComesBack) {
             0);
   client = open(1);
   const Client::Ticket read = client->send_read(2);
+  const Client::Ticket long_read = client->send_read(0, kMiB);
   EXPECT_EQ(client->read(3), 7);
   world.run_for(1min);
   cluster.start(*holders[1]);
   EXPECT_TRUE(client->succeeds(read));
+  EXPECT_TRUE(client->succeeds(long_read));
   client->say_goodbye();
   world.run_for(10s);
   await_health();
