@@ -60,7 +60,8 @@ The machine was too busy to compare times. The simulator's 17 drills kept their 
 over a quarter of a chunk are no longer written again. With the least default log, 1 GiB, that is about 9,000 marks on one drive. The metadata has the older ones.
 
 **`MarkKeeper` stays.** It is the only witness if all three logs go back, as when every node's volume is rolled back together, and in a cluster of two nodes.
-It no longer commits for a disk that was destaged first.
+It no longer commits for a disk that was destaged first. Since 0.8.2 all hosts together may make 100 commits a second, not 20, so its gap is 4 s at 400 hosts:
+`SoTheyAreAsSoonAmongFiftyHosts`. That is a twentieth of what [managers were shown to carry](../../docs/scale.md#what-managers-carry), and was not measured.
 
 **Tests.** `LogsThatArePutBackToBeforeALastWriteAreReported` and `ALogThatIsPutBackToBeforeALastWriteAndALostPartnerAreReported` now have the manager down and wait 0.3 s.
 Both fail if logs ignore the marks. `AWriteThatIsLostBeforeTheNextRenewalLeavesTheDiskAsItWasBefore` holds what is promised of the rest, and `tests/unit/logstore/marks_test.cc` the log's side.

@@ -7,8 +7,8 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kLeastMarkPause = 500ms;
-// All hosts together make at most 20 commits a second.
-constexpr Duration kMarkPausePerHost = 50ms;
+// All hosts together make at most 100 commits a second.
+constexpr Duration kMarkPausePerHost = 10ms;
 
 // The epoch to which `mark` is news, or null. One that has an end says more by that.
 pb::Epoch* epoch_lacking(pb::Disk& disk, const pb::Mark& mark) {

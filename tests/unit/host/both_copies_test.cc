@@ -195,6 +195,17 @@ TEST_P(BothCopies, LogsThatArePutBackAreReportedUntilTheRealOnesReturn) {
   EXPECT_EQ(open(1)->read(0), 2);
 }
 
+TEST_P(BothCopies, SoTheyAreAsSoonAmongFiftyHosts) {
+  while (cluster.members(sim::Role::kHost).size() < 50) cluster.add(sim::Role::kHost);
+  world.run_for(3s + GetParam() * 800ms);
+  client->write(0, 1);
+  Logs logs{first->log().save(), second->log().save(), spare->log().save()};
+  client->write(0, 2);
+  world.run_for(600ms);
+  swap_logs(logs);
+  EXPECT_TRUE(is_down_for_a_loss());
+}
+
 TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
   client->write(0, 1);
   Logs old{first->log().save(), second->log().save()};
