@@ -11,6 +11,7 @@
 #include "host/disk/pointer.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
+#include "protocol/meta/obstacle.h"
 #include "protocol/meta/skipped_logs.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/meta/strikes.h"
@@ -76,9 +77,9 @@ Task<> report_silent_log(Context& context, Tenure& tenure, NodeId id) {
   const pb::NodeView* node = context.links.directory().node(id);
   if (node == nullptr) co_return;
   const Error why(Code::kUnavailable,
-                  "it cannot open while {0} does not reach the log of node {1}: if that is gone "
-                  "for good, run `millpond node remove --force {1}`",
-                  context.host, node->node().name());
+                  "{0} while {1} does not reach the log of node {2}: if that is gone for good, run "
+                  "`millpond node remove --force {2}`",
+                  meta::kCannotOpen, context.host, node->node().name());
   if (!tenure.record().loss().empty()) {
     co_await tenure.declare_loss(tenure.record().loss(), fmt::format("Besides, {}", why.what()));
   }

@@ -248,6 +248,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
+  refuse_if_waiting(context, disk);
   if (!force && !co_await check_unused(context, reader, disk)) co_return false;
   if (!force) require_no_waiting_vm(disk);
   if (!disk.owner().empty() && force) {

@@ -66,6 +66,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   if (disk.name() == request.new_name()) co_return true;
   if (disk.name() != request.name()) refuse_overtaken(disk);
   require_made_by(disk, request.name(), request.made_by());
+  refuse_if_waiting(context, disk);
   // Its clients reconnect by name.
   if (!co_await check_unused(context, reader, disk)) co_return false;
   // An owner that is cut off opens disks by the names that it remembers, and this one may be

@@ -6,6 +6,7 @@
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/obstacle.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -62,6 +63,15 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
 
 }  // namespace
 
+void refuse_if_waiting(Context& context, const pb::Disk& disk) {
+  const std::string obstacle = meta::obstacle_of(disk);
+  const pb::Host* owner = context.roster.host(disk.owner());
+  if (obstacle.starts_with(meta::kCannotOpen) && owner != nullptr &&
+      owner->session() == disk.owner_session() && !context.hosts.is_silent(disk.owner_session())) {
+    throw Error(Code::kBusy, "disk {} is waiting, since {}", disk.name(), obstacle);
+  }
+}
+
 Task<bool> rescue(Context& context, pb::Disk disk) {
   if (!disk.loss().empty()) {
     throw Error(
@@ -69,6 +79,7 @@ Task<bool> rescue(Context& context, pb::Disk disk) {
         "disk {0} is down: {1}; bring its nodes back, or run `millpond disk accept-loss {0}`",
         disk.name(), disk.loss());
   }
+  refuse_if_waiting(context, disk);
   const pb::Host* owner = context.roster.host(disk.owner());
   const bool restarted = owner != nullptr && owner->session() != disk.owner_session() &&
                          context.liveness.host_up(owner->session()) &&
@@ -132,6 +143,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
                 disk.name(), count_text(snapshots.size(), "snapshot"),
                 snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
   }
+  refuse_if_waiting(context, disk);
   if (!co_await check_unused(context, reader, disk)) co_return false;
   if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
     throw Error(Code::kBusy, "the clones of a removed disk still need its log");

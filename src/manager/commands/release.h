@@ -6,6 +6,9 @@
 
 namespace millpond::manager {
 
+// Throws kBusy if its owner has long been waiting for a log, as every order to it would.
+void refuse_if_waiting(Context& context, const pb::Disk& disk);
+
 // Has a live host take the disk, if its owner has restarted or is silent. Returns whether it did,
 // in which case `disk` is out of date. Throws kDamaged if the disk is down for lost records.
 Task<bool> rescue(Context& context, pb::Disk disk);

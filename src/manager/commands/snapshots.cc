@@ -206,6 +206,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   const bool force = how == Repointing::kForcedReset;
   const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kEnd;
   const Clients clients = force ? forced : Clients::kRefuse;
+  refuse_if_waiting(context, disk);
   if (clients != Clients::kEnd || discarding.is_ready(disk)) {
     pb::UnusedOrder order;
     order.set_overtaken(force);

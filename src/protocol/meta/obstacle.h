@@ -7,6 +7,9 @@
 
 namespace millpond::meta {
 
+// Begins that of a takeover which waits for a log.
+inline constexpr std::string_view kCannotOpen = "it cannot open";
+
 // Empty unless its present owner has been failing, and has destaged nothing since.
 inline std::string obstacle_of(const pb::Disk& disk) {
   const pb::Obstacle& obstacle = disk.obstacle();
