@@ -24,7 +24,8 @@ equals a power cut before that write. The writes at stake are those of the last 
 - the other two logs both go back to one instant. The metadata's marks then bound the loss;
 - the last batch rots before the next start, which passes for a tear, and gives a warning at once.
 
-If the third log stopped before the cut and no manager replaced it, a copy from 1 s before to 3 s after that passes too, and hides all writes since.
+If the third log stopped before the cut and no manager replaced it, a copy from 1 s before to 3 s after that passes too, and hides all writes since. An independent test, by a model, lost 20 s of writes so, which 0.8.1 kept by waiting.
+The metadata cannot be a further witness there: the third log is replaced within seconds unless that is away too. A test that is expected to fail holds it.
 
 **Cost.** Eight durable writes of 4 KiB a second on each log that a host renews with, which is 2.8 GB a day. A batch that overlaps them waits for them.
 Both halves need level 6.

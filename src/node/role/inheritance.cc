@@ -75,8 +75,12 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
                                                    : Verdict::kIsUnlisted;
   }
 
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  const bool is_data_missing = cluster && cluster->record.loss_finding() != 0;
   Verdict verdict = Verdict::kInherits;
   for (const auto& [group, revision] : groups) {
+    // Some of it may be in this log, which a new pool would let go.
+    if (is_data_missing && std::ranges::count(group.unheard(), id) > 0) co_return Verdict::kIsAlone;
     const auto has_one_of = [&members = group.nodes()](const std::set<NodeId>& nodes) {
       return std::ranges::any_of(members, [&](NodeId member) { return nodes.contains(member); });
     };

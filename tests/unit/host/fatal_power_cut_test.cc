@@ -3,6 +3,7 @@
 
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -131,6 +132,24 @@ TEST_P(FatalPowerCut, SoItDoesIfTheThirdLogHadStoppedBeforeTheCopyWasTaken) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+// All that is left is as if the power had failed when the third log stopped.
+TEST_P(FatalPowerCut, SoItShouldIfTheThirdLogAndTheManagerStoppedAsTheCopyWasTaken) {
+  world.run_for(kWindow);
+  client->write(0, 1);
+  manager().kill();
+  spare->process.cut_power();
+  const sim::Drive::Image old = second->log().save();
+  world.run_for(10s);
+  client->write(0, 2);
+  cut_power(*first, [&] { second->log().restore(old); });
+  world.run_for(kPastTheDelay);
+  cluster.start(*first);
+  world.run_for(kPatience);
+  const bool is_there = open(0)->read(0) == 2;
+  ASSERT_TRUE(is_there || status().contains("missing from disk d"));
+  expect_to_fail("the write is there", is_there);
+}
+
 TEST_P(FatalPowerCut, ADiskWithAnOldLogOpensOnceTheDeadNodeIsRemoved) {
   client->write(0, 1);
   const sim::Drive::Image old = second->log().save();
@@ -140,6 +159,19 @@ TEST_P(FatalPowerCut, ADiskWithAnOldLogOpensOnceTheDeadNodeIsRemoved) {
   EXPECT_FALSE(try_open(1));
   give_up(*first);
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(FatalPowerCut, ADetachOfADiskThatWaitsNamesTheLog) {
+  client->write(0, 1);
+  cut_power(*first);
+  world.run_for(30s);
+  pb::DetachRequest request;
+  request.add_names("d");
+  const Duration began = world.now();
+  const auto outcomes = try_command(admin::kDetach, request);
+  ASSERT_TRUE(outcomes);
+  EXPECT_THAT(outcomes->DebugString(), HasSubstr("the log of node " + first->name()));
+  EXPECT_LT(world.now() - began, 5s);
 }
 
 // Nothing that is left tells this from a power cut that came before the write.
@@ -180,6 +212,7 @@ TEST_P(PowerCutJustAfterACopy, WritesThatComeBackAreReportedAndKeptUntilTheyAreG
   world.run_for(1min);
   EXPECT_THAT(status(), HasSubstr("acknowledged writes are missing from disk d"));
   EXPECT_EQ(command(admin::kStatus, {}).health(), "degraded");
+  EXPECT_THAT(command(admin::kCheck, {}).DebugString(), HasSubstr("disk d lacks acknowledged"));
   EXPECT_FALSE(logs_are_empty());
   accept_loss();
   EXPECT_TRUE(eventually([&] { return logs_are_empty(); }, 1min));
@@ -246,6 +279,18 @@ TEST_P(PowerCutWithAnOldPool, WhatItLacksOutlastsALateMountOfTheOtherPool) {
   restart(*keeper, [&] { keeper->pool().restore(whole); });
   world.run_for(kPatience);
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(PowerCutWithAnOldPool, TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted) {
+  client = open(1);
+  const Client::Ticket read = client->send_read(0);
+  const sim::Drive::Image whole = keeper->pool().save();
+  const Bytes log = keeper->log().peek(0, plan.log_bytes);
+  restart(*keeper, [&] { keeper->pool().wipe(); });
+  world.run_for(kPatience);
+  EXPECT_TRUE(keeper->log().peek(0, plan.log_bytes) == log);
+  restart(*keeper, [&] { keeper->pool().restore(whole); });
+  EXPECT_TRUE(client->succeeds(read));
 }
 
 TEST_P(PowerCutWithAnOldPool, WhatItLacksOutlastsAStartOfTheOtherOnAnOldCopy) {
