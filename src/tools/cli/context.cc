@@ -88,6 +88,11 @@ const config::Config& Context::config() {
   return *config_;
 }
 
+void Context::insist_on_encryption() {
+  config();
+  config_->encryption = tls::Encryption::kBetweenMachines;
+}
+
 void Context::run(const std::function<Task<>(rpc::Network&)>& main) {
   const tls::Handshake handshake = config::handshake(config());
   os::run([&](Env& env) { return with_network(env, handshake, main); });

@@ -27,6 +27,9 @@ class Context {
   // Loaded on first use, with no look at drives or caches.
   const config::Config& config();
 
+  // For a process whose connections carry keys: from now on it ignores `encrypt = false`.
+  void insist_on_encryption();
+
   // Runs an event loop, with the cluster's key, until `main` ends.
   void run(const std::function<Task<>(rpc::Network&)>& main);
 

@@ -161,6 +161,7 @@ void run_manager(Context& context, const std::string& name) {
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
   forbid_core_files();
+  context.insist_on_encryption();
   try {
     config::pin_master_key(config.master_key);
   } catch (const Error& error) {

@@ -9,6 +9,7 @@
 #include "tools/cli/output.h"
 
 #include "runtime/base/address.h"
+#include "runtime/os/block_device.h"
 #include "runtime/os/files.h"
 #include "tools/setup/setup.h"
 
@@ -92,6 +93,19 @@ std::set<std::filesystem::path> folders_needed(const config::Config& config) {
   return folders;
 }
 
+void warn_of_key_beside_data(const config::Config& config) {
+  const std::filesystem::path& key = config.master_key.file;
+  for (const std::string& path : drive_paths(config)) {
+    if (!exists(key) || !os::share_a_drive(key, path)) continue;
+    fmt::print(
+        "\nWarning: {} is on the same drive as {}.\n"
+        "Whoever takes that drive can decrypt what is on it. Encrypt the key's file system, or\n"
+        "give the node drives of its own.\n",
+        key.string(), path);
+    return;
+  }
+}
+
 void explain_start(const config::Config& config) {
   std::vector<std::string> units;
   const auto add = [&]<class Options>(const char* role, const std::vector<Options>& listed) {
@@ -104,6 +118,7 @@ void explain_start(const config::Config& config) {
   add("node", config.nodes);
   add("host", config.hosts);
   fmt::print("Wrote {} for {}.\n", config.file.string(), config.machine);
+  warn_of_key_beside_data(config);
   if (units.empty()) return;
   fmt::print("\nStart this machine:\n");
   for (const std::filesystem::path& folder : folders_needed(config)) {
