@@ -229,3 +229,21 @@ def test_a_vm_behind_a_proxy_is_resumed_but_its_save_cannot_be_checked(
     a.wait_for_work()
     a.virsh("managedsave", "vm")
     assert "no save can be checked" in a.virsh("start", "vm", status=1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_save_straight_after_a_failed_one_fits_unless_libvirt_has_restarted(
+    machines: Machines, vm: str, tmp_path: Path, restarts: bool
+) -> None:
+    a = machines[0]
+    a.service.send_signal(signal.SIGSTOP)
+    try:
+        a.virsh("save", "vm", tmp_path / "absent/save", status=1)
+        if restarts:
+            a.stop_libvirt()
+            a.start_libvirt()
+        a.virsh("save", "vm", tmp_path / "save")
+    finally:
+        a.service.send_signal(signal.SIGCONT)
+    said = a.virsh("restore", tmp_path / "save", status=int(restarts))
+    assert ("memory image" in said) == restarts

@@ -307,7 +307,12 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
         true);
     co_return;
   }
-  if (own->unconfirmed()) co_await disks_.take_by_migration(disk.id(), own->migration());
+  // A reader follows its source by itself, but only while it has a connection.
+  const bool is_next = own->state() == pb::Attachment::NEXT;
+  if (is_next && !own->unconfirmed() && meta::has_source(disk, *own)) {
+    throw Error(Code::kBusy, "disk {} is still in use on {}", disk.name(), disk.owner());
+  }
+  if (is_next) co_await disks_.take_by_migration(disk.id(), own->migration());
   clients_.note_confirmed(disk.id(), own->client());
 }
 

@@ -190,8 +190,10 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   origin.set_path(disk.origin());
   origin.set_layer(disk.origin_layer());
   origin.set_disk(disk.origin_disk());
+  const auto cut = std::ranges::find(disk.cuts(), top.id(), &pb::Cut::layer);
+  const LastRecord last = cut != disk.cuts().end() ? LastRecord(cut->through()) : std::nullopt;
   // A VM that has only hung up may come back and write on.
-  for (const pb::Process& vm : stopped_vms(disk, std::nullopt)) {
+  for (const pb::Process& vm : stopped_vms(disk, last)) {
     const auto may_return = [&](const pb::Attachment& attachment) {
       return is_live(disk, attachment) && is_same_process(vm_of(attachment), vm);
     };

@@ -48,7 +48,8 @@ void Statuses::read_history(const Reader& reader, const std::function<void()>& f
   for (fanotify_event_metadata event{}; read(history_.get(), &event, sizeof event) > 0;) {
     const os::Descriptor file(event.fd);
     has_gap_ = has_gap_ || !file;
-    if (const auto status = read_status(fmt::format("/proc/self/fd/{}", event.fd))) {
+    if (auto status = read_status(fmt::format("/proc/self/fd/{}", event.fd))) {
+      status->written_by = event.pid;
       reader(*status, false);
     }
   }

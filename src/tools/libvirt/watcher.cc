@@ -58,6 +58,7 @@ class Copies {
         status.job == Job::kMigrationOut) {
       jobs.emplace(status.job, status.job_began);
     }
+    if (status.job == Job::kSave) savers_[status.serial()].insert(status.written_by);
     if (!after_gap) return;
     jobs.emplace(Job::kOther, 0);
     jobs_[std::nullopt].emplace(Job::kOther, 0);
@@ -79,12 +80,18 @@ class Copies {
     for (const auto& [job, began] : jobs_.at(serial)) {
       if (job != Job::kMigrationOut) found.push_back(job);
     }
+    // A libvirtd lets a VM run on after a save only if it has left no complete file. One that has
+    // replaced it cannot know.
+    if (savers_.contains(serial) && savers_.at(serial).size() == 1) {
+      found.erase(std::ranges::unique(found).begin(), found.end());
+    }
     return found == expected;
   }
 
  private:
   // By Status::serial.
   std::map<std::optional<uint32_t>, std::set<std::pair<Job, uint64_t>>> jobs_;
+  std::map<std::optional<uint32_t>, std::set<int>> savers_;
 };
 
 // See meta::handover_file. The status is read through the link, since it may be replaced meanwhile.

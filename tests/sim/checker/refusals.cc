@@ -113,8 +113,17 @@ class Excuses {
              const Interval taken = history_.snapshots[rollback.snapshot].taken;
              return rollback.disk == client_.disk && !rollback.is_reset && saved < taken.start &&
                     rollback.time.end < refusal_.time.start && is_alone({opened, taken.end}) &&
-                    is_alone({rollback.time.start, refusal_.time.end}, rollback.time.start);
+                    is_alone({rollback.time.start, refusal_.time.end}, rollback.time.start) &&
+                    !has_unstamped_heir(rollback.time.start);
            });
+  }
+
+  // Later memory may then carry the save's stamp. Here only a VM that is saved is stamped anew.
+  bool has_unstamped_heir(Tick by) const {
+    return std::ranges::any_of(history_.clients, [&](const History::Client& heir) {
+      return heir.resumes == client_.resumes && heir.attachment && heir.life.start < by &&
+             heir.saved > by;
+    });
   }
 
   const History& history_;

@@ -59,11 +59,10 @@ Task<> Guest::shut_down() {
   if (!client_ || !pending_.empty() || !stage_.random.chance(0.8)) co_return;
   tasks_.cancel();
   const Member& host = *stage_.cluster.members(Role::kHost)[target_.host];
-  const int deaths = host.process.deaths();
   machine().record().leaving = std::min(machine().record().leaving, stage_.tick());
   const Result<bool> heard = co_await attempt(with_timeout(stage_.env, 1s, client_->say_goodbye()));
   if (!heard || !*heard || !machine().record().proxied) co_return;
-  stage_.process.spawn(follow_goodbye(stage_, machine().index(), host, deaths));
+  stage_.process.spawn(follow_goodbye(stage_, machine().index(), host, hosts_deaths_));
 }
 
 void Guest::abandon_tunnel() {
@@ -105,6 +104,7 @@ Task<> Guest::stay_connected() {
 }
 
 Task<> Guest::connect() {
+  hosts_deaths_ = stage_.cluster.members(Role::kHost)[target_.host]->process.deaths();
   const Tick dialled = stage_.tick();
   Result<std::pair<NbdClient, size_t>> opened = co_await attempt(machine().open());
   if (!opened && opened.error().code() != Code::kUnavailable && target_.attachment) {

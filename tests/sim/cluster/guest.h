@@ -58,6 +58,7 @@ class Guest {
   const bool lazy_ = stage_.random.chance(0.5);
   bool times_out_ = false;  // it hangs up now and then, with no goodbye, and comes back
   bool was_served_ = false;
+  int hosts_deaths_ = 0;  // as it last dialled
   Condition submitted_;
   std::optional<NbdClient> client_;
   std::optional<DeadTunnel> dead_tunnel_;

@@ -3,6 +3,7 @@
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -413,6 +414,41 @@ TEST_P(VmOrders, AVmCommitsIntoItsBackingDiskUnlessAnotherHasThat) {
   one.disk->write(0, 5);
   detach(/*force=*/true);
   expect_unfit(saved);
+}
+
+TEST_P(VmOrders, AReadOnlyDiskFollowsAVmThatHasNoConnectionToIt) {
+  pb::VmOrder order = order_for(0);
+  order.set_read_only(true);
+  Vm source = launch(0, order);
+  order.set_pid_file(order_for(1).pid_file());
+  order.set_migrating(true);
+  Vm moved = launch(1, order);
+  restart_host(1);
+  EXPECT_FALSE(tell(1, control::kConfirmVm, order));
+  EXPECT_EQ(source.disk->read(0), 2);
+  stop(0, std::move(source));
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order)) << refusal;
+  EXPECT_TRUE(resume(1, save(1, std::move(moved))).disk) << refusal;
+}
+
+TEST_P(VmOrders, ASaveFitsASnapshotThatWasTakenWhileAToolOnlyRead) {
+  const pb::Process stamp = write_and_save();
+  const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  snapshot("d@read");
+  tool->write(0, 4);
+  snapshot("d@written");
+  tool->say_goodbye();
+  roll_back("d@written");
+  expect_unfit(stamp);
+  roll_back("d@read");
+  EXPECT_TRUE(resume(1, stamp).disk) << refusal;
+}
+
+TEST_P(VmOrders, ASaveOutlastsAForcedDetachOfAToolThatOnlyRead) {
+  const pb::Process stamp = write_and_save();
+  const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  detach(/*force=*/true);
+  expect_to_fail("it is resumed", resume(1, stamp).disk != nullptr);
 }
 
 TEST_P(VmOrders, ItDoesFromOneThatHasStoppedThoughAFailoverHasMovedTheDisk) {

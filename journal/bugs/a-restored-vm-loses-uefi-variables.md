@@ -1,0 +1,11 @@
+# A VM from before 0.8.1 can still lose UEFI variables
+
+Open.
+
+**Found by** an independent test of VMs under libvirt, by a model.
+
+**How it showed.** A VM with its variables on a disk, and no `<reconnect>`, was saved under 0.8.0 and restored. After a restart of its host, a variable that the guest had stored was not on the disk.
+
+**Cause.** The hook refuses such XML only at a boot.
+
+**Why it stays.** One line would refuse the restore too. But VMs that were running or saved must go on after an upgrade, and migrating one away is how its host is restarted safely. Its next boot is refused.
