@@ -154,6 +154,14 @@ const pb::Attachment* find_writer(const pb::Disk& disk) {
   return nullptr;
 }
 
+// Its VM may have pivoted to the disk, and not written yet.
+const pb::Attachment* find_backing(const pb::Disk& disk) {
+  const auto found = std::ranges::find_if(disk.attachments(), [&](const pb::Attachment& each) {
+    return each.is_backing() && meta::is_active(disk, each);
+  });
+  return found == disk.attachments().end() ? nullptr : &*found;
+}
+
 const pb::Attachment* find_active_on(const pb::Disk& disk, const std::string& host) {
   for (const pb::Attachment& attachment : disk.attachments()) {
     if (attachment.client().host() == host && meta::is_active(disk, attachment)) return &attachment;
@@ -265,7 +273,7 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
                               meta::kind_of(*writer) == pb::Attachment::RELAYED;
   if ((rival == nullptr || rival->client().host() != host) &&
       (opens_as_writer(attachment) || may_replace_it)) {
-    rival = writer;
+    rival = writer != nullptr ? writer : find_backing(disk);
   }
   if (rival == nullptr || rival->client().host() != host) return;
   probe("host.second_vm_refused");

@@ -142,9 +142,20 @@ Task<> Visit::arrive() {
   arrived_.set();
 }
 
+// A reader shares the disk with those whom its arrival would cut off.
+Task<> Visit::check_may_write() {
+  if (use_->attachment().role() != pb::Attachment::READER) co_return;
+  meta::Reader reader(meta_, meta::Urgency::kUrgent);
+  const auto disk = co_await reader.get(meta::disks() / disk_);
+  if (disk && meta::has_source(disk->record, use_->attachment())) {
+    throw Error(Code::kDenied, "disk {} is in use on another host too", disk->record.name());
+  }
+}
+
 // The disk can take the write's checksum only afterwards.
 Task<> Visit::arrive_with(ByteSpan data) {
   const uint32_t before = checksum(data);
+  co_await check_may_write();
   co_await arrive();
   if (checksum(data) != before) throw appender::changed_in_memory();
 }
@@ -160,7 +171,7 @@ Task<> Visit::write_piece(uint64_t offset, Bytes data, nbd::Place place) {
 }
 
 Task<> Visit::zero(uint64_t offset, uint64_t length) {
-  if (!client_) co_await arrive();
+  if (!client_) co_await arrive_with({});
   co_await client_->zero(offset, length);
 }
 

@@ -45,6 +45,7 @@ class Visit : public nbd::Export {
                                        pb::VisitOrder order);
   Task<std::string> find_owner();
   Task<> await_confirmation();
+  Task<> check_may_write();
   Task<> arrive();
   Task<> arrive_with(ByteSpan data);
   Task<> follow_record();

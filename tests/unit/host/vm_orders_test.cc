@@ -41,6 +41,14 @@ class VmOrders : public ClientsSite {
     return launched;
   }
   Vm boot(size_t index) { return launch(index, order_for(index)); }
+  Vm boot_on_overlay(const char* pid_file, size_t index = 0, bool migrating = false) {
+    pb::VmOrder order = order_for(index);
+    order.set_pid_file(pid_file);
+    order.set_read_only(true);
+    order.set_is_backing(true);
+    order.set_migrating(migrating);
+    return launch(index, order);
+  }
   Vm resume(size_t index, const pb::Process& stamp, bool migrating = false) {
     pb::VmOrder order = order_for(index);
     *order.mutable_resumes() = stamp;
@@ -399,13 +407,6 @@ TEST_P(VmOrders, ADiskThatIsUnpluggedAfterARestartIsFree) {
 }
 
 TEST_P(VmOrders, AVmCommitsIntoItsBackingDiskUnlessAnotherHasThat) {
-  const auto boot_on_overlay = [&](const char* pid_file) {
-    pb::VmOrder order = order_for(0);
-    order.set_pid_file(pid_file);
-    order.set_read_only(true);
-    order.set_is_backing(true);
-    return launch(0, order);
-  };
   const pb::Process saved = write_and_save();
   const Vm one = boot_on_overlay("/run/a.pid");
   Vm other = boot_on_overlay("/run/b.pid");
@@ -414,6 +415,23 @@ TEST_P(VmOrders, AVmCommitsIntoItsBackingDiskUnlessAnotherHasThat) {
   one.disk->write(0, 5);
   detach(/*force=*/true);
   expect_unfit(saved);
+}
+
+TEST_P(VmOrders, AVmThatHasMigratedCommitsIntoNoBackingDiskThatItShares) {
+  Vm other = boot_on_overlay("/run/a.pid");
+  const Vm moved = boot_on_overlay("/run/b.pid", 1, /*migrating=*/true);
+  EXPECT_FALSE(moved.disk->succeeds(moved.disk->send_write(0, 4)));
+  EXPECT_FALSE(moved.disk->succeeds(moved.disk->send_trim(0, kBlockBytes)));
+  EXPECT_EQ(other.disk->read(0), 2);
+  other = {};
+  world.run_for(500ms);
+  moved.disk->write(0, 5);
+}
+
+TEST_P(VmOrders, NoVmStartsOnAnothersBackingDisk) {
+  const Vm running = boot_on_overlay("/run/a.pid");
+  EXPECT_FALSE(boot(0).disk);
+  running.disk->write(0, 3);
 }
 
 TEST_P(VmOrders, AReadOnlyDiskFollowsAVmThatHasNoConnectionToIt) {
