@@ -11,6 +11,7 @@ host's disks again and again.
 minute clears the count, and `status` warns meanwhile. A mere flag would not do: after an outage has failed every host once, all would be
 equal, and the closed one would be first again.
 
-**What remains.** The first attempt still waits 2 s for the connection, so this failover takes about 4 s.
+**The first attempt** still waited 2 s for its connection, so this failover took about 4 s. A failover now first asks an unconnected host an empty question, and gives it 0.75 s to answer.
+Operators' orders keep the longer wait, since a failed one leaves its command in doubt. I decided against connecting to every host ahead of time: the port may close at any moment.
 
-**Test.** `Witnesses.DisksGoRoundAHostWhosePortIsClosed`.
+**Test.** `Witnesses.DisksGoRoundAHostWhosePortIsClosed`, and `ADiskMovesWithin3SecondsThoughTheChosenHostsPortIsClosed`, which was an expected failure.

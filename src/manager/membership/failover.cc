@@ -317,7 +317,7 @@ Task<> Failover::move(pb::Disk disk, pb::Excerpt records, std::string to) {
     order.set_read_by_ns(heard->report.clock_ns() + since_report.count());
   }
   const Promise<> done;
-  tasks_.spawn(relay(hosts_.order(to, control::kAttach, std::move(order)), done));
+  tasks_.spawn(relay(hosts_.order_takeover(to, std::move(order)), done));
   co_await attempt(done.get(meta_.env.now() + kMoveCountsFor));
   slot = {};
   const auto result = co_await attempt(done.get());

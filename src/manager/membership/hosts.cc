@@ -6,11 +6,14 @@
 #include <map>
 #include <optional>
 
+#include "protocol/cluster/methods.h"
+
 namespace millpond::manager {
 namespace {
 
 constexpr Duration kLongestOrder = 1h;
 constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kTakerConnectsWithin = 750ms;
 constexpr Duration kNudgeTimeout = 1s;
 // By when a disk that was placed shows in its host's heartbeats.
 constexpr Duration kLoadLag = 2s;
@@ -212,6 +215,20 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   }
   if (method == control::kAttach.id) note_outcome(host, *answer);
   co_return unwrap(std::move(*answer));
+}
+
+Task<> Hosts::order_takeover(std::string name, pb::AttachOrder order) {
+  check_can_serve(name);
+  const pb::Host host = *roster_.host(name);
+  if (rpc::Caller& peer = network_.peer(host.address()); peer.last_answered() == Time::min()) {
+    // Even a refusal shows that its port is open.
+    const auto echo = co_await attempt(peer.call(cluster::kEcho, {}, kTakerConnectsWithin));
+    if (!echo && echo.error().code() == Code::kUnavailable) {
+      note_outcome(host, std::unexpected(echo.error()));
+      throw Error(echo.error());
+    }
+  }
+  co_await this->order(std::move(name), control::kAttach, std::move(order));
 }
 
 Task<> Hosts::nudge(std::string host, std::span<const DiskId> disks) {

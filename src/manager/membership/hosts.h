@@ -51,6 +51,9 @@ class Hosts {
   Task<> order(std::string host, rpc::Method<Order, Reply> method, Order order) {
     co_await ask(std::move(host), method, std::move(order));
   }
+  // A failover's order. It is not sent if the host is slow to connect, so that another can be
+  // chosen.
+  Task<> order_takeover(std::string name, pb::AttachOrder order);
   // Tells the host, if there is one and it answers soon, that these disks' records have changed.
   Task<> nudge(std::string host, std::span<const DiskId> disks);
 

@@ -59,18 +59,6 @@ TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails)
   EXPECT_TRUE(!has_passed || !record().owner().empty());
 }
 
-TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
-  create("e");
-  const auto other = open(2, "e");
-  world.run_for(2s);
-  wires.block_new(manager(), host(1));
-  host(0).kill();
-  const auto has_moved = [&] { return record().owner() == host(2).name(); };
-  const bool is_in_time = eventually(has_moved, 3s);
-  ASSERT_TRUE(eventually(has_moved));
-  expect_to_fail("it moves in time", is_in_time);
-}
-
 TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
   for (sim::Process* other : {&manager(), &first->process, &second->process}) {
     wires.cut(host(0), *other);

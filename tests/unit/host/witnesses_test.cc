@@ -157,6 +157,15 @@ TEST_P(Witnesses, DisksGoRoundAHostWhosePortIsClosed) {
   EXPECT_THAT(problems(), HasSubstr("host host1 does not take the disks"));
 }
 
+TEST_P(Witnesses, ADiskMovesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
+  create("e");
+  const auto other = open(2, "e");
+  world.run_for(2s);
+  wires.block_new(manager(), host(1));
+  host(0).kill();
+  EXPECT_TRUE(eventually([&] { return record().owner() == host(2).name(); }, 3s));
+}
+
 TEST_P(Witnesses, AHostThatWasReplacedDuringAPauseStops) {
   create("e");
   // What stops a role is otherwise a failure of the simulation.
