@@ -6,6 +6,8 @@
 #include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"
 
+#include <ranges>
+
 namespace millpond::sim {
 
 namespace {
@@ -14,6 +16,18 @@ bool is_excused_lack(const Stage& stage, const Error& error, std::string_view re
   return error.code() == Code::kNoSpace && !reason.empty() &&
          std::string_view(error.what()).contains(reason) &&
          (stage.plan.pool_may_fill || !stage.history.full_file_systems.empty());
+}
+
+// A node whose log has an unreadable block starts late, and destage rightly reports its wait.
+bool awaits_late_start(Stage& stage, const Error& error) {
+  const std::string_view said = error.what();
+  if (!said.contains("does not reach the log of") && !said.contains("on a node that answers")) {
+    return false;
+  }
+  return std::ranges::any_of(stage.cluster.members(Role::kNode), [](const Member* node) {
+    return std::ranges::any_of(std::views::iota(size_t{0}, node->drives.size()),
+                               [&](size_t which) { return !node->log(which).bad_blocks.empty(); });
+  });
 }
 
 }  // namespace
@@ -38,7 +52,8 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
       probe("sim.command_undecided");
       co_return Fate::kUnknown;
     }
-    if (std::ranges::count(refusals, error.code()) > 0 || is_excused_lack(stage_, error, lack)) {
+    if (std::ranges::count(refusals, error.code()) > 0 || is_excused_lack(stage_, error, lack) ||
+        awaits_late_start(stage_, error)) {
       co_return is_left_open(error) ? Fate::kRefusedLate : Fate::kRefused;
     }
     throw Error(error.code(), "{} failed with code {}: {}", text(),

@@ -1,4 +1,5 @@
 // When a write may be acknowledged, also while its disk changes epochs.
+#include "runtime/base/probe.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -92,6 +93,13 @@ class Epochs : public Site {
   uint64_t newest_epoch() { return record().epochs().rbegin()->id(); }
   bool epoch_has_ended() { return record().epochs(0).has_end(); }
 
+  // Returns as the host sends the commit of its next epoch.
+  void begin_to_replace_epoch() {
+    const uint64_t before = probe_counts()["disk.epoch_replaced"];
+    spare->process.kill();
+    ASSERT_TRUE(eventually([&] { return probe_counts()["disk.epoch_replaced"] > before; }, 1min));
+  }
+
   // What a takeover finds after the loss of the host and of `second`, at this very moment.
   int read_after_crash() {
     host(0).kill();
@@ -135,6 +143,27 @@ TEST_P(Epochs, TheEndCoversWhatWasAcknowledgedMeanwhile) {
   EXPECT_EQ(record().epochs(0).end(), 2);
   host(0).kill();
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Epochs, NoneIsUsedWhileItsCommitWaitsForEtcd) {
+  cluster.store().available = false;
+  begin_to_replace_epoch();
+  client->write(0, 1);
+  host(0).kill();
+  world.run_for(10s);
+  cluster.store().available = true;
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(Epochs, TheEndCoversWhatWasAcknowledgedDuringTheCommit) {
+  delay_destage(2s);
+  client->write(1, 1);
+  cluster.store().available = false;
+  begin_to_replace_epoch();
+  client->write(0, 1);
+  cluster.store().available = true;
+  ASSERT_TRUE(eventually([&] { return epoch_has_ended(); }));
+  EXPECT_EQ(record().epochs(0).end(), 2);
 }
 
 TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {

@@ -66,6 +66,7 @@ TEST_P(Drives, OfOneMachineAreNeverTwoCopies) {
   std::map<NodeId, std::string> machines;
   for (const pb::Node& node : cluster.store().records(meta::nodes())) {
     machines[node.id()] = node.name().substr(0, node.name().find('.'));
+    EXPECT_EQ(node.domain(), machines[node.id()]);
   }
   std::set<NodeId> in_groups;
   for (const pb::Group& group : cluster.store().records(meta::groups())) {

@@ -34,7 +34,7 @@ class KnownAbsenceFaults : public ClientsSite {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownAbsenceFaults, testing::Values(1));
 
-// `host ls` calls a draining host drained once it counts no disks.
+// `host ls` calls a draining host drained once it has neither disks nor clients.
 TEST_P(KnownAbsenceFaults, AHostIsNotListedAsDrainedWhileAnIdleVmNeedsIt) {
   restart_host(0, 10s);
   pb::MemberRequest drain;
@@ -42,7 +42,7 @@ TEST_P(KnownAbsenceFaults, AHostIsNotListedAsDrainedWhileAnIdleVmNeedsIt) {
   ASSERT_THAT(command(admin::kDrainHost, drain).DebugString(), HasSubstr("in use on host0"));
   const pb::HostStatus listed = command(admin::kStatus, {}).hosts(0);
   ASSERT_TRUE(listed.draining());
-  expect_to_fail("the VM's disk counts", listed.disks() > 0);
+  EXPECT_TRUE(listed.has_clients());
 }
 
 TEST_P(KnownAbsenceFaults, ADetachIsRefusedWhileAToolWaitsForItsHost) {

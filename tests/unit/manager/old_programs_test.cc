@@ -162,6 +162,8 @@ TEST_F(OldReleases, CannotLowerTheLevelOfAnUpgradedCluster) {
   EXPECT_EQ(register_node("new", cluster::kOwnLevel), "");
   EXPECT_THAT(register_host("h", 1, cluster::kOldestLevel), HasSubstr("upgrade it"));
   EXPECT_THAT(register_node("n", cluster::kOldestLevel), HasSubstr("upgrade it"));
+  world.run_for(5s);
+  EXPECT_THAT(register_node("n", cluster::kOwnLevel - 1), HasSubstr("upgrade it"));
 }
 
 TEST_F(OldReleases, AreToldFromTheLastOneThoughTheyStateItsLevel) {
