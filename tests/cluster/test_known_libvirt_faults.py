@@ -74,3 +74,20 @@ def test_two_vms_that_share_a_read_only_disk_both_migrate(
     said = refusal(a, *("other" if word == "vm" else word for word in a.migration(b)))
     assert not said or "shared is in use" in said
     require(not said, said)
+
+
+def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    cluster, (a, b) = shared_site
+    drives = []
+    for name in (f"{disk}@one", f"{disk}@two"):
+        cluster.cli("snapshot", "create", name)
+        source = SOURCE.format(cluster.attach(name))
+        drives.append(f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
+    boot((a, b), domain_xml(device_xml(cluster, disk) + drives[0]), tmp_path)
+    (tmp_path / "stale.xml").write_text(a.virsh("dumpxml", "vm", "--migratable"))
+    (tmp_path / "drive.xml").write_text(drives[1])
+    a.virsh("update-device", "vm", tmp_path / "drive.xml", "--live", "--force")
+    said = refusal(a, *a.migration(b, f"--xml={tmp_path}/stale.xml"))
+    require(said != "", "its drive has the earlier snapshot")

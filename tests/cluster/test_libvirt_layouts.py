@@ -138,3 +138,18 @@ def test_a_disk_that_leaves_its_vm_after_a_restart_is_free(
     machines[0].virsh("change-media", "vm", "hdc", "--eject", "--force")
     wait_until(lambda: not shared_cluster.cli("disk", "rm", medium, status=None).returncode,
                "its removal")
+
+
+def test_no_xml_restores_a_vm_of_printed_snapshots_on_another(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, file = machines[0], tmp_path / "edited.xml"
+    shared_cluster.cli("snapshot", "create", f"{vm}@other")
+    own, other = (export_of(shared_cluster, f"{vm}@{name}") for name in ("new", "other"))
+    file.write_text(domain_xml(device_xml(shared_cluster, f"{vm}@new")))
+    a.virsh("destroy", "vm")
+    a.virsh("create", file, "--paused")
+    a.virsh("save", "vm", tmp_path / "save")
+    file.write_text(a.virsh("save-image-dumpxml", tmp_path / "save").replace(own, other))
+    assert "but this XML has" in a.virsh("restore", tmp_path / "save", "--xml", file, status=1)
+    a.virsh("restore", tmp_path / "save")

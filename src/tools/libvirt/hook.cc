@@ -186,11 +186,22 @@ void note_stopped(const VmDisks& disks, const Domain& domain) {
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 
+// For a VM that has only snapshots' printed names, and so no stamp.
+void run_without_orders(const config::Config& config, const std::string& operation,
+                        const VmDisks& disks, const Domain& domain) {
+  if (operation == kRestore) way_note(domain.name).leave(kRestore);
+  if (operation == "start" && way_note(domain.name).take() == kRestore &&
+      !allowance_note(domain.name).take()) {
+    check_xml_is_the_saves(config, disks, domain);
+  }
+}
+
 }  // namespace
 
 void run_hook(const config::Config& config, const std::string& operation, const Domain& domain) {
   const VmDisks disks(config, domain);
-  if (disks.empty()) return;
+  if (disks.drives().empty()) return;
+  if (disks.empty()) return run_without_orders(config, operation, disks, domain);
   if (operation == "start") {
     // Not at `prepare`, when libvirt has yet to read which disks back a file.
     start(config, disks, domain);
