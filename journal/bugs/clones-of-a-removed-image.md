@@ -27,7 +27,14 @@ cleared the mark in its own commit would still turn into zeros what a reset had 
 Older cleaners know nothing of this, so no mark is set below `kRacksLevel`.
 
 **What is left.** Once every clone has overwritten some one block, the reset is refused, with the cause and the way out. One unused or freshly reset clone keeps the image whole.
-The same refusal meets an image that was removed by an earlier release, or while its last writes were in the log.
+The same refusal meets an image that was removed by an earlier release.
 
-**Tests.** `RemovedImages.*`, `test_a_clone_is_reset_to_a_removed_image_until_some_of_that_is_freed`, `test_a_removed_image_is_told_from_the_next_of_its_name`,
+**Two untouched clones were refused too.** Independent tests of the operator's tools, by a model, found both.
+
+| Case | Cause | Fix |
+|---|---|---|
+| The image was removed while in the log | Only its owner may change that layer's record, so it got no mark | The mark goes on the cut, and the owner moves it. An owner of an earlier release drops it |
+| An older removed image lost its clones | Freeing its blocks cleared the marks of all its descendants | Only an image that shows one of those blocks loses its mark |
+
+**Tests.** `RemovedImages.*`, `KnownCommandFaults.ACloneIsReset*`, `test_a_clone_is_reset_to_a_removed_image_until_some_of_that_is_freed`, `test_a_removed_image_is_told_from_the_next_of_its_name`,
 `Images.ARemovedSnapshotIsAnImageUntilOneCloneIsLeft`.

@@ -35,7 +35,9 @@ tail, so reads are unchanged, and are applied again in their turn. No format cha
 That commit now notes the last such trim in the epoch, and the loss that `status` and `accept-loss` print says so. In the disk's own record the note would have outlived a rollback, and the numbers that it names.
 `OwingLogs.AcceptingALossSaysThatTrimsWentAhead` fails without the note.
 
-**What remains.** Trims behind a snapshot that is stuck in the log still wait, since the layer that is filling is that snapshot's. `OwingLogs.ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog` is expected to fail.
+**Behind a snapshot.** The layer that is filling is then the snapshot's, so at first no trim went ahead, even after its removal. The owner now asks, at most every 20 s,
+whether a snapshot or a clone still needs any of its cuts, which may read every layer's record. If none does, none ever will, and trims go ahead. Until the cut is destaged, only
+segments that are wholly dead come free. The tests are `OwingLogs.ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog` and `ATrimDoesNotGoAheadIntoARemovedSnapshotThatHasAClone`.
 
 **Tests.** `OwingLogs.ATrimFreesRoomThoughTheWritesBeforeItDoNotFit`, which was expected to fail. `ATrimThatWentAheadKeepsItsPlaceAmongTheWrites` and `ATrimDoesNotGoAheadIntoASnapshot` hold what the fix could break.
 

@@ -8,6 +8,7 @@
 #include "host/disk/pointer.h"
 #include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/cuts.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -42,6 +43,7 @@ constexpr uint64_t kBatchBytesPerRecord = 400;
 constexpr Duration kPatience = 5s;
 constexpr uint64_t kProbeBytes = 256 * kKiB;
 constexpr Duration kSamplePatience = 200ms;
+constexpr Duration kBetweenLooksAtCuts = 20s;
 constexpr size_t kBlocksBetweenRests = 64;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
@@ -209,7 +211,10 @@ Task<> Destager::run() {
       spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
     }
     if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
-    if (lacks_room()) on_progress_();
+    if (lacks_room()) {
+      on_progress_();
+      co_await attempt(with_timeout(env, kPatience, look_for_needless_cuts()));
+    }
     co_await backoff.wait(env);
   }
 }
@@ -390,9 +395,26 @@ Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
   co_return unwrap(std::move(batch));
 }
 
-// With a cut, the layer that is filling is a snapshot's. Any later cut will lie after these trims.
+// On a detour the tail's trims are not all laid on the layer that is filling.
+bool Destager::fills_snapshot() const {
+  const auto& cuts = tenure_.record().cuts();
+  return !cuts.empty() && (cuts.rbegin()->layer() != needless_cut_ || stack_.detour() != 0);
+}
+
+Task<> Destager::look_for_needless_cuts() {
+  const Time now = context_.env.now();
+  if (!fills_snapshot() || tail_.zeroed_bytes() == 0 || now < next_look_at_cuts_) co_return;
+  next_look_at_cuts_ = now + kBetweenLooksAtCuts;
+  const pb::Disk disk = tenure_.record();
+  meta::Reader reader = meta::Reader::certain(context_.meta);
+  if (co_await meta::count_needed_cuts(reader, disk) == 0) {
+    needless_cut_ = disk.cuts().rbegin()->layer();
+  }
+}
+
+// Any later cut will lie after these trims.
 std::optional<Batch> Destager::trims_ahead(Flight& flight) {
-  if (!lacks_room() || !tenure_.record().cuts().empty()) return {};
+  if (!lacks_room() || fills_snapshot()) return {};
   Overlay blocks;
   Survivors trims;
   Seq seq = std::max(trimmed_, flight.after);
@@ -492,6 +514,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     if (&flight != &flights_.back()) layer.set_floor(flights_.back().floor);
     straight_.raise_floor(disk, layer);
     if (finishes_layer) {
+      layer.set_whole_size(disk.cuts(0).whole_size());
       disk.mutable_cuts()->DeleteSubrange(0, 1);
       layer.clear_disk();
       meta::next_term(layer);

@@ -79,6 +79,8 @@ class Destager {
 
   void sample_map();
   Task<> look_up_sample();
+  bool fills_snapshot() const;
+  Task<> look_for_needless_cuts();
   Task<> run_flights(bool overlap);
   void launch(TaskGroup& tasks);
   Task<> fly(Flight& flight);
@@ -103,7 +105,9 @@ class Destager {
   std::deque<Flight> flights_;
   Seq first_key_through_ = std::numeric_limits<Seq>::max();
   Seq wanted_ = 0;
-  Seq trimmed_ = 0;  // the map has had all trims up to here
+  Seq trimmed_ = 0;           // the map has had all trims up to here
+  LayerId needless_cut_ = 0;  // no snapshot or clone needs it, or any before it
+  Time next_look_at_cuts_;
   // Zero once a batch has been held up by its reads. It then doubles with each that succeeds.
   uint64_t most_share_ = context_.budget.batch;
   bool met_stale_ = false;       // since the last success

@@ -1,10 +1,9 @@
 #include "manager/commands/release.h"
 
-#include <map>
-
 #include "manager/commands/clients.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
+#include "protocol/meta/cuts.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/obstacle.h"
 #include "runtime/base/probe.h"
@@ -22,25 +21,6 @@ pb::DetachOrder detach_order(const pb::Disk& disk, Clients clients) {
   order.set_for_good(clients == Clients::kEnd);
   order.set_term(disk.term());
   return order;
-}
-
-// How many of the oldest cuts must be kept. A layer that has lost its name gets no new clone.
-Task<int> count_needed_cuts(meta::Reader& reader, pb::Disk disk) {
-  if (disk.cuts().empty()) co_return 0;
-  std::map<LayerId, int> places{{disk.layer(), 0}};
-  for (int i = 0; i < disk.cuts_size(); ++i) places[disk.cuts(i).layer()] = i + 1;
-  int needed = 0;
-  const auto keep = [&](LayerId layer) {
-    if (places.contains(layer)) needed = std::max(needed, places[layer]);
-  };
-  for (const auto& snapshot : co_await reader.list(meta::snapshots(disk.id()))) {
-    keep(snapshot.record.layer());
-  }
-  if (needed == disk.cuts_size()) co_return needed;
-  co_await reader.scan<pb::Layer>(meta::layers(), [&](const pb::Layer& layer) {
-    if (layer.disk() != disk.id()) keep(layer.parent());
-  });
-  co_return needed;
 }
 
 // Gives a disk whose cuts are kept a name that nobody uses, and an empty layer to go on with.
@@ -108,7 +88,8 @@ Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients)
 Task<> Discarding::discard(meta::Reader& reader, meta::Transaction& transaction, pb::Disk& disk) {
   finish_layer(transaction, co_await read_layer(reader, disk.layer()));
   if (disk.owner().empty()) co_return;
-  for (const int needed = co_await count_needed_cuts(reader, disk); disk.cuts_size() > needed;) {
+  for (const int needed = co_await meta::count_needed_cuts(reader, disk);
+       disk.cuts_size() > needed;) {
     finish_layer(transaction, co_await read_layer(reader, disk.cuts().rbegin()->layer()));
     disk.mutable_cuts()->RemoveLast();
   }
@@ -145,7 +126,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   }
   refuse_if_waiting(context, disk);
   if (!co_await check_unused(context, reader, disk)) co_return false;
-  if (disk.removed() && co_await count_needed_cuts(reader, disk) > 0) {
+  if (disk.removed() && co_await meta::count_needed_cuts(reader, disk) > 0) {
     throw Error(Code::kBusy, "the clones of a removed disk still need its log");
   }
   // Nobody serves a disk that is down, and nobody wants what this one has lost.

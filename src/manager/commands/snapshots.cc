@@ -68,6 +68,28 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   co_return (co_await transaction.commit()).has_value();
 }
 
+// Has `transaction` depend on the record that holds the layer's `whole_size`, and sets that if
+// given a size. Until a snapshot is destaged, that is the record of its disk.
+Task<uint64_t> whole_size_of(meta::Reader& reader, meta::Transaction& transaction,
+                             meta::Versioned<pb::Layer> layer, std::optional<uint64_t> size = {}) {
+  const auto use = [&](const auto& key, auto& holder, auto& marked) {
+    transaction.expect(key, holder.revision);
+    if (size) {
+      marked.set_whole_size(*size);
+      transaction.put(key, holder.record);
+    }
+    return marked.whole_size();
+  };
+  const LayerId id = layer.record.id();
+  if (layer.record.disk() == 0) co_return use(meta::layers() / id, layer, layer.record);
+  const meta::Key<pb::Disk> key = meta::disks() / layer.record.disk();
+  auto filler = co_await reader.get(key);
+  if (!filler) co_return 0;
+  auto& cuts = *filler->record.mutable_cuts();
+  const auto cut = std::ranges::find(cuts, id, &pb::Cut::layer);
+  co_return cut == cuts.end() ? 0 : use(key, *filler, *cut);
+}
+
 // The mark of a temporary that another command removes is left to the reaper.
 Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by,
                       bool has_clones) {
@@ -80,12 +102,8 @@ Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t m
   if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
   // An earlier release's cleaner would free its blocks and leave the mark.
   if (has_clones && context.overview.directory().view().level() >= cluster::kRacksLevel) {
-    auto [layer, layer_revision] = co_await read_layer(reader, snapshot.layer());
-    layer.set_whole_size(snapshot.size());
-    if (layer.disk() == 0) {
-      transaction.expect(meta::layers() / layer.id(), layer_revision);
-      transaction.put(meta::layers() / layer.id(), layer);
-    }
+    co_await whole_size_of(reader, transaction, co_await read_layer(reader, snapshot.layer()),
+                           snapshot.size());
   }
   co_return (co_await transaction.commit()).has_value();
 }
@@ -127,11 +145,11 @@ Error origin_is_gone(const pb::Disk& disk) {
 Task<Target> expect_whole_origin(meta::Reader& reader, meta::Transaction& transaction,
                                  pb::Disk disk) {
   const auto layer = co_await reader.get(meta::layers() / disk.origin_layer());
-  if (!layer || layer->record.whole_size() == 0) throw origin_is_gone(disk);
-  transaction.expect(meta::layers() / disk.origin_layer(), layer->revision);
+  const uint64_t size = layer ? co_await whole_size_of(reader, transaction, *layer) : 0;
+  if (size == 0) throw origin_is_gone(disk);
   Target target{disk.origin(), {}};
   target.snapshot.set_layer(disk.origin_layer());
-  target.snapshot.set_size(layer->record.whole_size());
+  target.snapshot.set_size(size);
   co_return target;
 }
 

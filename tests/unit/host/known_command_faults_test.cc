@@ -26,7 +26,7 @@ TEST_P(KnownCommandFaults, ACloneIsResetThoughItsImageWasRemovedWhileInTheLog) {
   delay_destage(1ms);
   ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
   world.run_for(20s);
-  expect_to_fail("the untouched clone is reset", can_reset("clone"));
+  EXPECT_TRUE(can_reset("clone"));
 }
 
 TEST_P(KnownCommandFaults, ACloneIsResetThoughTheClonesOfAnOlderRemovedImageHaveGone) {

@@ -53,6 +53,11 @@ class OwingLogs : public KnownRoomFaults {
     }
     FAIL() << "no write is stuck in the logs";
   }
+  void remove_snapshot(const std::string& path) {
+    pb::RemoveRequest removal;
+    removal.add_names(path);
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+  }
   bool a_trim_frees_room() {
     const auto used = [&] { return command(admin::kStatus, {}).pool().used_bytes(); };
     const uint64_t before = used();
@@ -139,10 +144,22 @@ TEST_P(OwingLogs, ATrimFreesRoomThoughASnapshotBeforeItIsStuckInTheLog) {
   fill_file_systems_after(3min);
   write_more_than_fits();
   snapshot("big@stuck");
-  pb::RemoveRequest removal;
-  removal.add_names("big@stuck");
-  admin::require_success(command(admin::kRemoveSnapshots, removal));
-  expect_to_fail("room is freed", a_trim_frees_room());
+  remove_snapshot("big@stuck");
+  EXPECT_TRUE(a_trim_frees_room());
+}
+
+TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoARemovedSnapshotThatHasAClone) {
+  fill_file_systems_after(3min);
+  write_more_than_fits();
+  snapshot("big@stuck");
+  make_clone("big@stuck", "clone");
+  remove_snapshot("big@stuck");
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
+  world.run_for(1min);
+  ASSERT_EQ(record("big").cuts_size(), 1);
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  world.run_for(30s);
+  EXPECT_EQ(open(1, "clone")->read(0), 1);
 }
 
 }  // namespace

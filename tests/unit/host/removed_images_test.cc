@@ -59,6 +59,20 @@ TEST_P(RemovedImages, ALastCloneIsResetUntilItHasOverwrittenSomeOfItsImage) {
   }
 }
 
+TEST_P(RemovedImages, ACloneIsResetWhileItsImageIsStillInTheLog) {
+  delay_destage(3s);
+  for (const uint64_t block : {0, 1}) client->write(block, 1);
+  snapshot("d@image");
+  make_clone("d@image", "clone");
+  pb::RemoveRequest removal;
+  removal.add_names("d@image");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  client->write(0, 2);
+  delay_destage(1ms);
+  ASSERT_EQ(record().cuts_size(), 1);
+  EXPECT_TRUE(reset("clone"));
+}
+
 // Slow pools leave a long time between the cleaner's decision and its commit.
 TEST_P(RemovedImages, AResetThatRacesWithTheCleanerGivesTheImageOrIsRefused) {
   delay_destage(300ms);
