@@ -127,8 +127,10 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   round.space.room = room.value_or(0);
   round.space.overdrawn =
       room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
-  executor_.herald().set_room_needed(is_behind() || round.space.overdrawn);
   std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
+  const bool was_behind = is_behind();
+  if (room) urgency_ = set_own_goal(round.space, total_.own_live, round.own_garbage).urgency;
+  executor_.herald().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
   if (!dead.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(dead));
 

@@ -7,6 +7,8 @@ namespace millpond::cleaner {
 namespace {
 
 constexpr Duration kHostPatience = 2s;
+// Guests get ENOSPC after a few seconds without room, so a silent host must not slow every round.
+constexpr Duration kPatienceInNeed = 100ms;
 constexpr size_t kHostsAtOnce = 32;
 
 // The layers that hosts write, among `layers` and their descendants. Each comes once.
@@ -27,7 +29,7 @@ std::vector<const Census::Layer*> attached_above(const Census& census, const Lay
 
 Task<> Herald::begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine) {
   census_ = &census;
-  silent_.clear();
+  were_silent_ = std::exchange(silent_, {});
   unheard_.clear();
   std::erase_if(untold_, [&](LayerId id) {
     const Census::Layer* layer = census.find(id);
@@ -78,8 +80,10 @@ Task<> Herald::tell_all(ByHost owners, pb::LayersChanged everyone) {
 }
 
 Task<> Herald::tell(std::string host, pb::LayersChanged news) {
+  const Duration patience =
+      is_room_needed_ && were_silent_.contains(host) ? kPatienceInNeed : kHostPatience;
   const Result<pb::LayersLoaded> loaded = co_await attempt(
-      network_.peer(host, kOrderLane).call(kLayersChanged, std::move(news), kHostPatience));
+      network_.peer(host, kOrderLane).call(kLayersChanged, std::move(news), patience));
   if (loaded) co_return;
   probe("cleaner.host_not_told");
   silent_.insert(std::move(host));

@@ -41,9 +41,10 @@ class Herald {
   rpc::Network& network_;
   const Census* census_ = nullptr;
   LayerSet untold_;
-  Revision announced_ = 0;        // every owner has heard of the changes up to here
-  std::set<std::string> silent_;  // in this round
-  LayerSet unheard_;              // whose changes those have missed
+  Revision announced_ = 0;             // every owner has heard of the changes up to here
+  std::set<std::string> silent_;       // in this round
+  std::set<std::string> were_silent_;  // in the last
+  LayerSet unheard_;                   // whose changes the silent have missed
   bool is_room_needed_ = false;
 };
 

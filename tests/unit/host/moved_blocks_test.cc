@@ -116,35 +116,47 @@ TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
 
 class MovedBlocksInASmallPool : public Site {
  protected:
-  MovedBlocksInASmallPool() : Site(Pools{64 * kMiB}) {}
+  static constexpr uint64_t kMiBs = 24;
+
+  // The image's garbage is spared for the clone's host, which no manager reaches.
+  MovedBlocksInASmallPool() : Site(Pools{64 * kMiB}) {
+    create("gold", kMiBs * 256);
+    client = open(0, "gold");
+    for (uint64_t i = 0; i < kMiBs; ++i)
+      EXPECT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
+    snapshot("gold@old");
+    for (uint64_t i = 0; i < kMiBs; ++i)
+      EXPECT_TRUE(client->succeeds(client->send_write(i * 256, 2, 192)));
+    snapshot("gold@image");
+    make_clone("gold@image", "clone");
+    guest = open(1, "clone");
+    wires.cut(host(1), manager());
+    pb::RemoveRequest removal;
+    removal.add_names("gold@old");
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+    world.run_for(2min);
+  }
+  void write_past_the_room(Duration pause) {
+    const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
+    create("more", 256 * kMiB / kBlockBytes);
+    client = open(0, "more");
+    for (uint64_t i = 0; i < room + 8; ++i) {
+      ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min))
+          << i << " of " << room;
+      world.run_for(pause);
+    }
+  }
+
+  std::unique_ptr<Client> guest;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MovedBlocksInASmallPool, kSeeds);
 
-TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
-  constexpr uint64_t kMiBs = 24;
-  create("gold", kMiBs * 256);
-  client = open(0, "gold");
-  for (uint64_t i = 0; i < kMiBs; ++i)
-    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 1, 256)));
-  snapshot("gold@old");
-  for (uint64_t i = 0; i < kMiBs; ++i)
-    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 2, 192)));
-  snapshot("gold@image");
-  make_clone("gold@image", "clone");
-  const std::unique_ptr<Client> guest = open(1, "clone");
-  wires.cut(host(1), manager());
-  pb::RemoveRequest removal;
-  removal.add_names("gold@old");
-  admin::require_success(command(admin::kRemoveSnapshots, removal));
-  world.run_for(2min);
+TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomBeforeAQuickWriterIsRefused) {
+  write_past_the_room(0s);
+}
 
-  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
-  create("more", 256 * kMiB / kBlockBytes);
-  client = open(0, "more");
-  for (uint64_t i = 0; i < room + 8; ++i) {
-    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
-    world.run_for(200ms);
-  }
+TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
+  write_past_the_room(200ms);
   manager().kill();
   wires.heal_all();
   bool is_answered = true;
