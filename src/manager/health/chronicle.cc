@@ -62,7 +62,7 @@ void Chronicle::look() {
 
   const pb::ClusterView& view = context_.overview.directory().view();
   if (view.groups().empty()) return;
-  if (admission::is_full(view)) {
+  if (admission::is_full(view) && context_.overview.has_been_refusing()) {
     see("the pool is full: writes are refused", "the pool has room again", kLinger);
   }
   if (!repair::assess(view, liveness.last_pool_reports()).whole) {

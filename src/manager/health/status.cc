@@ -143,15 +143,17 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
 }
 
 // Guests need room now, and after any one node stops.
-void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
-                const Diagnoses& diagnoses) {
+void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Diagnoses& diagnoses,
+                bool has_been_refusing) {
   const std::optional<admission::Room> room = admission::Room::of(view);
   if (!room) return;
   const int64_t slack = room->slack();
   status.set_writable_bytes(std::max<int64_t>(slack, 0));
   const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
   if (admission::is_full(view)) {
-    return add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+    return add(status, Problem::DEGRADED,
+               has_been_refusing ? "writes are refused" : "writes are waiting for room",
+               "the pool is full", remedy);
   }
   if (room->is_spent()) {
     return add(status, Problem::DEGRADED, "writes are waiting for room",
@@ -350,7 +352,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (view.copies() != 0) {
     judge_quorum(status, view);
     judge_pool(status, view, context_.liveness.last_pool_reports());
-    judge_room(status, view, diagnoses);
+    judge_room(status, view, diagnoses, context_.overview.has_been_refusing());
     judge_hollow(status, view, context_.liveness.last_pool_reports());
     losses_.judge(status);
   }

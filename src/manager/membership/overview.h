@@ -52,6 +52,8 @@ class Overview {
   // The long lists in it are encoded already, so it is only fit to be sent. `session` is that of
   // the host that asks.
   pb::PulseReply answer(const pb::Pulse& pulse, SessionId session);
+  // Whether the pool has been full for so long that hosts refuse writes.
+  bool has_been_refusing() const;
 
  private:
   // A list of groups that was given out. Groups are never removed, and new ones come last.
@@ -68,7 +70,6 @@ class Overview {
   bool follow_records();
   void publish(pb::ClusterView next);
   pb::ClusterView nodes_part(const Diagnoses& diagnoses) const;
-  bool has_been_refusing() const;
   uint32_t count_hosts_up() const;
   void add_groups(pb::ClusterView& view) const;
   uint64_t tag_of_nodes(const pb::ClusterView& part) const;
