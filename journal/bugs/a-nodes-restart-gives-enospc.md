@@ -16,10 +16,9 @@ manager of 0.3.0, such writes wait until the node returns or is removed.
 
 **Test.** `TrueRoom.AWriteWaitsForTheRoomOfANodeThatRestarts`, `TrueRoom.AWriteIsRefusedOnceThatNodeIsGivenUp`, and `RoomTest`.
 
-**Left open.** The first version of the second test wrote 15 MiB before any view had shown the node as down. The small pool could
+**Left open at first.** The first version of the second test wrote 15 MiB before any view had shown the node as down. The small pool could
 not hold that, so the logs stayed full, and the next write waited there with no ENOSPC. What was admitted before a node stopped can
-exceed what the others hold. It ends when the node returns or room is made. Preventing it would limit the logs to the room that the
-worst stop leaves, at all times. `TrueRoom.AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold` is expected to fail.
+exceed what the others hold. That has [its own fix](full-logs-leave-writes-unanswered.md).
 
 That test's control showed [another bug](a-pool-with-no-room-passes-for-unheard.md).
 

@@ -12,12 +12,14 @@ that layer, under the disk's lease. Its writes get ENOSPC while destage has no r
 **Set aside.** Taking writes too. They would follow the later snapshot's records in one log, which every reader and takeover would have to tell apart, and a
 pool that cannot destage refuses them anyway.
 
-**Cost.** Such an opening takes 10 s, and its trims are refused like writes.
-`Wedged.ADiskThatWasRolledBackSoTakesTrims` is expected to fail.
+**Cost.** Such an opening takes 10 s.
 
 **Tried: taking trims.** They were logged behind the stuck snapshot's records, and reads laid those past the last cut over the layer. That test then held, and the zeros outlasted a takeover and the return of room.
 It was taken out, because trimmed bytes came back in two cases: once the disk was given a snapshot, and on a new connection after a rollback to one stuck snapshot past another. Both readers rely on the layers since
 the rollback being empty, and so does a host of 0.5.0. A whole fix must pick the records of each ancestor out of the tail, and wait until every host does. Such a trim frees nothing while the snapshot lasts.
+
+**Fix, of trims.** That was then built: reads see only the records whose cut is an ancestor of the writable layer. Trims are taken from level 6, when every host reads so.
+`Wedged.ADiskThatWasRolledBackSoTakesTrims` and `SuchTrimsShowOnlyInTheSnapshotsThatFollowThem` hold both cases.
 
 **Test.** `Wedged.ARollbackPastSuchASnapshotKeepsIt`, which expected the refusal, and `Wedged.ItsClientReadsMeanwhileAndWritesOnceThereIsRoom`.
 

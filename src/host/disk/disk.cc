@@ -75,7 +75,8 @@ void Disk::begin_serving() {
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
                                  .fenced = [this] { tenure_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Tenure::end, &tenure_),
-                                 .destage_wanted = [this] { destager_.on_log_asks(); }});
+                                 .destage_wanted = [this] { destager_.on_log_asks(); },
+                                 .pool_refuses = [this] { return context_.pool_guard.refuses(); }});
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
@@ -120,15 +121,21 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   first_key_writes_ += counted;
   const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
   if (!try_pack(write)) co_await pack_on_workers(write);
+  const Seq first = numbered() + 1;
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
     const Result<Seq> seq =
         co_await attempt(append(write.record(done), request, position_at(done)));
     // Nothing of a write may take effect after its answer, even if that is a refusal.
-    if (!seq) co_await appender_->wait_for(last);
+    if (!seq) co_await appender_->wait_for_write(last);
     last = unwrap(seq);
   }
-  co_await appender_->wait_for(last);
+  co_await appender_->wait_for_write(last);
+  // A long write may be refused for another's record, since it may have taken effect in any case.
+  if (appender_->is_any_withdrawn(write.size() > log::kMaxRecordBytes ? first : last, last)) {
+    probe("admission.no_space");
+    throw admission::pool_is_full();
+  }
   request.finish(write.size());
 }
 
@@ -155,6 +162,10 @@ bool Disk::can_number_unawaited() const {
 Task<> Disk::await_number(Meter::Request& request, log::Kind kind) {
   const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
   while (!can_number(kind)) {
+    if (kind != log::Kind::kZero && kind != log::Kind::kPointer && context_.pool_guard.refuses()) {
+      probe("admission.no_space");
+      throw admission::pool_is_full();
+    }
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full(kind);
     // The tail may grow once the metadata is found to be away, or the pool to lack room.
@@ -366,7 +377,21 @@ Task<> Disk::replace_epoch() {
   context_.links.count_epoch_change(appender_->epoch().members());
   const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
   const pb::Epoch next = tenure_.draft_epoch();
+  const bool withdraws = appender_->should_withdraw();
+  if (withdraws) {
+    // Past the disk's end there are only zeros.
+    appender_->set_filler(log::RecordHeader{.offset = round_up(record().size(), kBlockBytes),
+                                            .length = kBlockBytes,
+                                            .kind = log::Kind::kZero});
+  }
+  const absl::Cleanup go_on = [this, withdraws] {
+    if (!withdraws) return;
+    appender_->set_filler(std::nullopt);
+    progress_.notify_all();
+  };
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+    // Two open epochs must not give one number to different records.
+    if (withdraws) disk.mutable_epochs()->rbegin()->set_end(appender_->acknowledged());
     *disk.add_epochs() = next;
   };
   const meta::Urgency urgency = lacks_logs() ? meta::Urgency::kUrgent : meta::Urgency::kNormal;

@@ -32,13 +32,18 @@ class Disk {
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
   // Its tail belongs to snapshots that a rollback has left behind, and the tenure ends once they
-  // are destaged. Until then it must serve requests only by the next three calls.
+  // are destaged. Until then it must serve requests only by the next five calls.
   bool is_on_detour() const { return detour_ != 0; }
-  // Gives the disk's contents. Each use of them must be admitted. Gives null if they are partly in
-  // the tail: `read` and `allocation` then serve them, until they are destaged and the tenure ends.
+  // Gives the disk's contents, but for its trims since. Each use of them must be admitted. Gives
+  // null if they are partly in the tail: `read` and `allocation` then serve them, until they are
+  // destaged and the tenure ends.
   Task<std::unique_ptr<SnapshotReader>> open_past_detour();
   Task<> admit_past_detour(uint64_t length, admission::Position position);
-  // For a change. It always throws: kNoSpace, or why the tenure has ended.
+  Pieces trimmed_past_detour(uint64_t offset, uint64_t length) const {
+    return tail_.find(offset, length);
+  }
+  Task<> zero_past_detour(uint64_t offset, uint64_t length);
+  // For a write. It always throws: kNoSpace, or why the tenure has ended.
   Task<> refuse_on_detour();
   bool has_ended() const { return tenure_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
@@ -143,7 +148,7 @@ class Disk {
   Meter meter_;
   Stack stack_;
   const LayerId detour_ = stack_.detour();
-  LayerId shown_cut_ = 0;  // the layer at whose cut reads take the tail to end
+  LayerId shown_cut_ = 0;  // the last layer before the detour that reads see, if it is in the tail
   Tail tail_;
   Straight straight_;
   Destager destager_;

@@ -1,5 +1,6 @@
 // What a disk can do while its tail belongs to snapshots that a rollback has left behind.
 #include "host/disk/disk.h"
+#include "protocol/cluster/level.h"
 
 namespace millpond::disk {
 
@@ -8,13 +9,16 @@ const pb::Cut* Disk::cut_of(LayerId layer) const {
   return cut == record().cuts().end() ? nullptr : &*cut;
 }
 
-// Nothing has been written since the rollback, so the disk is the layer that it was rolled back to.
+// The disk is the layer that it was rolled back to, less what it has trimmed since.
 Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
   tenure_.check();
+  tail_.hide([this](Seq seq) {
+    const auto cut = std::ranges::lower_bound(record().cuts(), seq, {}, &pb::Cut::through);
+    return cut != record().cuts().end() && !stack_.is_shown(cut->layer());
+  });
   const LayerId layer = stack_.below_detour();
-  if (const pb::Cut* cut = cut_of(layer)) {
+  if (cut_of(layer) != nullptr) {
     shown_cut_ = layer;
-    tail_.hide_after(cut->through());
     co_return nullptr;
   }
   const auto while_ours = [](Tenure& tenure) -> Task<meta::Reader> {
@@ -31,6 +35,12 @@ Task<> Disk::admit_past_detour(uint64_t length, admission::Position position) {
   if (length > 0) co_await turnstile_.admit_read(length, position);
   co_await appender_->wait_for_lease();
   tenure_.check();
+}
+
+Task<> Disk::zero_past_detour(uint64_t offset, uint64_t length) {
+  // A host of an earlier release that took the disk over would show the trimmed bytes again.
+  if (context_.directory.view().level() <= cluster::kLastingLevel) return refuse_on_detour();
+  return zero(offset, length);
 }
 
 Task<> Disk::refuse_on_detour() {

@@ -128,6 +128,8 @@ Task<> Disk::zero_sparingly(Piece range, Meter::Request& request) {
   const Piece middle = whole_blocks_of(range);
   if (middle == range && range.length >= kLargeZeroing)
     co_return co_await append_zeroing(range, request, {}, Need::kNone);
+  // Its own view is not that of the layers which it shows.
+  if (is_on_detour()) co_return co_await append_zeroing(range, request, {}, Need::kHiding);
   // A range may be a hole only until a broken connection's write is acknowledged.
   co_await appender_->wait_for(numbered());
   co_await appender_->wait_for_lease();

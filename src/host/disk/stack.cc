@@ -44,6 +44,14 @@ LayerId Stack::below_detour() const {
   return below;
 }
 
+bool Stack::is_shown(LayerId layer) const {
+  LayerId shown = writable().record.id();
+  for (const VersionedLayer& each : layers_ | std::views::reverse) {
+    if (shown != layer && each.record.id() == shown) shown = each.record.parent();
+  }
+  return shown == layer;
+}
+
 // The claim expected the filling layer as that reader saw it, so the chain there fits our map too.
 Task<> Stack::open(meta::Reader claimed) {
   co_await load(co_await tenure_.lock(), 0ns, std::move(claimed));

@@ -24,9 +24,11 @@ class Stack {
   const VersionedLayer& writable() const { return layers_.back(); }
   // The first layer that does not lie on the one before it, or zero.
   LayerId detour() const;
-  // Those from there on are empty. This is the nearest ancestor of the writable one that is not
-  // among them.
+  // Those from there on have only trims. This is the nearest ancestor of the writable one that is
+  // not among them.
   LayerId below_detour() const;
+  // Whether one of these layers is the writable one, or an ancestor of it.
+  bool is_shown(LayerId layer) const;
   pool::SegmentId& next_segment() { return next_segment_; }
 
   // Everything that has been destaged. Null until it is open.

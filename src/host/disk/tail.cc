@@ -64,10 +64,10 @@ void Tail::drop_through(Seq seq) {
   }
 }
 
-void Tail::hide_after(Seq seq) {
+void Tail::hide(const std::function<bool(Seq)>& is_hidden) {
   overlay_ = {};
   for (const TailRecord& record : records_) {
-    if (record.range.seq <= seq) overlay_.add(record.range);
+    if (!is_hidden(record.range.seq)) overlay_.add(record.range);
   }
 }
 

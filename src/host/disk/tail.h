@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "host/disk/context.h"
 #include "host/disk/overlay.h"
@@ -53,8 +54,8 @@ class Tail {
   void add(log::Record record,
            appender::Holders holders = {.sent = appender::MemberSet().set(), .durable = {}});
   void drop_through(Seq seq);
-  // From now on `find` gives what it would if the later records were not there.
-  void hide_after(Seq seq);
+  // From now on `find` gives what it would if these of its present records were not there.
+  void hide(const std::function<bool(Seq)>& is_hidden);
   // Leaves to the log whatever data is spoiled, and says whether any was. Slow.
   bool drop_spoiled_data();
 

@@ -1,4 +1,5 @@
-// One NBD connection to a disk whose detour is stuck. It reads, and closes once the detour is over.
+// One NBD connection to a disk whose detour is stuck. It reads and trims, and closes once the
+// detour is over.
 #pragma once
 
 #include "host/role/disk_export.h"
@@ -14,23 +15,15 @@ class DetourExport final : public DiskExport {
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return read_piece(offset, length, {});
   }
-  Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
-    if (!contents_) co_return co_await disk().read(offset, length, {place.before, place.after});
-    co_await disk().admit_past_detour(length, {place.before, place.after});
-    co_return co_await contents_->read(offset, length);
-  }
-  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override {
-    if (!contents_) co_return co_await disk().allocation(offset, length);
-    co_await disk().admit_past_detour(0, {});
-    co_return co_await contents_->allocation(offset, length);
-  }
+  Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override;
+  Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
 
   Task<> write(uint64_t /*offset*/, Bytes /*data*/) override { return disk().refuse_on_detour(); }
   Task<> write_piece(uint64_t /*offset*/, Bytes /*data*/, nbd::Place /*place*/) override {
     return disk().refuse_on_detour();
   }
-  Task<> zero(uint64_t /*offset*/, uint64_t /*length*/) override {
-    return disk().refuse_on_detour();
+  Task<> zero(uint64_t offset, uint64_t length) override {
+    return as_writer(disk().zero_past_detour(offset, length));
   }
 
  private:

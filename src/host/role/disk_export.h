@@ -55,6 +55,13 @@ class DiskExport : public nbd::Export {
 
  protected:
   disk::Disk& disk() const { return *owned_->disk; }
+  Task<> as_writer(Task<> change) {
+    if (owned_->yielded()) return refuse<void>();
+    if (owned_->giving_way > 0) return once_decided(std::move(change));
+    ++owned_->writes_asked;
+    writes_ = writes_ || clients_.try_begin_writing(*use_, *owned_);
+    return writes_ ? std::move(change) : once_writer(std::move(change));
+  }
 
  private:
   // The source of a migration flushes once more as it quits, and would wait to reconnect.
@@ -71,13 +78,6 @@ class DiskExport : public nbd::Export {
   static Task<T> refuse() {
     co_return unwrap(
         Result<T>(std::unexpected(Error(Code::kDenied, "the disk has migrated to another host"))));
-  }
-  Task<> as_writer(Task<> change) {
-    if (owned_->yielded()) return refuse<void>();
-    if (owned_->giving_way > 0) return once_decided(std::move(change));
-    ++owned_->writes_asked;
-    writes_ = writes_ || clients_.try_begin_writing(*use_, *owned_);
-    return writes_ ? std::move(change) : once_writer(std::move(change));
   }
   Task<> once_decided(Task<> change) {
     while (owned_->giving_way > 0) co_await owned_->changed.wait();

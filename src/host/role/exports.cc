@@ -354,6 +354,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Clients::Use> 
   if (own == nullptr || !meta::is_active(record, *own)) {
     throw Error(Code::kStale, "the attachment has ended");
   }
+  std::unique_ptr<DiskExport> served;
   if (owned->disk->is_on_detour()) {
     probe("host.waited_for_detour");
     if (co_await attempt(with_timeout(context_.env, kLongPatience, owned->disk->ended()))) {
@@ -362,9 +363,10 @@ Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Clients::Use> 
     std::unique_ptr<disk::SnapshotReader> contents =
         co_await with_timeout(context_.env, kLongPatience, owned->disk->open_past_detour());
     if (!owned->serving()) throw Error(Code::kStale, "the disk is being opened anew");
-    co_return std::make_unique<DetourExport>(owned, clients_, std::move(use), std::move(contents));
+    served = std::make_unique<DetourExport>(owned, clients_, std::move(use), std::move(contents));
+  } else {
+    served = std::make_unique<DiskExport>(owned, clients_, std::move(use));
   }
-  auto served = std::make_unique<DiskExport>(owned, clients_, std::move(use));
   // A write of a broken connection must not appear after its replacement has read.
   co_await owned->disk->wait_for(owned->orphaned_through);
   if (owned->yielded()) throw Error(Code::kStale, "the disk has migrated");

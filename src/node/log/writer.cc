@@ -27,6 +27,16 @@ constexpr size_t kMostMarks = 512;
 // short.
 constexpr int kPreparingRest = 20;
 
+// If the pool is full too, only trims can empty the log. So writes leave a part of its last chunk.
+int64_t kept_for_trims(const Space& space, const Append& append) {
+  const Entry& entry = append.listing.entry;
+  if (append.claim != Claim::kFront || entry.zero || entry.pointer ||
+      space.allows(Claim::kFront, 1)) {
+    return 0;
+  }
+  return static_cast<int64_t>(space.layout().chunk_bytes - log::kMaxRecordBytes) / 2;
+}
+
 }  // namespace
 
 Writer::Writer(Env& env, Device& device, Space& space, Index& index, Recovered start, Report report)
@@ -109,7 +119,8 @@ void Writer::take_from(LaneId lane, Batch& batch) {
   for (uint64_t taken = 0; !queue.empty() && taken < share; queue.pop_front()) {
     Append& append = queue.front();
     const uint64_t data_bytes = append.listing.entry.data_bytes();
-    const bool fits = room_after(batch.appends.size() + 1, batch.data_bytes + data_bytes) >= 0;
+    const bool fits = room_after(batch.appends.size() + 1, batch.data_bytes + data_bytes) >=
+                      kept_for_trims(space_, append);
     // The reserve for front records may be the head itself, which only closing can free.
     const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
                             in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0 &&

@@ -9,6 +9,7 @@ namespace {
 
 // A fast disk wakes for many writes at once.
 constexpr Duration kShortestWait = 1ms;
+constexpr Duration kLongestWait = 1s;
 // When a shortage begins, a light disk cannot yet be told from one that would spend all at once.
 constexpr double kOpeningPart = 0.25;
 constexpr Duration kHeavyAfterWait = 5s;
@@ -75,7 +76,7 @@ bool Account::spend_as_light(double price) {
   return light_balance_ > 0 && now >= heavy_until_;
 }
 
-Task<> Account::spend(uint64_t credits) {
+Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
   const Semaphore::Permit turn = co_await queue_.acquire();
   Env& env = credits_.env_;
   const auto price = static_cast<double>(credits);
@@ -90,11 +91,12 @@ Task<> Account::spend(uint64_t credits) {
     // were stopped together would go on writing together, in waves.
     const double deposit = price * std::ldexp(static_cast<double>(env.random()), -64);
     while (balance_ < deposit && credits_.lowest_.share != 0 && !closed_) {
+      if (gives_up && gives_up()) co_return;
       probe("admission.waited_for_credit");
       const double speed = static_cast<double>(credits_.lowest_.share) * weight_;
       const std::chrono::duration<double> wait((deposit - balance_) / speed);
       co_await credits_.changed_.wait_until(
-          env.now() + std::max(std::chrono::ceil<Duration>(wait), kShortestWait));
+          env.now() + std::clamp(std::chrono::ceil<Duration>(wait), kShortestWait, kLongestWait));
       collect(price);
       heavy_until_ = env.now() + kHeavyAfterWait;
     }

@@ -8,6 +8,7 @@
 // wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "runtime/base/ids.h"
@@ -59,8 +60,8 @@ class Account {
 
   // Whether spend() would neither wait nor count anything.
   bool is_free() const { return credits_.lowest_.share == 0 && queue_.held() == 0; }
-  // Callers are served in order.
-  Task<> spend(uint64_t credits);
+  // Callers are served in order. One that would have to wait pays nothing once it `gives_up`.
+  Task<> spend(uint64_t credits, std::function<bool()> gives_up = {});
 
  private:
   void collect(double waiting_for);

@@ -69,6 +69,18 @@ bool PoolGuard::wants_destage() {
   return wants_destage_;
 }
 
+bool PoolGuard::is_closed() {
+  look();
+  return lines_.at(std::to_underlying(Need::kData)).allowance == 0;
+}
+
+bool PoolGuard::refuses(Need need) {
+  look();
+  const Duration grace = need == Need::kPatching ? kCleaningGrace : kRefuseAfter;
+  return lines_.at(std::to_underlying(need)).full_since <= env_.now() - grace &&
+         env_.now() >= returned_at_ + kGraceAfterReturn;
+}
+
 bool PoolGuard::has_room(Need need) {
   if (need == Need::kNone) return true;
   const Line& line = lines_.at(std::to_underlying(need));
@@ -116,10 +128,9 @@ Task<> PoolGuard::take(uint64_t pool_bytes, Need need) {
   Line& line = lines_.at(std::to_underlying(need));
   const Semaphore::Permit turn = co_await line.queue.acquire();
   while (!is_within(line)) {
-    if (line.full_since <= env_.now() - (need == Need::kPatching ? kCleaningGrace : kRefuseAfter) &&
-        env_.now() >= returned_at_ + kGraceAfterReturn) {
+    if (refuses(need)) {
       probe("admission.no_space");
-      throw Error(Code::kNoSpace, "the pool is full: remove disks or snapshots, or add a node");
+      throw pool_is_full();
     }
     probe("admission.waited_for_room");
     co_await env_.sleep_until(look_again_);

@@ -35,6 +35,10 @@ class Unseen {
   std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
 };
 
+inline Error pool_is_full() {
+  return {Code::kNoSpace, "the pool is full: remove disks or snapshots, or add a node"};
+}
+
 class PoolGuard {
  public:
   PoolGuard(Env& env, cluster::Directory& directory, Unseen& unseen)
@@ -46,6 +50,9 @@ class PoolGuard {
   // Callers of one need are served in order. Throws kNoSpace once the pool has been full for it for
   // a few seconds, or for a few minutes if the cleaner should be making some.
   Task<> take(uint64_t pool_bytes, Need need);
+  // Whether no write would be let through, and whether it would be refused at once, too.
+  bool is_closed();
+  bool refuses(Need need = Need::kData);
   // Takes all of this for data, or none, and keeps it counted until it is redeemed.
   bool try_pledge(uint64_t pool_bytes);
   void redeem(uint64_t pool_bytes);

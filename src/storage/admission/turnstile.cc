@@ -45,10 +45,13 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
     const TimedWait wait = timed(Queue::kPace);
     co_await pacer_.pass();
   }
-  if (position.before % kPaidAtOnce == 0) {
+  // Logs that the pool cannot empty grant next to nothing, and it takes trims to make room.
+  const bool is_zero = header.kind == log::Kind::kZero;
+  const auto gives_up = [this, is_zero] { return is_zero ? pool_.is_closed() : pool_.refuses(); };
+  if (position.before % kPaidAtOnce == 0 && !gives_up()) {
     const TimedWait wait = timed(Queue::kCredits);
     co_await account_.spend(
-        credits_for(std::min(header.unpacked_bytes() + position.after, kPaidAtOnce)));
+        credits_for(std::min(header.unpacked_bytes() + position.after, kPaidAtOnce)), gives_up);
   }
 }
 

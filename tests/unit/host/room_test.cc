@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -77,11 +76,89 @@ TEST_P(TrueRoom, AWriteIsRefusedOnceThatNodeIsGivenUp) {
   EXPECT_TRUE(says("writes are refused"));
 }
 
+TEST_P(TrueRoom, AndSoItIsIfNobodyHasEverHeardThatNodesSize) {
+  leave_room(*spare, 20 * kMiB);
+  big.reset();
+  expect_detaches("big");
+  first->process.kill();
+  restart(*cluster.members(sim::Role::kManager)[0]);
+  restart(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(10s);
+  big = open(0, "big");
+  EXPECT_FALSE(big->succeeds(fill(), plan.repair_delay + 1min));
+  EXPECT_EQ(refused(), 1);
+}
+
+TEST_P(TrueRoom, StatusSaysThatWritesAreRefusedOnlyOnceTheyAre) {
+  for (sim::Member* node : nodes()) node->pool().most_bytes = node->pool().allocated_bytes();
+  ASSERT_TRUE(eventually([&] { return status().writable_bytes() == 0; }));
+  EXPECT_FALSE(says("writes are refused"));
+  world.run_for(1s);
+  EXPECT_FALSE(big->succeeds(big->send_write(0, 1)));
+  EXPECT_EQ(refused(), 1);
+  EXPECT_TRUE(says("writes are refused"));
+}
+
 // The logs fill with what was admitted before the node was known to be down.
-TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
+TEST_P(TrueRoom, AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
   leave_room(*spare, 20 * kMiB);
   first->process.kill();
-  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
+  EXPECT_TRUE(is_answered_while_first_is_away(fill()));
+}
+
+// A deep queue of writes fills the logs, and then their records have no place in the pool.
+class FullLogsOfAFullPool : public TrueRoom {
+ protected:
+  static constexpr uint32_t kWriteBlocks = 8;
+
+  FullLogsOfAFullPool() {
+    fill(8 * kMiB / kBlockBytes);
+    leave_room(*spare, 8 * kMiB);
+    first->process.kill();
+    do {
+      for (int i = 0; i < 16; ++i, filled += kWriteBlocks) {
+        writes[filled] = big->send_write(filled, 2, kWriteBlocks);
+      }
+    } while (big->succeeds(writes.rbegin()->second, 10s));
+    world.run_for(plan.repair_delay + 1min);
+  }
+  void expect_only_successes_took_effect(Client& disk, const std::set<uint64_t>& written) {
+    for (const auto& [block, ticket] : writes) {
+      ASSERT_EQ(disk.read(block), written.contains(block) ? 2 : 0) << block;
+    }
+  }
+  std::set<uint64_t> successes() {
+    std::set<uint64_t> blocks;
+    for (const auto& [block, ticket] : writes) {
+      if (big->has_succeeded(ticket)) blocks.insert(block);
+    }
+    return blocks;
+  }
+
+  std::map<uint64_t, Client::Ticket> writes;
+  const ProbeCount withdrawn{"appender.write_withdrawn"};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullLogsOfAFullPool, kSeeds);
+
+TEST_P(FullLogsOfAFullPool, RefusedWritesNeverTakeEffect) {
+  EXPECT_GT(withdrawn(), 0);
+  const std::set<uint64_t> written = successes();
+  ASSERT_EQ(written.size() + refused(), writes.size());
+  expect_only_successes_took_effect(*big, written);
+  host(0).kill();
+  restart(*first);
+  big = open(1, "big");
+  expect_only_successes_took_effect(*big, written);
+  snapshot("big@s");
+  expect_only_successes_took_effect(*open(2, "big@s"), written);
+  world.run_for(1min);
+  EXPECT_EQ(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
+}
+
+TEST_P(FullLogsOfAFullPool, ATrimLetsWritesGoOn) {
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, filled * kBlockBytes)));
+  world.run_for(3min);
+  EXPECT_TRUE(big->succeeds(big->send_write(0, 3, kStep)));
 }
 
 TEST_P(TrueRoom, AWriteIsAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {

@@ -180,7 +180,47 @@ TEST_P(Wedged, ADiskThatWasRolledBackSoTakesTrims) {
   take_stuck_snapshot();
   roll_back("d@old");
   client = open(0);
-  expect_to_fail("the trim succeeds", client->succeeds(client->send_trim(0, kBlockBytes)));
+  EXPECT_TRUE(client->succeeds(client->send_trim(0, kBlockBytes)));
+  EXPECT_EQ(client->read(0), 0);
+  host(0).kill();
+  world.run_for(10s);
+  EXPECT_EQ(open(1)->read(0), 0);
+  set_room(true);
+  world.run_for(20s);
+  EXPECT_EQ(open(1)->read(0), 0);
+  EXPECT_EQ(open(1, "d@old")->read(0), 1);
+  EXPECT_EQ(open(1, "d@new")->read(0), 2);
+}
+
+TEST_P(Wedged, SuchTrimsShowOnlyInTheSnapshotsThatFollowThem) {
+  using Blocks = std::array<int, 3>;
+  const auto blocks_of = [&](const std::string& name) {
+    client.reset();
+    client = open(0, name);
+    return Blocks{client->read(0), client->read(1), client->read(2)};
+  };
+  const auto trim_from = [&](const std::string& path, Blocks before, uint64_t block) {
+    roll_back(path);
+    ASSERT_EQ(blocks_of("d"), before) << path;
+    ASSERT_TRUE(client->succeeds(client->send_trim(block * kBlockBytes, kBlockBytes)));
+    before.at(block) = 0;
+    ASSERT_EQ(blocks_of("d"), before) << path;
+  };
+  take_stuck_snapshot();
+  snapshot("d@newer");
+  trim_from("d@old", {1, 0, 0}, 0);
+  snapshot("d@a");
+  trim_from("d@new", {2, 2, 2}, 1);
+  snapshot("d@b");
+  trim_from("d@newer", {3, 2, 2}, 2);
+  trim_from("d@a", {0, 0, 0}, 1);
+  trim_from("d@b", {2, 0, 2}, 2);
+  set_room(true);
+  world.run_for(30s);
+  EXPECT_EQ(blocks_of("d"), (Blocks{2, 0, 0}));
+  EXPECT_EQ(blocks_of("d@a"), (Blocks{0, 0, 0}));
+  EXPECT_EQ(blocks_of("d@b"), (Blocks{2, 0, 2}));
+  EXPECT_EQ(blocks_of("d@newer"), (Blocks{3, 2, 2}));
 }
 
 TEST_P(Wedged, ItsClientReadsMeanwhileAndWritesOnceThereIsRoom) {
