@@ -27,7 +27,7 @@ had another tester. "Under load" means guests that write, zero and read at rando
 | Numbered heartbeats | 31 kills and pauses of managers and nodes, with two drives each | No node exited. No node's memory was really restored |
 
 **Seen once, and not explained.** After the folder from before the checksums was put back under a running host, and `resume-deletion`, the name that `disk attach`
-had just printed was refused. Four more runs of that, and 24 rounds without the upgrade, opened it at once.
+had just printed was refused. Four more runs of that, and 24 rounds without the upgrade, opened it at once. So did five later runs each with 0.8.0 and 0.8.2.
 
 **Left as it is.** A `node replace-log` for a running node stays good until its next start, however late, and `status` does not show it.
 

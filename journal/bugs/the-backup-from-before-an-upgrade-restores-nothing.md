@@ -7,7 +7,7 @@
 **Cause.** A backup names segments, and keeps none. The conversion to encrypted blocks moves them all.
 
 **Fix.** The manual says what such a backup is worth, and to take one after the conversion. `metadata backup` notes itself in etcd before and after, and the cleaner marks that note before it deletes or converts anything.
-`status` shows the note, and warns from a conversion until the next backup.
+`status` shows the note, and warns from a conversion until the next backup. At first it missed the conversion after `key replace`, as an independent test of keys, by a model, found.
 
 **Not chosen.** Holding the last backup's segments. The conversion would need room for all data twice, and could not wipe the plain text. A warning at any deletion: a busy cluster would always have it.
 

@@ -60,7 +60,9 @@ def test_a_master_key_that_every_machine_had_is_replaced(
         assert "finish the upgrade" in cluster.refused("key", "replace", new)
         cluster.down()
         cluster.up()
+        assert "metadata backup" not in str(cluster.status()["problems"])
         replace_the_key(cluster, new)
+        assert "metadata backup" in str(cluster.status()["problems"])
 
         cluster.kill_all()
         (cluster.dir / "master.key.former").unlink()

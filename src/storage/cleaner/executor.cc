@@ -22,7 +22,9 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   order.set_disk(layer.record.disk());
   order.set_layer(layer.record.id());
   if (!takes_orders(layer)) throw Error(Code::kBusy, "an earlier order is late");
-  if (order.converts()) co_await meta::wear_backup(tools_.meta, pb::LastBackup::CONVERTED);
+  if (order.converts() || order.rekeys()) {
+    co_await meta::wear_backup(tools_.meta, pb::LastBackup::CONVERTED);
+  }
   if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
   Revision committed = 0;
   pb::Cleaned cleaned =
