@@ -10,8 +10,10 @@ One of three exited at the first. Health changed only then, so an operator could
 **Fix.** Each manager looks, once a second and on a thread that nothing waits for, at the file systems of the members whose address has its own host. It tells the other managers. Under 64 MiB, which is
 one file of etcd's log, health is `degraded`. Older managers ignore the new field.
 
-**Still so.** Nobody looks at a member that has no manager at its address, or at an etcd that the operator runs. A full file system shows after up to two seconds.
+Beside a member with no manager at its address, the process that sees it through to its vote stays on, looks in the same way, and tells the managers.
+
+**Still so.** Nothing of Millpond's runs beside an etcd that the operator runs, so nobody looks there. A full file system shows after up to three seconds.
 
 **Rejected.** Stopping a member that has no room: it may go on for long in pages that it has freed. A note in etcd: that write can be the one that ends it.
 
-**Test.** `test_health_is_not_ok_while_a_members_file_system_is_full`. Its case with the manager at another address is expected to fail.
+**Test.** `test_health_is_not_ok_while_a_members_file_system_is_full`.

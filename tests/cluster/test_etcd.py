@@ -6,7 +6,6 @@ import json
 import os
 import shutil
 import subprocess
-import time
 from pathlib import Path
 from signal import SIGTERM
 from typing import Callable
@@ -210,12 +209,7 @@ def test_a_leader_on_a_slow_disk_hands_over(make_cluster: Callable[..., Cluster]
     assert "ms to sync" in cluster.log("manager0")
 
 
-class CalledOk(Exception):
-    """The one failure that the test of an open bug may have."""
-
-
-@pytest.mark.parametrize("apart", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=CalledOk, reason="only a manager at its address looks at its drive"))])
+@pytest.mark.parametrize("apart", [False, True])
 def test_health_is_not_ok_while_a_members_file_system_is_full(
     make_cluster: Callable[..., Cluster], volume: Path, apart: bool  # noqa: F811
 ) -> None:
@@ -236,10 +230,6 @@ def test_health_is_not_ok_while_a_members_file_system_is_full(
     (cluster.dir / "etcd0").rename(cluster.dir / "moved")
     (cluster.dir / "etcd0").symlink_to(volume)
     run("fallocate", "--length=64M", volume / "filler")
-    if apart:
-        time.sleep(4)  # Twice as long as it takes to show otherwise.
-        if cluster.status()["health"] == "ok":
-            raise CalledOk
     wait_until(is_named, "status naming it")
     (volume / "filler").unlink()
     cluster.wait_for_health("ok")

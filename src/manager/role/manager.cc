@@ -38,6 +38,7 @@ namespace {
 constexpr Duration kTicketLife = 1min;
 // Far longer than a command is sent again for, and long enough for an operator to run it again.
 constexpr Duration kReceiptLife = 1h;
+constexpr Duration kFullMemberReportLife = 5s;
 constexpr Duration kListenInterval = 50ms;
 // After an outage every client may keep asking where its disk is. Heartbeats and registrations,
 // which would end the outage, must not queue behind that.
@@ -71,10 +72,8 @@ Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
   }
   // A host may have made the commit, through another manager.
   meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  if (!lineage || co_await notaries.insist(meta::sight_of(lineage->record, reader.revision()))) {
-    co_return;
-  }
+  const meta::Standing now = co_await meta::read_standing(reader);
+  if (now.lineage.revision == 0 || co_await notaries.insist(now.sight())) co_return;
   const Error unnoted =
       left_open(Error(Code::kUndecided,
                       "too few nodes answer to note the change, so it lasts only if etcd's "
@@ -173,6 +172,7 @@ class Manager {
   rpc::Router router_;
   Librarian librarian_;
   Bulletin bulletin_;
+  std::map<std::string, Time> told_of_full_member_;
   Time foreigner_heard_ = Time::min();
   Time next_question_ = Time::min();
   uint32_t gaps_ = 0;
@@ -265,7 +265,12 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
 }
 
 Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_members) {
-  for (;; co_await env_.sleep(1s)) peers_.self().full_etcd_members = full_members();
+  for (;; co_await env_.sleep(1s)) {
+    std::vector<std::string>& full = peers_.self().full_etcd_members = full_members();
+    for (const auto& [member, told] : told_of_full_member_) {
+      if (env_.now() - told < kFullMemberReportLife) full.push_back(member);
+    }
+  }
 }
 
 uint64_t Manager::logged_bytes() const {
@@ -365,6 +370,9 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   if (store_.is_foreign(pulse.cluster())) {
     foreigner_heard_ = env_.now();
     throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
+  }
+  if (!pulse.full_etcd_member().empty()) {
+    told_of_full_member_[pulse.full_etcd_member()] = env_.now();
   }
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();

@@ -12,6 +12,8 @@
 #include <thread>
 #include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
+#include "protocol/cluster/methods.h"
+#include "runtime/base/address.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 #include "runtime/os/os.h"
@@ -19,6 +21,7 @@
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/cli/roles.h"
+#include "tools/config/etcd_room.h"
 #include "tools/config/lasting.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/backup.h"
@@ -43,9 +46,29 @@ Task<> promote(Env& env, etcd::MemberOptions member) {
   utimensat(AT_FDCWD, founded_mark(member).c_str(), nullptr, 0);
 }
 
-// Leaves a process behind that, once the result is closed, sees the member through to its vote. It
-// ends with the member. Call this before any thread is started.
-os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
+bool has_manager_beside(const config::Config& config, const etcd::MemberOptions& member) {
+  return std::ranges::any_of(config.manager_addresses, [&](const std::string& manager) {
+    return host_of(manager) == host_of(member.self().client);
+  });
+}
+
+Task<> report_lack_of_room(rpc::Network& network, std::vector<std::string> managers,
+                           etcd::MemberOptions member) {
+  pb::Pulse pulse;
+  pulse.set_full_etcd_member(member.self().client);
+  const auto full_members = config::full_members_beside(member.self().client, {member});
+  for (;; co_await network.env().sleep(1s)) {
+    if (full_members().empty()) continue;
+    for (const std::string& manager : managers) {
+      co_await attempt(network.peer(manager).call(cluster::kPulse, pulse, 500ms));
+    }
+  }
+}
+
+// Leaves a process behind that, once the result is closed, sees the member through to its vote, and
+// then watches its room if no manager does. It ends with the member. Call this before any thread
+// is started.
+os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member) {
   const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> ends{};
   const pid_t child = self && pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
@@ -62,6 +85,12 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
   std::ignore = read(ends[0], &nothing, 1);
   try {
     os::run([&](Env& env) { return either(env, readable(env, self.get()), promote(env, member)); });
+    if (!has_manager_beside(context.config(), member)) {
+      context.run([&](rpc::Network& network) {
+        return either(network.env(), readable(network.env(), self.get()),
+                      report_lack_of_room(network, context.config().manager_addresses, member));
+      });
+    }
   } catch (const std::exception& error) {
     complain(error.what());
   }
@@ -155,7 +184,7 @@ void run_etcd(Context& context, const std::string& name) {
   member.vote_mark = founded_mark(member);
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
-  const os::Descriptor closed_by_exec = fork_promoter(member);
+  const os::Descriptor closed_by_exec = fork_promoter(context, member);
   etcd::Start start;
   for (;;) {
     context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });

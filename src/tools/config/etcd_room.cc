@@ -50,7 +50,7 @@ std::function<std::vector<std::string>()> full_members_beside(
   std::erase_if(members, [&](const etcd::MemberOptions& member) {
     return host_of(member.self().client) != host_of(manager);
   });
-  if (members.empty()) return nullptr;
+  if (members.empty()) return [] { return std::vector<std::string>(); };
   const auto watch = std::make_shared<Watch>();
   watch->members = std::move(members);
   return std::bind_front(recall_and_look, watch);
