@@ -14,9 +14,6 @@
 **Fix.** `status` warns until the upgrade is complete, with what is off, what it waits for and the remedy. Absent figures are null. Level 4 begins only once the keystore is made.
 Before that, `key restore` replaces only a key that is missing or unfit.
 
-**Not taken.** Passing over a manager that has been silent for long. It may only be cut off from the others, and still clean the pool.
-
-**What is left.** A host that loses the managers in the moment between the level and its keys writes plain text until they return. Holding its writes would stop guests in an outage of the metadata.
-`unencrypted_bytes` counts that text, and it is converted.
+**Later.** The upgrade now [ends without a manager that is gone](a-lost-manager-keeps-encryption-off.md), and [waits for a host that lacks its keys](a-cut-off-host-writes-plain-text.md).
 
 **Tests.** `tests/unit/keys/level_test.cc`, and `test_a_new_command_says_that_the_managers_are_old`.

@@ -50,13 +50,3 @@ def test_a_vm_that_started_on_an_upgraded_machine_outlasts_its_going_back(
     restart_as(RELEASE, old, "host0")
     old.wait_for_health("ok")
     require(vm.does("write"), "the VM cannot reconnect")
-
-
-def test_a_forced_attach_lets_a_new_vm_in_on_an_old_host(old: Cluster, clients: Clients) -> None:
-    old.create("d", "1M")
-    assert clients.vm("d").does("write")
-    restart_as(MILLPOND, old, *old.processes("manager"))
-    old.wait_for_health("ok")
-    vm = clients.vm(old.attach("d", "host0", "--force"))
-    assert not vm.refusal or "disk attach" in vm.refusal
-    require(not vm.refusal, vm.refusal)

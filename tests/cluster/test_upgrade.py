@@ -160,6 +160,20 @@ def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str
     old.wait_for_health("ok")
 
 
+@pytest.mark.parametrize("flags", [(), ("--token",)])
+def test_a_forced_attach_lets_a_new_vm_in_on_an_old_host(
+    old: Cluster, clients: Clients, flags: tuple[str, ...]
+) -> None:
+    old.create("d", "1M")
+    former = clients.vm(old.attach("d", "host0", *flags))
+    assert former.does("write")
+    upgrade(old, *old.processes("manager"))
+    vm = clients.vm(old.attach("d", "host0", "--force"))
+    assert not vm.refusal
+    assert vm.does("write")
+    old.kill_all()
+
+
 def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:
     def problems() -> str:
         return str(old.status()["problems"])

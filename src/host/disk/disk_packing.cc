@@ -32,7 +32,8 @@ Task<> Disk::obtain_key(const Recovered& recovered) {
   } else if (context_.directory.view().level() >= cluster::kRacksLevel ||
              std::ranges::any_of(recovered.records, is_packed)) {
     co_await obtain_keys(context_, {keys::name_of(record())});
-  } else {
+  }
+  if (tenure_.key() == nullptr || record().plain_term() == record().term()) {
     tasks_.spawn(obtain_key_after_upgrade());
   }
 }
@@ -42,6 +43,8 @@ Task<> Disk::obtain_key_after_upgrade() {
     co_await context_.directory.changed().wait();
   }
   co_await await_key(keys::name_of(record()));
+  while (!appender_) co_await context_.env.sleep(100ms);  // it is still being opened
+  co_await attempt(amend([](pb::Disk& disk) { disk.clear_plain_term(); }));
 }
 
 Task<> Disk::await_key(packing::KeyName name) {

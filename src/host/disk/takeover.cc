@@ -9,6 +9,7 @@
 #include "host/disk/casualties.h"
 #include "host/disk/obstacles.h"
 #include "host/disk/pointer.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/obstacle.h"
@@ -209,6 +210,7 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   disk.set_term(disk.term() + 1);
   disk.set_owner(context.host);
   disk.set_owner_session(context.session);
+  disk.set_plain_term(context.directory.view().level() < cluster::kRacksLevel ? disk.term() : 0);
   edit(disk);
   if (!claim.needs_recovery)
     *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());

@@ -154,6 +154,21 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   co_return attached;
 }
 
+// A host of 0.6.0 refuses newcomers while a client that has lost the disk may still run there,
+// until an operator asks for that host. The client itself stays shut out.
+void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced) {
+  constexpr int kWitnessField = 10;  // the QEMU that last used a token
+  for (pb::Attachment& pin : *disk.mutable_attachments()) {
+    const pb::Attachment* then = meta::find_attachment(seen, pin.client());
+    if (pin.client().host() != host || meta::is_live(disk, pin) || then == nullptr ||
+        (!forced && meta::is_live(seen, *then)) || pin.state() == pb::Attachment::RENAMED) {
+      continue;
+    }
+    if (pin.client().token() == 0) pin.set_state(pb::Attachment::ENDED);
+    pb::Attachment::GetReflection()->MutableUnknownFields(&pin)->DeleteByNumber(kWitnessField);
+  }
+}
+
 // What is left once the disk is on its host. Returns false if the command must go round again.
 Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
                              const std::string& host) {
@@ -169,8 +184,12 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-  co_return co_await try_change(
-      context, present, [&](pb::Disk& record) { meta::unpin(record, request.askers(), host); });
+  const pb::Host* target = context.roster.host(host);
+  const bool is_old = target != nullptr && target->level() < cluster::kAttachmentsLevel;
+  co_return co_await try_change(context, present, [&](pb::Disk& record) {
+    meta::unpin(record, request.askers(), host);
+    if (is_old) lift_old_bar(record, seen, host, request.force());
+  });
 }
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,

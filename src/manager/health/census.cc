@@ -67,6 +67,7 @@ void Census::take(const pb::Entry& entry) {
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
+  disk.plain = !record_.owner().empty() && record_.plain_term() == record_.term();
   disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
   disk.skipped = meta::has_skipped_writes(record_) && !record_.removed();
   disk.skipped_acknowledged = meta::has_skipped_acknowledged_writes(record_);
@@ -109,6 +110,7 @@ Census::Count Census::count() const {
       if (count.lost.add(disk.name)) count.loss = disk.trouble;
       continue;
     }
+    if (disk.plain) count.plain.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
     if (disk.skipped) {
       (disk.skipped_acknowledged ? count.skipped_acknowledged : count.skipped).add(disk.name);

@@ -30,8 +30,9 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
-    Tally doubtful;              // it may lack an acknowledged write
-    Tally skipped;               // a log has writes that it went on without
+    Tally doubtful;  // it may lack an acknowledged write
+    Tally plain;     // its owner opened it before encryption began, and may still lack its key
+    Tally skipped;   // a log has writes that it went on without
     Tally skipped_acknowledged;  // in place of that, if the log shows as much
     Tally stuck;                 // its log cannot be destaged
     std::string obstacle;
@@ -54,6 +55,7 @@ class Census {
     absl::InlinedVector<size_t, 1> users;  // hashes of the names of the hosts where it is in use
     bool lost = false;
     bool doubtful = false;
+    bool plain = false;
     bool skipped = false;
     bool skipped_acknowledged = false;
     std::string trouble;   // the loss, or else the obstacle

@@ -48,8 +48,8 @@ void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, co
   if (const std::vector<std::string> behind = programs_behind(records, peers); !behind.empty()) {
     add(status, pb::Problem::WARNING, what, fmt::format("it waits for {}", fmt::join(behind, "; ")),
         "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "
-        "`host remove`; for a manager, delete its table from the others' configurations, and "
-        "restart them");
+        "`host remove`. A manager is passed over after five minutes, if most others run; else "
+        "delete its table from their configurations, and restart them");
   } else {
     add(status, pb::Problem::WARNING, what, "it waits for the keystore to be made",
         "start the nodes, and see that a manager has a master key");

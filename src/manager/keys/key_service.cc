@@ -196,6 +196,10 @@ Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change
     pb::KeystoreRecord& stored = *cluster->record.mutable_keystore();
     const std::string before = stored.SerializeAsString();
     if (!change(stored) || stored.SerializeAsString() == before) break;
+    // A keystore begins encryption, so older managers must be kept out from the same moment.
+    if (overview_.programs_level() >= cluster::kOwnLevel) {
+      cluster->record.set_level(std::max(cluster->record.level(), cluster::kOwnLevel));
+    }
     meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
     transaction.expect(meta::cluster_key(), cluster->revision);
     transaction.put(meta::cluster_key(), cluster->record);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/cluster/level.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -19,6 +20,13 @@ constexpr size_t kRewrittenAtOnce = meta::kMaxOperations / 2;
 bool keeps_its_revision(const std::string& key) {
   return key == meta::lineage_key().text || key.starts_with(meta::era_key(0).text) ||
          key.starts_with(meta::tickets().text) || key.starts_with(meta::all_owned().text);
+}
+
+// Only with a checksum does that record keep older managers out.
+bool ends_an_upgrade(const pb::Entry& put) {
+  pb::Cluster record;
+  if (put.key() == meta::cluster_key().text) meta::decode_value(put, record);
+  return record.level() >= cluster::kLastingLevel;
 }
 
 void add_rewrite(pb::CommitRequest& request, const pb::Entry& entry) {
@@ -70,7 +78,7 @@ Task<pb::ReadReply> ChecksummedStore::read(pb::ReadRequest request) {
 }
 
 Task<pb::CommitReply> ChecksummedStore::commit(pb::CommitRequest request) {
-  if (cluster_has_one_ || is_converting_) {
+  if (cluster_has_one_ || is_converting_ || std::ranges::any_of(request.puts(), ends_an_upgrade)) {
     std::ranges::for_each(*request.mutable_puts(), meta::add_checksum);
   }
   return store_.commit(std::move(request));

@@ -316,8 +316,24 @@ uint32_t Overview::count_hosts_up() const {
   });
 }
 
+// One that returns cannot read the cluster's record, and so does nothing.
 uint32_t Overview::programs_level() const {
-  uint32_t level = std::ranges::min(peers_.all() | std::views::transform(&Peers::Peer::level));
+  const auto is_current = [](const Peers::Peer& peer) {
+    return peer.up && peer.level >= cluster::kOwnLevel;
+  };
+  const bool are_most =
+      2 * std::ranges::count_if(peers_.all(), is_current) > std::ssize(peers_.all());
+  return are_most && least_level(true) >= cluster::kOwnLevel ? cluster::kOwnLevel
+                                                             : least_level(false);
+}
+
+uint32_t Overview::least_level(bool passes_over_gone) const {
+  constexpr Duration kGoneAfter = 5min;
+  uint32_t level = cluster::kOwnLevel;
+  for (const Peers::Peer& peer : peers_.all()) {
+    const bool is_gone = !peer.up && env_.now() > std::max(peer.answered, began_) + kGoneAfter;
+    if (!is_gone || !passes_over_gone) level = std::min(level, peer.level);
+  }
   for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
   for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
   return level;
@@ -335,9 +351,9 @@ uint32_t Overview::level() const {
   const bool is_unknown = record.deletion_stopped() && liveness_.last_pool_reports().empty();
   if (reached >= cluster::kOwnLevel || is_unknown) return reached;
   // Encryption begins only once there are keys to give.
-  const uint32_t most =
-      reached >= cluster::kRacksLevel ? cluster::kOwnLevel : cluster::kAttachmentsLevel;
-  return std::clamp(programs_level(), reached, most);
+  if (reached < cluster::kRacksLevel)
+    return std::clamp(least_level(false), reached, cluster::kAttachmentsLevel);
+  return std::max(programs_level(), reached);
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

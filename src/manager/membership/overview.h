@@ -32,6 +32,7 @@ class Overview {
   uint32_t nodes_heard() const { return nodes_heard_; }
   const Absences& absences() const { return absences_; }
   // The cluster's, as of this moment, and the least of its programs': see protocol/cluster/level.h.
+  // Managers that are long gone do not count, if most others run.
   uint32_t level() const;
   uint32_t programs_level() const;
   // See pb::HelloReply.
@@ -56,6 +57,7 @@ class Overview {
   bool has_been_refusing() const;
 
  private:
+  uint32_t least_level(bool passes_over_gone) const;
   // A list of groups that was given out. Groups are never removed, and new ones come last.
   struct Edition {
     uint64_t tag = 0;
@@ -76,6 +78,7 @@ class Overview {
   bool worth_sending(const pb::ClusterView& next) const;
 
   Env& env_;
+  const Time began_ = env_.now();
   Roster& roster_;
   Liveness& liveness_;
   const WatchedStore& store_;

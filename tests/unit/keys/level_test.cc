@@ -14,7 +14,7 @@ namespace {
 
 class ClusterLevel : public testing::TestWithParam<int> {
  protected:
-  ClusterLevel() {
+  explicit ClusterLevel(int count = 2) : plan(make_plan(/*nodes=*/3, /*managers=*/count)) {
     sim::hold_back_upgrade(stage, cluster::kOldestLevel);
     world.run_for(10s);
   }
@@ -53,7 +53,7 @@ class ClusterLevel : public testing::TestWithParam<int> {
   }
 
   sim::World world{static_cast<uint64_t>(GetParam())};
-  const sim::Plan plan = make_plan(/*nodes=*/3, /*managers=*/2);
+  const sim::Plan plan;
   sim::Stage stage{world, plan};
   sim::Cluster& cluster = stage.cluster;
   const std::vector<sim::Member*> managers = cluster.members(sim::Role::kManager);
@@ -117,6 +117,27 @@ TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
   EXPECT_EQ(version_of(meta::cluster_key().text), 1);
   remove_old_host();
   EXPECT_EQ(version_of(meta::cluster_key().text), 7);
+}
+
+class ClusterLevelOfThreeManagers : public ClusterLevel {
+ protected:
+  ClusterLevelOfThreeManagers() : ClusterLevel(3) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ClusterLevelOfThreeManagers, testing::Values(1));
+
+TEST_P(ClusterLevelOfThreeManagers, RisesWithoutOneThatIsLongGoneOnceMostRun) {
+  for (sim::Member* manager : managers) manager->process.kill();
+  start({managers[0]});
+  remove_old_host();
+  world.run_for(5min);
+  EXPECT_LE(level(), cluster::kOldestLevel);
+  cluster.start(*managers[1]);
+  const meta::Prefix<pb::Cluster> record{meta::cluster_key().text};
+  while (!cluster.store().records(record).front().has_keystore() && world.now() < 6min)
+    world.run_for(100us);
+  EXPECT_EQ(version_of(meta::cluster_key().text), 7) << "an older manager could use it";
+  world.run_for(10s);
+  EXPECT_EQ(level(), cluster::kOwnLevel);
 }
 
 }  // namespace
