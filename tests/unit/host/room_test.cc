@@ -112,11 +112,14 @@ class FullLogsOfAFullPool : public TrueRoom {
   static constexpr uint32_t kWriteBlocks = 8;
 
   FullLogsOfAFullPool() {
+    // Only a layer with a parent keeps the zeros that take a refused write's place.
+    if (GetParam() % 2 == 0) snapshot("big@empty");
     fill(8 * kMiB / kBlockBytes);
     leave_room(*spare, 8 * kMiB);
+    world.run_for(1min);
     first->process.kill();
     do {
-      for (int i = 0; i < 16; ++i, filled += kWriteBlocks) {
+      for (int i = 0; i < 256; ++i, filled += kWriteBlocks) {
         writes[filled] = big->send_write(filled, 2, kWriteBlocks);
       }
     } while (big->succeeds(writes.rbegin()->second, 10s));
