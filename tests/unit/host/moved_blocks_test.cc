@@ -1,4 +1,6 @@
 // Disks whose snapshots and images are cleaned under them.
+#include "protocol/meta/keys.h"
+#include "storage/cleaner/herald.h"
 #include "unit/host/site.h"
 #include "unit/host/unlisting.h"
 #include "unit/known_bug.h"
@@ -74,6 +76,25 @@ TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {
   const ProbeCount later_orders("cleaner.by_manager");
   cluster.start(*cluster.members(sim::Role::kManager)[0]);
   EXPECT_TRUE(eventually([&] { return later_orders() > 0; }, 2min)) << "cleaning goes on";
+}
+
+TEST_P(MovedBlocks, ASilentHostHoldsUpOnlyOneRoundWhileRoomIsNeeded) {
+  cleaner::Census census{.revision = 1};
+  cleaner::Census::Layer& layer = census.layers[1];
+  layer.record.set_id(1);
+  layer.revision = 1;
+  layer.owner = cluster.store().records(meta::hosts()).at(0).address();
+  host(0).pause();
+  cleaner::Herald herald(stage.network);
+  herald.note({1});
+  herald.set_room_needed(true);
+  const auto time_a_round = [&] {
+    const Duration began = world.now();
+    world.run(stage.process, herald.begin_round(census, [](LayerId) { return true; }));
+    return world.now() - began;
+  };
+  ASSERT_GT(time_a_round(), 1s);
+  EXPECT_LT(time_a_round(), 500ms);
 }
 
 // Each removal has the cleaner move block 200, while a destage that needs it is held up.
