@@ -58,6 +58,14 @@ class OwingLogs : public KnownRoomFaults {
     removal.add_names(path);
     admin::require_success(command(admin::kRemoveSnapshots, removal));
   }
+  void expect_a_trim_spares(const std::string& name) {
+    ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
+    world.run_for(1min);
+    ASSERT_EQ(record("big").cuts_size(), 1);
+    for (sim::Member* node : nodes()) node->pool().full = false;
+    world.run_for(30s);
+    EXPECT_EQ(open(1, name)->read(0), 1);
+  }
   bool a_trim_frees_room() {
     const auto used = [&] { return command(admin::kStatus, {}).pool().used_bytes(); };
     const uint64_t before = used();
@@ -131,12 +139,7 @@ TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoASnapshot) {
   fill_file_systems_after(3min);
   write_more_than_fits();
   snapshot("big@before");
-  ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
-  world.run_for(30s);
-  ASSERT_EQ(record("big").cuts_size(), 1);
-  for (sim::Member* node : nodes()) node->pool().full = false;
-  world.run_for(30s);
-  EXPECT_EQ(open(1, "big@before")->read(0), 1);
+  expect_a_trim_spares("big@before");
 }
 
 // The snapshot is removed, so nothing needs the trimmed blocks.
@@ -154,12 +157,7 @@ TEST_P(OwingLogs, ATrimDoesNotGoAheadIntoARemovedSnapshotThatHasAClone) {
   snapshot("big@stuck");
   make_clone("big@stuck", "clone");
   remove_snapshot("big@stuck");
-  ASSERT_TRUE(big->succeeds(big->send_trim(0, 8 * kMiB)));
-  world.run_for(1min);
-  ASSERT_EQ(record("big").cuts_size(), 1);
-  for (sim::Member* node : nodes()) node->pool().full = false;
-  world.run_for(30s);
-  EXPECT_EQ(open(1, "clone")->read(0), 1);
+  expect_a_trim_spares("clone");
 }
 
 }  // namespace
