@@ -11,4 +11,6 @@ It also checks the snapshots' identities after each new connection. Without that
 
 **What failed.** With `-f raw`, QEMU overrides the graph's top driver and then finds no file. The NBD node has to be the graph's `file`.
 
+**What is left.** A command whose host is down just as it first connects still exits 1, as if it had been started a moment later. A second independent test, by a model, met that in 8 of 55 restarts at random times.
+
 **Tests.** `tests/cluster/test_transfer_restarts.py`. It holds `qemu-img` still by making it trace into a small pipe, so the restart always falls inside the copy.

@@ -45,7 +45,14 @@ def stalled(
     )
     wait = f". {folder}/wait"
     if connected:
-        wait = f"""/usr/bin/python3 -m nbd -u "$target" -c 'import os; os.system("{wait}")'"""
+        (folder / "connect.py").write_text(
+            "import json, nbd, os, sys\n"
+            "target, handle = json.loads(sys.argv[1].removeprefix('json:'))['file'], nbd.NBD()\n"
+            "handle.set_export_name(target['export'])\n"
+            "handle.connect_unix(target['server']['path'])\n"
+            f"os.system('{wait}')\n"
+        )
+        wait = f'/usr/bin/python3 {folder}/connect.py "$target"'
     (folder / "qemu-img").write_text(
         "#!/bin/sh\n"
         f'if [ "$1" = convert ]; then for target; do :; done; {wait}\n'

@@ -80,7 +80,7 @@ void save(const Identity& identity, const Credentials& files) {
   os::write_private_file(files.certificate, text_in(certificate));
 }
 
-Identity load(const Credentials& files) {
+Identity read_identity(const Credentials& files) {
   const std::string secret = os::read_private_file(files.key);
   const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
   const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
@@ -121,7 +121,7 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
     extensions.emplace_back(NID_subject_alt_name, absl::StrJoin(hosts, ",", append));
   }
   Identity identity = draft(name);
-  sign(identity, load(credentials_in(directory, kAuthority)), std::move(extensions));
+  sign(identity, read_identity(credentials_in(directory, kAuthority)), std::move(extensions));
   Credentials files = credentials_in(directory, name);
   save(identity, files);
   return files;

@@ -9,7 +9,7 @@ class MendingUnderOldMetadata : public Site {};
 INSTANTIATE_TEST_SUITE_P(Seeds, MendingUnderOldMetadata, kSeeds);
 
 TEST_P(MendingUnderOldMetadata, KeepsNoNodeFromDroppingTheGroupOnceTheNewestIsBack) {
-  const auto put_back = [&](sim::MemoryStore::Copy copy) {
+  const auto put_back = [&](const sim::MemoryStore::Copy& copy) {
     for (sim::Member* member : cluster.members()) member->process.kill();
     cluster.store().put_back(std::move(copy));
     for (sim::Member* member : cluster.members()) restart(*member);
