@@ -12,6 +12,8 @@
 
 **Cost.** A manager reads all records once more at its start, and after most members restart, before it serves.
 
+**A fault of the fix.** On an overloaded machine the new connection for the metrics timed out, and that failed a commit in a test. Any failure at one of the two members now leaves the check to the other (`Copies.TheFirstCheckPassesOverOneThatFallsSilent`).
+
 ## A lone member's revisions and erasures
 
 **How it showed.** A flipped bit in a record's revision passed. One in the key of an erasure brings the record back, with a sound checksum.

@@ -15,17 +15,24 @@ FirstCheck::FirstCheck(Env& env, const Options& options, Comparison& comparison)
       http_(env, options.credentials, {}),
       checked_(options.endpoints.size()) {}
 
-// Empty if it does not say.
-Task<std::string> FirstCheck::start_of(size_t place) {
+// Empty if it does not say, and nothing if it does not answer.
+Task<std::optional<std::string>> FirstCheck::start_of(size_t place) {
   const std::string url = fmt::format("https://{}/metrics", options_.endpoints[place]);
   const Http::Response response = co_await http_.get(url, 2s);
-  if (response.status == 0) {
-    throw Error(Code::kUnavailable, "no answer from {}: {}", url, response.body);
-  }
+  if (response.status == 0) co_return std::nullopt;
   for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
     if (absl::StartsWith(line, "process_start_time_seconds ")) co_return std::string(line);
   }
   co_return "";
+}
+
+Task<> FirstCheck::check(Voice voice, std::string started) {
+  if (started.empty() || started != checked_[voice.place].started) {
+    probe("etcd.first_check");
+    const Comparison::Finding finding = co_await comparison_.check({voice.place, voice.member});
+    if (!finding.dispute.empty()) throw Error(Code::kUnavailable, "{}", finding.impasse());
+  }
+  checked_[voice.place] = {voice, started};
 }
 
 // Most members cannot restart within one term. An election alone needs no new check.
@@ -39,18 +46,11 @@ Task<> FirstCheck::require_any(std::vector<Voice> voices) {
   std::ranges::stable_partition(voices, [this](const Voice& voice) {
     return checked_[voice.place].voice.member == voice.member;
   });
-  Comparison::Finding finding;
   for (const Voice& voice : voices) {
-    const std::string started = co_await start_of(voice.place);
-    if (started.empty() || started != checked_[voice.place].started) {
-      probe("etcd.first_check");
-      finding = co_await comparison_.check({voice.place, voice.member});
-      if (!finding.dispute.empty()) continue;
-    }
-    checked_[voice.place] = {voice, started};
-    co_return;
+    const std::optional<std::string> started = co_await start_of(voice.place);
+    if (&voice == &voices.back()) co_return co_await check(voice, started.value_or(""));
+    if (started && co_await attempt(check(voice, *started))) co_return;
   }
-  throw Error(Code::kUnavailable, "{}", finding.impasse());
 }
 
 }  // namespace millpond::etcd

@@ -30,7 +30,8 @@ class FirstCheck {
     std::string started;  // as its metrics say
   };
 
-  Task<std::string> start_of(size_t place);
+  Task<std::optional<std::string>> start_of(size_t place);
+  Task<> check(Voice voice, std::string started);
 
   const Options& options_;
   Comparison& comparison_;

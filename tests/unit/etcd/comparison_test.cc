@@ -3,9 +3,11 @@
 #include <absl/strings/str_replace.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "manager/etcd/database.h"
+#include "manager/etcd/first_check.h"
 #include "protocol/meta/value.h"
 #include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
@@ -94,6 +96,26 @@ Task<> damage_a_key_in_every_member(Env& env) {
   }
 }
 TEST(Copies, AKeyThatIsDamagedInAllIsNeverCalledAbsent) { os::run(damage_a_key_in_every_member); }
+
+Task<> freeze_a_member_after_its_first_answer(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const Options options = cluster.options();
+  std::vector<FirstCheck::Voice> followers;
+  for (size_t i = 0; i < 3; ++i) {
+    Gateway gateway(env, {options.endpoints[i]}, options.credentials);
+    const auto status =
+        nlohmann::json::parse(co_await gateway.call("maintenance/status", "{}", 60s));
+    const std::string id = status["header"]["member_id"];
+    if (status.value("leader", "") != id) followers.push_back({i, std::stoull(id)});
+  }
+  cluster.signal(followers.front().place, SIGSTOP);
+  Comparison comparison(env, options);
+  co_await FirstCheck(env, options, comparison).require_any(followers);
+}
+TEST(Copies, TheFirstCheckPassesOverOneThatFallsSilent) {
+  os::run(freeze_a_member_after_its_first_answer);
+}
 
 Task<> damage_the_changes_of_a_lone_member(Env& env) {
   TestCluster cluster(env, 1);
