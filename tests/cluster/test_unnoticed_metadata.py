@@ -34,12 +34,12 @@ def test_a_restore_that_was_never_started_lapses(
             mark.unlink()
     elif history == "the others started":
         mark = cluster.dir / "certs/member-etcd0.founded"
-        voted = mark.stat().st_mtime_ns
+        voted = mark.read_text()
         cluster.start("etcd0", "etcd1")
 
         def has_voted() -> bool:
             cluster.cli("metadata", "start-without", "etcd2", status=None)
-            return mark.stat().st_mtime_ns != voted
+            return mark.read_text() not in ("", voted)
 
         wait_until(has_voted, "a quorum")
     cluster.kill_all()
@@ -54,6 +54,8 @@ def test_a_restore_that_was_never_started_lapses(
     assert "takes the backup" not in cluster.log("etcd0") + cluster.log("etcd1")
 
     cluster.cli("metadata", "restore", tmp_path / "newest", "--name", "etcd2")
+    for mark in cluster.dir.glob("certs/*.founded"):  # As when a saved /etc is copied back.
+        mark.touch()
     cluster.up()
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["later"]
 

@@ -40,7 +40,7 @@ struct MemberOptions {
   // quorum to join only if the same is true of all: otherwise it could help to elect a member that
   // lacks committed entries.
   bool founding = true;
-  std::string vote_mark = {};          // a file outside its data, touched whenever it comes to vote
+  std::string vote_mark = {};  // a file outside its data: when it last came to vote, in Unix ms
   std::set<std::string> excused = {};  // those that the operator has said to start without
 };
 

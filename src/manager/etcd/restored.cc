@@ -14,8 +14,8 @@ bool are_of_one_backup(std::string_view restore, std::string_view other) {
   return restore.substr(0, restore.find('-')) == other.substr(0, other.find('-'));
 }
 
-Duration age_of_file(const std::filesystem::path& file) {
-  return std::chrono::file_clock::now() - std::filesystem::last_write_time(file);
+Duration Restored::age() const {
+  return std::chrono::file_clock::now() - std::filesystem::last_write_time(folder_ / "id");
 }
 
 void Restored::keep(const std::filesystem::path& file, const std::string& id) const {

@@ -17,9 +17,6 @@ namespace millpond::etcd {
 std::string restore_id(uint32_t fingerprint, std::string_view random);
 bool are_of_one_backup(std::string_view restore, std::string_view other);
 
-// By this machine's clock.
-Duration age_of_file(const std::filesystem::path& file);
-
 class Restored {
  public:
   // `data` is a member's folder, with its `wal` and `snap`.
@@ -29,7 +26,7 @@ class Restored {
   // Empty unless the backup is kept, and the member's log has had no leader.
   std::string id() const;
   // These three are only for one that has an id. It also lapses after a day.
-  Duration age() const { return age_of_file(folder_ / "id"); }
+  Duration age() const;
   void lapse() const;
   bool has_lapsed() const;
   std::filesystem::path backup() const { return folder_ / "backup"; }

@@ -101,8 +101,8 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   answer.set_founding(is_founding());
   answer.set_vain_starts(vain_starts_);
   answer.set_restore(restore_);
-  if (std::filesystem::exists(options_.vote_mark)) {
-    const Duration age = age_of_file(options_.vote_mark);
+  if (int64_t voted = 0; std::ifstream(options_.vote_mark) >> voted) {
+    const Duration age = std::chrono::system_clock::now().time_since_epoch() - voted * 1ms;
     if (age >= 0s) answer.set_voted_ms_ago(age / 1ms);
   }
   if (log_) {

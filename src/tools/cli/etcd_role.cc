@@ -1,14 +1,15 @@
 // `millpond etcd`: this process becomes etcd, and leaves one behind to promote it.
+#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <thread>
 #include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
@@ -43,7 +44,7 @@ fs::path founded_mark(const etcd::MemberOptions& member) {
 Task<> promote(Env& env, etcd::MemberOptions member) {
   co_await etcd::await_member(env, member);
   if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
-  utimensat(AT_FDCWD, founded_mark(member).c_str(), nullptr, 0);
+  std::ofstream(founded_mark(member)) << absl::ToUnixMillis(absl::Now());
 }
 
 bool has_manager_beside(const config::Config& config, const etcd::MemberOptions& member) {
