@@ -19,7 +19,15 @@ It needs the operator: managers cannot write to `/etc`, and a key that they drew
 
 **Cost.** All data is written once more. Level 6.
 
+**What that bred.** An independent test, by a model, read no wrong byte, and found three faults in these steps. Each has a test.
+
+| Fault | Fix |
+|---|---|
+| Only a destage recorded a disk's tenant, so an idle disk was converted again after its next takeover | With an empty log it is recorded at once |
+| After a replacement was given up, the former key's file let any wrong `master.key` pass for a new one | Its name has the new key's fingerprint |
+| With metadata and `master.key` both from before, `status` advised erasing the nodes | It asks for the new key |
+
 **What is left.** Free space is not wiped: a node cannot tell when the last block with a former key has gone without reading all that it holds. The manual says to erase the drives in turn, and a test does so.
-A block with no good copy keeps its segment.
+A block with no good copy keeps its segment, and a segment that is missing holds up the rest of its layer.
 
 **Tests.** `tests/unit/host/replaced_key_test.cc`, three tests of a second master key in `KeyServiceTest`, and `tests/cluster/test_replaced_key.py`, which starts from 0.8.0's own program. One simulated seed in seven replaces the key among its faults.

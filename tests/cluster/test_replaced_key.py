@@ -7,7 +7,7 @@ import pytest
 
 import test_upgrade
 from cluster import MILLPOND, Cluster, run, wait_until
-from test_keys import OWN_ETCD, problems, restore
+from test_keys import OWN_ETCD, problems, restore, wait_for_keystore
 from test_upgrade import RELEASE, assert_stored, store_a_family
 
 FIRST_TO_ENCRYPT = RELEASE.parents[1] / "0.8.0" / "millpond"
@@ -37,8 +37,27 @@ def replace_the_key(cluster: Cluster, new: Path) -> None:
     wait_for("master key", False)
 
     cluster.cli("key", "replace", new)
-    assert "only once" in cluster.refused("key", "replace", cluster.dir / "master.key.former")
+    (kept,) = cluster.dir.glob("master.key.former*")
+    assert "only once" in cluster.refused("key", "replace", kept)
     assert "not this cluster's" in restore(cluster, former, status=1)
+
+
+def test_a_replacement_that_was_given_up_lets_no_wrong_key_in(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "pond")
+    (new := tmp_path / "recovery.key").write_text(os.urandom(32).hex())
+    try:
+        cluster.up(managers=2, log_size="16M", pool_size="1G")
+        wait_for_keystore(cluster)
+        former = cluster.cli("key", "show").stdout
+        cluster.kill("manager1")
+        cluster.cli("key", "replace", new)
+        restore(cluster, former)
+        (cluster.dir / "master.key").write_text(os.urandom(32).hex())
+        cluster.start("manager1")
+        wait_until(lambda: problems(cluster).count("fingerprint") == 2, lambda: problems(cluster))
+        restore(cluster, former)
+    finally:
+        cluster.destroy()
 
 
 @pytest.mark.skipif(not FIRST_TO_ENCRYPT.exists(), reason="run scripts/build-release")
@@ -65,7 +84,7 @@ def test_a_master_key_that_every_machine_had_is_replaced(
         assert "metadata backup" in str(cluster.status()["problems"])
 
         cluster.kill_all()
-        (cluster.dir / "master.key.former").unlink()
+        next(cluster.dir.glob("master.key.former*")).unlink()
         (cluster.dir / "cluster.key").write_text(os.urandom(32).hex())
         cluster.up()
         assert_stored(cluster, stored, "host0")

@@ -237,7 +237,8 @@ std::optional<Error> Destager::obstacle() const {
       context_.env.now() - failing_since_ > 2 * kLastingFailure) {
     return Error(Code::kDamaged, "data is missing: {}", failure_->what());
   }
-  if (failure_->code() != Code::kNoSpace && failure_->code() != Code::kDamaged) return {};
+  const Code code = failure_->code();
+  if (code != Code::kNoSpace && code != Code::kDamaged && code != Code::kNoKey) return {};
   return failure_;
 }
 

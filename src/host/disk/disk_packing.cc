@@ -60,6 +60,8 @@ Task<> Disk::change_to_second_key() {
   tenure_.use_second_key();
   while (first_key_writes_ > 0) co_await context_.env.sleep(100ms);
   destager_.retire_first_key(appender_->numbered());
+  if (record().destaged() < appender_->numbered()) co_return;  // a destage will record it
+  co_await attempt(update([](pb::Disk& disk) { disk.set_tenant(packing::kSecondTenant); }));
 }
 
 packing::Effort Disk::effort() const {

@@ -312,8 +312,15 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
         "does");
   }
   if (!serves()) return;
-  if (const auto nodes = copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
-      !nodes.empty()) {
+  if (const std::string later = find_second(0); second_.empty() && !later.empty()) {
+    add(status, pb::Problem::WARNING,
+        "the master key has been replaced, but the metadata names the former",
+        fmt::format("what was written since needs the key with the fingerprint {:016x}",
+                    keys::record_of(later).master()),
+        "on every manager's machine, give the new recovery key to `millpond key restore`");
+  } else if (const auto nodes =
+                 copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
+             !nodes.empty()) {
     add(status, pb::Problem::WARNING, "another keystore is on " + names_text("node", nodes),
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",

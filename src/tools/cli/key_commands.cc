@@ -90,7 +90,8 @@ void replace_key(Context& context, const std::string& file) {
                     : "that is the present master key");
   }
   if (!found.is_second()) config::replace_master_key(config.master_key, present.bytes, key.bytes);
-  for (const std::filesystem::path& each : {config.master_key.former(), config.master_key.file}) {
+  for (const std::filesystem::path& each :
+       {config.master_key.former(key.bytes), config.master_key.file}) {
     setup::give_tree_to_owner_of(config.key_file, each);
   }
   fmt::print(stderr,

@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "protocol/keys/secret.h"
+#include "protocol/keys/keystore.h"
 #include "runtime/os/files.h"
 #include "runtime/tls/key.h"
 #include "tools/config/secrets.h"
@@ -47,6 +47,10 @@ bool falls_back(const MasterKeyFiles& files) {
 
 }  // namespace
 
+std::filesystem::path MasterKeyFiles::former(const packing::Secret& key) const {
+  return fmt::format("{}.former-{:016x}", file.string(), keys::fingerprint_of(key));
+}
+
 void create_master_key(const MasterKeyFiles& files) {
   if (!may_exist(files.file)) tls::Key::generate().save(files.file);
 }
@@ -57,7 +61,7 @@ manager::MasterKey load_master_key(const MasterKeyFiles& files) {
   return {.secret = secret,
           .is_derived = !files.fallback.empty(),
           .is_on_every_machine = gives_key(files.cluster_key, secret),
-          .former = key_in(files.former())};
+          .former = key_in(files.former(secret))};
 }
 
 void pin_master_key(const MasterKeyFiles& files) {
@@ -87,7 +91,7 @@ void replace_master_key(const MasterKeyFiles& files, const packing::Secret& form
   if (gives_key(files.cluster_key, key) || key_in(files.cluster_key) == key) {
     throw Error(Code::kInvalid, "that key comes from cluster.key, which every machine has");
   }
-  restore_master_key({.file = files.former()}, former);
+  restore_master_key({.file = files.former(key)}, former);
   if (key_in(files.file) != former) {
     restore_master_key(files, key);
     return;

@@ -15,7 +15,9 @@ struct MasterKeyFiles {
   std::filesystem::path fallback;
   std::filesystem::path cluster_key;
 
-  std::filesystem::path former() const { return file.string() + ".former"; }
+  // Of the key that `key` replaces. Its name ties it to that one, so that no other is taken for
+  // new.
+  std::filesystem::path former(const packing::Secret& key) const;
 };
 
 // For a new cluster only. It keeps one that is there.

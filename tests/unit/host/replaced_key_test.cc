@@ -5,6 +5,7 @@
 #include "sim/cluster/audit.h"
 #include "sim/cluster/key_replacement.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -41,7 +42,8 @@ class ReplacedKey : public Site {
     ASSERT_TRUE(eventually(
         [&] {
           world.run_for(200ms);
-          return keystore().tenant() != 0 && problems().empty();
+          return keystore().tenant() != 0 && !problems().contains("master key") &&
+                 command(admin::kStatus, {}).health() == "ok";
         },
         2min))
         << problems();
@@ -109,6 +111,18 @@ TEST_P(ReplacedKey, TheFormerOneOpensNothingOnDrivesThatAreFilledAfterwards) {
   }
 }
 
+TEST_P(ReplacedKey, ADiskThatWasIdleIsNotConvertedAgainAfterATakeover) {
+  snapshot("d@t");
+  world.run_for(2s);
+  replace();
+  await_conversion();
+  const ProbeCount rekeyed("cleaner.rekeyed");
+  client->write(1, 3);
+  restart(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(1min);
+  EXPECT_EQ(rekeyed(), 0U);
+}
+
 TEST_P(ReplacedKey, APowerCutAfterEveryCommitLosesNothing) {
   const auto progress = [&] {
     std::string text = keystore().SerializeAsString();
@@ -139,10 +153,15 @@ TEST_P(ReplacedKey, WritesUnderTheNewOneOutlastMetadataFromBeforeIt) {
   ASSERT_FALSE(is_on_a_drive(0, guest->read_bytes(0), "e"));
   cycle_power([&] {
     keeper.former_master_key.reset();
+    keeper.master_key = sim::true_master_key();
     cluster.store().put_back(std::move(old));
   });
-  ASSERT_TRUE(eventually([&] { return keystore().tenant() != 0; }));
+  world.run_for(5s);
   command(admin::kResumeDeletion, {});
+  world.run_for(20s);
+  EXPECT_THAT(problems(), testing::HasSubstr("cannot be destaged for disk e"));
+  keeper.master_key = sim::second_master_key();
+  ASSERT_TRUE(eventually([&] { return keystore().tenant() != 0; }));
   const sim::Program afresh(wires, {.program = "guest"});
   EXPECT_EQ(open(1, "e", afresh.name())->read(0), 3);
 }

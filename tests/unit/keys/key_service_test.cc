@@ -336,6 +336,9 @@ TEST_P(KeyServiceTest, MetadataOlderThanASecondMasterKeyLetsNoThirdIn) {
   world.run_for(10s);
   EXPECT_EQ(ask(0, packing::kSecondTenant)->secret(), "");
 
+  give_managers(master);
+  world.run_for(3s);
+  EXPECT_THAT(status().DebugString(), HasSubstr("the new recovery key to `millpond key restore`"));
   pb::MasterKeyCheck request;
   request.set_master(fingerprint_of(sim::second_master_key()));
   EXPECT_TRUE(call(address_of(0), kCheckMasterKey, request));
