@@ -1,9 +1,7 @@
 """Open bugs in the upgrade from 0.6.0. Each test ends with what should hold."""
 
-import contextlib
 from typing import Iterator
 
-import nbd
 import pytest
 
 import test_upgrade
@@ -26,17 +24,6 @@ def restart_as(program: object, cluster: Cluster, *names: str) -> None:
     cluster.kill(*names)
     cluster.program = str(program)
     cluster.start(*names)
-
-
-def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None:
-    old.create("private", "1M")
-    old.kill("host2")
-    restart_as(MILLPOND, old, *old.processes("manager"), *old.processes("node"), "host0", "host1")
-    old.wait_for_member("host0", up=True)
-    old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
-    with contextlib.suppress(nbd.Error):
-        old.open("private").pread(512, 0)
-        raise OpenBug("it was read with no attachment")
 
 
 def test_a_vm_that_started_on_an_upgraded_machine_outlasts_its_going_back(

@@ -331,3 +331,15 @@ def test_a_vm_migrates_between_old_and_new_hosts(
     vm.work()
     vm.migrate("host0")
     vm.finish()
+
+
+def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None:
+    old.create("private", "1M")
+    others = [*old.processes("manager"), *old.processes("node"), "host0", "host1"]
+    old.kill("host2", *others)
+    old.program = MILLPOND
+    old.start(*others)
+    old.wait_for_member("host0", up=True)
+    old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
+    ask = ("qemu-img", "info", old.uri("private"))
+    wait_until(lambda: "has no attachment" in run(*ask, status=None).stderr, "a refusal")

@@ -206,6 +206,8 @@ void Overview::update() {
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(level());
+  next.set_old_ones_are_down(next.level() < cluster::kAttachmentsLevel && next.level() != 0 &&
+                             !runs_old_program());
   next.set_tenant(roster_.records().cluster.keystore().tenant());
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
@@ -266,7 +268,8 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
          next.passed_over() != head_.passed_over() || next.level() != head_.level() ||
-         next.leap() != head_.leap() || next.pool_limit_bytes() != head_.pool_limit_bytes() ||
+         next.old_ones_are_down() != head_.old_ones_are_down() || next.leap() != head_.leap() ||
+         next.pool_limit_bytes() != head_.pool_limit_bytes() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -337,6 +340,19 @@ uint32_t Overview::least_level(bool passes_over_gone) const {
   for (const pb::Node& node : roster_.records().nodes) level = std::min(level, node.level());
   for (const auto& [name, host] : roster_.records().hosts) level = std::min(level, host.level());
   return level;
+}
+
+bool Overview::runs_old_program() const {
+  const auto is_old = [](uint32_t level) { return level < cluster::kAttachmentsLevel; };
+  bool runs = false;
+  for (const Peers::Peer& peer : peers_.all()) runs |= is_old(peer.level) && peer.up;
+  for (const pb::Node& node : roster_.records().nodes) {
+    runs |= is_old(node.level()) && liveness_.node_up(node.boot());
+  }
+  for (const auto& [name, host] : roster_.records().hosts) {
+    runs |= is_old(host.level()) && liveness_.host_up(host.session());
+  }
+  return runs;
 }
 
 uint32_t Overview::level() const {
