@@ -28,7 +28,7 @@ with two connections, which is promised to work. So no rule can serve both, and 
 ## Tools' names
 
 Attachments left that case for the name that a plain `disk attach` prints. The script can be told apart after all, by asking it: that name now takes one connection, unless the attach has `--multi-conn`.
-fio, `nbdcopy` and `nbdinfo` still get several, since they never reconnect. That list fails closed. The list of proxies stays, for its early advice and for plain names.
+fio, `qemu-img`, `nbdcopy` and `nbdinfo` still get several, since they are no proxies. That list fails closed. The list of proxies stays, for its early advice and for plain names.
 
 **Cost.** A script with several connections needs the option. Names that were printed earlier keep theirs.
 

@@ -59,6 +59,11 @@ def test_a_script_has_one_connection_unless_it_asks_for_more(strict: Cluster) ->
     assert other.can_multi_conn() and other.pread(512, 0) == b"1" * 512
 
 
+def test_qemu_img_opens_a_name_twice(strict: Cluster) -> None:
+    uri = printed_uri(strict, "d")
+    run("qemu-img", "compare", uri, uri)
+
+
 def test_nbdcopy_has_many_connections(strict: Cluster, tmp_path: Path) -> None:
     strict.create("copied", "32M")
     (tmp_path / "image").write_bytes(data := os.urandom(32 * MIB))

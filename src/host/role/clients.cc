@@ -332,7 +332,9 @@ Task<> Clients::choose_writer(std::shared_ptr<Presence> presence,
     if (const std::optional<Error> why = objection_to_write(tidied, *presence, disk.numbered())) {
       if (why->code() == Code::kBusy && context_.env.now() < deadline) continue;
       probe("host.second_writer_refused");
-      if (!std::exchange(presence->refused, true)) {
+      // A commit into a backing disk may be tried again.
+      const bool is_final = !meta::find_attachment(tidied, presence->client)->is_backing();
+      if (is_final && !std::exchange(presence->refused, true)) {
         tasks_.spawn(commit_refusal(tidied.id(), presence->client));
       }
       throw Error(Code::kDenied, "{}", why->what());

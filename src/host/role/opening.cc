@@ -257,7 +257,8 @@ pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {
 // Through a proxy, a connection that its client has given up could deliver a write at any time.
 bool takes_one_connection(const pb::Attachment& attachment) {
   return meta::kind_of(attachment) != pb::Attachment::TOOL ||
-         (attachment.one_connection() && !is_simple(attachment.program()));
+         (attachment.one_connection() && !is_simple(attachment.program()) &&
+          attachment.program() != "qemu-img");
 }
 
 void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta::LastRecord last) {

@@ -411,6 +411,7 @@ TEST_P(VmOrders, AVmCommitsIntoItsBackingDiskUnlessAnotherHasThat) {
   const Vm one = boot_on_overlay("/run/a.pid");
   Vm other = boot_on_overlay("/run/b.pid");
   EXPECT_FALSE(other.disk->succeeds(other.disk->send_write(0, 4)));
+  EXPECT_FALSE(one.disk->succeeds(one.disk->send_write(0, 4)));
   other = {};
   one.disk->write(0, 5);
   detach(/*force=*/true);
