@@ -11,7 +11,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MendingUnderOldMetadata, kSeeds);
 TEST_P(MendingUnderOldMetadata, KeepsNoNodeFromDroppingTheGroupOnceTheNewestIsBack) {
   const auto put_back = [&](const sim::MemoryStore::Copy& copy) {
     for (sim::Member* member : cluster.members()) member->process.kill();
-    cluster.store().put_back(std::move(copy));
+    cluster.store().put_back(copy);
     for (sim::Member* member : cluster.members()) restart(*member);
     world.run_for(10s);
   };
@@ -28,12 +28,12 @@ TEST_P(MendingUnderOldMetadata, KeepsNoNodeFromDroppingTheGroupOnceTheNewestIsBa
   create("later");
   sim::MemoryStore::Copy newest = cluster.store().save();
 
-  put_back(std::move(old));
+  put_back(old);
   const ProbeCount mended("poolstore.segment_mended");
   holder->pool().flip_bit(place_on(holder));
   world.run_for(11min);
   ASSERT_EQ(mended(), 1) << "by the scrub";
-  put_back(std::move(newest));
+  put_back(newest);
 
   pb::MemberRequest drain;
   drain.set_name(holder->name());
