@@ -55,6 +55,7 @@ class Link:
             self._socket = (self.tunnel.near if self.tunnel
                             else self._pond.connect(self._record.host))
             if self._socket.family != socket.AF_UNIX:
+                self._record.remote = True
                 self._handle.set_tls(nbd.TLS_REQUIRE)
                 self._handle.set_tls_username(self._pond.remote_key.read_text().partition(":")[0])
                 self._handle.set_tls_psk_file(str(self._pond.remote_key))

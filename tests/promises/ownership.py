@@ -75,12 +75,14 @@ class Ownership:
         """For each connection, the time after which its unanswered writes can take no effect.
 
         Besides a takeover: on one host, a new connection waits out the writes of a broken one.
-        A proxy's may still be open, until its own client comes back.
+        A proxy's may still be open, until its own client comes back. So may a remote one,
+        when another client comes only to read.
         """
         fenced = self._ousted.copy()
         for (old, _), (new, opened) in itertools.product(self._opened, repeat=2):
+            may_seem_open = old.proxied or (old.remote and new.read_only)
             if (new.host == old.host and new.start > old.end
-                    and (not old.proxied or new.token == old.token)):
+                    and (not may_seem_open or new.token == old.token)):
                 fenced[old.id] = min(fenced[old.id], opened)
         return fenced
 

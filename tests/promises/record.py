@@ -81,6 +81,7 @@ class Connection:
     kind: str = RELAYED  # That its token was printed as.
     read_only: bool = False
     second_process: bool = False  # Whether another process had opened this name.
+    remote: bool = False  # Over TCP, where its close queues behind what it has sent.
 
     @property
     def relayed(self) -> bool:

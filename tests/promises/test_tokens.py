@@ -27,6 +27,20 @@ def test_old_tunnel_delivers_late(planted: bool) -> None:
     story.expect(Promise.ONE_WRITER, planted)
 
 
+@pytest.mark.parametrize("token, read_only, planted",
+                         [("reader", True, False), ("old", True, True), ("writer", False, True)])
+def test_remote_clients_close_comes_late(token: str, read_only: bool, planted: bool) -> None:
+    story = tunnelled()
+    story.vm.proxied, story.vm.remote = False, True
+    story.write(story.vm, 2, "unanswered")
+    story.vm.end = story.now()
+    new = story.open("a", "host0", token=token)
+    new.read_only = read_only
+    story.read(new, 1)
+    story.read(new, 2)
+    story.expect(Promise.ONE_WRITER, planted)
+
+
 @both
 @pytest.mark.parametrize("host", ["host0", "host2"])
 def test_token_comes_back_after_another_has_written(planted: bool, host: str) -> None:
