@@ -96,17 +96,24 @@ std::vector<pool::Takers> after_worst_losses(const pool::Takers& takers, uint32_
   return cases;
 }
 
+// One file system that is short of room must not stop the guests that the other pools can serve.
+uint64_t fillable_by_size(const pb::NodeView& node) {
+  return pool::fill_limit(std::max(node.pool_size_bytes(), node.pool_capacity_bytes()),
+                          pool::Purpose::kDestage);
+}
+
+// The limit that keeps nothing back.
+uint64_t whole_pool(const pool::Takers& takers, uint32_t copies) {
+  return pool::placeable(takers, copies, fillable_by_size).value_or(0);
+}
+
 // The most that can be rebuilt after the loss of any one machine. One without which there are too
 // few failure domains counts as leaving `if_irreplaceable`.
 uint64_t rebuildable(const pool::Takers& takers, uint32_t copies, uint64_t if_irreplaceable) {
-  // One file system that is short of room must not stop the guests that the other pools can serve.
-  const auto size_of = [](const pb::NodeView& node) {
-    return pool::fill_limit(std::max(node.pool_size_bytes(), node.pool_capacity_bytes()),
-                            pool::Purpose::kDestage);
-  };
-  uint64_t least = pool::placeable(takers, copies, size_of).value_or(0);
-  for (const pool::Takers& others : after_worst_losses(takers, copies, size_of)) {
-    least = std::min(least, pool::placeable(others, copies, size_of).value_or(if_irreplaceable));
+  uint64_t least = whole_pool(takers, copies);
+  for (const pool::Takers& others : after_worst_losses(takers, copies, fillable_by_size)) {
+    least = std::min(least,
+                     pool::placeable(others, copies, fillable_by_size).value_or(if_irreplaceable));
   }
   return least;
 }
@@ -125,6 +132,10 @@ std::optional<uint64_t> fitting_limit(const pb::ClusterView& view, const pool::T
   if (!absent.empty() && std::ranges::any_of(view.groups(), lacks_member)) return std::nullopt;
   const uint64_t limit = rebuildable(takers, view.copies(), UINT64_MAX);
   return limit == 0 ? std::nullopt : std::optional(limit);
+}
+
+bool keeps_most_back(const std::optional<Room>& room) {
+  return room && room->kept_back > 2 * room->capacity;
 }
 
 bool is_lower(uint64_t limit, const pb::ClusterView& view) {
@@ -148,17 +159,19 @@ std::optional<Room> Room::without_limit(const pb::ClusterView& view) {
 bool is_limit_waived(const pb::ClusterView& view) {
   const pool::Takers takers = pool::takers_in(view);
   const std::optional<uint64_t> limit = fitting_limit(view, takers);
-  if (!limit || !is_lower(*limit, view)) return false;
+  if (!limit) return false;
   const std::optional<Room> room = room_under(*limit, view, takers);
-  return room && room->kept_back > 0 &&
-         (room->slack() < room->little() || room->kept_back > 2 * room->capacity);
+  if (keeps_most_back(room)) return true;
+  return is_lower(*limit, view) && room && room->kept_back > 0 && room->slack() < room->little();
 }
 
 uint64_t next_pool_limit(const pb::ClusterView& view) {
   const uint64_t present = view.pool_limit_bytes();
   const pool::Takers takers = pool::takers_in(view);
-  if (const auto limit = fitting_limit(view, takers))
+  if (const auto limit = fitting_limit(view, takers)) {
+    if (keeps_most_back(room_under(*limit, view, takers))) return whole_pool(takers, view.copies());
     return is_limit_waived(view) ? present : *limit;
+  }
   // The return of a node can only add to this.
   const uint64_t least = rebuildable(takers, view.copies(), 0);
   return is_lower(least, view) ? present : least;

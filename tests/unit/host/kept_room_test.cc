@@ -130,5 +130,21 @@ TEST(KeptRoomOfTwo, ATinyThirdNodeDoesNotShrinkAnEmptyPool) {
   EXPECT_THAT(pool.problems(), HasSubstr("is not kept back"));
 }
 
+TEST(KeptRoomOfTwo, ATinyNodeDoesNotShrinkThePoolThoughItOnceHadOnlyOnePartner) {
+  FillablePool pool({.nodes = 2, .hosts = 1, .pool_bytes = 256 * kMiB});
+  pool.add_nodes(1, 32 * kMiB);
+  pb::MemberRequest drain;
+  drain.set_name(pool.member(sim::Role::kNode).name());
+  for (const bool cancel : {false, true}) {
+    pool.world.run_for(10s);
+    drain.set_cancel(cancel);
+    pool.world.run(pool.stage.process, pool.stage.admin.call(admin::kDrainNode, drain));
+  }
+  pool.world.run_for(10s);
+  EXPECT_EQ(pool.status().kept_back_bytes(), 0);
+  EXPECT_THAT(pool.problems(), HasSubstr("is not kept back"));
+  EXPECT_TRUE(pool.fill(48 * kMiB));
+}
+
 }  // namespace
 }  // namespace millpond::host
