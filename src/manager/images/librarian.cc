@@ -82,6 +82,10 @@ Task<> inherit(meta::Reader& reader, pb::Image forebear, pb::Image& image,
   }
 }
 
+std::string with_removed_mark(const std::string& name) {
+  return name.ends_with(admin::kRemovedMark) ? name : name + std::string(admin::kRemovedMark);
+}
+
 }  // namespace
 
 Librarian::Librarian(meta::Client meta, rpc::Router& router, std::function<bool(LayerId)> is_mine)
@@ -119,8 +123,16 @@ Task<pb::Image> Librarian::name(pb::NameImageRequest request) {
   meta::Reader reader(meta_);
   const auto disk = co_await meta::find_disk(reader, path.disk);
   const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
-  co_return co_await make(snapshot.record.layer(), request.snapshot(), snapshot.record.size(),
-                          false);
+  const LayerId layer = snapshot.record.layer();
+  for (;;) {
+    pb::Image image = co_await make(layer, request.snapshot(), snapshot.record.size(), false);
+    if (!image.memory_only()) co_return image;
+    meta::Reader again(meta_);
+    if (auto present = co_await again.get(images::records() / layer)) {
+      present->record.clear_memory_only();
+      co_await rewrite(std::move(*present));
+    }
+  }
 }
 
 Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size, bool memory_only) {
@@ -128,14 +140,7 @@ Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size, 
   for (;;) {
     meta::Reader reader(meta_);
     meta::Transaction transaction(meta_);
-    if (auto present = co_await reader.get(key)) {
-      if (memory_only || !present->record.memory_only()) co_return images_[layer] = present->record;
-      present->record.clear_memory_only();
-      transaction.expect(key, present->revision);
-      transaction.put(key, present->record);
-      co_await transaction.commit();
-      continue;
-    }
+    if (const auto present = co_await reader.get(key)) co_return images_[layer] = present->record;
     const Lineage lineage = co_await read_lineage(reader, layer);
     if (lineage.empty()) throw Error(Code::kNotFound, "{} has been removed", name);
 
@@ -165,9 +170,16 @@ Task<> Librarian::run() {
 Task<> Librarian::look_after_all() {
   meta::Reader reader(meta_);
   const std::vector<meta::Versioned<pb::Image>> all = co_await reader.list(images::records());
+  std::set<LayerId> listed;
+  for (const auto& [image, revision] : all) listed.insert(image.layer());
+  const Paths paths = co_await present_paths(reader, std::move(listed));
   images_.clear();
   has_listed_ = true;
-  for (const auto& [image, revision] : all) images_[image.layer()] = image;
+  for (const auto& [image, revision] : all) {
+    const auto path = paths.find(image.layer());
+    pb::Image& seen = images_[image.layer()] = image;
+    seen.set_name(path == paths.end() ? with_removed_mark(image.name()) : path->second);
+  }
   if (all.empty()) co_return;
 
   const auto changed = co_await reader.changed_keys(meta::layers().text, looked_at_);
@@ -178,39 +190,61 @@ Task<> Librarian::look_after_all() {
     return !images_.contains(each.first) || std::ranges::any_of(each.second, has_changed);
   });
   looked_at_ = co_await reader.bookmark();
-  const std::set<LayerId> removed = co_await find_removed(reader);
-  for (const auto& image : all) {
+  const std::set<LayerId> removed = co_await find_removed(paths);
+  for (meta::Versioned<pb::Image> image : all) {
     const LayerId layer = image.record.layer();
     // A layer outlasts its image while both its disk and a last clone lie on it.
     const bool retired = removed.contains(layer) && clones_.clones_of(layer) <= 1;
-    if (removed.contains(layer) && !retired &&
-        !image.record.name().ends_with(admin::kRemovedMark)) {
+    const bool is_marked =
+        image.record.memory_only() && image.record.name().ends_with(admin::kRemovedMark);
+    if (removed.contains(layer) && !retired && !is_marked) {
       co_await mark_removed(image);
+    } else if (is_mine_(layer) && paths.contains(layer) && paths.at(layer) != image.record.name()) {
+      image.record.set_name(paths.at(layer));
+      co_await rewrite(image);
     } else if (retired || (is_mine_(layer) && !current_.contains(layer))) {
       co_await look_after(reader, image, retired);
     }
   }
 }
 
-// The images that no snapshot names. Their clones are then freshly counted.
-Task<std::set<LayerId>> Librarian::find_removed(meta::Reader& reader) {
-  const Time now = meta_.env.now();
-  if (now < next_retirement_) co_return {};
-  next_retirement_ = now + kRetirementInterval;
-  std::set<LayerId> removed;
-  for (const auto& [layer, image] : images_) {
-    if (is_mine_(layer)) removed.insert(layer);
-  }
-  if (removed.empty()) co_return {};
+// Of those layers that a snapshot has. Its disk may have been renamed.
+Task<Librarian::Paths> Librarian::present_paths(meta::Reader& reader, std::set<LayerId> layers) {
+  if (layers.empty()) co_return {};
   const auto take = [this](const pb::Entry& entry) {
     named_.erase(entry.key());
     if (entry.revision() == 0) return;
     pb::Snapshot snapshot;
     meta::decode_value(entry, snapshot);
-    named_[entry.key()] = snapshot.layer();
+    named_[entry.key()] = {snapshot.layer(), snapshot.disk(), snapshot.name()};
   };
   co_await reader.follow(meta::all_snapshots().text, named_at_, [this] { named_.clear(); }, take);
-  for (const auto& [key, layer] : named_) removed.erase(layer);
+  std::vector<Named> snapshots;
+  for (const auto& [key, snapshot] : named_) {
+    if (layers.contains(snapshot.layer)) snapshots.push_back(snapshot);
+  }
+  std::ranges::sort(snapshots, {},
+                    [](const Named& each) { return std::tie(each.disk, each.name); });
+  std::vector<meta::Key<pb::Disk>> keys;
+  keys.reserve(snapshots.size());
+  for (const Named& snapshot : snapshots) keys.push_back(meta::disks() / snapshot.disk);
+  const auto disks = co_await reader.get_all(std::move(keys));
+  Paths paths;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (disks[i]) paths[snapshots[i].layer] = disks[i]->record.name() + "@" + snapshots[i].name;
+  }
+  co_return paths;
+}
+
+// The images that no snapshot names. Their clones are then freshly counted.
+Task<std::set<LayerId>> Librarian::find_removed(const Paths& paths) {
+  const Time now = meta_.env.now();
+  if (now < next_retirement_) co_return {};
+  next_retirement_ = now + kRetirementInterval;
+  std::set<LayerId> removed;
+  for (const auto& [layer, image] : images_) {
+    if (is_mine_(layer) && !paths.contains(layer)) removed.insert(layer);
+  }
   if (removed.empty()) co_return {};
   const Semaphore::Permit turn = co_await counting_.acquire();
   co_await clones_.count_unless_since(now);
@@ -219,10 +253,15 @@ Task<std::set<LayerId>> Librarian::find_removed(meta::Reader& reader) {
 
 // Hosts erase from their files what is of an id that no image has.
 Task<> Librarian::mark_removed(meta::Versioned<pb::Image> image) {
-  const meta::Key<pb::Image> key = images::records() / image.record.layer();
-  image.record.mutable_name()->append(admin::kRemovedMark);
+  image.record.set_name(with_removed_mark(image.record.name()));
   if (!image.record.memory_only()) image.record.set_id(meta::new_id(meta_.env));
   image.record.set_memory_only(true);
+  return rewrite(std::move(image));
+}
+
+// Unless it has changed meanwhile.
+Task<> Librarian::rewrite(meta::Versioned<pb::Image> image) {
+  const meta::Key<pb::Image> key = images::records() / image.record.layer();
   meta::Transaction transaction(meta_);
   transaction.expect(key, image.revision);
   transaction.put(key, image.record);

@@ -33,12 +33,21 @@ class Librarian {
                 const std::function<void(LayerId, pb::ImageStatus&)>& add_more) const;
 
  private:
+  using Paths = std::map<LayerId, std::string>;  // DISK@SNAPSHOT
+  struct Named {
+    LayerId layer = 0;
+    DiskId disk = 0;
+    std::string name;
+  };
+
   Task<pb::ImagesDone> find(pb::FindImagesRequest request);
   Task<pb::Image> name(pb::NameImageRequest request);
   Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
   Task<> look_after_all();
-  Task<std::set<LayerId>> find_removed(meta::Reader& reader);
+  Task<Paths> present_paths(meta::Reader& reader, std::set<LayerId> layers);
+  Task<std::set<LayerId>> find_removed(const Paths& paths);
   Task<> mark_removed(meta::Versioned<pb::Image> image);
+  Task<> rewrite(meta::Versioned<pb::Image> image);
   Task<> look_after(meta::Reader& reader, meta::Versioned<pb::Image> image, bool retired);
 
   meta::Client meta_;
@@ -50,9 +59,9 @@ class Librarian {
   // The lineages of the images whose records were up to date then.
   meta::Bookmark looked_at_;
   std::map<LayerId, std::vector<LayerId>> current_;
-  // Every snapshot's layer, by its key, as of then.
+  // Every snapshot, by its key, as of then.
   meta::Bookmark named_at_;
-  absl::flat_hash_map<std::string, LayerId> named_;
+  absl::flat_hash_map<std::string, Named> named_;
   Time next_retirement_ = Time::min();
 };
 

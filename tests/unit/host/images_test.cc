@@ -534,6 +534,38 @@ TEST_F(Images, ARemovedSnapshotIsAnImageUntilOneCloneIsLeft) {
   boot(0, "golden-0001", boot_reads());
 }
 
+TEST_F(Images, AnImageIsListedByItsDisksPresentName) {
+  warm(0, "golden@v1");
+  pb::RenameRequest rename;
+  rename.set_name("golden");
+  rename.set_new_name("old");
+  command(admin::kRename, rename);
+  world.run_for(4s);
+  EXPECT_EQ(command(admin::kStatus, {}).images(0).name(), "old@v1");
+  pb::RemoveRequest snapshots;
+  snapshots.add_names("old@v1");
+  admin::require_success(command(admin::kRemoveSnapshots, snapshots));
+  world.run_for(4s);
+  EXPECT_EQ(command(admin::kStatus, {}).images(0).name(), "old@v1 (removed)");
+}
+
+TEST_F(Images, AManagerThatHasJustStartedKeepsARemovedImageOutOfFiles) {
+  warm(0, "golden@v1");
+  pb::RemoveRequest snapshots;
+  snapshots.add_names("golden@v1");
+  admin::require_success(command(admin::kRemoveSnapshots, snapshots));
+  world.run_for(30s);
+  const auto record = [&] { return stage.cluster.store().records(images::records()).front(); };
+  ASSERT_TRUE(record().memory_only());
+  sim::Member& manager = *stage.cluster.members(sim::Role::kManager).front();
+  manager.process.kill();
+  stage.cluster.start(manager);
+  pb::FindImagesRequest enquiry;
+  enquiry.add_layers(record().layer());
+  command(images::kFind, enquiry);
+  EXPECT_TRUE(record().memory_only());
+}
+
 TEST_F(Images, TheIdThatTheMetricsShowDoesNotOpenTheSnapshot) {
   learn();
   pb::AttachRequest request;
