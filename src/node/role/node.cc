@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <ranges>
 
 #include "node/role/bay.h"
 #include "node/role/ports.h"
@@ -55,11 +56,14 @@ class Process final : public Controls {
       spdlog::info("stopping drive {}", bay.options().name);
       return true;
     });
+    std::erase_if(numbers_, [&](const auto& each) {
+      return std::ranges::count(drives, each.first, &DriveOptions::name) == 0;
+    });
     for (const DriveOptions& drive : drives) {
       const auto runs_it = [&](const auto& each) { return each.second.options() == drive; };
       if (std::ranges::any_of(bays_, runs_it)) continue;
       // A drive that starts again has the same ports and threads.
-      const uint32_t number = numbers_.try_emplace(drive.name, numbers_.size()).first->second;
+      const uint32_t number = numbers_.try_emplace(drive.name, free_number()).first->second;
       bays_.try_emplace(number, surroundings_, drive, number, threads_for(number), drive_stopped_);
     }
   }
@@ -94,6 +98,12 @@ class Process final : public Controls {
  private:
   DataThread& add_thread(std::string name) {
     return threads_.emplace_back(network_, std::move(name), remote_uplink_, failure_);
+  }
+
+  uint32_t free_number() const {
+    uint32_t number = 0;
+    while (std::ranges::count(std::views::values(numbers_), number) != 0) ++number;
+    return number;
   }
 
   Bay::Threads threads_for(uint32_t number) {
@@ -162,7 +172,7 @@ class Process final : public Controls {
   std::deque<DataThread> threads_;
   std::vector<Bay::Threads> pairs_;
   std::deque<Poll<bool>> shard_polls_;
-  std::map<std::string, uint32_t> numbers_;  // by name, of every drive that it has run
+  std::map<std::string, uint32_t> numbers_;  // by name, of every listed drive
   Condition drive_stopped_;
   std::map<uint32_t, Bay> bays_;
   TaskGroup tasks_{env_};

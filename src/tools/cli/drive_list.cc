@@ -61,8 +61,8 @@ Task<bool> try_to_take(Task<> change) {
 
 }  // namespace
 
-DriveList::DriveList(Env& env, config::Config config, std::string name)
-    : env_(env), config_(std::move(config)), name_(std::move(name)) {
+DriveList::DriveList(Env& env, std::filesystem::path file, config::Config config, std::string name)
+    : env_(env), file_(std::move(file)), config_(std::move(config)), name_(std::move(name)) {
   signals_.spawn(note_signals());
 }
 
@@ -79,13 +79,31 @@ Task<> DriveList::read() {
 
 Task<> DriveList::follow(Remote<node::Controls> controls) {
   for (;;) {
-    while (!is_told_ && late_.empty()) co_await told_.wait();
-    if (!co_await try_to_take(std::exchange(is_told_, false) ? reload() : take_late())) continue;
+    while (!is_told_ && !is_outdated_ && late_.empty()) co_await told_.wait();
+    const bool is_reload = std::exchange(is_told_, false);
+    const std::pair before(drives_, late_.size());
+    if (!co_await try_to_take(is_reload ? reload() : take_late())) continue;
+    if (!is_reload && before == std::pair(drives_, late_.size())) continue;
     co_await controls.call_once_served(
         env_, [drives = drives_, more = awaits_more()](node::Controls& node) {
           node.await_more_drives(more);
           node.set_drives(drives);
         });
+  }
+}
+
+Task<> DriveList::require_current(node::DriveOptions drive) {
+  for (const std::string& path : std::set{drive.log_path, drive.pool_path}) {
+    const auto is_folder = std::make_shared<bool>();
+    const auto look = [path, is_folder] {
+      std::error_code unreadable;
+      *is_folder = std::filesystem::is_directory(path, unreadable);
+    };
+    co_await os::run_blocking(env_, look);
+    if (!*is_folder) continue;
+    is_outdated_ = true;
+    told_.notify_all();
+    throw Error(Code::kUnavailable, "{} is a directory", path);
   }
 }
 
@@ -98,9 +116,8 @@ Task<> DriveList::note_signals() {
 }
 
 Task<> DriveList::reload() {
-  config::Config config = co_await compute(env_, [file = config_.file] {
-    return config::load(file, {.drives = false, .caches = false});
-  });
+  config::Config config = co_await compute(
+      env_, [file = file_] { return config::load(file, {.drives = false, .caches = false}); });
   co_await examine(config);
   config_ = std::move(config);
   spdlog::info("taking the drives from {} again", config_.file.string());
@@ -109,7 +126,7 @@ Task<> DriveList::reload() {
 // From the text that was last asked for: the file may be half edited by now.
 Task<> DriveList::take_late() {
   const auto has_answered = [](const auto& each) { return each.second->load(); };
-  while (std::ranges::none_of(late_, has_answered)) {
+  while (!std::exchange(is_outdated_, false) && std::ranges::none_of(late_, has_answered)) {
     if (is_told_) co_return;
     co_await env_.sleep(100ms);
   }

@@ -16,7 +16,8 @@ class DriveList {
  public:
   using Answered = std::shared_ptr<std::atomic<bool>>;
 
-  DriveList(Env& env, config::Config config, std::string name);
+  // `file` is the path by which `config` was read. A link in it may later lead elsewhere.
+  DriveList(Env& env, std::filesystem::path file, config::Config config, std::string name);
 
   const std::vector<node::DriveOptions>& drives() const { return drives_; }
   bool awaits_more() const { return !late_.empty(); }
@@ -25,6 +26,9 @@ class DriveList {
   Task<> read();
   // Then gives the node the list after each SIGHUP, and whenever a late file system has answered.
   Task<> follow(Remote<node::Controls> controls);
+  // Throws if a path of `drive` has turned out to be a directory, as a late mount can make it. The
+  // node is then given the list again.
+  Task<> require_current(node::DriveOptions drive);
 
  private:
   Task<> note_signals();
@@ -34,11 +38,13 @@ class DriveList {
   Task<bool> try_to_examine(const config::Config& config, Duration patience);
 
   Env& env_;
+  const std::filesystem::path file_;
   config::Config config_;
   const std::string name_;
   std::vector<node::DriveOptions> drives_;
   std::map<std::string, Answered> late_;
   bool is_told_ = false;
+  bool is_outdated_ = false;
   Condition told_;
   TaskGroup signals_{env_};
 };

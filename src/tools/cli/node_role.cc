@@ -40,15 +40,19 @@ void prepare_places(const std::filesystem::path& config_file, const node::DriveO
   }
 }
 
+Task<> prepare_drive(Env& env, DriveList& list, std::filesystem::path config_file,
+                     node::DriveOptions drive) {
+  co_await os::run_blocking(env, std::bind_front(prepare_places, config_file, drive));
+  co_await list.require_current(std::move(drive));
+}
+
 }  // namespace
 
-Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
-                  Remote<node::Controls> controls) {
-  options.before_opening = [&env = network.env(),
-                            file = config.file](const node::DriveOptions& drive) {
-    return os::run_blocking(env, std::bind_front(prepare_places, file, drive));
-  };
-  DriveList list(network.env(), std::move(config), options.name);
+Task<> serve_node(rpc::Network& network, std::filesystem::path file, config::Config config,
+                  node::Options options, Remote<node::Controls> controls) {
+  DriveList list(network.env(), std::move(file), config, options.name);
+  options.before_opening =
+      std::bind_front(prepare_drive, std::ref(network.env()), std::ref(list), config.file);
   co_await list.read();
   options.drives = list.drives();
   options.awaits_more_drives = list.awaits_more();

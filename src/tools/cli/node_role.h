@@ -11,8 +11,8 @@
 namespace millpond::cli {
 
 // As node::serve. It takes its drives from `config`, and on SIGHUP from its file again.
-Task<> serve_node(rpc::Network& network, config::Config config, node::Options options,
-                  Remote<node::Controls> controls);
+Task<> serve_node(rpc::Network& network, std::filesystem::path file, config::Config config,
+                  node::Options options, Remote<node::Controls> controls);
 
 // For its metrics.
 Task<std::vector<monitor::Member>> drives_of(Remote<node::Controls> controls, Env& env);

@@ -134,7 +134,8 @@ void run_node(Context& context, const std::string& name) {
       .role = "node", .name = options.name, .members = std::bind_front(drives_of, controls)};
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return either(network.env(), stop_node_when_told(network.env(), controls),
-                  serve_node(network, context.config(), options, controls));
+                  serve_node(network, config::locate(context.config_flag), context.config(),
+                             options, controls));
   });
 }
 

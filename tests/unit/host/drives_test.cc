@@ -60,6 +60,24 @@ TEST_P(Drives, AreAddedWithoutRestartingTheOthers) {
   EXPECT_EQ(client->read(3), 4);
 }
 
+TEST_P(Drives, ANewOneTakesThePortsOfOneThatHasLeft) {
+  const auto add_one = [&] {
+    cluster.add_drive(*first);
+    const std::string name = first->drives.back().name += fmt::format("-{}", boots().size());
+    EXPECT_TRUE(becomes([&] { return is_up(name); }));
+    const auto records = cluster.store().records(meta::nodes());
+    const auto found = std::ranges::find(records, name, &pb::Node::name);
+    return found == records.end() ? name : found->pool_address();
+  };
+  const std::string address = add_one();
+  const std::array files{&first->log(1), &first->pool(1)};
+  first->drives.pop_back();
+  first->reconfigured.notify_all();
+  world.run_for(5s);
+  for (sim::Drive* file : files) file->wipe();
+  EXPECT_EQ(add_one(), address);
+}
+
 TEST_P(Drives, OfOneMachineAreNeverTwoCopies) {
   add_drives(3);
   store_blocks(4);
