@@ -42,7 +42,8 @@ install_unit(manager "manager" "PrivateDevices=yes" "ExecStartPre=-+millpond key
 # A node that stops moves data from its log to its pool, and gives up by itself if that stalls.
 install_unit(node "storage node" "ExecReload=sh -c 'kill -HUP $MAINPID'" "CPUWeight=900"
              "TimeoutStopSec=1h")
-install_unit(host "host (NBD server)" "PrivateDevices=yes" "RuntimeDirectory=millpond"
+# Its cache may be a block device.
+install_unit(host "host (NBD server)" "RuntimeDirectory=millpond"
              "RuntimeDirectoryPreserve=yes" "OOMScoreAdjust=-500")
 install(FILES systemd/millpond-libvirt.service DESTINATION lib/systemd/system)
 # libvirt looks for hooks nowhere else, so an installation in a user's own folder goes without.

@@ -65,6 +65,24 @@ def test_init_passes_its_socket_group_on(tmp_path: Path) -> None:
     assert "invite b | sudo millpond join --socket-group users\n" in result.stdout
 
 
+def test_the_printed_lines_make_the_hosts_folders(tmp_path: Path) -> None:
+    site, folder = Site(tmp_path), f"/run/{tmp_path.name}"
+    site.init()
+    invitation = site.machines["a"].cli("invite", "d").stdout
+    told = run(MILLPOND, "join", "--no-node", "--address", site.addresses["d"],
+               "--data", tmp_path / "ssd", f"--socket={folder}/nbd.sock",
+               input=invitation, env=site.machines["d"].env).stdout
+    assert f"install -d -o millpond {tmp_path / 'ssd'}\n" in told
+    assert f"install -d -o millpond {folder}\n" in told
+    assert f'd "{folder}" - millpond' in told
+
+
+def test_the_units_of_roles_that_take_devices_do_not_hide_them() -> None:
+    for role in ("node", "host"):
+        unit = Path(MILLPOND).parent / "packaging" / f"millpond-{role}.service"
+        assert "PrivateDevices" not in unit.read_text()
+
+
 def test_three_machines_and_then_a_fourth(tmp_path: Path) -> None:
     site = Site(tmp_path)
     assert "millpond invite b" in site.init()

@@ -79,7 +79,7 @@ std::set<std::string> groups_needed(const config::Config& config) {
   return groups;
 }
 
-// Where the roles store files, other than the folder that the package makes for them.
+// Where the roles store files, other than the folders that the package makes for them.
 std::set<std::filesystem::path> folders_needed(const config::Config& config) {
   std::set<std::filesystem::path> folders;
   for (const std::filesystem::path path : drive_paths(config)) {
@@ -89,7 +89,16 @@ std::set<std::filesystem::path> folders_needed(const config::Config& config) {
     if (member.name == config.machine)
       folders.insert(std::filesystem::path(member.directory).parent_path());
   }
+  for (const host::Options& host : config.hosts) {
+    for (const std::filesystem::path path : {host.cache_path, host.socket}) {
+      // One that exists may be shared, as /run is, and is not taken from its owner.
+      std::error_code unreadable;
+      if (!path.empty() && !exists(path.parent_path(), unreadable))
+        folders.insert(path.parent_path());
+    }
+  }
   folders.erase(setup::Machine().data);
+  folders.erase(std::filesystem::path(config::kUsualSocket).parent_path());
   return folders;
 }
 
@@ -123,6 +132,11 @@ void explain_start(const config::Config& config) {
   fmt::print("\nStart this machine:\n");
   for (const std::filesystem::path& folder : folders_needed(config)) {
     fmt::print("  sudo install -d -o millpond {}\n", shell_word(folder));
+    if (!folder.native().starts_with("/run/") && !folder.native().starts_with("/var/run/"))
+      continue;
+    // It goes at each boot.
+    fmt::print("  echo {} | sudo tee /etc/tmpfiles.d/millpond-socket.conf\n",
+               shell_word(fmt::format("d \"{}\" - millpond", folder.native())));
   }
   for (const std::string& path : drive_paths(config)) {
     if (!std::filesystem::is_regular_file(path)) continue;
