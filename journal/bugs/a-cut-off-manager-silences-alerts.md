@@ -10,4 +10,5 @@
 
 **Test.** `test_a_manager_that_is_cut_off_silences_no_alert`, on `promtool`.
 
-**Limit.** A manager that reaches etcd and a node that the others cannot reach still keeps `NodeDown` quiet. `Degraded` then fires.
+**A second case.** A manager that reached etcd, and a node that the others could not, still kept `NodeDown` quiet. Now one manager that counts is enough for `NodeDown` and `HostDown`.
+They therefore also fire for one cut link to a manager. The test is `test_a_node_that_one_manager_alone_reaches_raises_an_alert`.

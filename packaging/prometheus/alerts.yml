@@ -63,11 +63,11 @@ groups:
         annotations:
           summary: It is not safe to stop a machine. Run `millpond status`.
       - alert: MillpondNodeDown
-        expr: max by (job, node) (millpond_cluster_node_up and on (job, instance) millpond:informed) == 0
+        expr: min by (job, node) (millpond_cluster_node_up and on (job, instance) millpond:informed) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Node {{ $labels.node }} is down.
+          summary: Node {{ $labels.node }} is down, or a manager does not hear it.
       - alert: MillpondNodeUseless
         expr: min by (job, node) (millpond_cluster_node_useless and on (job, instance) millpond:informed) == 1
         labels: {severity: critical}
@@ -85,11 +85,11 @@ groups:
         annotations:
           summary: If node {{ $labels.node }} were lost, its copies would not fit on the others.
       - alert: MillpondHostDown
-        expr: max by (job, host) (millpond_cluster_host_up and on (job, instance) millpond:informed) == 0
+        expr: min by (job, host) (millpond_cluster_host_up and on (job, instance) millpond:informed) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Host {{ $labels.host }} is down.
+          summary: Host {{ $labels.host }} is down, or a manager does not hear it.
       - alert: MillpondManagerDown
         expr: max by (job, manager) (millpond_cluster_manager_up and on (job, instance) millpond:informed) == 0
         for: 5m

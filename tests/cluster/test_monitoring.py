@@ -104,6 +104,12 @@ def test_the_rules_name_only_metrics_that_exist(shared_cluster: Cluster) -> None
     assert set(re.findall(r"millpond_\w+", ALERTS.read_text())) <= set(re.findall(r"\w+", text))
 
 
+def check_rules(tmp_path: Path, series: object, check: object) -> None:
+    case = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    (tmp_path / "case.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [case]}))
+    run("promtool", "test", "rules", tmp_path / "case.yml")
+
+
 def test_a_manager_that_is_cut_off_silences_no_alert(tmp_path: Path) -> None:
     """Manager c reaches only its own machine, and a reaches all the others."""
     told = {
@@ -127,9 +133,7 @@ def test_a_manager_that_is_cut_off_silences_no_alert(tmp_path: Path) -> None:
         "exp_samples": [{"labels": f'{{alertname="Millpond{name}"{more}}}', "value": 1}
                         for name, more in firing],
     }
-    case = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
-    (tmp_path / "case.yml").write_text(json.dumps({"rule_files": [str(ALERTS)], "tests": [case]}))
-    run("promtool", "test", "rules", tmp_path / "case.yml")
+    check_rules(tmp_path, series, check)
 
 
 def test_hosts_have_a_spare_log_by_the_time_dev_up_returns(
@@ -238,3 +242,15 @@ def test_the_manager_logs_each_trouble_once_and_its_end(cluster: Cluster) -> Non
         cluster.start(name)
         wait_until(lambda: ending in cluster.log("manager0")[start:], ending)
         assert cluster.log("manager0")[start:].count(beginning) == 1
+
+
+def test_a_node_that_one_manager_alone_reaches_raises_an_alert(tmp_path: Path) -> None:
+    series = [
+        {"series": f'millpond_cluster_{name}job="millpond",instance="{manager}"}}',
+         "values": f"{value}+0x20"}
+        for manager in "abc"
+        for name, value in (("etcd_up{", 1), ('node_up{node="c",', int(manager == "c")))
+    ]
+    check = {"expr": 'count(ALERTS{alertname="MillpondNodeDown"})', "eval_time": "15m",
+             "exp_samples": [{"labels": "{}", "value": 1}]}
+    check_rules(tmp_path, series, check)
