@@ -1,9 +1,9 @@
 // `millpond check`.
 #include "manager/commands/commands.h"
-#include "manager/commands/loss_finding.h"
 #include "manager/commands/lost_groups.h"
 #include "manager/commands/pointers.h"
 #include "manager/repair/check.h"
+#include "manager/repair/loss_finding.h"
 #include "protocol/meta/skipped_logs.h"
 
 namespace millpond::manager {
@@ -40,7 +40,7 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   }
   const cleaner::MapReport maps = co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies));
-  co_await record_loss_finding(context.meta, maps);
+  co_await repair::record_loss_finding(context.meta, maps);
   if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);

@@ -166,6 +166,7 @@ Task<pb::AcceptLossReply> accept_any_loss(Context& context, pb::AcceptLossReques
   const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
   std::set<NodeId> absent;
   if (seen.loss().empty() && !meta::obstacle_of(seen).empty()) {
+    refuse_if_waiting(context, seen);
     const cluster::Directory& directory = context.overview.directory();
     for (const pb::GroupView& listed : directory.view().groups()) {
       absent.merge(pool::absent_keepers(listed.group(), directory));

@@ -1,9 +1,9 @@
 #include "manager/health/losses.h"
 
-#include "manager/commands/loss_finding.h"
 #include "manager/commands/pointers.h"
 #include "manager/health/problems.h"
 #include "manager/repair/check.h"
+#include "manager/repair/loss_finding.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/absent_keepers.h"
@@ -80,8 +80,9 @@ Task<bool> Losses::look_for_missing() {
   if (!cluster) co_return false;
   const uint64_t earlier = cluster->record.loss_finding();
   examined_finding_ = earlier;
-  if (earlier == 0) co_await record_loss_finding(context_.meta, found);
-  if (earlier != 0 && found.victims.empty()) co_await clear_loss_finding(context_.meta, earlier);
+  if (earlier == 0) co_await repair::record_loss_finding(context_.meta, found);
+  if (earlier != 0 && found.victims.empty())
+    co_await repair::clear_loss_finding(context_.meta, earlier);
   co_return !cluster->record.deletion_stopped();
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "manager/repair/garbage.h"
+#include "manager/repair/loss_finding.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
@@ -299,6 +300,10 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
     for (const NodeId node : group.nodes()) {
       if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
+      } else if (pool::is_blank_member(group, node)) {
+        // Its former pool may have had more, and may only have failed to mount.
+        note_heard(next, registered.at(node).record);
+        co_await suspect_loss(meta);
       }
     }
   }

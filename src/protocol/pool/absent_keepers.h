@@ -28,10 +28,11 @@ inline std::vector<NodeId> unheard_in(const pb::Group& group, const cluster::Dir
   });
 }
 
-// Its members that have been removed or replaced, and its unheard nodes.
+// Its members that have been removed or replaced, and the nodes that are or have been unheard.
 inline std::set<NodeId> absent_keepers(const pb::Group& group,
                                        const cluster::Directory& directory) {
   std::set<NodeId> absent(group.unheard().begin(), group.unheard().end());
+  for (const pb::Member& heard : group.heard()) absent.insert(heard.node());
   for (const NodeId member : group.nodes()) {
     if (directory.node(member) == nullptr) absent.insert(member);
   }

@@ -174,6 +174,24 @@ TEST_P(AbsentPatches, AreKeptWhileTheirNodesAreRemoved) {
   expect_model();
 }
 
+TEST_P(AbsentPatches, AreKeptThoughALateNodeFirstComesWithoutItsPool) {
+  detach_clone();
+  world.run_for(1min);
+  const Bytes patch = as_stored(0, Bytes::copy(std::string(1024, 7)), "c");
+  const size_t at = first->pool().peek(0, 16 * kMiB).text().find(patch.text());
+  ASSERT_NE(at, std::string::npos);
+  second->process.kill();
+  restart(*first, [&] { first->pool().flip_bit(at); });
+  world.run_for(2min);
+  const sim::Drive::Image whole = second->pool().save();
+  restart(*second, [&] { second->pool().wipe(); });
+  reopen();
+  write_sectors(4, 1, 9);
+  destages(1min);
+  restart(*second, [&] { second->pool().restore(whole); });
+  expect_model();
+}
+
 TEST_P(AbsentPatches, OfRemovedNodesAreGivenUpOnAnOperatorsWord) {
   remove_keepers();
   pb::AcceptLossRequest request;

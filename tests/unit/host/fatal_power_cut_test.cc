@@ -32,6 +32,18 @@ class FatalPowerCut : public Site {
     world.run_for(1s);
     ASSERT_TRUE(eventually([&] { return is_settled(); }, 20min));
   }
+  // Gives the nodes that hold it.
+  std::vector<sim::Member*> store_a_block_and_detach() {
+    put_in_the_pool(0, 1);
+    const Bytes stored = as_stored(0, client->read_bytes(0));
+    std::vector<sim::Member*> holders;
+    for (sim::Member* node : nodes()) {
+      if (node->pool().peek(0, 16 * kMiB).text().contains(stored.text())) holders.push_back(node);
+    }
+    client->say_goodbye();
+    detach();
+    return holders;
+  }
   void give_up(const sim::Member& node) {
     EXPECT_THAT(status(), HasSubstr("node remove --force"));
     pb::MemberRequest removal;
@@ -232,21 +244,30 @@ TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+TEST_P(FatalPowerCut, WhatAnOldPoolAndABlankOneBothLackIsReported) {
+  std::map<const sim::Member*, sim::Drive::Image> old;
+  for (const sim::Member* node : nodes()) old[node] = node->pool().save();
+  const std::vector<sim::Member*> holders = store_a_block_and_detach();
+  cut_power(*holders.at(0), [&] { holders.at(1)->pool().restore(old[holders[1]]); });
+  const sim::Drive::Image whole = holders[0]->pool().save();
+  restart(*holders[0], [&] { holders[0]->pool().wipe(); });
+  world.run_for(kPatience);
+  EXPECT_THAT(status(), HasSubstr("lost data"));
+  restart(*holders[0], [&] { holders[0]->pool().restore(whole); });
+  world.run_for(kPatience);
+  world.run(stage.process, sim::await_health(stage));
+  wipe(*holders[0]);
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
 // One copy of a block is put back to before it, and `keeper`, which has the other, is late.
 class PowerCutWithAnOldPool : public FatalPowerCut {
  protected:
   void SetUp() override {
     for (const sim::Member* node : nodes()) old[node] = node->pool().save();
-    put_in_the_pool(0, 1);
-    const Bytes stored = as_stored(0, client->read_bytes(0));
-    std::vector<sim::Member*> holders;
-    for (sim::Member* node : nodes()) {
-      if (node->pool().peek(0, 16 * kMiB).text().contains(stored.text())) holders.push_back(node);
-    }
+    const std::vector<sim::Member*> holders = store_a_block_and_detach();
     ASSERT_EQ(holders.size(), 2);
     keeper = holders[0];
-    client->say_goodbye();
-    detach();
     cut_power(*keeper, [&] { holders[1]->pool().restore(old[holders[1]]); });
     cluster.add(sim::Role::kNode);
     for (const Duration end = world.now() + kPastTheDelay; world.now() < end;

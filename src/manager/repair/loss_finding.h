@@ -5,12 +5,14 @@
 #include "protocol/meta/client.h"
 #include "storage/cleaner/cleaner.h"
 
-namespace millpond::manager {
+namespace millpond::repair {
 
 // Does nothing unless a disk or snapshot in `found` has lost data.
 Task<> record_loss_finding(meta::Client meta, const cleaner::MapReport& found);
+// Has the managers read all maps, as after a finding.
+Task<> suspect_loss(meta::Client meta);
 
 // After a reading of all maps that began under `finding`, and found no victim. A later one stays.
 Task<> clear_loss_finding(meta::Client meta, uint64_t finding);
 
-}  // namespace millpond::manager
+}  // namespace millpond::repair

@@ -1,11 +1,11 @@
-#include "manager/commands/loss_finding.h"
+#include "manager/repair/loss_finding.h"
 
 #include <ranges>
 
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/keys.h"
 
-namespace millpond::manager {
+namespace millpond::repair {
 namespace {
 
 // With `earlier`, only if the record still has that.
@@ -30,8 +30,10 @@ Task<> record_loss_finding(meta::Client meta, const cleaner::MapReport& found) {
   co_await set_finding(meta, meta::new_id(meta.env), std::nullopt);
 }
 
+Task<> suspect_loss(meta::Client meta) { return set_finding(meta, meta::new_id(meta.env), 0); }
+
 Task<> clear_loss_finding(meta::Client meta, uint64_t finding) {
   return set_finding(meta, 0, finding);
 }
 
-}  // namespace millpond::manager
+}  // namespace millpond::repair
