@@ -5,14 +5,10 @@
 #include <algorithm>
 
 #include "host/appender/loss.h"
-#include "protocol/log/protocol.h"
 #include "protocol/meta/lineage.h"
 
 namespace millpond::appender {
 namespace {
-
-// Machines do not lose power at one instant.
-constexpr uint64_t kMostUnseenCounts = 3s / log::kCountEvery;
 
 enum class Proof : uint8_t { kProved, kWaiting, kImpossible };
 
@@ -43,46 +39,6 @@ Proof prove_absence(const pb::Epoch& epoch, int copies, const Testimonies& testi
   return useless >= copies ? Proof::kImpossible : Proof::kProved;
 }
 
-uint64_t count_of(const pb::Member& member, const Testimony& testimony) {
-  const auto found = testimony.counts.find(log::short_boot(member.boot()));
-  return found == testimony.counts.end() ? 0 : found->second;
-}
-
-// Whether the member's log is as it was at the end of the boot that the epoch names. One that has
-// counted far past what the others know may have gone further still, after a copy was taken.
-bool is_current(const pb::Member& member, const Testimonies& testimonies) {
-  uint64_t seen = 0;
-  for (const auto& [node, testimony] : testimonies) {
-    if (node != member.node()) seen = std::max(seen, count_of(member, testimony));
-  }
-  const uint64_t own = count_of(member, testimonies.at(member.node()));
-  return seen > 0 && own >= seen && own <= seen + kMostUnseenCounts;
-}
-
-// Whether every `copies` members include one that is complete, or has restarted and is current.
-bool can_skip(const pb::Epoch& epoch, int copies, const Testimonies& testimonies,
-              const std::set<NodeId>& overdue) {
-  int unfit = 0;
-  for (const pb::Member& member : epoch.members()) {
-    const auto found = testimonies.find(member.node());
-    if (found == testimonies.end() && !overdue.contains(member.node())) return false;
-    unfit += found == testimonies.end() || is_useless(member, found->second) ||
-             (found->second.boot != member.boot() && !is_current(member, testimonies));
-  }
-  return unfit < copies;
-}
-
-void note_skipped(const pb::Epoch& epoch, Seq last, const Testimonies& testimonies,
-                  History& history) {
-  for (const pb::Member& member : epoch.members()) {
-    if (testimonies.contains(member.node())) continue;
-    pb::SkippedLog& skipped = history.skipped.emplace_back();
-    skipped.set_node(member.node());
-    skipped.set_epoch(epoch.id());
-    skipped.set_last(last);
-  }
-}
-
 bool can_vouch(const pb::Member& member, const Testimony& testimony) {
   return !is_useless(member, testimony) && testimony.unbroken &&
          (testimony.boot != member.boot() || !testimony.headers.empty());
@@ -111,16 +67,14 @@ Seq last_of(const std::map<log::EpochId, Seq>& lasts, const pb::Epoch& epoch) {
 }
 
 // Rot in a log's last batch passes for a tear. A power cut can tear a record on all its logs, so
-// that alone raises no doubt: one of them must be lost too, or have been skipped.
+// that alone raises no doubt: one of them must be lost too.
 bool may_have_rotted(const pb::Epoch& epoch, Seq seq, int copies, const Testimonies& testimonies) {
-  const bool skips = prove_absence(epoch, copies, testimonies) == Proof::kWaiting;
   int torn = 0;
   int useless = 0;
   for (const pb::Member& member : epoch.members()) {
     const auto found = testimonies.find(member.node());
-    if (found == testimonies.end()) {
-      useless += skips;
-    } else if (is_useless(member, found->second)) {
+    if (found == testimonies.end()) continue;
+    if (is_useless(member, found->second)) {
       ++useless;
     } else if (last_of(found->second.torn, epoch) >= seq) {
       ++torn;
@@ -198,21 +152,14 @@ std::set<NodeId> members_of(const pb::Disk& disk) {
   return nodes;
 }
 
-std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies,
-                             const std::set<NodeId>& overdue) {
-  std::vector<const pb::Epoch*> skipping;
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies) {
   bool provable = true;
   bool released = false;
   for (const pb::Epoch& epoch : disk.epochs()) {
     if (epoch.has_end()) continue;
     const Proof proof = prove_absence(epoch, copies, testimonies);
-    if (proof == Proof::kWaiting) {
-      if (is_restored(disk, epoch.id()) || !can_skip(epoch, copies, testimonies, overdue)) {
-        return std::nullopt;
-      }
-      skipping.push_back(&epoch);
-    }
-    provable &= proof != Proof::kImpossible;
+    if (proof == Proof::kWaiting) return std::nullopt;
+    provable &= proof == Proof::kProved;
     released |= is_restored(disk, epoch.id()) && may_be_released(epoch, copies, testimonies);
   }
   History history = longest_sequence(disk, testimonies);
@@ -232,7 +179,6 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
     return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);
   });
-  for (const pb::Epoch* epoch : skipping) note_skipped(*epoch, last, testimonies, history);
   return history;
 }
 

@@ -24,7 +24,6 @@ struct Testimony {
   std::vector<log::RecordHeader> headers;
   std::map<log::EpochId, Seq> acknowledged;  // see SurveyReply
   std::map<log::EpochId, Seq> torn;
-  std::map<uint64_t, uint64_t> counts;  // by log::short_boot
 };
 using Testimonies = std::map<NodeId, Testimony>;
 
@@ -37,8 +36,6 @@ struct History {
   std::string loss;
   // The next record was in a torn batch, and no log can deny that it was acknowledged.
   bool is_doubtful = false;
-  // The logs without which it rests on the others' counts.
-  std::vector<pb::SkippedLog> skipped;
 };
 
 // Whether record `seq` counts if it is found in `epoch`.
@@ -54,9 +51,7 @@ std::set<NodeId> members_of(const pb::Disk& disk);
 
 // Nothing while a node that has not answered could hold an acknowledged record that the others
 // lack, or could still help the old owner to acknowledge one. A loss that `disk` has on record
-// stands until what was missing is back. For the nodes that are `overdue` it does not wait if the
-// others' counts show that those are no old copies.
-std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies,
-                             const std::set<NodeId>& overdue = {});
+// stands until what was missing is back.
+std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies);
 
 }  // namespace millpond::appender

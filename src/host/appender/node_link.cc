@@ -44,10 +44,7 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
   tasks_.spawn(keep_confirming());
 }
 
-NodeLink::~NodeLink() {
-  shared_.credits.set_grant(node_, {});
-  shared_.counts.erase(node_);
-}
+NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
 
 Line::Events NodeLink::events(std::function<void()> reconnected) {
   const auto destage = [this](DiskId disk) {
@@ -193,14 +190,8 @@ Task<> NodeLink::renew() {
     add_tenure(request, disk, *tenant);
     if (std::optional<pb::Mark> mark = tenant->mark()) *request.add_marks() = std::move(*mark);
   }
-  for (const auto& [node, count] : shared_.counts) {
-    // An old copy must not be told its own.
-    if (node != node_) *request.add_counts() = count;
-  }
   const Lease lease = next_lease();
   const pb::RenewReply reply = co_await call(request);
-  shared_.counts[node_].set_boot(log::short_boot(reply.boot()));
-  shared_.counts[node_].set_count(reply.count());
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   log_id_ = reply.log();

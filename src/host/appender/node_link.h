@@ -8,7 +8,6 @@
 #include <absl/container/btree_set.h>
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -36,10 +35,9 @@ class NodeLink {
     admission::Credits credits{network.env()};
     Tenants tenants;
     Window window;
-    std::map<NodeId, pb::BootCount> counts;  // as each link's log last gave it
-    NodeId ailing_spare = 0;                 // it gets only hedges, so its grant holds no disk back
-    uint64_t renewals = 0;                   // that have been sent
-    Condition news;  // a node has been heard from after a silence, or under a new boot id
+    NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
+    uint64_t renewals = 0;    // that have been sent
+    Condition news;           // a node has been heard from after a silence, or under a new boot id
     std::function<bool()> reaches_pool = [] { return true; };
   };
 

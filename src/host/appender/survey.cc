@@ -16,7 +16,6 @@ struct Inquiry {
   const Unreadable& unreadable;
   uint64_t& bytes_read;
   Testimonies testimonies;
-  std::set<NodeId> overdue;  // they have not answered, and the managers no longer wait for them
   Condition heard;
 };
 
@@ -38,7 +37,6 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     testimony.acknowledged[last.epoch()] = last.seq();
   }
   for (const pb::RecordName& last : reply.torn()) testimony.torn[last.epoch()] = last.seq();
-  for (const pb::BootCount& known : reply.counts()) testimony.counts[known.boot()] = known.count();
   const Bytes headers = Bytes::copy(reply.headers());
   for (size_t at = 0; at < headers.size(); at += sizeof(log::RecordHeader)) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));
@@ -60,12 +58,6 @@ Task<> keep_asking(Inquiry& inquiry, NodeId node) {
       inquiry.heard.notify_all();
       co_return;
     }
-    const pb::NodeView* view = inquiry.links.directory().node(node);
-    if (view == nullptr || !view->overdue()) {
-      inquiry.overdue.erase(node);
-    } else if (inquiry.overdue.insert(node).second) {
-      inquiry.heard.notify_all();
-    }
     co_await inquiry.links.env().sleep(kRetryPause);
   }
 }
@@ -79,17 +71,11 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
   inquiry.request.mutable_successor()->set_disk(disk.id());
   inquiry.request.mutable_successor()->set_term(disk.term());
   inquiry.request.set_after(disk.destaged());
-  for (const pb::Epoch& epoch : disk.epochs()) {
-    for (const pb::Member& member : epoch.members()) {
-      if (!epoch.has_end()) inquiry.request.add_boots(log::short_boot(member.boot()));
-    }
-  }
 
   TaskGroup askers(links.env());
   for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));
   for (Time late = links.env().now() + kLongSurvey;;) {
-    if (std::optional<History> history =
-            judge(disk, links.copies(), inquiry.testimonies, inquiry.overdue)) {
+    if (std::optional<History> history = judge(disk, links.copies(), inquiry.testimonies)) {
       co_return std::move(*history);
     }
     if (co_await inquiry.heard.wait_until(late)) continue;

@@ -13,7 +13,6 @@
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/obstacle.h"
-#include "protocol/meta/skipped_logs.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/meta/strikes.h"
 #include "runtime/base/probe.h"
@@ -111,8 +110,7 @@ Task<Settled> settle_history(Context& context, Tenure& tenure, const pb::Disk& d
     }
     if (fetched.complete) {
       Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
-                          .is_doubtful = history.is_doubtful && history.loss.empty(),
-                          .skipped = history.skipped};
+                          .is_doubtful = history.is_doubtful && history.loss.empty()};
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
@@ -283,16 +281,11 @@ Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& reco
     *disk.add_epochs() = epoch;
     disk.clear_loss();
     disk.clear_obstacle();
-    for (const pb::SkippedLog& skipped : recovered.skipped) meta::add_skipped_log(disk, skipped);
     if (!recovered.is_doubtful) return;
     disk.set_doubtful_term(disk.term());
     meta::note_doubt(disk);
   };
   co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
-  if (!recovered.skipped.empty()) {
-    probe("takeover.log_skipped");
-    spdlog::warn("disk {} goes on without a log that stays down", tenure.record().name());
-  }
   if (!recovered.is_doubtful) co_return;
   probe("takeover.doubtful");
   spdlog::warn("disk {} goes on, although {}", tenure.record().name(), meta::kDoubtWords);

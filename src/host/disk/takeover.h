@@ -32,9 +32,8 @@ inline constexpr Duration kAcceptanceLasts = 5s;
 // A disk's history since its last destage.
 struct Recovered {
   Seq mark = 0;
-  std::vector<log::Record> records;     // pointers, and those past the mark, have their data
-  bool is_doubtful = false;             // see appender::History
-  std::vector<pb::SkippedLog> skipped;  // likewise
+  std::vector<log::Record> records;  // pointers, and those past the mark, have their data
+  bool is_doubtful = false;          // see appender::History
 };
 
 // Fences the old owner and settles the disk's history, any part of which may be destaged from then

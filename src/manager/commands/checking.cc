@@ -4,7 +4,6 @@
 #include "manager/commands/pointers.h"
 #include "manager/repair/check.h"
 #include "manager/repair/loss_finding.h"
-#include "protocol/meta/skipped_logs.h"
 
 namespace millpond::manager {
 namespace {
@@ -48,10 +47,6 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
 
   meta::Reader reader(context.meta);
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (meta::has_skipped_acknowledged_writes(disk) && !disk.removed()) {
-      report.add_faults(
-          fmt::format("disk {} lacks acknowledged writes: {}", disk.name(), meta::kSkippedWords));
-    }
     if (disk.loss().empty()) return;
     report.add_faults(fmt::format("disk {} is down: {}", disk.name(), disk.loss()));
   });

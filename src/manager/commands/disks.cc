@@ -5,7 +5,6 @@
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/obstacle.h"
-#include "protocol/meta/skipped_logs.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/pool/absent_keepers.h"
 
@@ -179,15 +178,13 @@ Task<pb::AcceptLossReply> accept_any_loss(Context& context, pb::AcceptLossReques
       disk.mutable_given_up_nodes()->Assign(absent.begin(), absent.end());
       return true;
     });
-  } else if (seen.loss().empty() && (seen.doubtful_term() != 0 || meta::has_skipped_writes(seen))) {
+  } else if (seen.loss().empty() && seen.doubtful_term() != 0) {
     co_await edit_disk(context, seen, [&](pb::Disk& disk) {
-      const size_t before = disk.ByteSizeLong();
-      if (disk.doubtful_term() == seen.doubtful_term()) disk.clear_doubtful_term();
-      if (meta::has_skipped_writes(seen)) meta::give_up_skipped_writes(disk);
-      return disk.ByteSizeLong() != before;
+      if (disk.doubtful_term() != seen.doubtful_term()) return false;
+      disk.clear_doubtful_term();
+      return true;
     });
-    reply.set_loss(
-        std::string(meta::has_skipped_writes(seen) ? meta::kSkippedWords : meta::kDoubtWords));
+    reply.set_loss(std::string(meta::kDoubtWords));
   } else {
     co_await accept_loss(context, std::move(request));
     reply.set_loss(seen.loss());

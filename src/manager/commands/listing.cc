@@ -6,7 +6,6 @@
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "protocol/meta/migration.h"
-#include "protocol/meta/skipped_logs.h"
 
 namespace millpond::manager {
 namespace {
@@ -76,7 +75,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   info.set_created(disk.created());
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
   info.set_loss(disk.loss());
-  info.set_doubtful(disk.doubtful_term() != 0 || meta::has_skipped_writes(disk));
+  info.set_doubtful(disk.doubtful_term() != 0);
   const pb::Migration& migration = disk.migration();
   if (migration.for_attachment() || meta::find_next(disk) != nullptr ||
       meta::awaits_client_by_name(disk, now)) {

@@ -6,7 +6,6 @@
 
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/obstacle.h"
-#include "protocol/meta/skipped_logs.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -69,8 +68,6 @@ void Census::take(const pb::Entry& entry) {
   disk.lost = !record_.loss().empty();
   disk.plain = !record_.owner().empty() && record_.plain_term() == record_.term();
   disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
-  disk.skipped = meta::has_skipped_writes(record_) && !record_.removed();
-  disk.skipped_acknowledged = meta::has_skipped_acknowledged_writes(record_);
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.users.clear();
   for (const pb::Attachment& each : record_.attachments()) {
@@ -112,9 +109,6 @@ Census::Count Census::count() const {
     }
     if (disk.plain) count.plain.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
-    if (disk.skipped) {
-      (disk.skipped_acknowledged ? count.skipped_acknowledged : count.skipped).add(disk.name);
-    }
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
     if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);

@@ -32,9 +32,7 @@ class Census {
     std::string loss;
     Tally doubtful;  // it may lack an acknowledged write
     Tally plain;     // its owner opened it before encryption began, and may still lack its key
-    Tally skipped;   // a log has writes that it went on without
-    Tally skipped_acknowledged;  // in place of that, if the log shows as much
-    Tally stuck;                 // its log cannot be destaged
+    Tally stuck;     // its log cannot be destaged
     std::string obstacle;
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
     absl::flat_hash_set<std::string> needed_hosts;    // where a disk is in use
@@ -56,8 +54,6 @@ class Census {
     bool lost = false;
     bool doubtful = false;
     bool plain = false;
-    bool skipped = false;
-    bool skipped_acknowledged = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it
   };

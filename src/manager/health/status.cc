@@ -14,7 +14,6 @@
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/doubt.h"
-#include "protocol/meta/skipped_logs.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/address.h"
 #include "runtime/base/probe.h"
@@ -227,8 +226,6 @@ void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
 }
 
 void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
-  constexpr const char* kCheckAndClear =
-      "check the guest's data, and then clear this with `millpond disk accept-loss`";
   status.set_lost_disks(count.lost.disks);
   status.set_exposed_disks(count.exposed.disks);
   status.set_stranded_disks(count.stranded.disks);
@@ -239,17 +236,8 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   }
   if (count.doubtful.disks != 0) {
     add(status, Problem::WARNING, "a last write may be missing from " + disks_text(count.doubtful),
-        std::string(meta::kDoubtWords), kCheckAndClear);
-  }
-  if (count.skipped_acknowledged.disks != 0) {
-    add(status, Problem::DEGRADED,
-        "acknowledged writes are missing from " + disks_text(count.skipped_acknowledged),
-        std::string(meta::kSkippedWords), kCheckAndClear);
-  }
-  if (count.skipped.disks != 0) {
-    add(status, Problem::WARNING, "a last write may be missing from " + disks_text(count.skipped),
-        fmt::format("{}; nothing shows that they were acknowledged", meta::kSkippedWords),
-        kCheckAndClear);
+        std::string(meta::kDoubtWords),
+        "check the guest's data, and then clear this with `millpond disk accept-loss`");
   }
   if (count.stuck.disks != 0) {
     add(status, Problem::DEGRADED, "the log cannot be destaged for " + disks_text(count.stuck),

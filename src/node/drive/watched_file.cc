@@ -100,11 +100,11 @@ Task<bool> WatchedFile::write_on_trial(uint64_t block, Bytes bytes) {
   co_return false;
 }
 
-Task<bool> WatchedFile::keep_note(ByteSpan note, uint64_t home) {
+Task<bool> WatchedFile::keep_note(ByteSpan note) {
   Bytes block = Bytes::allocate_aligned(kBlockBytes);
   std::memset(block.mutable_data(), 0, kBlockBytes);
   std::ranges::copy(note, block.mutable_data());
-  return try_write(home, std::move(block));
+  return try_write(kNoteBlock, std::move(block));
 }
 
 Task<pb::Echo> WatchedFile::try_now(pb::Echo request) {

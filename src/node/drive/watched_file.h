@@ -16,7 +16,7 @@
 
 namespace millpond::drive {
 
-// The watch writes zeros here. So it keeps a copy of a note only while that is being written.
+// The watch writes zeros here. Neither a log nor a pool keeps anything in this block.
 inline constexpr uint64_t kTrialBlock = 1;
 // Nor in this one, which is for keep_note.
 inline constexpr uint64_t kNoteBlock = 2;
@@ -38,8 +38,8 @@ class WatchedFile final : public File {
   // Begins the trials. The file must be known to hold a log or a pool.
   void watch();
 
-  // Writes that block, durably, as a trial does: it throws nothing, and may set failure().
-  Task<bool> keep_note(ByteSpan note, uint64_t home = kNoteBlock);
+  // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
+  Task<bool> keep_note(ByteSpan note);
 
   // Answers cluster::kTryDrive.
   Task<pb::Echo> try_now(pb::Echo request);

@@ -13,12 +13,7 @@ struct Span {
   Seq through = UINT64_MAX;
 };
 
-Span what_counts(const pb::Release& release, NodeId node, log::EpochId epoch) {
-  for (const pb::SkippedLog& skipped : release.skipped_logs()) {
-    if (skipped.node() == node && skipped.epoch() == epoch) {
-      return {.after = std::min(release.destaged(), skipped.last())};
-    }
-  }
+Span what_counts(const pb::Release& release, log::EpochId epoch) {
   // The release was made before this term began, and says nothing about it.
   if (log::term_of(epoch) > release.term()) return {};
   bool superseded = log::term_of(epoch) < release.term();
@@ -96,9 +91,7 @@ void Index::add(const Listing& listing) {
   const Entry& entry = listing.entry;
   space_.add(listing);
   Disk& disk = disks_[listing.disk];
-  if (disk.epochs.empty() || (disk.since == UINT64_MAX && !disk.skipped.contains(listing.epoch))) {
-    disk.since = space_.distance(entry.position());
-  }
+  if (disk.epochs.empty()) disk.since = space_.distance(entry.position());
   Entries& entries = disk.epochs[listing.epoch];
   auto place = entry.seq > disk.last_seq ? entries.end() : entries.lower_bound(entry.seq);
   if (place != entries.end() && place->seq == entry.seq) {
@@ -138,19 +131,15 @@ void Index::release(const pb::Release& release, Generation spared_from) {
     return spared_from != kSpareNone && meta::is_leap_between(log::term_of(epoch), release.term());
   };
   marks_.forget_if(release.disk(), [&](log::EpochId epoch, Seq seq) {
-    const Span counts = what_counts(release, node_, epoch);
+    const Span counts = what_counts(release, epoch);
     return !is_spared(epoch) && (seq <= counts.after || counts.through != UINT64_MAX);
   });
   const auto found = disks_.find(release.disk());
   if (found == disks_.end()) return;
   auto& [id, disk] = *found;
   const uint64_t live_before = space_.live_bytes();
-  const size_t skipped_before = std::exchange(disk.skipped, {}).size();
-  for (const pb::SkippedLog& skipped : release.skipped_logs()) {
-    if (skipped.node() == node_) disk.skipped.emplace(skipped.epoch(), skipped);
-  }
   for (auto& [epoch, entries] : disk.epochs) {
-    const Span counts = what_counts(release, node_, epoch);
+    const Span counts = what_counts(release, epoch);
     if (is_spared(epoch)) {
       drop_if(id, disk, epoch, [&](const Entry& entry) {
         return (entry.seq <= counts.after || entry.seq > counts.through) &&
@@ -160,12 +149,8 @@ void Index::release(const pb::Release& release, Generation spared_from) {
       drop(id, disk, epoch, entries.upper_bound(counts.through), entries.end());
       drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
     }
-    if (!disk.skipped.contains(epoch) || !disk.skipped.at(epoch).has_more()) continue;
-    // A lost one has nothing to keep, and would make the log useless to later takeovers.
-    const Seq last = disk.skipped.at(epoch).last();
-    drop_if(id, disk, epoch, [last](const Entry& entry) { return entry.lost && entry.seq > last; });
   }
-  if (space_.live_bytes() != live_before || disk.skipped.size() != skipped_before) tidy(id);
+  if (space_.live_bytes() != live_before) tidy(id);
 }
 
 void Index::release_before(DiskId id, Generation generation) {
@@ -186,7 +171,6 @@ void Index::tidy(DiskId id) {
   std::erase_if(disk.epochs, [](const auto& epoch) { return epoch.second.empty(); });
   disk.since = UINT64_MAX;
   for (const auto& [epoch, entries] : disk.epochs) {
-    if (disk.skipped.contains(epoch)) continue;
     disk.since = std::min(disk.since, space_.distance(entries.begin()->position()));
   }
   if (disk.epochs.empty()) disks_.erase(id);

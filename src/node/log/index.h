@@ -29,17 +29,12 @@ class Index {
     std::map<log::EpochId, Entries> epochs;  // none is empty
     // Space::distance of its first record. Copying the record forward does not make it younger.
     uint64_t since = 0;
-    // The epochs that a takeover ended without this log. No destage frees what it has past their
-    // last records, so they do not count for `since`.
-    std::map<log::EpochId, pb::SkippedLog> skipped;
     uint64_t stored_bytes = 0;
     uint64_t lost_records = 0;
     Seq last_seq = 0;  // the highest that it has held
   };
 
-  explicit Index(Space& space, NodeId node = 0) : space_(space), node_(node), marks_(space) {}
-
-  NodeId node() const { return node_; }
+  explicit Index(Space& space) : space_(space), marks_(space) {}
 
   // They are released with the records that they speak of.
   Marks& marks() { return marks_; }
@@ -78,7 +73,6 @@ class Index {
                const std::function<bool(const Entry&)>& is_spent);
 
   Space& space_;
-  NodeId node_;
   absl::btree_map<DiskId, Disk> disks_;
   Marks marks_;
 };

@@ -40,8 +40,6 @@ class Marks {
   // The caller writes it to `chunk`.
   Listing take_due(ChunkId chunk);
 
-  // Zero if there is none.
-  Seq of(Key key) const { return marks_.contains(key) ? marks_.at(key).seq : 0; }
   std::vector<Key> keys() const;
   void describe(DiskId disk, pb::SurveyReply& reply) const;
   // The disks with a mark that nobody has stated since the last call.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "node/log/skipped.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -123,8 +122,7 @@ std::vector<DiskId> Reclaimer::choose_stragglers() {
     const Watch& state = watch(id, disk, now);
     const bool active =
         state.owner && state.owner->is_open() && now < state.stored_at + kQuietAfter;
-    if (now >= state.patience.audit_at &&
-        (!active || state.patience.overdue || has_unreported(disk))) {
+    if (now >= state.patience.audit_at && (!active || state.patience.overdue)) {
       due.emplace_back(state.patience.audit_at, id);
     }
   }
@@ -163,19 +161,16 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   for (size_t i = 0; i < disks.size(); ++i) {
     if (records[i]) {
       index_.release(log::release_for(records[i]->record),
-                     is_on_trial ? note_.live_floor() : Index::kSpareNone);
+                     is_on_trial ? live_floor_.stored() : Index::kSpareNone);
     } else if (confirmed[i]) {
       continue;
     } else if (trust_absence) {
       index_.release_all(disks[i]);
     } else {
-      index_.release_before(disks[i], note_.live_floor());
+      index_.release_before(disks[i], live_floor_.stored());
     }
   }
   if (space_.live_bytes() < live_before) probe("log.released_by_audit");
-  for (const auto& record : records) {
-    if (record) co_await attempt(report_skipped(meta, index_, *record));
-  }
 }
 
 Task<> Reclaimer::audit_all(meta::Client meta) {

@@ -4,7 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "node/log/note.h"
+#include "node/log/live_floor.h"
 #include "node/log/writer.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/backoff.h"
@@ -14,8 +14,8 @@ namespace millpond::logstore {
 
 class Reclaimer {
  public:
-  Reclaimer(Env& env, Space& space, Index& index, const Writer& writer, const Note& note)
-      : env_(env), space_(space), index_(index), writer_(writer), note_(note) {}
+  Reclaimer(Env& env, Space& space, Index& index, const Writer& writer, const LiveFloor& live_floor)
+      : env_(env), space_(space), index_(index), writer_(writer), live_floor_(live_floor) {}
 
   // A record of `disk` that came over `connection` has been stored.
   void note_stored(DiskId disk, const std::shared_ptr<rpc::Connection>& connection, Time now);
@@ -59,7 +59,7 @@ class Reclaimer {
   Space& space_;
   Index& index_;
   const Writer& writer_;
-  const Note& note_;
+  const LiveFloor& live_floor_;
   absl::flat_hash_map<DiskId, Watch> watches_;
 };
 

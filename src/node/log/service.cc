@@ -26,17 +26,16 @@ using ConnectionPtr = std::shared_ptr<rpc::Connection>;
 
 // The log as recovery found it.
 struct Storage {
-  Storage(Device opened, NodeId node, const Pins& pins)
+  Storage(Device opened, const Pins& pins)
       : device(std::move(opened)),
         space(device.layout()),
-        index(space, node),
+        index(space),
         lender(device.layout(), space, index, pins) {}
 
   Device device;
   Space space;
   Index index;
   Lender lender;
-  Note note;
 };
 
 }  // namespace
@@ -83,6 +82,7 @@ class Service::State {
   Fetcher fetcher_;
   Peers peers_;
   Writer writer_;
+  LiveFloor live_floor_;
   Reclaimer reclaimer_;
   Compactor compactor_;
   Auditor auditor_;
@@ -107,7 +107,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
               std::bind_front(&State::answer, this)),
-      reclaimer_(env_, storage_->space, index_, writer_, storage_->note),
+      live_floor_(env_, storage_->device, storage_->space),
+      reclaimer_(env_, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
       suspects_(env_, writer_, options_.node, options_.boot),
@@ -185,7 +186,6 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
     return;
   }
   const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
-  storage_->note.note_use();
   Listing listing = Listing::of(header);
   if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
   peer->bytes_since_manager += listing.stored_bytes();
@@ -264,11 +264,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   if (!request.marks().empty()) {
     storage_->lender.bottleneck().note_host_queue(now, 1us * request.queued_us());
   }
-  storage_->note.note_use();
-  Counts& counts = storage_->note.counts();
-  for (const pb::BootCount& other : request.counts()) counts.raise(other.boot(), other.count());
   pb::RenewReply reply;
-  reply.set_count(counts.of(log::short_boot(options_.boot)));
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
   reply.set_log(storage_->device.id());
@@ -302,11 +298,6 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
   reply.set_headers(index_.headers(disk, request.after()));
   index_.marks().describe(disk, reply);
-  for (const uint64_t boot : request.boots()) {
-    pb::BootCount& known = *reply.add_counts();
-    known.set_boot(boot);
-    known.set_count(storage_->note.counts().of(boot));
-  }
   co_return reply;
 }
 
@@ -358,8 +349,7 @@ Task<pb::Leap> Service::State::fence_when_asked(meta::Client meta, pb::Leap leap
 Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
   storage_->device.drive().watch();
   TaskGroup upkeep(env_);
-  upkeep.spawn(
-      storage_->note.keep(env_, storage_->device, storage_->space, log::short_boot(options_.boot)));
+  upkeep.spawn(live_floor_.run());
   upkeep.spawn(reclaimer_.ask_owners());
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(reclaimer_.audit_marks(meta));
@@ -378,9 +368,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   CHECK(options.boot.size() == log::kBootIdBytes);
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
-      co_await Device::open(env, options.path, options.size_if_new, options.node), options.node,
-      options.pins);
-  co_await storage->note.read(storage->device);
+      co_await Device::open(env, options.path, options.size_if_new, options.node), options.pins);
   Recovered start =
       co_await recover(env, storage->device, storage->space, storage->index, storage->lender);
   co_return std::unique_ptr<Service>(new Service(

@@ -27,12 +27,7 @@ pb::Release release_for(const pb::Disk& disk) {
   release.set_destaged(disk.destaged());
   *release.mutable_epochs() = disk.epochs();
   for (pb::Epoch& epoch : *release.mutable_epochs()) epoch.clear_members();
-  *release.mutable_skipped_logs() = disk.skipped_logs();
   return release;
-}
-
-uint64_t short_boot(std::string_view boot) {
-  return boot.size() < sizeof(uint64_t) ? 0 : load<uint64_t>(bytes_in(boot));
 }
 
 }  // namespace millpond::log

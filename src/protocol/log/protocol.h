@@ -12,8 +12,6 @@ namespace millpond::log {
 // A node answers a survey no sooner than this after its last grant for the disk, or its own start.
 inline constexpr Duration kLease = 1s;
 inline constexpr uint64_t kMaxFetchBytes = 4 * kMiB;
-// A log in use raises its count this often. See node/log/counts.h.
-inline constexpr Duration kCountEvery = 250ms;
 
 // Host to node: the 16 bytes of the boot id that the record's epoch names for this node, then one
 // record. A record may arrive more than once, and out of order.
@@ -42,7 +40,7 @@ inline constexpr rpc::Notice<rpc::Raw> kAcks{0x0302};
 
 // Grants a read lease, for kLease from when it was asked, on each disk whose term is not fenced.
 // It counts only for epochs that name the boot id in the reply. The log stores the request's
-// marks and counts soon afterwards, and gives them to surveys.
+// marks soon afterwards, and gives them to surveys.
 inline constexpr rpc::Method<pb::RenewRequest, pb::RenewReply> kRenew{0x0303};
 
 // Fences the disk's earlier terms, waits out their leases and accepted appends, and lists headers.
@@ -70,7 +68,5 @@ inline constexpr rpc::Notice<pb::StillHere> kStillHere{0x0321};
 Bytes encode_acks(std::span<const Ack> acks);
 std::vector<Ack> decode_acks(const Bytes& message);
 pb::Release release_for(const pb::Disk& disk);
-// Its first eight bytes.
-uint64_t short_boot(std::string_view boot);
 
 }  // namespace millpond::log

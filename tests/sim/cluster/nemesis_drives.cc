@@ -33,20 +33,6 @@ std::optional<uint64_t> pick_in_pool(Drive& pool, Random& random) {
   return random.pick(places);
 }
 
-bool is_in_an_open_epoch(MemoryStore& store, const Member& node) {
-  std::set<NodeId> members;
-  for (const pb::Disk& disk : store.records(meta::disks())) {
-    for (const pb::Epoch& epoch : disk.epochs()) {
-      for (const pb::Member& member : epoch.members()) {
-        if (!epoch.has_end()) members.insert(member.node());
-      }
-    }
-  }
-  return std::ranges::any_of(store.records(meta::nodes()), [&](const pb::Node& drive) {
-    return members.contains(drive.id()) && drive.machine() == node.name();
-  });
-}
-
 }  // namespace
 
 Member* Nemesis::victim() {
@@ -360,8 +346,7 @@ Task<> Nemesis::replace_node() {
   co_await await_recovery(*node);
 }
 
-// One node dies in a power cut. Other faults may have left the logs' counts in doubt, so an
-// operator removes it if disks still wait for its log after the repair delay.
+// One node dies in a power cut, and an operator removes it.
 Task<> Nemesis::fatal_blackout() {
   Member* node = nodes_added_ < kMaxNodesAdded && !stage_.plan.pool_may_fill ? victim() : nullptr;
   if (node == nullptr) co_return;
@@ -372,11 +357,7 @@ Task<> Nemesis::fatal_blackout() {
   ++nodes_added_;
   co_await blackout();
   cluster_.add(Role::kNode, stage_.plan.racks == 0 ? std::nullopt : std::optional(node->rack));
-  co_await stage_.env.sleep(stage_.plan.repair_delay + 2 * kNoticeTime);
-  if (is_in_an_open_epoch(cluster_.store(), *node)) {
-    probe("sim.dead_log_given_up");
-    co_await remove_node(*node);
-  }
+  co_await remove_node(*node);
   co_await await_recovery(*node);
 }
 

@@ -9,13 +9,10 @@ namespace millpond::host {
 namespace {
 
 using testing::HasSubstr;
-using testing::Not;
 
 class FatalPowerCut : public Site {
  protected:
   static constexpr Duration kPastTheDelay = 2min;
-  // A copy of a log that is older than this is found out.
-  static constexpr Duration kWindow = 1s;
 
   void cut_power(const sim::Member& dead, const std::function<void()>& meanwhile = [] {}) {
     for (sim::Member* member : cluster.members()) member->process.cut_power();
@@ -75,67 +72,21 @@ TEST_P(FatalPowerCut, TheCopiesAreRebuiltWithoutAnOperator) {
   world.run(stage.process, sim::check_copies(stage));
 }
 
-TEST_P(FatalPowerCut, AnAttachedDiskOpensWithoutAnOperator) {
+TEST_P(FatalPowerCut, AnAttachedDiskShouldOpenWithoutAnOperator) {
   put_in_the_pool(0, 1);
   client->write(1, 2);
-  sim::Member& dead = *nodes().at(GetParam() % 3);
-  cut_power(dead);
+  cut_power(*second);
   world.run_for(kPastTheDelay);
+  expect_to_fail("the disk opens", try_open(1) != nullptr);
+  EXPECT_THAT(status(), HasSubstr("the log of node " + second->name()));
+  give_up(*second);
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 2);
-  client->write(1, 3);
-  cluster.start(dead);
-  world.run(stage.process, sim::await_health(stage));
-  EXPECT_THAT(status(), Not(HasSubstr("missing from")));
-  EXPECT_EQ(client->read(1), 3);
-}
-
-TEST_P(FatalPowerCut, SoItDoesIfThePowerKeepsFailingWhileLogsWriteTheirCounts) {
-  for (sim::Member* node : nodes()) delay_writes(node->log(), 100ms);
-  world.run_for(2s);
-  client->write(1, 2);
-  for (int cuts = 0; cuts < 20; ++cuts) {
-    cut_power(*first);
-    world.run_for(3s + cuts * 25ms);
-  }
-  world.run_for(kPastTheDelay);
-  EXPECT_EQ(open(1)->read(1), 2);
-}
-
-TEST_P(FatalPowerCut, ADiskWaitsForANodeThatIsAwayForMaintenance) {
-  world.run_for(kWindow);
-  client->write(0, 1);
-  pb::MemberRequest away;
-  away.set_name(first->name());
-  away.set_seconds(3600);
-  command(admin::kExcuseNode, away);
-  cut_power(*first);
-  world.run_for(kPastTheDelay);
-  EXPECT_FALSE(try_open(0));
 }
 
 TEST_P(FatalPowerCut, ALateNodeBringsBackWhatAnOldLogLacks) {
   client->write(0, 1);
-  const sim::Drive::Image old = second->log().save();
-  world.run_for(kWindow);
-  client->write(0, 2);
-  cut_power(*first, [&] { second->log().restore(old); });
-  world.run_for(kPastTheDelay);
-  // By now the copy has counted further than the real one did.
-  cut_power(*first);
-  world.run_for(kPastTheDelay);
-  EXPECT_THAT(status(), HasSubstr("the log of node " + first->name()));
-  cluster.start(*first);
-  EXPECT_EQ(open(0)->read(0), 2);
-}
-
-TEST_P(FatalPowerCut, SoItDoesIfTheThirdLogHadStoppedBeforeTheCopyWasTaken) {
-  world.run_for(kWindow);
-  client->write(0, 1);
-  manager().kill();
-  spare->process.cut_power();
-  world.run_for(4s);
   const sim::Drive::Image old = second->log().save();
   client->write(0, 2);
   cut_power(*first, [&] { second->log().restore(old); });
@@ -145,8 +96,8 @@ TEST_P(FatalPowerCut, SoItDoesIfTheThirdLogHadStoppedBeforeTheCopyWasTaken) {
 }
 
 // All that is left is as if the power had failed when the third log stopped.
-TEST_P(FatalPowerCut, SoItShouldIfTheThirdLogAndTheManagerStoppedAsTheCopyWasTaken) {
-  world.run_for(kWindow);
+TEST_P(FatalPowerCut, SoItDoesIfTheThirdLogAndTheManagerStoppedAsTheCopyWasTaken) {
+  world.run_for(1s);
   client->write(0, 1);
   manager().kill();
   spare->process.cut_power();
@@ -157,20 +108,7 @@ TEST_P(FatalPowerCut, SoItShouldIfTheThirdLogAndTheManagerStoppedAsTheCopyWasTak
   world.run_for(kPastTheDelay);
   cluster.start(*first);
   world.run_for(kPatience);
-  const bool is_there = open(0)->read(0) == 2;
-  ASSERT_TRUE(is_there || status().contains("missing from disk d"));
-  expect_to_fail("the write is there", is_there);
-}
-
-TEST_P(FatalPowerCut, ADiskWithAnOldLogOpensOnceTheDeadNodeIsRemoved) {
-  client->write(0, 1);
-  const sim::Drive::Image old = second->log().save();
-  world.run_for(kWindow);
-  cut_power(*first, [&] { second->log().restore(old); });
-  world.run_for(kPastTheDelay);
-  EXPECT_FALSE(try_open(1));
-  give_up(*first);
-  EXPECT_EQ(open(1)->read(0), 1);
+  EXPECT_EQ(open(0)->read(0), 2);
 }
 
 TEST_P(FatalPowerCut, ADetachOfADiskThatWaitsNamesTheLog) {
@@ -184,52 +122,6 @@ TEST_P(FatalPowerCut, ADetachOfADiskThatWaitsNamesTheLog) {
   ASSERT_TRUE(outcomes);
   EXPECT_THAT(outcomes->DebugString(), HasSubstr("the log of node " + first->name()));
   EXPECT_LT(world.now() - began, 5s);
-}
-
-// Nothing that is left tells this from a power cut that came before the write.
-class PowerCutJustAfterACopy : public FatalPowerCut {
- protected:
-  void lose_writes(int count) {
-    world.run_for(kWindow);
-    client->write(0, 1);
-    const sim::Drive::Image old = second->log().save();
-    for (int i = 0; i < count; ++i) client->write(0, 2);
-    cut_power(*first, [&] { second->log().restore(old); });
-    world.run_for(kPastTheDelay);
-    client = open(0);
-    ASSERT_EQ(client->read(0), 1);
-    cluster.start(*first);
-    world.run_for(kPatience);
-  }
-  bool logs_are_empty() {
-    world.run_for(1s);
-    return command(admin::kStatus, {}).log().used_bytes() == 0;
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, PowerCutJustAfterACopy, kSeeds);
-
-TEST_P(PowerCutJustAfterACopy, ALastWriteThatComesBackIsReported) {
-  lose_writes(1);
-  EXPECT_THAT(status(), HasSubstr("a last write may be missing from disk d"));
-}
-
-TEST_P(PowerCutJustAfterACopy, WritesThatComeBackAreReportedAndKeptUntilTheyAreGivenUp) {
-  lose_writes(2);
-  for (uint64_t sent = 0; sent < 3 * plan.log_bytes; sent += 64 * kBlockBytes) {
-    ASSERT_TRUE(client->succeeds(client->send_write(64, 3, 64)));
-  }
-  client->say_goodbye();
-  detach();
-  restart(*first);
-  world.run_for(1min);
-  EXPECT_THAT(status(), HasSubstr("acknowledged writes are missing from disk d"));
-  EXPECT_EQ(command(admin::kStatus, {}).health(), "degraded");
-  EXPECT_THAT(command(admin::kCheck, {}).DebugString(), HasSubstr("disk d lacks acknowledged"));
-  EXPECT_FALSE(logs_are_empty());
-  accept_loss();
-  EXPECT_TRUE(eventually([&] { return logs_are_empty(); }, 1min));
-  EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
-  EXPECT_EQ(open(1)->read(0), 1);
 }
 
 TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
