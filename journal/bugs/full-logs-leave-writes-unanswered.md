@@ -10,7 +10,10 @@ numbered, for a log to take it. Trims waited in the same places.
 **Fix.** While the pool refuses writes, they wait neither for credits nor for a number. While it admits none, trims need no credits, and a log keeps a part of its last chunk for them.
 
 A numbered write that full logs have refused for 5 s is *withdrawn*. It may have one copy, so the owner holds all acknowledgements, and one commit ends the epoch at the
-mark and begins the next. There the write's number goes to a zeroing past the disk's end, and the guest gets ENOSPC. Every release reads that history rightly.
+mark and begins the next. There the write's number goes to a zeroing past the end of any disk, and the guest gets ENOSPC.
+
+**Missed at first.** After a restore, a takeover [ends the history](writes-are-replayed-past-the-restored-size.md) at a record past the disk's size, and so dropped what followed
+that zeroing. It now passes over it. Earlier releases do not, so nothing is withdrawn below level 6.
 
 | Rejected, on paper | Why |
 |---|---|

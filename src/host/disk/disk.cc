@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "host/disk/filler.h"
 #include "host/disk/whereabouts.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
@@ -25,6 +27,11 @@ bool has_witnesses(const appender::Links& links, const pb::Disk& disk) {
   return std::ranges::all_of(disk.epochs(), [&](const pb::Epoch& epoch) {
     return std::ranges::count_if(epoch.members(), is_lost) < links.copies();
   });
+}
+
+// After a restore, a host of an earlier release would end the disk's history at a filler.
+bool may_withdraw(Context& context) {
+  return context.directory.view().level() > cluster::kLastingLevel && context.pool_guard.refuses();
 }
 
 }  // namespace
@@ -76,7 +83,7 @@ void Disk::begin_serving() {
                                  .fenced = [this] { tenure_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Tenure::end, &tenure_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); },
-                                 .pool_refuses = [this] { return context_.pool_guard.refuses(); }});
+                                 .pool_refuses = [this] { return may_withdraw(context_); }});
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
@@ -378,12 +385,7 @@ Task<> Disk::replace_epoch() {
   const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
   const pb::Epoch next = tenure_.draft_epoch();
   const bool withdraws = appender_->should_withdraw();
-  if (withdraws) {
-    // Past the disk's end there are only zeros.
-    appender_->set_filler(log::RecordHeader{.offset = round_up(record().size(), kBlockBytes),
-                                            .length = kBlockBytes,
-                                            .kind = log::Kind::kZero});
-  }
+  if (withdraws) appender_->set_filler(kFiller);
   const absl::Cleanup go_on = [this, withdraws] {
     if (!withdraws) return;
     appender_->set_filler(std::nullopt);

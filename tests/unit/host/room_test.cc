@@ -1,6 +1,7 @@
 // Room is what can be written now, whatever the nodes' sizes say.
 #include <gmock/gmock.h>
 
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -156,6 +157,24 @@ TEST_P(FullLogsOfAFullPool, RefusedWritesNeverTakeEffect) {
   expect_only_successes_took_effect(*open(2, "big@s"), written);
   world.run_for(1min);
   EXPECT_EQ(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
+}
+
+TEST_P(FullLogsOfAFullPool, WhatFollowsRefusedWritesOutlastsARestoreOfTheMetadata) {
+  ASSERT_TRUE(big->succeeds(big->send_trim(0, kMiB)));
+  host(0).kill();
+  restart(*cluster.members(sim::Role::kManager)[0], [&] {
+    pb::CommitRequest restore;
+    pb::Cluster own = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
+    own.set_store_id(~own.store_id());
+    restore.add_puts()->set_key(meta::cluster_key().text);
+    restore.mutable_puts(0)->set_value(meta::encode_value(1, own));
+    cluster.store().commit_now(restore);
+  });
+  restart(*first);
+  world.run_for(20s);
+  ASSERT_TRUE(status().deletion_stopped());
+  snapshot("big@s");
+  EXPECT_EQ(open(1, "big@s")->read(0), 0);
 }
 
 TEST_P(FullLogsOfAFullPool, ATrimLetsWritesGoOn) {
