@@ -15,6 +15,8 @@ mark and begins the next. There the write's number goes to a zeroing past the en
 **Missed at first.** After a restore, a takeover [ends the history](writes-are-replayed-past-the-restored-size.md) at a record past the disk's size, and so dropped what followed
 that zeroing. It now passes over it. Earlier releases do not, so nothing is withdrawn below level 6.
 
+An independent test of this fix, by a model, then crashed a host. If the disk had no tail, the first commit dropped the ended epoch, and the usual second one looked for it. A withdrawal now makes no second.
+
 | Rejected, on paper | Why |
 |---|---|
 | Ending the tenure, so that the client sends the write again | It drops the host's copy of records that may have only one other |
@@ -25,4 +27,4 @@ that zeroing. It now passes over it. Earlier releases do not, so nothing is with
 
 **What remains.** A disk with a pointer among its unacknowledged records withdraws nothing. Trims that outlast the log's kept part wait until the earlier ones have made room.
 
-**Tests.** `TrueRoom.AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold`, `FullLogsOfAFullPool.*`.
+**Tests.** `TrueRoom.AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold`, `TrueRoom.FullLogsRefuseTheWritesOfDisksThatHaveNoTail`, `FullLogsOfAFullPool.*`.

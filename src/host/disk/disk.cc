@@ -402,6 +402,8 @@ Task<> Disk::replace_epoch() {
 
   appender_->use_epoch(next);
   const Seq end = appender_->acknowledged();
+  // Its end is committed, and if it had no tail it has gone from the record.
+  if (withdraws) co_return tasks_.spawn(restore_copies(end));
   const bool is_whole = !is_wedged && keeps_copies(tail_, record(), context_.links.copies());
   const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     if (is_whole) mark_needless_members(disk);

@@ -107,6 +107,23 @@ TEST_P(TrueRoom, AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
   EXPECT_TRUE(is_answered_while_first_is_away(fill()));
 }
 
+TEST_P(TrueRoom, FullLogsRefuseTheWritesOfDisksThatHaveNoTail) {
+  std::vector<std::unique_ptr<Client>> disks;
+  for (int i = 0; i < 32; ++i) {
+    create(fmt::format("e{}", i));
+    disks.push_back(open(0, fmt::format("e{}", i)));
+  }
+  for (sim::Member* node : nodes()) node->pool().full = true;
+  std::vector<Client::Ticket> writes(disks.size());
+  for (size_t i = 0; i < disks.size(); ++i) writes[i] = disks[i]->send_write(0, 1, kStep);
+  const ProbeCount withdrawn("appender.write_withdrawn");
+  world.run_for(1min);
+  EXPECT_GT(withdrawn(), 0);
+  for (size_t i = 0; i < disks.size(); ++i) {
+    EXPECT_EQ(disks[i]->read(0), disks[i]->has_succeeded(writes[i]) ? 1 : 0);
+  }
+}
+
 // A deep queue of writes fills the logs, and then their records have no place in the pool.
 class FullLogsOfAFullPool : public TrueRoom {
  protected:
