@@ -234,6 +234,12 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
         count.loss,
         "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
   }
+  if (count.plain.disks != 0) {
+    add(status, Problem::WARNING,
+        "the upgrade is not complete, so writes are not encrypted on " + disks_text(count.plain),
+        "a disk that was open before needs its key from a manager, once every machine is upgraded",
+        "see that its host reaches a manager that has the master key");
+  }
   if (count.doubtful.disks != 0) {
     add(status, Problem::WARNING, "a last write may be missing from " + disks_text(count.doubtful),
         std::string(meta::kDoubtWords),

@@ -119,6 +119,24 @@ TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
   EXPECT_EQ(version_of(meta::cluster_key().text), 7);
 }
 
+TEST_P(ClusterLevel, TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey) {
+  pb::CreateDiskRequest disk;
+  disk.set_name("d");
+  disk.set_size(kMiB);
+  world.run(stage.process, stage.admin.call(admin::kCreateDisk, disk));
+  pb::AttachRequest attach;
+  attach.add_names("d");
+  admin::require_success(world.run(stage.process, stage.admin.call(admin::kAttach, attach)));
+  sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
+  for (sim::Member* manager : managers) world.wires().cut(host, manager->process);
+  remove_old_host();
+  ASSERT_EQ(level(), cluster::kOwnLevel);
+  EXPECT_THAT(problems(), testing::ContainsRegex("upgrade is not complete.*not encrypted"));
+  for (sim::Member* manager : managers) world.wires().heal(host, manager->process);
+  world.run_for(20s);
+  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("upgrade")));
+}
+
 class ClusterLevelOfThreeManagers : public ClusterLevel {
  protected:
   ClusterLevelOfThreeManagers() : ClusterLevel(3) {}
