@@ -26,5 +26,6 @@ An independent test of this fix, by a model, then crashed a host. If the disk ha
 **Cost.** A full log holds up to half a chunk less of writes.
 
 **What remains.** A disk with a pointer among its unacknowledged records withdraws nothing. Trims that outlast the log's kept part wait until the earlier ones have made room.
+Takeovers may fill a log beyond that part, and no trim is then answered: `CrowdedLogs.ShouldTakeATrimAfterAHostsRestart` is expected to fail.
 
-**Tests.** `TrueRoom.AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold`, `TrueRoom.FullLogsRefuseTheWritesOfDisksThatHaveNoTail`, `FullLogsOfAFullPool.*`.
+**Tests.** `TrueRoom.AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold`, `CrowdedLogs.RefuseTheWritesOfDisksThatHaveNoTail`, `FullLogsOfAFullPool.*`.

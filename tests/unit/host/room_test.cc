@@ -3,6 +3,7 @@
 
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -107,15 +108,34 @@ TEST_P(TrueRoom, AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
   EXPECT_TRUE(is_answered_while_first_is_away(fill()));
 }
 
-TEST_P(TrueRoom, FullLogsRefuseTheWritesOfDisksThatHaveNoTail) {
-  std::vector<std::unique_ptr<Client>> disks;
-  for (int i = 0; i < 32; ++i) {
-    create(fmt::format("e{}", i));
-    disks.push_back(open(0, fmt::format("e{}", i)));
+// Many disks' first writes fill the logs, as the pools' file systems fill.
+class CrowdedLogs : public TrueRoom {
+ protected:
+  CrowdedLogs() {
+    for (int i = 0; i < 32; ++i) {
+      create(fmt::format("e{}", i));
+      disks.push_back(open(0, fmt::format("e{}", i)));
+    }
+    for (sim::Member* node : nodes()) node->pool().full = true;
+    for (const auto& disk : disks) writes.push_back(disk->send_write(0, 1, kStep));
   }
-  for (sim::Member* node : nodes()) node->pool().full = true;
-  std::vector<Client::Ticket> writes(disks.size());
-  for (size_t i = 0; i < disks.size(); ++i) writes[i] = disks[i]->send_write(0, 1, kStep);
+
+  std::vector<std::unique_ptr<Client>> disks;
+  std::vector<Client::Ticket> writes;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CrowdedLogs, testing::Values(1));
+
+// Takeovers append the unacknowledged records again, beyond the room that is kept for trims.
+TEST_P(CrowdedLogs, ShouldTakeATrimAfterAHostsRestart) {
+  create("other");
+  const auto other = open(1, "other");
+  world.run_for(2s);
+  restart(*cluster.members(sim::Role::kHost)[0]);
+  world.run_for(20s);
+  expect_to_fail("it is answered", other->succeeds(other->send_trim(0, kMiB), 1min));
+}
+
+TEST_P(CrowdedLogs, RefuseTheWritesOfDisksThatHaveNoTail) {
   const ProbeCount withdrawn("appender.write_withdrawn");
   world.run_for(1min);
   EXPECT_GT(withdrawn(), 0);
