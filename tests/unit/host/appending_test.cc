@@ -178,6 +178,23 @@ TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {
   EXPECT_EQ(read_after_crash(), 1);
 }
 
+TEST_P(Epochs, RepliesThatArriveAfterTheOldOnesEndAcknowledgeNothing) {
+  delay_destage(2s);
+  client->write(1, 1);
+  cluster.store().latency = {50ms, 50ms};
+  begin_to_replace_epoch();
+  for (const sim::Member* node : {first, second}) delay_writes(node->log(), 400ms);
+  const Client::Ticket write = client->send_write(0, 1);
+  world.run_for(5ms);
+  // Both logs have it in the old epoch, and neither gets it in the new one.
+  for (const sim::Member* node : {first, second}) wires.cut_one_way(host(0), node->process);
+  ASSERT_TRUE(eventually([&] { return epoch_has_ended(); }));
+  ASSERT_EQ(record().epochs(0).end(), 1);
+  EXPECT_FALSE(client->succeeds(write, 1s));
+  wires.heal_all();
+  EXPECT_TRUE(client->succeeds(write));
+}
+
 TEST_P(Epochs, CopiesInTwoEpochsAreNotAPair) {
   const uint64_t old = newest_epoch();
   spare->process.kill();

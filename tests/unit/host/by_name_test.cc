@@ -35,6 +35,22 @@ TEST_P(ByName, EndsWithAProcessThatExitsUnseen) {
   open(0, "d", newcomer())->write(0, 3);
 }
 
+TEST_P(ByName, OfAToolAndAVmThatBeginToWriteAtOnceOnlyOneWins) {
+  cluster.store().latency = {20ms, 20ms};
+  for (Duration lead = 0ms; lead < 100ms; lead += 10ms) {
+    stop_vm();
+    world.run_for(1s);
+    const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+    vm = start();
+    client = open(0, "d", vm->name());
+    const Client::Ticket vms = client->send_write(0, 4);
+    world.run_for(lead);
+    const Client::Ticket tools = tool->send_write(0, 3);
+    world.run_for(1s);
+    ASSERT_NE(tool->succeeds(tools), client->succeeds(vms)) << lead / 1ms;
+  }
+}
+
 // The host does not watch a connection while its opening waits for etcd.
 TEST_P(ByName, EndsWithAProcessWhoseConnectionSeemsOpen) {
   restart_host(0);

@@ -129,6 +129,19 @@ TEST_P(Refusals, OfAnAttachThatFoundALossAreLeftOpen) {
   EXPECT_GT(record().term(), term);
 }
 
+TEST_P(Refusals, OfAnAttachThatDidNothingButClaimTheDiskAreLeftOpen) {
+  client->write(0, 1);
+  restart(*cluster.members(sim::Role::kHost)[0], [&] {
+    for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+  });
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
+  // The first also ends the old client's attachment, which alone would leave it open.
+  ASSERT_NE(refusal_of(begin_attach(1, /*force=*/true)), "");
+  const uint32_t term = record().term();
+  EXPECT_THAT(refusal_of(begin_attach(2, /*force=*/true)), is_open_refusal("stays down"));
+  EXPECT_GT(record().term(), term);
+}
+
 TEST_P(Refusals, OfARepeatedCommandAreLeftOpen) {
   create("other");
   cluster.store().latency = {5ms, 5ms};

@@ -80,6 +80,37 @@ TEST_P(Snapshots, ARollbackFailsIfItsSnapshotGoesMeanwhile) {
   race_removal(admin::kRollback, {}, "d");
 }
 
+TEST_P(Snapshots, OfAGroupHoldNoWriteWithoutThoseBeforeItThoughOneHostIsLate) {
+  create("e");
+  const std::unique_ptr<Client> other = open(1, "e");
+  other->write(0, 0);
+  cluster.store().latency = {10ms, 10ms};
+  uint8_t value = 0;
+  for (const size_t late : {0, 1}) {
+    for (Duration lead = 0ms; lead < 400ms; lead += 10ms) {
+      ++value;
+      pb::GroupSnapshotRequest group;
+      for (const char* disk : {"d", "e"}) group.add_names(fmt::format("{}@s{}", disk, value));
+      std::optional<bool> taken;
+      TaskGroup command(stage.env);
+      command.spawn(try_command(admin::kCreateSnapshots, group, taken));
+      world.run_for(lead);
+      wires.cut_one_way(manager(), host(late));
+      world.run_for(50ms);
+      Client& earlier = late == 0 ? *other : *client;
+      Client& later = late == 0 ? *client : *other;
+      const Client::Ticket write = earlier.send_write(value, 1);
+      if (earlier.succeeds(write, 20ms)) later.succeeds(later.send_write(value, 1), 20ms);
+      wires.heal_one_way(manager(), host(late));
+      ASSERT_TRUE(eventually([&] { return taken == true; }));
+      const auto held = [&](size_t index) {
+        return open(2, group.names(static_cast<int>(index)))->read(value);
+      };
+      ASSERT_GE(held(1 - late), held(late)) << lead / 1ms;
+    }
+  }
+}
+
 TEST_P(Snapshots, OfAGroupLeaveAParentUnlockedWhileItsCloneWaitsForIt) {
   delay_destage(5s);
   client->write(0, 1);

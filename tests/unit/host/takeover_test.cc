@@ -2,6 +2,7 @@
 #include "protocol/log/record.h"
 #include "protocol/meta/client.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -99,6 +100,22 @@ TEST_P(Takeover, GoesOnWithoutASourceThatStopsAnswering) {
   first->process.kill();
   spare->process.resume();
   EXPECT_EQ(open(1)->read(0), 0);
+}
+
+TEST_P(Takeover, NeedsNoSecondClaimIfASourceStopsAnswering) {
+  const uint32_t term = record().term();
+  die_mid_append();
+  spare->process.pause();
+  first->log().read_latency = {200ms, 200ms};
+  // The survey is over by then.
+  const ProbeCount fetching("fetch.hedged");
+  ASSERT_TRUE(eventually([&] { return fetching() > 0; }));
+  const ProbeCount lost("takeover.source_lost");
+  first->process.kill();
+  spare->process.resume();
+  EXPECT_TRUE(eventually([&] { return log::term_of(record().epochs().rbegin()->id()) > term; }));
+  EXPECT_EQ(record().term(), term + 1);
+  EXPECT_GT(lost(), 0);
 }
 
 TEST_P(Takeover, AReadFindsARecordThatLeftTheLogBeforeItsOwnerKnew) {

@@ -247,6 +247,18 @@ TEST_P(Wedged, AndGoesOnIfItIsRemovedMeanwhile) {
   EXPECT_EQ(open(0)->read(0), 1);
 }
 
+TEST_P(Wedged, TheCutOfARemovedSnapshotLastsWhileALaterOneWaitsBehindIt) {
+  take_stuck_snapshot();
+  roll_back("d@old");
+  snapshot("d@later");
+  remove("d@new");
+  world.run_for(5min);
+  ASSERT_EQ(record().cuts_size(), 2);
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }, 1min));
+  EXPECT_EQ(open(1, "d@later")->read(0), 1);
+}
+
 TEST_P(Wedged, ARemovalKeepsWhatACloneNeeds) {
   take_stuck_snapshot();
   clone("d@new", "e");

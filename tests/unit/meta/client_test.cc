@@ -16,6 +16,7 @@ class ScriptedStore : public Store {
   explicit ScriptedStore(sim::MemoryStore& store) : store_(store) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    if (before_read) before_read();
     pb::ReadReply reply = co_await store_.read(request);
     for (const pb::RangeResult& result : reply.results()) entries_read += result.entries_size();
     co_return reply;
@@ -34,6 +35,7 @@ class ScriptedStore : public Store {
   }
 
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
+  std::function<void()> before_read;
   int entries_read = 0;
   int commits = 0;
 
@@ -200,6 +202,20 @@ TEST_F(MetaTest, ALostReplyIsFoundThoughReadsAreStale) {
     memory.stale_at = memory.revision();
     applied = memory.commit_now(request).revision();
     world.after(1s, [&] { memory.stale_at.reset(); });
+  };
+  const std::optional<Revision> revision = commit(transaction);
+  EXPECT_EQ(revision, applied);
+}
+
+TEST_F(MetaTest, ALostReplyIsFoundThoughAStaleReadFollowsAFreshOne) {
+  Transaction transaction = change(a, rival_puts(a));
+  const Revision before = memory.revision();
+  Revision applied = 0;
+  store.instead_of_answering = [&](const pb::CommitRequest& request) {
+    applied = memory.commit_now(request).revision();
+  };
+  store.before_read = [&] {
+    memory.stale_at = memory.stale_at ? std::nullopt : std::optional(before);
   };
   const std::optional<Revision> revision = commit(transaction);
   EXPECT_EQ(revision, applied);
