@@ -13,13 +13,15 @@ and admission slows the disks. A log of a minute's writes, as the design asks, r
 **Fix.** Destage gives a slow copy up by itself, and stores the segment in another group. It does so once for a segment of up to 1 MiB, and only if all of these hold:
 
 - a log has asked for records that were under 5 s old;
-- the copy has taken 250 ms, and eight times as long as another;
+- the copy has taken 125 ms, and eight times as long as another;
 - the host has credit for a hedge;
 - a healthy group without that node has room, and its pools have lately taken under 50 ms.
 
 With every seed made to drill a node on small logs, 39 of 600 failed before, and 1 of 1,500 after.
 
 **What failed.** Without the 50 ms, `overload-3` gave up 109 copies and fell from 95.3% to 92.9%: in an overload, any pool may be quick once. With them it gives up none.
+Until 0.8.2 a copy was given 250 ms. The test below then passed by its three seeds, and failed on 7 of 60. With 125 ms it fails on none of them.
+Avoiding the pool for 2 s longer only moved the failures.
 
 **What remains.** That one seed has three copies, logs of 4 MiB and a node with a slow network, and a write waited 124 ms. No copy was given up. I could not stage it
 with two copies, at six delays from 30 to 500 ms, so it has no test. The simulator still drills nodes on roomy logs only.

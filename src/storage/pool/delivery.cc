@@ -15,6 +15,8 @@ constexpr Duration kPingAfter = 250ms;
 constexpr Duration kPingTimeout = 750ms;
 constexpr Duration kByValueFor = 1s;
 constexpr int kOverdueAtTimesTheFirst = 8;
+// For an overdue copy. A log that is short has no credit left by the first ping.
+constexpr int kLooksPerPing = 2;
 
 using WriteMethod = rpc::Method<rpc::Raw, pb::PoolDone>;
 
@@ -65,13 +67,14 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   TaskGroup call(peers.env());
   const bool was_sound = !is_slow_itself(peers, transfer.node);
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
-  while (!result) {
-    if (!co_await done.wait_until(peers.env().now() + kPingAfter)) {
+  for (int looks = 1; !result; ++looks) {
+    if (!co_await done.wait_until(peers.env().now() + kPingAfter / kLooksPerPing)) {
       if (!result && peers.env().now() >= parcel.overdue_at && parcel.may_leave(transfer.node)) {
         probe("pool.overdue_write_given_up");
         peers.extras().spend();
         throw Error(Code::kUnavailable, "the node is far slower than another");
       }
+      if (looks % kLooksPerPing != 0) continue;
       co_await is_backlogged(peers, transfer.node);
       // It could hold the disk's records in every log for minutes. One that was known to be slow
       // has been chosen for want of a better, and is waited for.
