@@ -12,7 +12,7 @@ list the flaws that are beyond mending. While there are any, each manager asks t
 code of `check`. Health is `degraded` until it knows, and while anybody does.
 
 **Cost.** Nothing without damage. With it, a census and two walks of each such layer's map, every 5 s at most and for a twentieth of the time.
-A heartbeat lists 1,024 segments at most, so a loss could hide behind that many with bad garbage. `check` has no such limit.
+A heartbeat lists 1,024 segments at most, so a loss could hide behind that many with bad garbage. Health is therefore `degraded` while a list is full: `ManyHopelessSegments.KeepHealthFromOk`. `check` has no such limit.
 
 **Tests.** `tests/unit/host/check_test.cc`: `ALossLastsUntilEverySectorIsWrittenAgain`, `SectorsThatAreStoredAsLostCountToo`.
 

@@ -7,6 +7,7 @@
 #include "protocol/meta/keys.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/absent_keepers.h"
+#include "protocol/pool/hopeless.h"
 #include "protocol/pool/protocol.h"
 
 namespace millpond::manager {
@@ -16,6 +17,10 @@ constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kLeastBetweenLooks = 5s;
 constexpr int kRestPerLook = 20;
 constexpr Duration kLongestRest = 10min;
+
+bool may_omit_segments(const std::pair<const NodeId, pb::PoolReport>& reported) {
+  return pool::decode_segments(reported.second.hopeless()).size() >= pool::kMostHopelessReported;
+}
 
 }  // namespace
 
@@ -156,6 +161,9 @@ void Losses::judge(pb::ClusterStatus& status) const {
              (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
     add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
         "it is not yet known whether a disk needs them", "wait, or run `millpond check`");
+  } else if (std::ranges::any_of(context_.liveness.last_pool_reports(), may_omit_segments)) {
+    add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
+        "they are too many to list, so a disk may need one", "run `millpond check`");
   } else if (finding() != 0 && finding() != examined_finding_) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         "one had, and this manager is still reading the maps", "wait, or run `millpond check`");

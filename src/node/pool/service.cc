@@ -12,6 +12,7 @@
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/keys/methods.h"
+#include "protocol/pool/hopeless.h"
 #include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 
@@ -21,7 +22,6 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
-constexpr size_t kMostHopelessReported = 1024;
 constexpr size_t kMostHollowReported = 256;
 constexpr Duration kLongestLogStart = 20s;
 
@@ -238,7 +238,7 @@ pb::PoolReport Service::report() const {
     if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
       (*report.mutable_flawed_bytes())[name.group] += store.describe(name).bytes();
     }
-    if (flaw.is_hopeless && hopeless.size() < kMostHopelessReported) {
+    if (flaw.is_hopeless && hopeless.size() < pool::kMostHopelessReported) {
       hopeless.push_back(store.describe(name));
     }
     if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
