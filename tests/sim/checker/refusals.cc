@@ -122,8 +122,20 @@ class Excuses {
   bool has_unstamped_heir(Tick by) const {
     return std::ranges::any_of(history_.clients, [&](const History::Client& heir) {
       return heir.resumes == client_.resumes && heir.attachment && heir.life.start < by &&
-             heir.saved > by;
+             heir.saved > by && may_seem_written({heir.life.start, by});
     });
+  }
+
+  bool may_seem_written(Interval time) const {
+    const auto writes = [&](const History::Access& access) {
+      return access.kind != History::Kind::kRead && access.time.overlaps(time) &&
+             history_.sessions[access.session].disk == client_.disk;
+    };
+    const auto forces = [&](const History::Command& command) {
+      return command.disk == client_.disk && command.forced && command.time.overlaps(time);
+    };
+    return history_.was_troubled(time) || std::ranges::any_of(history_.accesses, writes) ||
+           std::ranges::any_of(history_.commands, forces);
   }
 
   const History& history_;

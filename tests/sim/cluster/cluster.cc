@@ -233,6 +233,7 @@ Task<> Cluster::run_role(Member& member) {
 }
 
 Task<> Cluster::run_node(Member& member, rpc::Network& network) {
+  member.started = world_.now();
   const std::string domain = plan_.racks == 0 ? member.name() : fmt::format("rack{}", member.rack);
   std::vector<Task<>> tasks;
   tasks.push_back(node::serve(network,

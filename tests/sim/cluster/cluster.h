@@ -42,6 +42,7 @@ struct Member {
   std::vector<node::DriveOptions> drives{};  // a node's configuration
   Remote<node::Controls> controls{};
   Condition reconfigured{};
+  Duration started{};  // the true time at which a node last did
   std::optional<keys::Secret> master_key = true_master_key();
   std::optional<keys::Secret> former_master_key{};
 };

@@ -2,11 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"
-
-#include <ranges>
 
 namespace millpond::sim {
 
@@ -24,9 +23,12 @@ bool awaits_late_start(Stage& stage, const Error& error) {
   if (!said.contains("does not reach the log of") && !said.contains("on a node that answers")) {
     return false;
   }
-  return std::ranges::any_of(stage.cluster.members(Role::kNode), [](const Member* node) {
-    return std::ranges::any_of(std::views::iota(size_t{0}, node->drives.size()),
-                               [&](size_t which) { return !node->log(which).bad_blocks.empty(); });
+  return std::ranges::any_of(stage.cluster.members(Role::kNode), [&](const Member* node) {
+    constexpr Duration kRejoining = 10s;
+    int64_t waits = 0;
+    for (size_t i = 0; i < node->drives.size(); ++i) waits += std::ssize(node->log(i).bad_blocks);
+    return waits > 0 &&
+           stage.world.now() < node->started + waits * pool::kReadErrorsPass + kRejoining;
   });
 }
 

@@ -284,6 +284,17 @@ TEST_F(AttachmentsTest, OnlyAToolsNameHasTwoConnections) {
   }
 }
 
+TEST_F(AttachmentsTest, AToolThatAskedForOneConnectionIsRefusedOnlyASecond) {
+  const size_t client = start(give(Kind::kTool));
+  const size_t first = connect(client);
+  EXPECT_EQ(refusing(client), kOneWriter);
+  history.attachments.back().is_single = true;
+  EXPECT_EQ(opening(client), kOneWriter);
+  EXPECT_EQ(refusing(client), kAllowed);
+  close(first);
+  EXPECT_EQ(refusing(client), kOneWriter);
+}
+
 TEST_F(AttachmentsTest, AVmsNameIsForOneProcess) {
   const size_t name = give(Kind::kVm);
   stop(connect(start(name)));
@@ -412,6 +423,26 @@ TEST_F(AttachmentsTest, ASaveThatFitsIsNotRefused) {
   EXPECT_EQ(refusing_to_resume(saved), kOneWriter);
   history.restores.back().is_reset = true;
   EXPECT_EQ(refusing_to_resume(saved), kAllowed);
+}
+
+TEST_F(AttachmentsTest, ARollbackMakesASaveFitUnlessALaterRunWroteUnderItsStamp) {
+  const size_t saved = save(connect(start(give(Kind::kVm))));
+  const size_t taken = snapshot();
+  const size_t heir = connect(start(give(Kind::kVm)));
+  history.clients.back().resumes = saved;
+  const auto refusing_after = [&](const std::function<void()>& run) {
+    return after([&] {
+      run();
+      roll_back(taken);
+      history.commands.push_back({0, history.restores.back().time});
+      history.refusals.push_back({start_client(), moment()});
+      history.clients.back().resumes = saved;
+    });
+  };
+  EXPECT_EQ(refusing_after([&] { stop(heir); }), kOneWriter);
+  write(heir, 1);
+  EXPECT_EQ(refusing_after([&] { stop(heir); }), kAllowed);
+  EXPECT_EQ(refusing_after([&] { save(heir); }), kOneWriter);
 }
 
 // A client behind a proxy has written, and has been killed.
