@@ -341,5 +341,4 @@ def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None
     old.start(*others)
     old.wait_for_member("host0", up=True)
     old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
-    ask = ("qemu-img", "info", old.uri("private"))
-    wait_until(lambda: "has no attachment" in run(*ask, status=None).stderr, "a refusal")
+    assert "has no attachment" in run("qemu-img", "info", old.uri("private"), status=1).stderr
