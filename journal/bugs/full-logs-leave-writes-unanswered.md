@@ -27,5 +27,6 @@ An independent test of this fix, by a model, then crashed a host. If the disk ha
 
 **What remains.** A disk with a pointer among its unacknowledged records withdraws nothing. Trims that outlast the log's kept part wait until the earlier ones have made room.
 Takeovers may fill a log beyond that part, and no trim is then answered: `CrowdedLogs.ShouldTakeATrimAfterAHostsRestart` is expected to fail.
+The zeroing is destaged into the disk's map, so `import-diff` takes the disk for changed. A second independent test found that, and it has no test here.
 
 **Tests.** `TrueRoom.AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold`, `CrowdedLogs.RefuseTheWritesOfDisksThatHaveNoTail`, `FullLogsOfAFullPool.*`.

@@ -300,6 +300,7 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
     for (const NodeId node : group.nodes()) {
       if (std::ranges::count(sources, node) == 0 || std::ranges::count(group.leaving(), node) > 0) {
         note_unheard(next, node);
+        if (peers.directory().node(node) == nullptr) co_await suspect_loss(meta);
       } else if (pool::is_blank_member(group, node)) {
         // Its former pool may have had more, and may only have failed to mount.
         note_heard(next, registered.at(node).record);

@@ -136,6 +136,19 @@ TEST_P(FatalPowerCut, ADiskWhoseOtherLogIsEvidentlyOldGoesOnWaiting) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+TEST_P(FatalPowerCut, WhatAnOldPoolLacksIsReportedOnceItsPartnerIsRemoved) {
+  std::map<const sim::Member*, sim::Drive::Image> old;
+  for (const sim::Member* node : nodes()) old[node] = node->pool().save();
+  const std::vector<sim::Member*> holders = store_a_block_and_detach();
+  cut_power(*holders.at(0), [&] { holders.at(1)->pool().restore(old[holders[1]]); });
+  pb::MemberRequest removal;
+  removal.set_name(holders[0]->name());
+  removal.set_force(true);
+  command(admin::kRemoveNode, removal);
+  world.run_for(3min);
+  EXPECT_THAT(status(), HasSubstr("have lost data"));
+}
+
 TEST_P(FatalPowerCut, WhatAnOldPoolAndABlankOneBothLackIsReported) {
   std::map<const sim::Member*, sim::Drive::Image> old;
   for (const sim::Member* node : nodes()) old[node] = node->pool().save();
