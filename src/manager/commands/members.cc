@@ -8,6 +8,7 @@
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/log/protocol.h"
+#include "protocol/meta/away.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
@@ -177,7 +178,7 @@ Task<bool> try_take_out(Context& context, const pb::Node& seen, const pb::Member
     }
   }
   node->record.set_away_until(until);
-  node->record.set_away_seconds(request.seconds());
+  meta::set_seconds_away(node->record, request.seconds());
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.put(key, node->record);
@@ -291,11 +292,8 @@ Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request) {
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
   pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
   if (request.cancel()) {
-    const auto end = [](pb::Node& node) {
-      node.clear_away_until();
-      node.clear_away_seconds();
-    };
-    co_await converge(context, [&] { return try_change_node(context, seen, end); });
+    co_await converge(context,
+                      [&] { return try_change_node(context, seen, &pb::Node::clear_away_until); });
     co_return {};
   }
   co_await until_settled(context);

@@ -24,7 +24,7 @@ class Lapses {
       if (!has_kept_log && !away) continue;
       pb::Node& next = changes.emplace_back(node, node).second;
       if (has_kept_log) next.clear_may_format_log();
-      if (away) next.set_away_seconds(*away);
+      if (away) meta::set_seconds_away(next, *away);
     }
     return changes;
   }
@@ -44,7 +44,7 @@ class Lapses {
     const uint32_t left = seconds_left({node.boot(), node.away_until()},
                                        meta::seconds_away(node, env_.unix_seconds()) * 1s);
     const auto minutes = [](uint64_t seconds) { return (seconds + 59) / 60; };
-    if (node.has_away_seconds() && minutes(left) == minutes(node.away_seconds()))
+    if (meta::is_counted(node) && minutes(left) == minutes(node.away_seconds()))
       return std::nullopt;
     return left;
   }

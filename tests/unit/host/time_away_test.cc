@@ -1,4 +1,5 @@
 // `node away` lasts for the time that it was given, whatever the managers' clocks show.
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -37,6 +38,21 @@ TEST_P(TimeAway, EndsThoughAClockWasAhead) {
 
 TEST_P(TimeAway, LastsThoughAClockWasBehind) {
   stop_first_for(1h, -2h);
+  world.run_for(3 * plan.repair_delay);
+  EXPECT_TRUE(first_has_copies());
+}
+
+TEST_P(TimeAway, CountsIfAnOlderManagerGivesItAfterAnEarlierOneHasEnded) {
+  stop_first_for(1s, 0s);
+  world.run_for(4s);
+  const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+  pb::Node node = *std::ranges::find(all, first->name(), &pb::Node::name);
+  ASSERT_EQ(node.away_seconds(), 0);
+  node.set_away_until(node.away_until() + 3600);
+  pb::CommitRequest change;
+  change.add_puts()->set_key((meta::nodes() / node.name()).text);
+  change.mutable_puts(0)->set_value(meta::encode_value(1, node));
+  cluster.store().commit_now(change);
   world.run_for(3 * plan.repair_delay);
   EXPECT_TRUE(first_has_copies());
 }
