@@ -68,47 +68,10 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
   front_refused_since_ = kNever;
   wedged_ = false;
   update_lease();
-  if (filler_) withdraw_writes(*std::exchange(filler_, std::nullopt));
   for (Pending& pending : pending_) {
     probe("appender.resent_in_new_epoch");
     launch(pending);
   }
-}
-
-// A pointer's segment is in the pool already.
-bool Appender::should_withdraw() const {
-  const auto count = [this](log::Kind kind) {
-    return std::ranges::count(pending_, kind, [](auto& each) { return each.record.header.kind; });
-  };
-  return front_refused_since_ <= links_.env().now() - kWedgedAfter &&
-         count(log::Kind::kPointer) == 0 && count(log::Kind::kZero) < std::ssize(pending_) &&
-         events_.pool_refuses();
-}
-
-void Appender::set_filler(std::optional<log::RecordHeader> filler) {
-  filler_ = filler;
-  if (!stopped_) advance();
-}
-
-void Appender::withdraw_writes(const log::RecordHeader& filler) {
-  for (Pending& pending : pending_) {
-    const log::RecordHeader header = pending.record.header;
-    // Nothing that is numbered before a withdrawn record of a write may take effect later.
-    if (header.kind == log::Kind::kPointer) break;
-    if (header.kind == log::Kind::kZero) continue;
-    probe("appender.write_withdrawn");
-    pending_bytes_ -= pending.record.data.size();
-    pending.record = {.header = filler};
-    pending.record.header.disk = disk_;
-    pending.record.header.seq = header.seq;
-    withdrawn_.insert(header.seq);
-    pending.done.notify_all();
-  }
-}
-
-bool Appender::is_any_withdrawn(Seq first, Seq last) const {
-  const auto found = withdrawn_.lower_bound(first);
-  return found != withdrawn_.end() && *found <= last;
 }
 
 uint64_t Appender::window() const {
@@ -142,15 +105,8 @@ Seq Appender::append(log::Record record) {
 }
 
 Task<> Appender::wait_for(Seq seq) {
-  while (seq > acknowledged_ && !stopped_) co_await pending_[seq - acknowledged_ - 1].done.wait();
+  if (seq > acknowledged_ && !stopped_) co_await pending_[seq - acknowledged_ - 1].done.wait();
   if (seq > acknowledged_) check_running();
-}
-
-Task<> Appender::wait_for_write(Seq seq) {
-  while (seq > acknowledged_ && !withdrawn_.contains(seq)) {
-    check_running();
-    co_await pending_[seq - acknowledged_ - 1].done.wait();
-  }
 }
 
 uint64_t Appender::ask_to_confirm() {
@@ -329,15 +285,13 @@ void Appender::note_front_refused() {
   const Time now = links_.env().now();
   front_refused_since_ = std::min(front_refused_since_, now);
   if (wedged_ || now < front_refused_since_ + kWedgedAfter) return;
-  wedged_ = should_withdraw() ||
-            std::ranges::any_of(pending_, [](const Pending& one) { return one.durable.any(); });
+  wedged_ = std::ranges::any_of(pending_, [](const Pending& one) { return one.durable.any(); });
   if (!wedged_) return;
   probe("appender.wedged");
   links_.log_set_changed().notify_all();
 }
 
 void Appender::advance() {
-  if (filler_) return;
   while (!pending_.empty() && pending_.front().durable.count() >= copies_) {
     Pending& front = pending_.front();
     // Data is checked whenever it is used, but a pointer is followed once.

@@ -3,12 +3,10 @@
 //
 // A record is acknowledged when `copies` members of the present epoch hold it and every earlier
 // record is acknowledged. Once numbered, it is sent again and again until then, or until stop().
-// Only a change of epoch can withdraw a write.
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <set>
 
 #include "host/appender/links.h"
 
@@ -28,8 +26,6 @@ class Appender : private Tenant {
     // A record has changed in memory, and will never be acknowledged. A takeover finds its copies.
     std::function<void(Error)> spoiled;
     std::function<void()> destage_wanted;
-    // Whether writes that full logs refuse should be refused to their guest.
-    std::function<bool()> pool_refuses = [] { return false; };
   };
 
   // The next record gets the number after `acknowledged`.
@@ -46,14 +42,6 @@ class Appender : private Tenant {
   // From now on only the replies of `epoch` count, and what is unacknowledged is sent again in it.
   void use_epoch(const pb::Epoch& epoch);
 
-  // Writes that neither the logs nor the pool have room for are withdrawn in three steps. Set a
-  // filler, which holds all acknowledgements; commit that the epoch ends at the mark, so that no
-  // copy of them counts; and use the next, where their numbers go to the filler. It must change
-  // nothing. To set none calls that off.
-  bool should_withdraw() const;
-  void set_filler(std::optional<log::RecordHeader> filler);
-  bool is_any_withdrawn(Seq first, Seq last) const;
-
   // The most unacknowledged bytes that the epoch's logs want of a disk.
   uint64_t window() const;
   // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
@@ -65,8 +53,6 @@ class Appender : private Tenant {
 
   // These throw kFenced once stopped.
   Task<> wait_for(Seq seq);
-  // As that, but it also ends if the record is withdrawn.
-  Task<> wait_for_write(Seq seq);
   Task<> wait_for_lease(uint64_t least_renewal);
   Task<> wait_for_lease() { return wait_for_lease(ask_to_confirm()); }
   bool has_lease() const { return !stopped_ && links_.env().now() < lease_.until; }
@@ -120,7 +106,6 @@ class Appender : private Tenant {
   bool is_sound(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
   void note_front_refused();
-  void withdraw_writes(const log::RecordHeader& filler);
   void advance();
   void judge(Pending& pending);
   bool is_worth_a_hedge(const Pending& pending, Time now) const;
@@ -143,8 +128,6 @@ class Appender : private Tenant {
   Time front_refused_since_ = kNever;
   bool wedged_ = false;
   bool spoiled_ = false;
-  std::optional<log::RecordHeader> filler_;
-  std::set<Seq> withdrawn_;
 
   Lease lease_;
   Condition leased_;

@@ -2,9 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "host/disk/filler.h"
 #include "host/disk/whereabouts.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
@@ -27,11 +25,6 @@ bool has_witnesses(const appender::Links& links, const pb::Disk& disk) {
   return std::ranges::all_of(disk.epochs(), [&](const pb::Epoch& epoch) {
     return std::ranges::count_if(epoch.members(), is_lost) < links.copies();
   });
-}
-
-// After a restore, a host of an earlier release would end the disk's history at a filler.
-bool may_withdraw(Context& context) {
-  return context.directory.view().level() > cluster::kLastingLevel && context.pool_guard.refuses();
 }
 
 }  // namespace
@@ -82,8 +75,7 @@ void Disk::begin_serving() {
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
                                  .fenced = [this] { tenure_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Tenure::end, &tenure_),
-                                 .destage_wanted = [this] { destager_.on_log_asks(); },
-                                 .pool_refuses = [this] { return may_withdraw(context_); }});
+                                 .destage_wanted = [this] { destager_.on_log_asks(); }});
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
@@ -128,21 +120,15 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   first_key_writes_ += counted;
   const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
   if (!try_pack(write)) co_await pack_on_workers(write);
-  const Seq first = numbered() + 1;
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
     const Result<Seq> seq =
         co_await attempt(append(write.record(done), request, position_at(done)));
     // Nothing of a write may take effect after its answer, even if that is a refusal.
-    if (!seq) co_await appender_->wait_for_write(last);
+    if (!seq) co_await appender_->wait_for(last);
     last = unwrap(seq);
   }
-  co_await appender_->wait_for_write(last);
-  // A long write may be refused for another's record, since it may have taken effect in any case.
-  if (appender_->is_any_withdrawn(write.size() > log::kMaxRecordBytes ? first : last, last)) {
-    probe("admission.no_space");
-    throw admission::pool_is_full();
-  }
+  co_await appender_->wait_for(last);
   request.finish(write.size());
 }
 
@@ -384,16 +370,7 @@ Task<> Disk::replace_epoch() {
   context_.links.count_epoch_change(appender_->epoch().members());
   const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
   const pb::Epoch next = tenure_.draft_epoch();
-  const bool withdraws = appender_->should_withdraw();
-  if (withdraws) appender_->set_filler(kFiller);
-  const absl::Cleanup go_on = [this, withdraws] {
-    if (!withdraws) return;
-    appender_->set_filler(std::nullopt);
-    progress_.notify_all();
-  };
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
-    // Two open epochs must not give one number to different records.
-    if (withdraws) disk.mutable_epochs()->rbegin()->set_end(appender_->acknowledged());
     *disk.add_epochs() = next;
   };
   const meta::Urgency urgency = lacks_logs() ? meta::Urgency::kUrgent : meta::Urgency::kNormal;
@@ -402,8 +379,6 @@ Task<> Disk::replace_epoch() {
 
   appender_->use_epoch(next);
   const Seq end = appender_->acknowledged();
-  // Its end is committed, and if it had no tail it has gone from the record.
-  if (withdraws) co_return tasks_.spawn(restore_copies(end));
   const bool is_whole = !is_wedged && keeps_copies(tail_, record(), context_.links.copies());
   const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     if (is_whole) mark_needless_members(disk);

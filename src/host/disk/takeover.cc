@@ -1,7 +1,5 @@
 #include "host/disk/takeover.h"
 
-#include "host/disk/filler.h"
-
 #include <spdlog/spdlog.h>
 
 #include "host/appender/appender.h"
@@ -55,7 +53,7 @@ void end_at_backup(const pb::Disk& disk, Recovered& recovered) {
     const log::RecordHeader& header = record.header;
     if (header.seq <= known || !appender::is_restored(disk, header.epoch)) return false;
     const auto epoch = std::ranges::find(disk.epochs(), header.epoch, &pb::Epoch::id);
-    if (epoch->has_end() || header.offset == kFiller.offset) return false;
+    if (epoch->has_end()) return false;
     if (header.offset + header.length > disk.size()) return true;
     if (header.kind != log::Kind::kPointer) return false;
     const LayerId layer = layer_of_pointer(record);

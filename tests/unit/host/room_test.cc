@@ -1,7 +1,6 @@
 // Room is what can be written now, whatever the nodes' sizes say.
 #include <gmock/gmock.h>
 
-#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 #include "unit/probe_count.h"
@@ -102,10 +101,10 @@ TEST_P(TrueRoom, StatusSaysThatWritesAreRefusedOnlyOnceTheyAre) {
 }
 
 // The logs fill with what was admitted before the node was known to be down.
-TEST_P(TrueRoom, AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
+TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
   leave_room(*spare, 20 * kMiB);
   first->process.kill();
-  EXPECT_TRUE(is_answered_while_first_is_away(fill()));
+  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
 }
 
 // Many disks' first writes fill the logs, as the pools' file systems fill.
@@ -135,23 +134,12 @@ TEST_P(CrowdedLogs, ShouldTakeATrimAfterAHostsRestart) {
   expect_to_fail("it is answered", other->succeeds(other->send_trim(0, kMiB), 1min));
 }
 
-TEST_P(CrowdedLogs, RefuseTheWritesOfDisksThatHaveNoTail) {
-  const ProbeCount withdrawn("appender.write_withdrawn");
-  world.run_for(1min);
-  EXPECT_GT(withdrawn(), 0);
-  for (size_t i = 0; i < disks.size(); ++i) {
-    EXPECT_EQ(disks[i]->read(0), disks[i]->has_succeeded(writes[i]) ? 1 : 0);
-  }
-}
-
 // A deep queue of writes fills the logs, and then their records have no place in the pool.
 class FullLogsOfAFullPool : public TrueRoom {
  protected:
   static constexpr uint32_t kWriteBlocks = 8;
 
   FullLogsOfAFullPool() {
-    // Only a layer with a parent keeps the zeros that take a refused write's place.
-    if (GetParam() % 2 == 0) snapshot("big@empty");
     fill(8 * kMiB / kBlockBytes);
     leave_room(*spare, 8 * kMiB);
     world.run_for(1min);
@@ -163,61 +151,19 @@ class FullLogsOfAFullPool : public TrueRoom {
     } while (big->succeeds(writes.rbegin()->second, 10s));
     world.run_for(plan.repair_delay + 1min);
   }
-  void expect_only_successes_took_effect(Client& disk, const std::set<uint64_t>& written) {
-    for (const auto& [block, ticket] : writes) {
-      ASSERT_EQ(disk.read(block), written.contains(block) ? 2 : 0) << block;
-    }
-  }
-  std::set<uint64_t> successes() {
-    std::set<uint64_t> blocks;
-    for (const auto& [block, ticket] : writes) {
-      if (big->has_succeeded(ticket)) blocks.insert(block);
-    }
-    return blocks;
-  }
 
   std::map<uint64_t, Client::Ticket> writes;
-  const ProbeCount withdrawn{"appender.write_withdrawn"};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullLogsOfAFullPool, kSeeds);
 
-TEST_P(FullLogsOfAFullPool, RefusedWritesNeverTakeEffect) {
-  EXPECT_GT(withdrawn(), 0);
-  const std::set<uint64_t> written = successes();
-  ASSERT_EQ(written.size() + refused(), writes.size());
-  expect_only_successes_took_effect(*big, written);
-  host(0).kill();
-  restart(*first);
-  big = open(1, "big");
-  expect_only_successes_took_effect(*big, written);
-  snapshot("big@s");
-  expect_only_successes_took_effect(*open(2, "big@s"), written);
-  world.run_for(1min);
-  EXPECT_EQ(unwrap(try_command(admin::kCheck, {})).faults_size(), 0);
+TEST_P(FullLogsOfAFullPool, ShouldAnswerEveryWrite) {
+  const auto is_written = [&](const auto& write) { return big->has_succeeded(write.second); };
+  const size_t written = std::ranges::count_if(writes, is_written);
+  expect_to_fail("each is written or refused", written + refused() == writes.size());
 }
 
-TEST_P(FullLogsOfAFullPool, WhatFollowsRefusedWritesOutlastsARestoreOfTheMetadata) {
-  ASSERT_TRUE(big->succeeds(big->send_trim(0, kMiB)));
-  host(0).kill();
-  restart(*cluster.members(sim::Role::kManager)[0], [&] {
-    pb::CommitRequest restore;
-    pb::Cluster own = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
-    own.set_store_id(~own.store_id());
-    restore.add_puts()->set_key(meta::cluster_key().text);
-    restore.mutable_puts(0)->set_value(meta::encode_value(1, own));
-    cluster.store().commit_now(restore);
-  });
-  restart(*first);
-  world.run_for(20s);
-  ASSERT_TRUE(status().deletion_stopped());
-  snapshot("big@s");
-  EXPECT_EQ(open(1, "big@s")->read(0), 0);
-}
-
-TEST_P(FullLogsOfAFullPool, ATrimLetsWritesGoOn) {
-  ASSERT_TRUE(big->succeeds(big->send_trim(0, filled * kBlockBytes)));
-  world.run_for(3min);
-  EXPECT_TRUE(big->succeeds(big->send_write(0, 3, kStep)));
+TEST_P(FullLogsOfAFullPool, ShouldTakeATrim) {
+  expect_to_fail("it succeeds", big->succeeds(big->send_trim(0, filled * kBlockBytes)));
 }
 
 TEST_P(TrueRoom, AWriteIsAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {
