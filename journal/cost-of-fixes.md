@@ -111,3 +111,23 @@ Every byte was right in all twelve storms. A read's median is over twice as long
 The fix stays: nothing cheaper is sound on a machine that cannot see its own pause.
 
 These runs also showed a bug that no test had. Each of the later commit's took over two minutes longer, since `dev up` waited in vain for hosts' memory.
+
+## 0.8.2
+
+The method is that of 0.8.1. `dev up` now has three members of etcd, and hosts store their marks more often in a large cluster. The changes were not timed apart.
+
+| | Before, f31eab66 | After, f9833d2a |
+|---|---|---|
+| 1,200 desktops: write p99, ms | 10.5, 9.0, 9.3 | 14.0, 10.4, 18.9 |
+| Read p99 | 9.0, 7.5, 7.9 | 12.7, 8.8, 17.2 |
+| Hosts' CPU for a request, µs | 99, 96, 99 | 93, 97, 94 |
+| Nodes' | 50, 45, 45 | 44, 45, 44 |
+| Cores of etcd | 0.44, 0.41, 0.43 | 1.35, 1.32, 1.43 |
+| 120 recorded boots: write p99, ms | 4.4, 4.1, 5.4 | 5.4, 4.1, 8.3 |
+| Read p99 | 2.3, 2.1, 3.1 | 3.2, 2.3, 5.3 |
+| Hosts' CPU for a request, µs | 267, 255, 274 | 288, 275, 297 |
+| Nodes' | 94, 92, 96 | 100, 93, 104 |
+| The machine's own wait for cores, over both storms, s | 19, 6, 31 | 53, 17, 158 |
+
+Every byte was right in all twelve storms. **The later commit's p99 is better in no pair, and worse by half at the median of the synthetic storm.** Part of that is noise: the virtual machine waited longer for its cores in those runs,
+and the slowest run waited longest. In the two runs with nearly equal waits, 19 and 17 s, the commits are level. Three runs cannot say how much is real. etcd's extra core is.
