@@ -329,6 +329,10 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
   });
   Turn turn{kFollowingFlags};
   if (candidates.empty()) co_return turn;
+  // An ordinary election looks the same, until it ends.
+  constexpr Duration kStalemate = 10s;
+  undecided_since_ = std::min(undecided_since_, network_.env().now());
+  if (network_.env().now() - undecided_since_ < kStalemate) co_return std::nullopt;
   const auto passes_for_best = [&](const Candidate& each) {
     return each.common_name.empty() || each.common_name == best.common_name;
   };

@@ -104,6 +104,7 @@ class RollCall {
   const uint64_t vain_starts_;
   std::string restore_;
   bool has_lapsed_ = false;
+  Time undecided_since_ = kNever;
   bool gives_backup_ = false;  // every other member has been asked about the restore
   const Time began_;
   std::set<std::string> excused_;
