@@ -14,7 +14,8 @@ from cluster import MIB, Cluster, assert_same, wait_until
 from test_damaged_metadata import DATA, connect, database, make_with_a_disk, stop_everything
 
 
-@pytest.mark.parametrize("history", ["a month passed", "the others ran on", "the others started"])
+@pytest.mark.parametrize("history", ["a month passed", "the others ran on", "the others started",
+                                     "the others started and were reinstalled"])
 def test_a_restore_that_was_never_started_lapses(
     make_cluster: Callable[..., Cluster], tmp_path: Path, history: str
 ) -> None:
@@ -32,7 +33,7 @@ def test_a_restore_that_was_never_started_lapses(
             os.utime(path, (last_month, last_month))
         for mark in cluster.dir.glob("certs/*.founded"):  # As on machines that were reinstalled.
             mark.unlink()
-    elif history == "the others started":
+    elif history.startswith("the others started"):
         mark = cluster.dir / "certs/member-etcd0.founded"
         voted = mark.read_text()
         cluster.start("etcd0", "etcd1")
@@ -45,6 +46,9 @@ def test_a_restore_that_was_never_started_lapses(
     cluster.kill_all()
     for member in ("etcd0", "etcd1"):
         cluster.wipe(member)
+        if history.endswith("reinstalled"):
+            (cluster.dir / f"certs/member-{member}.founded").unlink()
+            (cluster.dir / f"certs/member-{member}.key").touch()
 
     cluster.start("etcd0", "etcd1")
     with ThreadPoolExecutor() as threads:

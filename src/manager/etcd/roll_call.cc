@@ -105,6 +105,12 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
     const Duration age = std::chrono::system_clock::now().time_since_epoch() - voted * 1ms;
     if (age >= 0s) answer.set_voted_ms_ago(age / 1ms);
   }
+  std::error_code unknown;
+  const auto installed = std::filesystem::last_write_time(options_.credentials.key, unknown);
+  if (options_.founding && !unknown) {
+    const Duration age = std::chrono::file_clock::now() - installed;
+    if (age >= 0s) answer.set_installed_ms_ago(age / 1ms);
+  }
   if (log_) {
     answer.set_cluster(log_->cluster);
     answer.mutable_position()->set_term(log_->last.term);
@@ -151,6 +157,7 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
                 .founding = answer->founding(),
                 .restore = answer->restore()};
     if (answer->has_voted_ms_ago()) other.voted_ago = answer->voted_ms_ago() * 1ms;
+    if (answer->has_installed_ms_ago()) other.installed_ago = answer->installed_ms_ago() * 1ms;
     co_return other;
   }
   // Its client address answers nothing until it has been part of a quorum.
@@ -215,7 +222,14 @@ void RollCall::weigh_own_restore(const std::vector<Other>& others, Duration age)
   const auto has_gone_on = [&](const Other& other) {
     return other.cluster != log_->cluster && other.voted_ago.value_or(age) < age;
   };
-  if (std::ranges::none_of(others, has_gone_on)) return;
+  const auto may_have_forgotten = [&](const Other& other) {
+    return other.cluster != log_->cluster && other.installed_ago.value_or(age) < age;
+  };
+  const size_t reinstalled = std::ranges::count_if(others, may_have_forgotten);
+  const size_t excused = options_.members.size() - 1 - others.size();
+  const bool may_have_gone_on =
+      reinstalled != 0 && reinstalled + excused > options_.members.size() / 2;
+  if (!may_have_gone_on && std::ranges::none_of(others, has_gone_on)) return;
   Shelf(options_.directory).restored().lapse();
   give_up_restore();
 }
@@ -357,9 +371,9 @@ Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
   if (has_lapsed_) {
     throw Error(Code::kUnavailable,
-                "its restore has lapsed, since etcd ran on without it or a day has passed, and the "
-                "other members have no quorum. If most have no data, stop it and restore the "
-                "newest backup");
+                "its restore has lapsed: since then etcd has run without it, most members have "
+                "been reinstalled, or a day has passed. The others have no quorum. If most have no "
+                "data, stop this one and restore the newest backup");
   }
   if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable,

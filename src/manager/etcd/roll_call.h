@@ -18,7 +18,7 @@
 // A restore makes a cluster with a random id, on one member. Unless most members are of one
 // cluster, the others fetch its backup and restore it under that id, and it waits until most have.
 // If several were restored, the first by name counts. A restore lapses if any member has voted
-// since it was made, and its member then counts as empty.
+// since it was made, or if most may have and been reinstalled. Its member then counts as empty.
 //
 // A member whose database is broken may have the best log. It takes the database of one that is
 // behind it, which holds only committed entries, and etcd applies the rest of its own log to that.
@@ -66,6 +66,7 @@ class RollCall {
     uint64_t id = 0;
     std::string restore = {};  // as in its RollAnswer
     std::optional<Duration> voted_ago = std::nullopt;
+    std::optional<Duration> installed_ago = std::nullopt;
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.
