@@ -24,6 +24,17 @@
 
 **Cost.** A manager holds a copy of that file in memory for a moment, at its start and every ten minutes.
 
-**What is left.** An operator's own etcd of one member is not checked so, since its file may be mostly other programs'. A revision that flips under a running member is served until the next check.
+## A revision that flips under a running lone member
 
-**Tests.** `Copies.AKeyThatIsDamagedInAllIsNeverCalledAbsent`, `ALoneOnesRevisionsAndErasuresAreChecked` and `ASoundLoneOnePassesThoughItIsCompacted`, and `test_a_damaged_revision_in_a_lone_member_is_noticed`.
+**How it showed.** Until the next check, up to ten minutes later, it was served. A lowered one hid its record from a listing of changes, and let in a commit that was based on the version before. An operator's own etcd was never checked.
+
+**Fix.** etcd finds a record through an index in memory, which the flip does not reach. So the first time that a manager meets a version, it reads the key at that revision and at the one before (`revision_check.cc`).
+If those are compacted, it checks the file again. It picks the changed records of a listing itself, and reads what a commit compares before it sends it. An operator's own etcd is treated likewise.
+
+**Not chosen.** A watch, for an operator's etcd. Its events about the past come from the same file, and it shows no erasure that has lost its mark.
+
+**Cost.** With a lone member only: a read before each batch of commits, and listings of changes carry every record. Neither was measured.
+
+**What is left.** An operator's lone member that refuses to give its file, or whose file has over 512 MiB, which a manager would have to hold twice over. The manager logs that. And a flip in the moment between that read and its commit.
+
+**Tests.** `Copies.AKeyThatIsDamagedInAllIsNeverCalledAbsent`, `ALoneOnesRevisionsAndErasuresAreChecked` and `ASoundLoneOnePassesThoughItIsCompacted`, `LoneRevision.*` and `test_a_damaged_revision_in_a_lone_member_is_noticed`.

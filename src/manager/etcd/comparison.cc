@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <functional>
 
-#include "manager/etcd/database.h"
 #include "manager/etcd/kv.pb.h"
 #include "protocol/meta/value.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::etcd {
 namespace {
@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kRollCallTimeout = 5s;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kImageTimeout = 1min;
+// It may be mostly other programs', and is held in memory twice over.
+constexpr uint64_t kLargestSharedImage = 512 * kMiB;
 constexpr int kComparedAtOnce = 4000;
 constexpr int kMostForeignKeys = 100;
 
@@ -218,17 +220,42 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
   co_return std::nullopt;
 }
 
+Task<std::string> Comparison::fetch_database(Member member) {
+  Gateway& gateway = gateways_[member.place];
+  if (options_.is_shared) {
+    wire::Status status;
+    status.ParseFromString(
+        co_await gateway.call("Maintenance/Status", "", kPageTimeout, Sending::kRepeatable));
+    if (status.database_bytes() > kLargestSharedImage) {
+      throw Error(Code::kInvalid, "its database has over {}", human_size(kLargestSharedImage));
+    }
+  }
+  co_return co_await gateway.call("Maintenance/Snapshot", "", kImageTimeout, Sending::kRepeatable);
+}
+
 // No other copy shows a lone member's revisions and erasures to be wrong.
 Task<std::optional<Comparison::Split>> Comparison::check_database(Member member) {
-  std::string reply = co_await gateways_[member.place].call("Maintenance/Snapshot", "",
-                                                            kImageTimeout, Sending::kRepeatable);
-  const auto find = [bytes = std::make_shared<std::string>(std::move(reply))] {
+  Result<std::string> reply = co_await attempt(fetch_database(member));
+  if (!reply && options_.is_shared) {
+    // It may refuse its file, but one that has stopped must be checked later.
+    co_await ask(member.place, false);
+    spdlog::warn("the revisions in etcd cannot be checked, so list three members of it: {}",
+                 reply.error().what());
+    sound_records_.reset();
+    co_return std::nullopt;
+  }
+  const auto find = [bytes = std::make_shared<std::string>(unwrap(std::move(reply))),
+                     prefix = options_.prefix] {
     wire::Image image;
     image.ParseFromString(std::exchange(*bytes, {}));
-    return find_damaged_change(absl::StrJoin(image.parts(), ""));
+    return check_last_changes(absl::StrJoin(image.parts(), ""), prefix);
   };
+  Result<LastChanges> changes = co_await attempt(compute(env_, find));
+  sound_records_.reset();
   // etcd has read every page at its start, so one that is not understood here is no evidence.
-  const auto key = (co_await attempt(compute(env_, find))).value_or(std::nullopt);
+  if (!changes) co_return std::nullopt;
+  sound_records_ = std::move(changes->sound);
+  const std::optional<std::string>& key = changes->damaged;
   if (!key) co_return std::nullopt;
   co_return Split{{{member}}, "the last change of " + record_named(*key)};
 }
@@ -236,7 +263,7 @@ Task<std::optional<Comparison::Split>> Comparison::check_database(Member member)
 Task<std::optional<Comparison::Split>> Comparison::split(Members members) {
   if (members.size() == 1 && gateways_.size() == 1) {
     std::optional<Split> found = co_await split_by_contents(members);
-    if (!found && !options_.is_shared) found = co_await check_database(members.front());
+    if (!found) found = co_await check_database(members.front());
     co_return found;
   }
   if (members.size() < 2) co_return std::nullopt;

@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 
+#include "manager/etcd/database.h"
 #include "manager/etcd/transactions.h"
 
 namespace millpond::etcd {
@@ -45,6 +46,8 @@ class Comparison {
   Task<Finding> run();
   // Holds one member's copy against its checksums, with no rest. Throws likewise.
   Task<Finding> check(Member member);
+  // The sound records that the last run found in a lone member's file, if it could have that.
+  const std::optional<Fingerprints>& sound_records() const { return sound_records_; }
 
  private:
   struct Split {
@@ -66,6 +69,7 @@ class Comparison {
   Task<pb::ReadReply> read(Member member, pb::ReadRequest request, std::string prefix);
   Task<std::optional<std::string>> find_outside_prefix(Member member);
   Task<std::optional<Split>> split_by_contents(Members members);
+  Task<std::string> fetch_database(Member member);
   Task<std::optional<Split>> check_database(Member member);
   Task<std::optional<Split>> split(Members members);
   Finding shared_damage(Members compared, const Split& damage) const;
@@ -76,6 +80,7 @@ class Comparison {
   Options options_;
   int rest_;
   std::deque<Gateway> gateways_;
+  std::optional<Fingerprints> sound_records_;
 };
 
 }  // namespace millpond::etcd

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "manager/etcd/membership.h"
 #include "runtime/base/probe.h"
 
@@ -90,17 +92,36 @@ Task<> CrossCheck::try_to_confirm(Hearing& hearing, size_t place) {
   hearing.news.notify_all();
 }
 
+Task<> CrossCheck::check_lone_member() {
+  co_await compare();
+  if (!dispute_.empty()) suspect();
+}
+
+Task<> CrossCheck::confirm_revisions(const Read& read, Duration timeout) {
+  if (co_await attempt(revision_check_.confirm(read, timeout))) co_return;
+  // The reads that wait here need only one look at the file.
+  const Semaphore::Permit turn = co_await checking_.acquire();
+  require_agreement();
+  const Result<> confirmed = co_await attempt(revision_check_.confirm(read, timeout));
+  if (confirmed) co_return;
+  const Error& error = confirmed.error();
+  if (error.code() != Code::kUnavailable) co_await check_lone_member();
+  require_agreement();
+  if (error.code() != Code::kStale) throw Error(Code::kUnavailable, "{}", error.what());
+}
+
 // No answer of a new term counts before the whole copy has been checked: see first_check.h.
 Task<CrossCheck::Read> CrossCheck::ask_lone_member(Hearing& hearing) {
-  Read read = co_await ask(hearing, gateway_);
+  Hearing whole{std::make_shared<ReadBatch>(hearing.batch->with_unchanged()), hearing.timeout};
+  Read read = co_await ask(whole, gateway_);
   const std::pair term(read.cluster, read.term);
-  const Semaphore::Permit turn = co_await checking_.acquire();
-  if (checked_in_ != term) {
-    co_await compare();
+  if (const Semaphore::Permit turn = co_await checking_.acquire(); checked_in_ != term) {
+    co_await check_lone_member();
     checked_in_ = term;
-    if (!dispute_.empty()) suspect();
   }
   require_agreement();
+  co_await confirm_revisions(read, hearing.timeout);
+  hearing.batch->drop_unchanged(read);
   co_return read;
 }
 
@@ -181,10 +202,27 @@ Task<> CrossCheck::confirm_failures(const CommitBatch& batch, const Answer<pb::C
   }
 }
 
+Task<> CrossCheck::prepare_commit(const CommitBatch& batch, Duration timeout) {
+  if (!members_.empty()) co_return;
+  std::set<std::string> keys;
+  for (const pb::CommitRequest& commit : batch.requests()) {
+    for (const pb::Compare& compare : commit.compares()) keys.insert(compare.key());
+  }
+  for (auto key = keys.begin(); key != keys.end();) {
+    const auto reads = std::make_shared<ReadBatch>();
+    for (; key != keys.end(); ++key) {
+      pb::ReadRequest request;
+      request.add_ranges()->set_begin(*key);
+      if (!reads->try_add(request)) break;
+    }
+    co_await read(reads, timeout);
+  }
+}
+
 Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
                                   Answer<pb::CommitReply> answer, Revision floor,
                                   Duration timeout) {
-  if (members_.empty()) co_return;
+  if (members_.empty()) co_return revision_check_.note(*batch, answer);
   co_await confirm_failures(*batch, answer, timeout);
   const bool fell = answer.revision < floor;
   if (!fell && answer.term <= compared_in_[answer.place]) co_return;
@@ -213,6 +251,7 @@ Task<> CrossCheck::compare() {
     throw Error(Code::kUnavailable, "too few members of etcd answer");
   }
   if (finding.dispute.empty()) {
+    revision_check_.start_from(comparison_.sound_records());
     probe("etcd.copies_agree");
     for (const Comparison::Member& member : finding.compared) compared_in_[member.place] = term;
     dispute_.clear();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "manager/etcd/first_check.h"
+#include "manager/etcd/revision_check.h"
 
 namespace millpond::etcd {
 
@@ -21,6 +22,8 @@ class CrossCheck {
   void require_agreement() const;
   // Throws as Gateway::call does, and kUnavailable if no second member confirms the answer.
   Task<Read> read(std::shared_ptr<const ReadBatch> batch, Duration timeout);
+  // Throws as read() does if a lone member would compare a damaged revision.
+  Task<> prepare_commit(const CommitBatch& batch, Duration timeout);
   // One member says whether a commit was applied. This throws kUnavailable unless a second agrees,
   // if it says no, its copy has not been compared since the last election, or its revision is below
   // `floor`.
@@ -45,6 +48,8 @@ class CrossCheck {
   Task<Read> ask(Hearing& hearing, Gateway& gateway, Revision revision = 0);
   Task<Read> confirm(Hearing& hearing, size_t place);
   Task<> try_to_confirm(Hearing& hearing, size_t place);
+  Task<> check_lone_member();
+  Task<> confirm_revisions(const Read& read, Duration timeout);
   Task<Read> ask_lone_member(Hearing& hearing);
   Task<> confirm_some_failures(std::span<const pb::CommitRequest*>& commits, Revision before,
                                Duration timeout);
@@ -66,6 +71,7 @@ class CrossCheck {
   Semaphore checking_{1};
   Comparison comparison_;
   FirstCheck first_check_{env_, options_, comparison_};
+  RevisionCheck revision_check_{env_, options_, gateway_};
   std::string dispute_;
   bool is_suspect_ = false;
   Condition suspicion_;

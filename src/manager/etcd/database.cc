@@ -137,27 +137,38 @@ bool is_whole_database(const std::filesystem::path& file) {
   return true;
 }
 
-std::optional<std::string> find_damaged_change(std::string_view image) {
+LastChanges check_last_changes(std::string_view image, std::string_view prefix) {
   Database database(image);
   int64_t compacted = 0;
   database.walk_bucket(database.buckets["meta"], [&](auto key, auto value) {
     if (key == "scheduledCompactRev") compacted = revision_in(value);
   });
-  std::map<std::string, bool> is_sound;  // of each key that exists
+  std::map<std::string, std::optional<size_t>> prints;  // of each key that exists, if it is sound
   wire::Pair pair;
   database.walk_bucket(database.buckets["key"], [&](auto place, auto value) {
     require_whole(pair.ParseFromArray(value.data(), static_cast<int>(value.size())));
     const int64_t revision = revision_in(place);
-    if (rest_of(place, kErasureMarkAt) != "t") {
-      is_sound[pair.key()] = pair.last_change() == revision;
-    } else if (is_sound.erase(pair.key()) == 0 && revision > compacted) {
-      is_sound[pair.key()] = false;
+    const std::string& key = pair.key();
+    if (rest_of(place, kErasureMarkAt) == "t") {
+      // Under any prefix, since that may be what is damaged.
+      if (prints.erase(key) == 0 && revision > compacted) prints[key].reset();
+    } else if (!key.starts_with(prefix)) {
+      prints[key] = 0;
+    } else if (pair.last_change() == revision) {
+      prints[key] = fingerprint(rest_of(key, prefix.size()), pair.value(), revision);
+    } else {
+      prints[key].reset();
     }
   });
-  for (const auto& [key, sound] : is_sound) {
-    if (!sound) return key;
+  LastChanges changes;
+  for (const auto& [key, print] : prints) {
+    if (print) {
+      changes.sound.insert(*print);
+    } else if (!changes.damaged) {
+      changes.damaged = key;
+    }
   }
-  return std::nullopt;
+  return changes;
 }
 
 }  // namespace millpond::etcd

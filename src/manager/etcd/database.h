@@ -1,6 +1,8 @@
 // Checks of etcd's database, a file of bbolt, which has no checksums.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -11,8 +13,18 @@ namespace millpond::etcd {
 // Whether every page that is in use can be reached, and is what it should be.
 bool is_whole_database(const std::filesystem::path& file);
 
-// A key whose last change is damaged where no checksum of a value shows it. etcd stores each
-// revision twice, and erases only what it has. Throws kDamaged if `image` is not whole.
-std::optional<std::string> find_damaged_change(std::string_view image);
+// Of one version of a record, within this process. `key` is without the prefix.
+inline size_t fingerprint(std::string_view key, std::string_view value, int64_t revision) {
+  return absl::HashOf(key, value, revision);
+}
+using Fingerprints = absl::flat_hash_set<size_t>;
+
+struct LastChanges {
+  std::optional<std::string> damaged;  // a key, if no checksum of a value would show that
+  Fingerprints sound;
+};
+// Of the keys under `prefix`. etcd stores each revision twice, and erases only what it has. Throws
+// kDamaged if `image` is not whole.
+LastChanges check_last_changes(std::string_view image, std::string_view prefix);
 
 }  // namespace millpond::etcd

@@ -221,6 +221,7 @@ class Lane {
   }
 
   Task<Answer<pb::CommitReply>> ask(std::shared_ptr<const CommitBatch> batch, Revision floor) {
+    co_await shared_.cross_check.prepare_commit(*batch, timeout_);
     const Time sent = shared_.env.now();
     const Promise<Answer<pb::CommitReply>> outcome;
     TaskGroup rivals(shared_.env);

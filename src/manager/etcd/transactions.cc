@@ -121,6 +121,27 @@ ReadBatch ReadBatch::at(Revision revision) const {
   return batch;
 }
 
+ReadBatch ReadBatch::with_unchanged() const {
+  ReadBatch batch = *this;
+  for (Request& request : batch.requests_) {
+    for (pb::KeyRange& range : *request.mutable_ranges()) {
+      if (range.limit() == 0) range.clear_changed_after();
+    }
+  }
+  return batch;
+}
+
+void ReadBatch::drop_unchanged(Answer<Reply>& answer) const {
+  for (size_t i = 0; i < requests_.size(); ++i) {
+    for (int j = 0; j < requests_[i].ranges_size(); ++j) {
+      auto& entries = *answer.replies[i].mutable_results(j)->mutable_entries();
+      const Revision after = requests_[i].ranges(j).changed_after();
+      const auto is_old = [after](const pb::Entry& entry) { return entry.revision() <= after; };
+      entries.erase(std::remove_if(entries.begin(), entries.end(), is_old), entries.end());
+    }
+  }
+}
+
 std::string ReadBatch::encode(const std::string& prefix) const {
   wire::Transaction transaction;
   for (const Request& request : requests_) {

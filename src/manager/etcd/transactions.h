@@ -44,6 +44,9 @@ class ReadBatch {
   bool reads_latest() const;
   // The same, with those made at `revision`.
   ReadBatch at(Revision revision) const;
+  // The same, but etcd leaves out no entry for its revision. drop_unchanged() then does that.
+  ReadBatch with_unchanged() const;
+  void drop_unchanged(Answer<Reply>& answer) const;
 
   std::string encode(const std::string& prefix) const;
   // Throws kUnavailable if `bytes` is not the answer to this batch.

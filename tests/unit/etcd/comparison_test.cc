@@ -136,12 +136,13 @@ Task<> damage_the_changes_of_a_lone_member(Env& env) {
   const std::string image = image_of(cluster.member(0));
   const auto found_with = [&](const std::string& sound, const std::string& damaged) {
     EXPECT_TRUE(image.contains(sound));
-    return find_damaged_change(absl::StrReplaceAll(image, {{sound, damaged}})).value_or("nothing");
+    return check_last_changes(absl::StrReplaceAll(image, {{sound, damaged}}), "millpond/")
+        .damaged.value_or("nothing");
   };
   const auto kept_at = [&](Revision revision) {
     return fmt::format("kept\x10{:c}\x18{:c}", first, revision);
   };
-  EXPECT_EQ(find_damaged_change(image), std::nullopt);
+  EXPECT_EQ(check_last_changes(image, "millpond/").damaged, std::nullopt);
   EXPECT_EQ(found_with(kept_at(first), kept_at(1)), "nothing");
   EXPECT_EQ(found_with(kept_at(last), kept_at(1)), "millpond/kept");
   EXPECT_EQ(found_with("t\n\rmillpond/gone", "u\n\rmillpond/gone"), "millpond/gone");
@@ -175,14 +176,38 @@ TEST(Copies, ADamagedOneDoesNotGrantACommit) {
   os::run([](Env& env) { return commit_through_a_damaged_member(env, false); });
 }
 
-// Lowers the revision that is stored with a key of one version, while revisions fit in a byte.
-void rot_revision(const MemberOptions& member, const std::string& key, Revision revision) {
-  const auto byte = static_cast<char>(revision);
-  const std::string sound = key + std::string{'\x10', byte, '\x18', byte};
+struct Changes {
+  Revision first;
+  Revision last;
+};
+
+// Replaces the revision that is stored with a key's last change, while revisions fit in a byte.
+void rot_revision(const MemberOptions& member, const std::string& key, Changes changes,
+                  Revision wrong) {
+  const std::string sound = fmt::format("{}\x10{:c}\x18{:c}", key, changes.first, changes.last);
   const std::string image = image_of(member);
   std::fstream file(database_of(member), std::ios::in | std::ios::out | std::ios::binary);
   for (size_t at = image.find(sound); at != std::string::npos; at = image.find(sound, at + 1)) {
-    file.seekp(static_cast<std::streamoff>(at + sound.size() - 1)).put('\x01');
+    file.seekp(static_cast<std::streamoff>(at + sound.size() - 1)).put(static_cast<char>(wrong));
+  }
+}
+
+// Until the first member gives `wrong` for it. etcd reads its latest changes from memory.
+Task<> rot_revision_in_use(Env& env, const TestCluster& cluster, std::string key, Changes changes,
+                           Revision wrong) {
+  const Options options = cluster.options();
+  Gateway gateway(env, {options.endpoints[0]}, options.credentials, Gateway::Dialect::kGrpc);
+  const auto reads = std::make_shared<ReadBatch>();
+  pb::ReadRequest read = lookup(key);
+  reads->try_add(read);
+  for (;; co_await env.sleep(50ms)) {
+    const auto answer = co_await send<ReadBatch>(env, gateway, options.prefix, reads, 60s);
+    if (answer.replies[0].results(0).entries(0).revision() == wrong) break;
+    rot_revision(cluster.member(0), key, changes, wrong);
+    const auto filler = std::make_shared<CommitBatch>();
+    pb::CommitRequest commit = change(std::to_string(env.random()), 0, "");
+    filler->try_add(commit);
+    co_await send<CommitBatch>(env, gateway, options.prefix, filler, 60s);
   }
 }
 
@@ -197,18 +222,52 @@ Task<> commit_on_a_damaged_revision(Env& env) {
   const auto store = open_store(env, cluster.options());
   co_await read_patiently(env, *store, "key");
   while (probe_counts()["etcd.copies_agree"] == agreed) co_await env.sleep(20ms);
-  while ((co_await read_patiently(env, *unchecked, "key")).results(0).entries(0).revision() ==
-         made) {
-    rot_revision(cluster.member(0), "key", made);
-    co_await unchecked->commit(change(std::to_string(env.random()), 0, ""));
-    co_await env.sleep(50ms);
-  }
+  co_await rot_revision_in_use(env, cluster, "key", {made, made}, 1);
 
   const auto reply = co_await attempt(store->commit(change("key", made, "new")));
   EXPECT_TRUE(reply ? reply->applied() : reply.error().code() == Code::kUnavailable);
   EXPECT_EQ(value_in(co_await read_patiently(env, *store, "key")), "new");
 }
 TEST(Copies, ADamagedRevisionDoesNotDenyACommit) { os::run(commit_on_a_damaged_revision); }
+
+enum class Use : uint8_t { kRead, kListChanges, kCommit };
+
+// It has been checked, and then its key's last change takes the revision of the one before.
+Task<> use_a_lone_members_damaged_revision(Env& env, Use use, bool is_shared, bool is_compacted) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  Options options = cluster.options();
+  options.is_shared = is_shared;
+  const auto store = open_store(env, options);
+  co_await read_patiently(env, *store, "key");
+  const Revision first = (co_await store->commit(change("key", 0, "old"))).revision();
+  const Revision last = (co_await store->commit(change("key", first, "new"))).revision();
+  if (is_compacted) {
+    Gateway gateway(env, options.endpoints, options.credentials);
+    co_await gateway.call("kv/compaction",
+                          fmt::format(R"({{"revision":"{}","physical":true}})", last), 60s);
+  }
+  co_await rot_revision_in_use(env, cluster, "key", {first, last}, first);
+
+  pb::ReadRequest read = lookup("key");
+  if (use == Use::kListChanges) read.mutable_ranges(0)->set_changed_after(first);
+  if (use == Use::kCommit) {
+    EXPECT_FALSE(co_await attempt(store->commit(change("key", first, "late"))));
+  } else {
+    EXPECT_FALSE(co_await attempt(store->read(read)));
+  }
+}
+void expect_refusal(Use use, bool is_shared = false, bool is_compacted = false) {
+  os::run([=](Env& env) {
+    return use_a_lone_members_damaged_revision(env, use, is_shared, is_compacted);
+  });
+}
+TEST(LoneRevision, ThatIsDamagedInUseIsNotRead) { expect_refusal(Use::kRead); }
+TEST(LoneRevision, ThatIsDamagedInUseHidesNoChange) { expect_refusal(Use::kListChanges); }
+TEST(LoneRevision, ThatIsDamagedInUseAdmitsNoLateCommit) { expect_refusal(Use::kCommit); }
+TEST(LoneRevision, IsCheckedInAnOperatorsEtcdThatHasCompactedIt) {
+  expect_refusal(Use::kRead, true, true);
+}
 
 Task<> churn(Env& env, Options options) {
   const auto store = open_store(env, options);
