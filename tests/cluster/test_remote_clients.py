@@ -8,6 +8,7 @@ import struct
 import subprocess
 import termios
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 from subprocess import PIPE, STDOUT
@@ -16,7 +17,7 @@ from typing import Callable
 import nbd
 import pytest
 
-from clients import Port
+from clients import Clients, Port
 from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 
 
@@ -78,6 +79,53 @@ def test_a_disk_takes_one_remote_connection_at_a_time(port: Port) -> None:
     first.pwrite(b"a" * 512, 0)
     del first
     assert port.open(port.uri(port.named("d"))).pread(512, 0) == b"a" * 512
+
+
+@pytest.mark.parametrize("hangs_up", [True, False])
+def test_queued_writes_land_behind_a_reader_only_if_their_client_is_there(
+    cluster: Cluster, port: Port, hangs_up: bool
+) -> None:
+    """The writes wait for frozen nodes, so the host sends nothing that would show the close."""
+    writer, nodes = port.open(port.uri(port.named("d"))), list(cluster.processes("node"))
+    writer.pwrite(b"0" * 4096, 0)
+    name = port.uri(cluster.attach("d", "host0", "--token"))
+    cluster.freeze(*nodes)
+    try:
+        cookies = [writer.aio_pwrite(b"1" * MIB, block * MIB) for block in [*range(40)] * 2]
+        while writer.poll(100):
+            pass
+        if hangs_up:
+            with socket.socket(fileno=os.dup(writer.aio_get_fd())) as wire:
+                wire.shutdown(socket.SHUT_RDWR)
+                assert any(fcntl.ioctl(wire, termios.TIOCOUTQ, bytes(4))), "nothing is queued"
+        opening = ThreadPoolExecutor().submit(port.open, name)
+        if hangs_up:
+            wait_until(lambda: not port.has_unread_request(), "the old connection's end")
+        else:
+            opening.result(PATIENCE)
+    finally:
+        cluster.thaw(*nodes)
+    reader = opening.result(PATIENCE)
+    if hangs_up:
+        seen = reader.pread(32 * MIB, 0)
+        assert_same(port.open(port.uri(port.named("d"))).pread(32 * MIB, 0), seen)
+        return
+    while writer.aio_in_flight():
+        writer.poll(-1)
+    assert all(map(writer.aio_command_completed, cookies))
+    assert_same(reader.pread(32 * MIB, 8 * MIB), b"1" * 32 * MIB)
+
+
+def test_a_remote_qemu_writes_on_through_any_number_of_readers(
+    strict: Cluster, clients: Clients
+) -> None:
+    port = Port(strict)
+    vm = clients.vm(port.named("d"), port, delay=0)
+    name = strict.uri(strict.attach("d", "host0", "--token"))
+    for readers in (1, 1, 250):
+        for _ in range(readers):
+            port.open(name).shutdown()
+        assert vm.does("write -P 1") and vm.does("read -P 1")
 
 
 def test_a_remote_clients_disk_keeps_its_name(cluster: Cluster, port: Port) -> None:

@@ -75,12 +75,13 @@ class Ownership:
         """For each connection, the time after which its unanswered writes can take no effect.
 
         Besides a takeover: on one host, a new connection waits out the writes of a broken one.
-        A proxy's may still be open, until its own client comes back. So may a remote one,
-        when another client comes only to read.
+        A proxy's may still be open, until its own client comes back. To a host of an earlier
+        release so may a remote one, when another client comes only to read.
         """
         fenced = self._ousted.copy()
+        upgraded = upgraded_at(self._history.faults)
         for (old, _), (new, opened) in itertools.product(self._opened, repeat=2):
-            may_seem_open = old.proxied or (old.remote and new.read_only)
+            may_seem_open = old.proxied or (old.remote and new.read_only and new.start < upgraded)
             if (new.host == old.host and new.start > old.end
                     and (not may_seem_open or new.token == old.token)):
                 fenced[old.id] = min(fenced[old.id], opened)

@@ -3,7 +3,7 @@
 import pytest
 
 from .findings import Promise
-from .record import DONE, REFUSED
+from .record import DONE, REFUSED, UPGRADE, Fault
 from .stamp import ZERO
 from .story import Story, both
 
@@ -27,15 +27,19 @@ def test_old_tunnel_delivers_late(planted: bool) -> None:
     story.expect(Promise.ONE_WRITER, planted)
 
 
-@pytest.mark.parametrize("token, read_only, planted",
-                         [("reader", True, False), ("old", True, True), ("writer", False, True)])
-def test_remote_clients_close_comes_late(token: str, read_only: bool, planted: bool) -> None:
+@pytest.mark.parametrize("token, read_only, is_upgraded, planted", [
+    ("reader", True, False, False), ("reader", True, True, True), ("old", True, False, True),
+    ("writer", False, False, True)])
+def test_remote_clients_close_comes_late(
+    token: str, read_only: bool, is_upgraded: bool, planted: bool
+) -> None:
     story = tunnelled()
     story.vm.proxied, story.vm.remote = False, True
     story.write(story.vm, 2, "unanswered")
     story.vm.end = story.now()
     new = story.open("a", "host0", token=token)
     new.read_only = read_only
+    story.events.append(Fault(UPGRADE, [], 0, 0 if is_upgraded else story.now()))
     story.read(new, 1)
     story.read(new, 2)
     story.expect(Promise.ONE_WRITER, planted)

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t kMaxPrefetchBytes = kMiB;
 // The payload of a refused write is skipped. Beyond this it is no mistake worth waiting out.
 constexpr uint32_t kMaxSkippedBytes = 4 * kMaxPayloadBytes;
+constexpr Duration kBetweenLooksAtAPing = 2ms;
 
 uint32_t prefetch_bytes(const Request& request) {
   return std::min<uint32_t>(request.length, kMaxPrefetchBytes);
@@ -50,6 +51,7 @@ Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
     : Connection(commons, std::move(stream), std::nullopt) {
   opened_ = std::move(served);
   terms_ = std::move(terms);
+  doubt_ = Doubt::kRaised;
 }
 
 Task<> Connection::run() {
@@ -66,9 +68,32 @@ Task<> Connection::run() {
   // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
   co_await commons_.scheduler.yield();
   mutations_.cancel();
+  unanswered_mutations_ = 0;
   if (!opened_) co_return;
   if (parting_ == Parting::kHungUp && stream_->lost_peer()) parting_ = Parting::kLost;
   opened_->disconnected(parting_);
+}
+
+// An idle client reads nothing, and would fail at a pile of pings. So it gets one at its next
+// write.
+Task<> Connection::fence_if_gone() {
+  doubt_ = Doubt::kRaised;
+  while (unanswered_mutations_ > 0 && (phase_ == Phase::kClosed || !has_sign_of_life())) {
+    co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
+  }
+}
+
+bool Connection::has_sign_of_life() {
+  if (doubt_ == Doubt::kRaised) doubt_ = stream_->ping() ? Doubt::kPinged : Doubt::kNone;
+  if (doubt_ == Doubt::kPinged) {
+    watch_for_hang_up();
+    if (stream_->is_all_delivered()) doubt_ = Doubt::kNone;
+  }
+  return doubt_ == Doubt::kNone;
+}
+
+Task<> Connection::await_sign_of_life() {
+  while (!has_sign_of_life()) co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
 }
 
 Task<> Connection::pause() {
@@ -193,6 +218,8 @@ Task<> Connection::receive() {
       charge.emplace(std::move(*awaited));
     }
     if (!is_mutation(request)) {
+      // Its replies could keep the ping's delivery from showing.
+      if (doubt_ == Doubt::kPinged) co_await await_sign_of_life();
       inspections_.spawn(inspect(request, std::move(*charge)));
       continue;
     }
@@ -201,6 +228,7 @@ Task<> Connection::receive() {
       while (!stream_->has(request.length)) co_await stream_->arrival();
       payload = stream_->take(request.length);
     }
+    if (doubt_ != Doubt::kNone) co_await await_sign_of_life();
     mutations_.spawn(mutate(request, std::move(payload), std::move(*charge)));
   }
 }

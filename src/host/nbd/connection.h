@@ -44,6 +44,9 @@ class Connection {
   // Reads no more, answers the requests in flight, and closes.
   void finish();
 
+  // From its return on, a client that had hung up before the call changes its export no more.
+  Task<> fence_if_gone();
+
   // Null unless it is taking requests.
   Export* served() const { return phase_ == Phase::kServing ? export_ : nullptr; }
   // Takes no further request until resume(), even if it is cancelled. Returns once the earlier ones
@@ -55,6 +58,8 @@ class Connection {
 
  private:
   enum class Phase : uint8_t { kServing, kFinishing, kClosed };
+  // That the client is still there.
+  enum class Doubt : uint8_t { kNone, kRaised, kPinged };
 
   void advance(Phase phase);
   void close();
@@ -64,6 +69,8 @@ class Connection {
   void join_client();
   Task<> receive();
   Waiter next_chance() { return paused_ ? pause_changed_.wait() : stream_->arrival(); }
+  bool has_sign_of_life();
+  Task<> await_sign_of_life();
   Task<> refuse(Request request, Bytes reply);
 
   Task<> serve_in_pieces(Request request, Allowance& allowance);
@@ -95,6 +102,7 @@ class Connection {
   Condition pause_changed_;  // either of those two, or the phase
   Parting parting_ = Parting::kHungUp;
   bool watching_hang_up_ = false;
+  Doubt doubt_ = Doubt::kNone;
   // A read's reply is leaving in pieces. No other read is in flight then, and writes' replies wait.
   bool reply_open_ = false;
   Condition reply_closed_;

@@ -38,7 +38,10 @@ Task<> Connection::write_in_pieces(Request request) {
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
     const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
     Bytes piece = co_await stream_->read(length);
+    co_await await_sign_of_life();
+    ++unanswered_mutations_;
     const Result<> written = co_await attempt(write_piece(*export_, request, done, piece));
+    --unanswered_mutations_;
     if (written) continue;
     // EPERM would say that nothing has changed.
     if (done > 0 && written.error().code() == Code::kDenied) co_return cut_off();

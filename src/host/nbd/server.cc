@@ -37,6 +37,10 @@ std::vector<std::shared_ptr<Connection>> Server::connections_to(uint64_t id) con
   return found;
 }
 
+Task<> Server::fence_gone_clients(uint64_t id) const {
+  for (const auto& connection : connections_to(id)) co_await connection->fence_if_gone();
+}
+
 void Server::serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls) {
   start_tls_ = std::move(start_tls);
   accepting_.spawn(accept_strangers(std::move(listener)));

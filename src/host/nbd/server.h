@@ -24,6 +24,8 @@ class Server {
   void adopt(Packed connection, std::unique_ptr<Export> served);
   // Those that are taking requests for the export with that id.
   std::vector<std::shared_ptr<Connection>> connections_to(uint64_t id) const;
+  // Connection::fence_if_gone, for each of those.
+  Task<> fence_gone_clients(uint64_t id) const;
 
   // Its clients must start TLS before anything else.
   void serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls);

@@ -369,6 +369,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::serve(std::shared_ptr<Clients::Use> 
     served = std::make_unique<DiskExport>(owned, clients_, std::move(use));
   }
   // A write of a broken connection must not appear after its replacement has read.
+  co_await fence_gone_clients(served->info().id);
   co_await owned->disk->wait_for(owned->orphaned_through);
   if (owned->yielded()) throw Error(Code::kStale, "the disk has migrated");
   co_return served;

@@ -31,6 +31,7 @@ class Exports : public nbd::Exports {
   void recheck_snapshots() { snapshots_changed_.notify_all(); }
 
   Time went_back_at = Time::min();  // when the host last heard that the metadata had
+  std::function<Task<>(DiskId)> fence_gone_clients;  // as nbd::Server's
 
  private:
   struct Found {

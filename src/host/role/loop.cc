@@ -77,6 +77,7 @@ Task<> Loop::run(Env& env, const rpc::Handshake& handshake, std::shared_ptr<Comm
 void Loop::serve(std::unique_ptr<Listener> listener, nbd::Exports& offered) {
   server.emplace(context.env, std::move(listener), offered,
                  nbd::Limits::within(context.budget.requests), common_->requests);
+  exports.fence_gone_clients = std::bind_front(&nbd::Server::fence_gone_clients, &*server);
 }
 
 Loop::Report Loop::report() {

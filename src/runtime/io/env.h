@@ -61,6 +61,11 @@ class Stream {
     Condition never;
     co_await never.wait();
   }
+  // A close can be queued behind what the peer has sent, but its machine then accepts no more. So
+  // the first sends a few bytes that no read sees, or returns false if it cannot. The second tells
+  // whether the peer's machine has accepted all that was sent.
+  virtual bool ping() { return false; }
+  virtual bool is_all_delivered() const { return true; }
   // Whether it has ended because the peer, which may well be alive, is out of reach.
   virtual bool lost_peer() const { return false; }
   // Whether the peer is on this machine.
@@ -133,6 +138,8 @@ class Env : public Scheduler {
   virtual Duration cpu_time() const = 0;
   // How long a process of this machine has run, at most. Nothing once it is surely gone.
   virtual std::optional<Duration> age_of(const ProcessName& process) const = 0;
+  // This machine's present ProcessName::boot.
+  virtual std::string boot() const = 0;
   // Whether a Peer's socket is known to be open still, though its connection may have ended.
   virtual bool is_open(uint64_t socket) const = 0;
   // The pid that a file of this machine holds, or zero.

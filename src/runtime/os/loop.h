@@ -37,6 +37,7 @@ class Loop final : public Env {
   std::optional<Duration> age_of(const ProcessName& process) const override {
     return os::age_of(process, now());
   }
+  std::string boot() const override { return this_boot(); }
   bool is_open(uint64_t socket) const override { return os::is_open(socket); }
   uint32_t read_pid_file(const std::string& path) const override { return os::read_pid_file(path); }
   bool has_other_link(const std::string& path) const override { return os::has_other_link(path); }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include "runtime/os/endpoint.h"
 #include "runtime/os/loop.h"
@@ -51,6 +52,12 @@ class Socket::Handle final : public Stream {
   size_t backlog() const override { return socket_->output_ended_ ? 0 : socket_->outbox_.size(); }
   Task<> drain(size_t limit) override { return drain(socket_, limit); }
   Task<> hung_up() override { return await_hang_up(loop_.driver(), socket_); }
+
+  bool is_all_delivered() const override {
+    int unacknowledged = 0;
+    ioctl(fd(), TIOCOUTQ, &unacknowledged);
+    return !socket_->output_ended_ && backlog() == 0 && unacknowledged == 0;
+  }
 
   void pace(uint64_t bytes_per_second) override {
     setsockopt(fd(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_second, sizeof bytes_per_second);

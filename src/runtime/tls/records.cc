@@ -123,6 +123,12 @@ Bytes Sealer::seal(std::span<const iovec> pieces, size_t size) {
   return sealed;
 }
 
+Bytes Sealer::empty_record() {
+  Bytes sealed = Bytes::allocate(kOverheadBytes);
+  end_record(begin_record(sealed.mutable_data(), 0), kData);
+  return sealed;
+}
+
 Bytes Sealer::farewell() {
   Bytes sealed = Bytes::allocate(kCloseNotify.size() + kOverheadBytes);
   put_record(sealed.mutable_data(), kCloseNotify, kAlert);

@@ -48,6 +48,7 @@ class Sealer {
 
   // The records that hold `pieces`, which have `size` bytes in all.
   Bytes seal(std::span<const iovec> pieces, size_t size);
+  Bytes empty_record();
   // The record that marks an orderly end.
   Bytes farewell();
   // Before the next data.

@@ -143,6 +143,12 @@ Task<> Session::finish() {
   co_await drain(0);
 }
 
+// What has yet to be sealed does as well, and a helper may have the sealer for it.
+bool Session::ping() {
+  if (outgoing_->unsealed.size() == 0) wire_->write(outgoing_->sealer.empty_record());
+  return true;
+}
+
 void Session::close() {
   closed_ = true;
   wire_->close();

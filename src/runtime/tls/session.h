@@ -37,6 +37,8 @@ class Session final : public Stream {
   void pace(uint64_t bytes_per_second) override { wire_->pace(bytes_per_second); }
   Task<> finish() override;
   Task<> hung_up() override { return wire_->hung_up(); }
+  bool ping() override;
+  bool is_all_delivered() const override { return backlog() == 0 && wire_->is_all_delivered(); }
   void close() override;
   bool lost_peer() const override { return wire_->lost_peer(); }
   bool is_local() const override { return wire_->is_local(); }

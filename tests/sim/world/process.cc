@@ -40,6 +40,8 @@ std::optional<Duration> Loop::age_of(const ProcessName& program) const {
   return world_.wires().age_of(program);
 }
 
+std::string Loop::boot() const { return world_.wires().boot; }
+
 bool Loop::is_open(uint64_t socket) const { return world_.wires().is_open(socket); }
 
 uint32_t Loop::read_pid_file(const std::string& path) const {

@@ -27,6 +27,7 @@ class Loop final : public Env {
   int64_t unix_seconds() const override;
   Duration cpu_time() const override { return cpu_time_; }
   std::optional<Duration> age_of(const ProcessName& program) const override;
+  std::string boot() const override;
   bool is_open(uint64_t socket) const override;
   uint32_t read_pid_file(const std::string& path) const override;
   bool has_other_link(const std::string& path) const override;

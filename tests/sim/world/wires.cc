@@ -99,7 +99,7 @@ bool Wires::is_open(uint64_t socket) const {
 }
 
 Program::Program(Wires& wires, Peer looks)
-    : wires_(wires), name_{.boot = kOldProgram.boot, .pid = ++wires.last_pid_} {
+    : wires_(wires), name_{.boot = wires.boot, .pid = ++wires.last_pid_} {
   wires_.programs_[name_.pid] = wires_.world_.now();
   wires_.looks_[name_.pid] = std::move(looks);
 }

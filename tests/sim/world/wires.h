@@ -61,6 +61,7 @@ class Wires {
 
   std::map<std::string, uint32_t> pid_files;  // on every machine
   std::set<std::string> linked_files;         // likewise
+  std::string boot = kOldProgram.boot;        // likewise
   Latency latency{20us, 150us};
   size_t window = 256 * kKiB;  // what the two kernels together hold, in each direction
   double split_rate = 0.1;     // how often what was sent together arrives in two pieces

@@ -1,0 +1,17 @@
+# A remote client's write landed after it had hung up and a reader had come
+
+**Found by** `tests/promises`, once, in an upgrade under faults.
+
+**How it showed.** A client hung up with 6 MiB of writes unanswered. A reader opened the disk 0.15 s later, and then saw one of them land.
+
+**Cause.** TCP queues a close behind the data, and the host was reading no more of that. It was staged on 0.8.2 with a limit on the disk: the client's socket stayed in `FIN_WAIT1` with 2.7 MB queued, and 5 MiB landed after a reader had come.
+The judge had been given an excuse for this, in the belief that no host could know.
+
+**Fix.** A machine answers data for a closed socket with a reset. So before a new client is served, each remote connection with writes under way is sent an empty TLS record. The opening waits until that is acknowledged,
+the connection has ended, or the writes have. Other connections get theirs at their next write: QEMU reads nothing while it is idle, and TLS libraries limit empty records in a row.
+
+**Cost.** A remote writer waits for a round trip, and a delayed acknowledgement, after each opening of its disk.
+
+**What remains.** A proxy acknowledges for a client that has gone, so nothing shows that to the host. The judge excuses that, and hosts of earlier releases.
+
+**Tests.** `test_queued_writes_land_behind_a_reader_only_if_their_client_is_there` and `test_a_remote_qemu_writes_on_through_any_number_of_readers`.
