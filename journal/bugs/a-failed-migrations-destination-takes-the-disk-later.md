@@ -18,6 +18,10 @@ So that the source's later exit is not taken for consent, three parties call the
 **With a second fault.** If the source's service was down, the silence of its host counted as consent. Now the destination waits for that host. So a VM whose old machine is lost for good in that moment must be started afresh.
 And if the host is down as a resumed source stops, the hook leaves it a file that says so.
 
-**What remains.** With the service down, a reboot of the source's machine before the destination asks leaves no sign that the source ran on. And each disk is decided by itself, so a source that is resumed within those milliseconds can keep only some.
+**With a reboot.** That lost the file, or gave the hook no turn, and the exit passed for consent. So did the moment between the exit and the hook, and an owner that had restarted quickly did not read the file.
+Now one function says whether the source has left. An exit counts only in this boot of its machine, once libvirt has removed the pid file, which it does after the hook.
+A word of consent from the hook, in place of its objection, was rejected: after a rollback of the package, every migration would have cut its VM off.
 
-**Tests.** `test_the_destination_of_a_failed_migration_takes_no_disk_later`; `VmOrders.ADestinationTakesNoDiskFromASourceThatMayRun` and the five after it.
+**What remains.** Each disk is decided by itself, so a source that is resumed within those milliseconds can keep only some.
+
+**Tests.** `test_the_destination_of_a_failed_migration_takes_no_disk_later`; `VmOrders.ADestinationTakesNoDiskFromASourceThatMayRun` and those after it.

@@ -6,8 +6,6 @@
 
 **Cause.** A lone tool is recorded as the writer, and counts as having written unless the disk's last record is known.
 
-**Fix.** A snapshot judges by its cut.
+**Fix.** A snapshot judges by its cut. A forced detach judges by the last record, and the tool's first write waits for that commit. A VM's first write does not wait, so a VM still counts as having written.
 
-**What remains.** A forced detach commits while the tool is still connected, and may yet write. `allow-resume` lets that save in.
-
-**Tests.** `VmOrders.ASaveFitsASnapshotThatWasTakenWhileAToolOnlyRead`. `ASaveOutlastsAForcedDetachOfAToolThatOnlyRead` is expected to fail.
+**Tests.** `VmOrders.ASaveFitsASnapshotThatWasTakenWhileAToolOnlyRead`, `ASaveOutlastsAForcedDetachOfAToolThatOnlyRead` and `ButNotOfOneThatWritesMeanwhile`.

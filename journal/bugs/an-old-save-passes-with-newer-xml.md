@@ -8,7 +8,9 @@
 
 **Fix.** libvirt has the save open while it runs the hook. The hook reads its header through `/proc`, and refuses XML with another stamp.
 
-**What remains.** `virsh save-image-define` with another run's XML overwrites the only place where a save says whose it is. What is left is a valid save of that run, so no check can tell.
+**Another run's stamp.** `virsh save-image-define` overwrites the only place where a save says whose it is. So a voucher now carries a checksum of the save's last 4 MiB, which hold the registers and clocks, and a restore must match it.
+libvirt has closed the file before the hook runs, so the service notes its name from libvirt's helper while it is written. A save that it missed, or that root cannot read, has no checksum and is judged by its stamp alone:
+refusing those would refuse good saves whenever the service is slow. The test is `test_an_old_save_does_not_pass_with_a_later_saves_stamp_written_into_it`.
 
 **A save that root cannot open,** as on NFS, was judged by the XML alone. The hook now borrows libvirt's own descriptor, with `pidfd_getfd`, and refuses the restore if that fails too. The test takes root's capabilities away; NFS itself was not tried.
 

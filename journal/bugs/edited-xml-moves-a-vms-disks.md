@@ -8,7 +8,10 @@
 
 **Fix.** The hook refuses a disk that has changed its target, and a printed snapshot where there was something else. A restore compares with the XML inside the save. A migration compares with the stamp, which now lists the drives.
 
-**What remains.** `migrate --xml` can still change a printed snapshot: if the XML and its stamp are both from before a change of medium, or if the VM has no other Millpond drive, and so no stamp.
-Only the source knows better, and a printed snapshot has no record in which to say so.
+**Stale XML.** If the XML and its stamp were both from before a change of medium, they agreed. The stamp now counts such changes, and the service notes the count and a checksum of the drives in the VM's attachments.
+A migration with a lower count and other drives is refused. The checksum alone would refuse fresh XML whenever the note was late.
 
-**Test.** `test_no_xml_gives_a_vms_drives_other_contents` and `test_no_xml_restores_a_vm_of_printed_snapshots_on_another`. `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium` is expected to fail.
+**What remains.** The note takes a moment, and needs the service and the host. A VM with no Millpond drive but printed snapshots has no attachment to note it in, and libvirt runs no hook on a migration's source.
+
+**Tests.** `test_no_xml_gives_a_vms_drives_other_contents`, `test_no_xml_restores_a_vm_of_printed_snapshots_on_another` and `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium`.
+`test_no_xml_migrates_a_vm_of_printed_snapshots_onto_another` is expected to fail.

@@ -76,18 +76,14 @@ def test_two_vms_that_share_a_read_only_disk_both_migrate(
     require(not said, said)
 
 
-def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
+def test_no_xml_migrates_a_vm_of_printed_snapshots_onto_another(
     shared_site: Site, disk: str, tmp_path: Path
 ) -> None:
-    cluster, (a, b) = shared_site
-    drives = []
-    for name in (f"{disk}@one", f"{disk}@two"):
-        cluster.cli("snapshot", "create", name)
-        source = SOURCE.format(cluster.attach(name))
-        drives.append(f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
-    boot((a, b), domain_xml(device_xml(cluster, disk) + drives[0]), tmp_path)
-    (tmp_path / "stale.xml").write_text(a.virsh("dumpxml", "vm", "--migratable"))
-    (tmp_path / "drive.xml").write_text(drives[1])
-    a.virsh("update-device", "vm", tmp_path / "drive.xml", "--live", "--force")
-    said = refusal(a, *a.migration(b, f"--xml={tmp_path}/stale.xml"))
-    require(said != "", "its drive has the earlier snapshot")
+    (cluster, (a, b)), file = shared_site, tmp_path / "vm.xml"
+    cluster.cli("snapshot", "create", f"{disk}@one")
+    cluster.cli("snapshot", "create", f"{disk}@two")
+    one, two = (cluster.attach(f"{disk}@{name}") for name in ("one", "two"))
+    file.write_text(domain_xml(plain_device(one, "vda")))
+    a.virsh("create", file, "--paused")
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable").replace(one, two))
+    require(refusal(a, *a.migration(b, f"--xml={file}")) != "", "its drive has another snapshot")

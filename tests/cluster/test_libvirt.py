@@ -110,9 +110,6 @@ def test_a_restart_of_the_host_is_a_pause(
     a.wait_for_work()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request"
-)
 def test_an_idle_vm_migrates_after_its_hosts_restart(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
@@ -132,10 +129,21 @@ def test_an_idle_vm_migrates_after_its_hosts_restart(
     shared_cluster.kill("host0")
     shared_cluster.start("host0")
     shared_cluster.wait_for_health("ok")
-    a.migrate(b, status=None)
-    if b.virsh("domstate", "vm") != "running":
+    a.migrate(b)
+    assert b.virsh("domstate", "vm") == "running"
+
+
+def test_a_vm_migrates_away_from_a_host_that_is_down(
+    shared_cluster: Cluster, machines: Machines, vm: str
+) -> None:
+    a, b = machines
+    shared_cluster.kill("host0")
+    try:
+        a.wait_for_state("paused (I/O error)")
         a.migrate(b)
-        pytest.fail("only the second try works")
+        b.wait_for_work()
+    finally:
+        shared_cluster.start("host0")
 
 
 def test_migration_there_and_back(

@@ -60,6 +60,28 @@ def test_no_xml_gives_a_vms_drives_other_contents(
     a.wait_for_work()
 
 
+def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    (a, b), file, drives = machines, tmp_path / "dumped.xml", []
+    for name in (f"{vm}@one", f"{vm}@two"):
+        shared_cluster.cli("snapshot", "create", name)
+        source = SOURCE.format(shared_cluster.attach(name))
+        drives.append(f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
+    boot(machines, domain_xml(device_xml(shared_cluster, vm) + drives[0]), tmp_path)
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
+    (tmp_path / "drive.xml").write_text(drives[1])
+    with (a.root / "service.log").open() as log:
+        log.read()
+        a.virsh("update-device", "vm", tmp_path / "drive.xml", "--live", "--force")
+        wait_until(lambda: "drives of the VM vm: done" in log.read(), "the word to the host")
+    assert "this XML is from before" in a.migrate(b, f"--xml={file}", status=1)
+    a.wait_for_stamp(serial=1)
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
+    a.migrate(b, f"--xml={file}")
+    b.wait_for_work()
+
+
 def test_a_save_that_root_cannot_open_is_checked_against_its_xml(
     machines: Machines, vm: str, tmp_path: Path
 ) -> None:

@@ -117,6 +117,46 @@ def test_an_old_save_does_not_pass_with_a_later_runs_xml(
     a.wait_for_work()
 
 
+@contextlib.contextmanager
+def slow_saves(machine: Machine) -> Iterator[None]:
+    """Each lasts until the service has seen it, as that of a VM of any usual size does."""
+    settings, gzip = machine.root / "etc/libvirt/qemu.conf", machine.root / "gzip"
+    gzip.write_text("#!/bin/sh\nfor _ in $(seq 300); do\n"
+                    "[ -e /run/millpond-libvirt/vm.files ] || sleep 0.1\n"
+                    'done\nexec /usr/bin/gzip "$@"\n')
+    gzip.chmod(0o755)
+
+    def configure(text: str) -> None:
+        machine.stop_libvirt()
+        settings.write_text(text)
+        machine.start_libvirt()
+
+    usual = settings.read_text()
+    configure(usual + 'save_image_format = "gzip"\n')
+    try:
+        yield
+    finally:
+        gzip.unlink()
+        configure(usual)
+
+
+def test_an_old_save_does_not_pass_with_a_later_saves_stamp_written_into_it(
+    machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, xml, later = machines[0], tmp_path / "later.xml", tmp_path / "later"
+    a.virsh("save", "vm", tmp_path / "old")
+    a.virsh("restore", tmp_path / "old")
+    a.wait_for_work()
+    with slow_saves(a):
+        a.virsh("save", "vm", later)
+    xml.write_text(a.virsh("save-image-dumpxml", later).replace("<os>", "<title>t</title><os>"))
+    for save in (tmp_path / "old", later):
+        a.virsh("save-image-define", save, xml)
+    assert "the stamp of another" in a.virsh("restore", tmp_path / "old", status=1)
+    a.virsh("restore", later)
+    a.wait_for_work()
+
+
 def test_a_vm_does_not_go_back_to_a_disk_that_it_has_left(
     shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:

@@ -17,6 +17,7 @@ struct ExportInfo {
   bool read_only = false;
   uint64_t id = 0;         // it stays when the name changes
   bool exclusive = false;  // its client must not have several connections at once
+  bool offers_flush = true;
 };
 
 // Where a piece lies in its request, by the bytes of the other pieces.

@@ -259,7 +259,8 @@ class Handshake {
 
   ExportReply details(ExportInfo info) const {
     // Every write is durable when answered, so a flush on one connection covers all of them.
-    uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendCache;
+    uint16_t flags = kHasFlags | kSendFua | kSendCache;
+    if (info.offers_flush) flags |= kSendFlush;
     if (!info.exclusive && (info.read_only || !remote_)) flags |= kCanMultiConn;
     flags |= info.read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero;
     if (terms_.structured_replies) flags |= kSendDf;

@@ -28,6 +28,10 @@ bool is_for_vm(const pb::Attachment& attachment, const std::string& host,
   return attachment.client().host() == host && attachment.pid_file() == order.pid_file();
 }
 
+bool is_of_running(const pb::VmOrder& order, const pb::Attachment& attachment) {
+  return order.has_running() && meta::is_same_process(meta::vm_of(attachment), order.running());
+}
+
 // The VM's own, once its process has opened it.
 const pb::Attachment* find_in_use(const pb::Disk& disk, const std::string& host,
                                   const pb::VmOrder& order) {
@@ -53,6 +57,17 @@ void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
   if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
 }
 
+// The hook has compared the XML's drives with its stamp, but both may be old.
+void check_is_current(const pb::VmOrder& order, const pb::VmDrives& drives) {
+  if (!order.has_drives() || order.drives().changes() >= drives.changes() ||
+      order.drives().checksum() == drives.checksum()) {
+    return;
+  }
+  throw Error(Code::kExists,
+              "this XML is from before a disk or a medium was given to or taken from this VM: "
+              "begin with what `virsh dumpxml --migratable` prints now");
+}
+
 // A VM of 0.6.0 has no stamp, and nor has one of 0.8.0 that opens only printed names.
 void check_has_source(const pb::Disk& disk, const pb::VmOrder& order) {
   const auto is_source = [&](const pb::Attachment& each) {
@@ -62,7 +77,9 @@ void check_has_source(const pb::Disk& disk, const pb::VmOrder& order) {
     return meta::is_live(disk, each) && !meta::is_pending(disk, each.migration()) &&
            order.resumes().pid() != 0 && meta::is_same_process(meta::vm_of(each), order.resumes());
   };
-  if (!order.has_resumes() || std::ranges::any_of(disk.attachments(), is_source)) return;
+  if (!order.has_resumes()) return;
+  const auto source = std::ranges::find_if(disk.attachments(), is_source);
+  if (source != disk.attachments().end()) return check_is_current(order, source->drives());
   if (order.resumes().pid() == 0) {
     throw Error(Code::kExists,
                 "this VM has no stamp to check against disk {}: see that millpond-libvirt runs on "
@@ -318,10 +335,16 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
 
 Task<pb::PendingMigration> Attaching::keep_vm(pb::VmOrder order) {
   std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
-  if (disk && order.migration() != 0) {
+  if (disk && (order.migration() != 0 || order.has_drives())) {
     const Places::Hold hold = disks_.hold(disk->id());
-    const auto cancel = [order](pb::Disk& record) { meta::call_off(record, order.migration()); };
-    disk = co_await disks_.edit(disk->id(), cancel, true);
+    const auto keep = [order](pb::Disk& record) {
+      meta::call_off(record, order.migration());
+      for (pb::Attachment& each : *record.mutable_attachments()) {
+        if (order.has_drives() && is_of_running(order, each))
+          *each.mutable_drives() = order.drives();
+      }
+    };
+    disk = co_await disks_.edit(disk->id(), keep, true);
   }
   pb::PendingMigration pending;
   if (disk) pending.set_id(migration_of(*disk, order.running()));
@@ -354,7 +377,7 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
   const auto let_go = [this, order](pb::Disk& record) {
     for (pb::Attachment& own : *record.mutable_attachments()) {
       if (is_for_vm(own, context_.host, order) && meta::is_active(record, own) &&
-          meta::is_same_process(meta::vm_of(own), order.running()) &&
+          is_of_running(order, own) &&
           clients_.whereabouts(record.id(), own.client()) != pb::Whereabouts::CONNECTED) {
         meta::make_idle(record, own, disks_.last_record(record));
       }
@@ -377,7 +400,8 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
   }
   const auto erase = [host = context_.host, order](pb::Disk& record) {
-    erase_unused(record, host, order);
+    if (!order.has_running()) return erase_unused(record, host, order);
+    meta::erase_attachments(record, std::bind_front(is_of_running, order));
   };
   co_await disks_.edit(disk->id(), clients_.tidying(erase), true);
 }

@@ -186,6 +186,10 @@ void Clients::tidy(pb::Disk& disk) const {
       continue;
     }
     if (outcome == Outcome::kStays) continue;
+    if (&attachment == meta::find_resumable_source(disk, disk.migration().id()) &&
+        !meta::has_left(context_.env, attachment)) {
+      continue;
+    }
     const bool is_reused = !client.id().empty() && attachment.kind() == pb::Attachment::TOOL;
     const bool is_next = attachment.state() == pb::Attachment::NEXT;
     // An idle destination would miss its confirmation, so a VM that may come back stays next.
@@ -415,7 +419,7 @@ Task<> Clients::require_unused(pb::UnusedOrder order) {
       if (each.client().host() == context_.host && meta::is_active(record, each) &&
           !is_connected(each) &&
           (meta::is_among(each.client(), order.askers()) ||
-           (&each == source && !meta::may_run(context_.env, each)))) {
+           (&each == source && meta::has_left(context_.env, each)))) {
         meta::make_idle(record, each, disks_.last_record(record));
       }
     }
@@ -447,12 +451,16 @@ void Clients::let_go(DiskId disk) {
 }
 
 // Only a tool's or a backing disk's role can change, and what a client is told must not.
+//
+// A flush has nothing to do, but on a broken connection it fails a migration or a save. Only plain
+// QEMU needs one: it reconnects for it as it closes a disk, and so can say goodbye.
 nbd::ExportInfo export_info(const pb::Disk& disk, const pb::Attachment& attachment) {
   return {.size = disk.size(),
           .read_only = attachment.kind() != pb::Attachment::TOOL &&
                        attachment.role() == pb::Attachment::READER && !attachment.is_backing(),
           .id = disk.id(),
-          .exclusive = takes_one_connection(attachment)};
+          .exclusive = takes_one_connection(attachment),
+          .offers_flush = attachment.pid_file().empty()};
 }
 
 }  // namespace millpond::host

@@ -284,6 +284,10 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
 void check_fits(const pb::Disk& disk, const pb::Process& stamp, meta::LastRecord last) {
   for (const pb::Process& listed : meta::stopped_vms(disk, last)) {
     if (!meta::is_same_process(listed, stamp)) continue;
+    if (listed.memory() != 0 && stamp.memory() != 0 && stamp.memory() != listed.memory() &&
+        stamp.serial() >= listed.serial()) {
+      throw Error(Code::kExists, "this save has been given the stamp of another, or is damaged");
+    }
     if (stamp.serial() >= listed.serial()) return;
     throw Error(Code::kExists,
                 "this VM may have written disk {} after this memory was taken: it is a memory "

@@ -75,10 +75,11 @@ void check_meant(const pb::Disk& disk, const pb::MeantClients& meant) {
   }
 }
 
-// The clients are still connected, so the disk's last record is not known yet.
-void evict(pb::Disk& disk, const pb::DetachOrder& order) {
+// The clients are still connected, and a firm writer's next write does not wait for this commit.
+void evict(pb::Disk& disk, const pb::DetachOrder& order, meta::LastRecord last) {
   if (order.has_meant()) check_meant(disk, order.meant());
-  order.for_good() ? meta::end_attachments(disk) : meta::cut_off(disk);
+  if (find_firm_writer(disk, last) != nullptr) last.reset();
+  order.for_good() ? meta::end_attachments(disk, {}, last) : meta::cut_off(disk, {}, last);
 }
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
@@ -247,7 +248,7 @@ Task<> OwnedDisks::await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t mig
           [migration](pb::Disk& disk) { meta::call_off(disk, migration); });
       throw meta::migration_over(owned->disk->record());
     }
-    if (owned->disk->has_ended() || !meta::may_run(env, *source)) co_return;
+    if (owned->disk->has_ended() || meta::has_left(env, *source)) co_return;
     co_await env.sleep(kRetryPause);
   }
   throw Error(Code::kBusy,
@@ -288,7 +289,7 @@ Task<> OwnedDisks::give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder or
   unwrap(done);
 }
 
-Task<> OwnedDisks::detach(pb::DetachOrder order) {
+Task<> OwnedDisks::detach(pb::DetachOrder order, Update update) {
   if (order.migration() != 0) {
     const std::shared_ptr<OwnedDisk> owned = co_await visited(order.disk(), order.migration());
     co_return co_await see_through(owned, give_way(owned, std::move(order)));
@@ -307,7 +308,7 @@ Task<> OwnedDisks::detach(pb::DetachOrder order) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
     co_await meta::check_era(reader, meta::era_of(order));
   }
-  co_await close_connections(owned, order);
+  co_await close_connections(owned, order, update);
   if (order.discard()) co_return abandon(disk);
   const Result<> done = co_await attempt(
       disk.detach(meta::era_of(order), withdrawals_of(order), order.has_withdrawals()));
@@ -359,8 +360,8 @@ Task<> OwnedDisks::follow_abandoned(pb::Disk before) {
 }
 
 // Leaves the disk leaving, with no connection.
-Task<> OwnedDisks::close_connections(std::shared_ptr<OwnedDisk> owned,
-                                     const pb::DetachOrder& order) {
+Task<> OwnedDisks::close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order,
+                                     const Update& update) {
   disk::Disk& disk = *owned->disk;
   const auto refused = [&] { return owned->connections > 0 && !order.force(); };
   const Time deadline = context_.env.now() + kClientGrace;
@@ -376,7 +377,10 @@ Task<> OwnedDisks::close_connections(std::shared_ptr<OwnedDisk> owned,
   // Before a client is cut off, so that a command which fails here has disturbed nobody.
   if (order.force() && owned->serving()) {
     probe("host.evicting");
-    co_await disk.update([&](pb::Disk& record) { evict(record, order); }, meta::era_of(order));
+    const Edit eviction = [order, &disk](pb::Disk& record) {
+      evict(record, order, disk.numbered());
+    };
+    co_await update(owned, eviction, meta::era_of(order));
   }
   if (!owned->serving()) {
     co_await owned->until_serving_or_over();

@@ -68,7 +68,9 @@ class OwnedDisks {
   Task<std::shared_ptr<OwnedDisk>> require_owned(DiskId disk);
   // One that has come from another loop, and is open.
   std::shared_ptr<OwnedDisk> adopt(std::unique_ptr<disk::Disk> disk);
-  Task<> detach(pb::DetachOrder order);
+  // Commits an edit, for which a client's first write waits.
+  using Update = std::function<Task<>(std::shared_ptr<OwnedDisk>, Edit, meta::Era)>;
+  Task<> detach(pb::DetachOrder order, Update update);
   // As require_owned, but throws kBusy unless the disk admits the destination of `migration`.
   Task<std::shared_ptr<OwnedDisk>> visited(DiskId disk, uint64_t migration);
 
@@ -92,7 +94,8 @@ class OwnedDisks {
   Task<> await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t migration);
   Task<> commit_giving_way(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
   Task<> give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order);
-  Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
+  Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order,
+                           const Update& update);
   Task<bool> abandon_unopened(const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);

@@ -36,10 +36,11 @@ inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kExpectVm{0x0526};
 // The VM has moved here. Returns once the disk is its own, or at once if it was not next. Throws
 // kBusy while its source may run.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kConfirmVm{0x0524};
-// The VM has exited, or never started. Ends only an attachment that has its pid file.
+// The VM has exited, or never started. Ends only an attachment that has its pid file. Or, with
+// `running`, that of a VM which has migrated away from a host that is down.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kReleaseVm{0x0525};
 // The VM `running` has not left this host. Calls off `migration`, and gives one that still awaits
-// it.
+// it. Notes its `drives`.
 inline constexpr rpc::Method<pb::VmOrder, pb::PendingMigration> kKeepVm{0x0527};
 // No memory carries `stamp` but the save in which its VM stopped. Or, with `running` instead: no
 // memory of that VM carries the stamp that it started with.

@@ -14,6 +14,11 @@ pb::Migration& renew(pb::Disk& disk, uint64_t id, const std::string& host) {
   return migration;
 }
 
+bool may_have_stayed(const Env& env, const pb::Attachment& source) {
+  const pb::Process& vm = source.client().process();
+  return vm.boot() != env.boot() || env.read_pid_file(stay_file(source.pid_file())) == vm.pid();
+}
+
 }  // namespace
 
 const pb::Attachment* find_destination(const pb::Disk& disk, uint64_t migration) {
@@ -66,15 +71,18 @@ const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migra
   return nullptr;
 }
 
-bool may_run(const Env& env, const pb::Attachment& source) {
-  return !env.has_other_link(handover_file(source.pid_file())) &&
-         env.age_of(from_record(source.client().process()));
+// libvirt removes the pid file after the hook.
+bool has_left(const Env& env, const pb::Attachment& source) {
+  const pb::Process& vm = source.client().process();
+  const bool has_stopped =
+      env.has_other_link(handover_file(source.pid_file())) ||
+      (!env.age_of(from_record(vm)) && env.read_pid_file(source.pid_file()) != vm.pid());
+  return has_stopped && !may_have_stayed(env, source);
 }
 
 void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string& host) {
   const pb::Attachment* source = find_resumable_source(disk, disk.migration().id());
-  if (source != nullptr && source->client().host() == host &&
-      env.read_pid_file(stay_file(source->pid_file())) == source->client().process().pid()) {
+  if (source != nullptr && source->client().host() == host && may_have_stayed(env, *source)) {
     call_off(disk, disk.migration().id());
   }
 }

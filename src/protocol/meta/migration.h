@@ -30,9 +30,10 @@ const pb::Attachment* find_resumable_source(const pb::Disk& disk, uint64_t migra
 // It shows that by this link to the status in which libvirt says so. libvirt replaces the status
 // before it resumes a VM, which leaves the link as that file's only one.
 inline std::string handover_file(const std::string& pid_file) { return pid_file + ".handover"; }
-bool may_run(const Env& env, const pb::Attachment& source);
-// Its exit is consent too, unless libvirt's hook has put its pid in this file.
+// Its exit shows that too, once libvirt's hook has had its turn to put the pid in this file, and
+// has not. A reboot loses the file, or gives the hook no turn.
 inline std::string stay_file(const std::string& pid_file) { return pid_file + ".stayed"; }
+bool has_left(const Env& env, const pb::Attachment& source);
 void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string& host);
 
 // All three call off any earlier migration.

@@ -108,6 +108,7 @@ void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last) {
   if (!disk.has_stopped_vms()) return;
   if (pb::Process* listed = find_stop(*disk.mutable_stopped_vms()->mutable_processes(), stamp)) {
     listed->set_serial(stamp.serial());
+    listed->set_memory(stamp.memory());
   }
 }
 

@@ -42,6 +42,7 @@ struct Stamp {
   pb::Process process;    // whose serial rises after each copy of its memory
   Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
   Drives drives{};        // which may be a moment behind a plug
+  uint32_t changes = 0;   // of those, in this run
 
   // The element of kStampNamespace that parse_domain() reads.
   std::string xml() const;

@@ -62,28 +62,33 @@ std::string attach(const VmDisks& disks, const Domain& domain, const Memory& mem
   return attached.in_use;
 }
 
-void check_xml_is_the_saves(const config::Config& config, const VmDisks& disks,
-                            const Domain& domain) {
-  for (const Domain& save : read_open_saves(domain.uuid)) {
-    if (way_text(kRestore, save) != way_text(kRestore, domain)) {
+// Returns Process::memory.
+uint64_t check_xml_is_the_saves(const config::Config& config, const VmDisks& disks,
+                                const Domain& domain) {
+  const std::vector<Save> saves = read_open_saves(domain.uuid);
+  for (const auto& [saved, memory] : saves) {
+    if (way_text(kRestore, saved) != way_text(kRestore, domain) || memory != saves[0].memory) {
       throw Error(Code::kExists,
                   "this XML has another stamp than its save: begin with what `virsh "
                   "save-image-dumpxml` prints");
     }
-    disks.check_drives(VmDisks(config, save).drives());
+    disks.check_drives(VmDisks(config, saved).drives());
   }
+  return saves.empty() ? 0 : saves[0].memory;
 }
 
 Verdict attach_for_restore(const config::Config& config, const VmDisks& disks,
                            const Domain& domain) try {
-  check_xml_is_the_saves(config, disks, domain);
+  const uint64_t memory = check_xml_is_the_saves(config, disks, domain);
   if (!domain.stamp) {
     throw Error(Code::kExists,
                 "this save has no stamp to check against its disks: it was made under an earlier "
                 "release, or while millpond-libvirt was not running");
   }
   await_vouchers(*domain.stamp, kRestorePatience);
-  attach(disks, domain, {.resumes = domain.stamp});
+  Stamp stamp = *domain.stamp;
+  stamp.process.set_memory(memory);
+  attach(disks, domain, {.resumes = stamp});
   return {{kRestore, kBoot}, "a restore of this VM was begun meanwhile: try again"};
 } catch (const Error& error) {
   if (error.code() != Code::kExists) throw;
@@ -175,10 +180,14 @@ void note_stay(const std::string& vm, const pb::Process& process) {
   std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
 }
 
-void note_stopped(const VmDisks& disks, const Domain& domain) {
+void note_stopped(const VmDisks& disks, Domain domain) {
   const std::optional<Status> last = read_status(status_file_of(domain.name));
   if (!domain.stamp || !last || !last->serial()) return;
-  if (last->job == Job::kSave) Voucher{Voucher::Kind::kRequested, domain}.store();
+  if (last->job == Job::kSave) {
+    domain.stamp->process.set_memory(memory_of_save(*last));
+    Voucher{Voucher::Kind::kRequested, domain}.store();
+  }
+  if (last->has_handed_over) disks.leave(domain.stamp->process);
   // The service may have missed the failure of a migration.
   if (!last->may_leave() && !disks.keep_stopped(domain.stamp->process)) {
     note_stay(domain.name, domain.stamp->process);

@@ -1,21 +1,37 @@
 #include "tools/libvirt/saves.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <fstream>
+#include <sstream>
+#include <thread>
 
+#include "runtime/base/checksum.h"
 #include "runtime/base/error.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/processes.h"
+#include "tools/libvirt/notes.h"
 
 namespace millpond::libvirt {
 namespace {
 
 constexpr std::string_view kSaveMagic = "LibvirtQemudSave";
-constexpr size_t kSaveHeaderBytes = 92;  // the XML follows, up to a zero
+constexpr size_t kSaveHeaderBytes = 92;     // the XML follows, up to a zero
+constexpr size_t kSaveRoomAt = 20;          // in the header: how many bytes are kept for the XML
+constexpr size_t kSaveEndBytes = 4 * kMiB;  // which hold the registers and the clocks
+
+// The page that `offset` is in, from there on. The file may be open for direct I/O, and its
+// position is libvirt's.
+std::string read_page_from(int file, size_t offset) {
+  alignas(4096) std::array<char, 4096> page{};
+  const size_t skipped = offset % page.size();
+  const ssize_t size = pread(file, page.data(), page.size(), static_cast<off_t>(offset - skipped));
+  return std::cmp_greater(size, skipped) ? std::string(&page.at(skipped), size - skipped) : "";
+}
 
 // It may lose its process at any moment.
 std::vector<std::filesystem::path> entries_of(const std::string& directory) {
@@ -33,19 +49,46 @@ bool runs_program(pid_t pid, std::string_view prefix) {
   return stat && stat->program.starts_with(prefix);
 }
 
-// Empty unless it is a save. It may be open for direct I/O, and its position is libvirt's.
-std::string read_xml_of_save(int file) {
-  alignas(4096) std::array<char, 4096> page{};
-  std::string text;
-  while (text.find('\0', kSaveHeaderBytes) == std::string::npos) {
-    const ssize_t size = pread(file, page.data(), page.size(), static_cast<off_t>(text.size()));
-    if (size <= 0 || !text.append(page.data(), size).starts_with(kSaveMagic)) return "";
+// Those through which it reads and writes saves.
+std::vector<pid_t> helpers_of(pid_t daemon) {
+  std::vector<pid_t> helpers;
+  for (const auto& thread : entries_of(fmt::format("/proc/{}/task", daemon))) {
+    std::ifstream children(thread / "children");
+    for (pid_t child = 0; children >> child;) {
+      if (runs_program(child, "libvirt_iohelp")) helpers.push_back(child);
+    }
   }
-  return &text.at(kSaveHeaderBytes);
+  return helpers;
+}
+
+std::optional<Save> read_save(int file) {
+  std::string head;
+  while (head.find('\0', kSaveHeaderBytes) == std::string::npos) {
+    const std::string page = read_page_from(file, head.size());
+    if (page.empty() || !head.append(page).starts_with(kSaveMagic)) return std::nullopt;
+  }
+  struct stat status{};
+  fstat(file, &status);
+  const size_t size = status.st_size;
+  const auto room = load<uint32_t>(Bytes::copy(head.substr(kSaveRoomAt, sizeof(uint32_t))));
+  uint32_t sum = 0;
+  for (size_t at = std::max(kSaveHeaderBytes + room, size - std::min(size, kSaveEndBytes));
+       at < size;) {
+    const std::string page = read_page_from(file, at);
+    if (page.empty()) return Save{parse_domain(&head.at(kSaveHeaderBytes))};
+    sum = checksum(Bytes::copy(page), sum);
+    at += page.size();
+  }
+  return Save{parse_domain(&head.at(kSaveHeaderBytes)), sum};
+}
+
+Note files_note(const Status& vm) { return {"files", vm.domain.name}; }
+std::string name_of_job(const Status& vm) {
+  return fmt::format("{} {}", vm.process.pid(), vm.job_began);
 }
 
 // False if a file cannot be read.
-bool add_saves(pid_t pid, std::vector<Domain>& saves) {
+bool add_saves(pid_t pid, std::vector<Save>& saves) {
   bool is_complete = true;
   const os::Descriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   for (const auto& descriptor : entries_of(fmt::format("/proc/{}/fd", pid))) {
@@ -63,33 +106,56 @@ bool add_saves(pid_t pid, std::vector<Domain>& saves) {
           syscall(SYS_pidfd_getfd, process.get(), std::stoi(descriptor.filename()), 0)));
     }
     is_complete = is_complete && file;
-    const std::string xml = read_xml_of_save(file.get());
-    if (!xml.empty()) saves.push_back(parse_domain(xml));
+    if (std::optional<Save> save = read_save(file.get())) saves.push_back(*std::move(save));
   }
   return is_complete;
 }
 
 }  // namespace
 
-std::vector<Domain> read_open_saves(const std::string& uuid) {
-  std::vector<Domain> saves;
+std::vector<Save> read_open_saves(const std::string& uuid) {
+  std::vector<Save> saves;
   bool is_complete = true;
   for (const ProcessName& ancestor : os::lineage()) {
     const auto daemon = static_cast<pid_t>(ancestor.pid);
     if (!runs_program(daemon, "libvirtd") && !runs_program(daemon, "virtqemud")) continue;
     is_complete &= add_saves(daemon, saves);
-    for (const auto& thread : entries_of(fmt::format("/proc/{}/task", daemon))) {
-      std::ifstream children(thread / "children");
-      for (pid_t child = 0; children >> child;) {
-        if (runs_program(child, "libvirt_iohelp")) is_complete &= add_saves(child, saves);
-      }
-    }
+    for (const pid_t helper : helpers_of(daemon)) is_complete &= add_saves(helper, saves);
   }
-  std::erase_if(saves, [&](const Domain& save) { return save.uuid != uuid; });
+  std::erase_if(saves, [&](const Save& save) { return save.domain.uuid != uuid; });
   if (saves.empty() && !is_complete) {
     throw Error(Code::kExists, "root cannot read this save, to check it against its XML");
   }
   return saves;
+}
+
+// A helper's first argument is its file, which may be another VM's.
+void follow_save(const Status& vm, int daemon) {
+  std::string files = name_of_job(vm) + '\0';
+  for (Duration pause = 1ms;; pause = std::min<Duration>(pause * 9 / 8, 100ms)) {
+    for (const pid_t helper : helpers_of(daemon)) {
+      std::ifstream words(fmt::format("/proc/{}/cmdline", helper));
+      std::string file;
+      std::getline(std::getline(words, file, '\0'), file, '\0');
+      if (!files.contains('\0' + file + '\0')) files_note(vm).leave(files += file + '\0');
+    }
+    const std::optional<Status> now = find_running(vm.domain.name);
+    if (!now || now->job != Job::kSave || name_of_job(*now) != name_of_job(vm)) return;
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+uint64_t memory_of_save(const Status& vm) {
+  std::istringstream files(files_note(vm).take().value_or(""));
+  std::string name;
+  if (!std::getline(files, name, '\0') || name != name_of_job(vm)) return 0;
+  for (std::error_code absent; std::getline(files, name, '\0');) {
+    if (!std::filesystem::is_regular_file(name, absent)) continue;
+    const os::Descriptor file(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+    const std::optional<Save> save = read_save(file.get());
+    if (save && save->domain.uuid == vm.domain.uuid) return save->memory;
+  }
+  return 0;
 }
 
 }  // namespace millpond::libvirt

@@ -1,13 +1,24 @@
-// The saves that libvirt is reading. A hook is given the XML of `virsh restore --xml` in place of
-// the one that was saved with the memory, and is not told the file. Private to src/tools/libvirt.
+// The saves that libvirt is reading or writing. A hook is given the XML of `virsh restore --xml` in
+// place of the one that was saved with the memory, and is never told the file. Private to
+// src/tools/libvirt.
 #pragma once
 
 #include "tools/libvirt/domain.h"
 
 namespace millpond::libvirt {
 
-// Of all of that VM's that the libvirt which runs this hook has open, itself or through a helper.
+struct Save {
+  Domain domain;
+  uint64_t memory = 0;  // as in pb::Process. No edit of the XML changes it
+};
+
+// All of that VM's that the libvirt which runs this hook has open, itself or through a helper.
 // Throws kExists if there is none, but a file that cannot be read.
-std::vector<Domain> read_open_saves(const std::string& uuid);
+std::vector<Save> read_open_saves(const std::string& uuid);
+
+// For the service: notes the files that the libvirtd `daemon` writes, until the VM's save is over.
+void follow_save(const Status& vm, int daemon);
+// For the hook, as that save stops the VM. Zero if the service missed it, or root cannot read it.
+uint64_t memory_of_save(const Status& vm);
 
 }  // namespace millpond::libvirt

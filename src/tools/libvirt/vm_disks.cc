@@ -6,6 +6,7 @@
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/stopped_vms.h"
+#include "runtime/base/checksum.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
@@ -115,6 +116,28 @@ Task<> release_one(rpc::Network& network, const host::Options& host, pb::VmOrder
   co_await attempt(network.peer(host.address).call(control::kReleaseVm, order, kReleaseTimeout));
 }
 
+Task<> leave_one(rpc::Network& network, const host::Options& host, const host::Options& another,
+                 pb::VmOrder order, pb::Process process) {
+  if (!order.id().empty() || order.name().contains('@') ||
+      co_await attempt(
+          network.peer(host.address).call(control::kFindClients, {}, kReleaseTimeout))) {
+    co_return;
+  }
+  *order.mutable_running() = process;
+  co_await attempt(with_timeout(network.env(), kRestartWait,
+                                send_patiently(network, another, control::kReleaseVm, order)));
+}
+
+pb::VmDrives summary_of(const Drives& drives, uint32_t changes) {
+  pb::VmDrives summary;
+  summary.set_changes(changes);
+  for (const auto& [target, name] : drives) {
+    const Bytes drive = Bytes::copy(fmt::format("{}={} ", target, name));
+    summary.set_checksum(checksum(drive, summary.checksum()));
+  }
+  return summary;
+}
+
 Task<> with_network(Env& env, const rpc::Handshake& handshake,
                     const std::function<std::vector<Task<Result<>>>(rpc::Network&)>& make) {
   rpc::Network network(env, handshake);
@@ -211,6 +234,7 @@ Attached VmDisks::attach(const Memory& memory) const {
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
     if (memory.resumes && !disk.is_remote) *disk.order.mutable_resumes() = memory.resumes->process;
+    if (stamp_) *disk.order.mutable_drives() = summary_of(drives_, stamp_->changes);
     return attach_one(network, *disk.host, disk.order, attached);
   });
   // If a disk has let in a VM with no stamp, that is of 0.6.0, which noted no snapshots.
@@ -239,6 +263,20 @@ void VmDisks::keep(const pb::Process& process) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
     return keep_one(network, *disk.host, disk.order, vm_);
+  });
+}
+
+void VmDisks::note_drives(const Stamp& fresh) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_running() = fresh.process;
+    *disk.order.mutable_drives() = summary_of(fresh.drives, fresh.changes);
+    return without_reply(send_patiently(network, *disk.host, control::kKeepVm, disk.order));
+  });
+}
+
+void VmDisks::leave(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, const Disk& disk) {
+    return leave_one(network, *disk.host, *elsewhere_, disk.order, process);
   });
 }
 

@@ -42,7 +42,7 @@ class VmDisks {
   // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
   void check_firmware() const;
 
-  // These seven wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These eight wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced, or a disk that cannot be checked.
   Attached attach(const Memory& memory) const;
   // `is_plugged`: the VM has a drive for it already, and so knows its contents.
@@ -50,11 +50,14 @@ class VmDisks {
   void confirm(const pb::Process& process) const;
   // Calls off the migrations that it has not followed. Throws kStale if it begins another.
   void keep(const pb::Process& process) const;
+  void note_drives(const Stamp& fresh) const;
   void vouch(const Voucher& voucher) const;
   void unplug(const pb::Process& process) const;
   void void_stamps_before(const pb::Process& fresh) const;
   // As keep, for a VM that has stopped. False if its host is away.
   bool keep_stopped(const pb::Process& process) const;
+  // For a VM that has migrated away. If its host is down, another lets the destination go on.
+  void leave(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;
 

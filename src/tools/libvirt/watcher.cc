@@ -11,6 +11,7 @@
 #include "runtime/os/files.h"
 #include "tools/libvirt/notes.h"
 #include "tools/libvirt/resumer.h"
+#include "tools/libvirt/saves.h"
 #include "tools/libvirt/statuses.h"
 #include "tools/libvirt/virsh.h"
 #include "tools/libvirt/vm_disks.h"
@@ -140,6 +141,7 @@ class Watcher {
     Copies copies;
     bool has_inherited = false;            // a stamp, for which it has no voucher
     std::map<std::string, NbdDisk> disks;  // all that it has had, by name
+    int daemon = 0;                        // the pid of its libvirtd
   };
   struct Duties {
     Duty confirm;
@@ -147,10 +149,12 @@ class Watcher {
     Duty stamp;
     Duty voiding;
     Duty unplug;
+    Duty drives;
+    Duty save;
 
     bool is_busy() const {
-      return confirm.is_busy() || keep.is_busy() || stamp.is_busy() || voiding.is_busy() ||
-             unplug.is_busy();
+      return std::ranges::any_of(
+          std::array{&confirm, &keep, &stamp, &voiding, &unplug, &drives, &save}, &Duty::is_busy);
     }
   };
 
@@ -169,6 +173,7 @@ class Watcher {
     unsettled_.insert(status.domain.name);  // it may have ended already
     Run& run = runs_[{status.domain.name, status.process.pid()}];
     run.copies.note(status, after_gap);
+    run.daemon = status.written_by;
     for (const NbdDisk& disk : status.domain.disks) run.disks[disk.name] = disk;
     if (!status.serial()) {
       run.has_inherited = run.has_inherited || (status.domain.stamp && status.job == Job::kStart);
@@ -217,10 +222,19 @@ class Watcher {
     if (run == runs_.end()) return false;
     Stamp fresh{vm->process, noted_snapshots(name), VmDisks(config_, vm->domain).drives()};
     fresh.process.set_serial(run->second.copies.fresh_serial());
+    if (vm->domain.stamp && vm->serial()) {
+      fresh.changes =
+          vm->domain.stamp->changes + (vm->domain.stamp->drives == fresh.drives ? 0 : 1);
+    }
+    if (vm->job == Job::kSave) {
+      duties.save.start("follow the save of", name, "",
+                        std::bind_front(follow_save, *vm, run->second.daemon));
+    }
+    const bool noted = note_drives(duties.drives, *vm, fresh);
     const bool confirmed = confirm(duties.confirm, *vm);
     const bool kept = keep(duties.keep, *vm, fresh);
     const bool voided = void_stamps(duties.voiding, *vm, fresh);
-    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided && unplugged;
+    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided && unplugged && noted;
   }
 
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
@@ -239,6 +253,16 @@ class Watcher {
     if (fresh.process.serial() == 0 || vm.may_leave() || duty.is_done_for(fresh.xml())) return true;
     duty.start("keep the disks of", vm.domain.name, fresh.xml(),
                [disks = VmDisks(config_, vm.domain), at = vm.process] { disks.keep(at); });
+    return false;
+  }
+
+  // So that no migration's XML gives it earlier ones.
+  bool note_drives(Duty& duty, const Status& vm, const Stamp& fresh) const {
+    const std::string goal =
+        fresh.changes == 0 ? "" : Stamp{vm.process, {}, fresh.drives, fresh.changes}.xml();
+    if (duty.is_done_for(goal)) return true;
+    duty.start("note the drives of", vm.domain.name, goal,
+               [disks = VmDisks(config_, vm.domain), fresh] { disks.note_drives(fresh); });
     return false;
   }
 

@@ -3,7 +3,6 @@
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "unit/host/clients_site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -14,6 +13,7 @@ class VmOrders : public ClientsSite {
   struct Vm {
     Process process;
     std::unique_ptr<Client> disk;
+    std::shared_ptr<void> pid_file{};  // which libvirt removes after its hook
   };
 
   VmOrders() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
@@ -37,6 +37,9 @@ class VmOrders : public ClientsSite {
     if (!tell(index, control::kAttachVm, order)) return {};
     Vm launched{.process = start()};
     wires.pid_files[order.pid_file()] = launched.process->name().pid;
+    launched.pid_file = {nullptr, [this, file = *wires.pid_files.find(order.pid_file())](void*) {
+                           std::erase_if(wires.pid_files, std::bind_front(std::equal_to(), file));
+                         }};
     launched.disk = open(index, order.name(), launched.process->name());
     return launched;
   }
@@ -385,6 +388,43 @@ TEST_P(VmOrders, NorFromOneThatStayedAndExitedWhileItsHostWasDown) {
   EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
 }
 
+TEST_P(VmOrders, NorFromOneWhoseMachineHasRebooted) {
+  for (const Duration outage : {0s, 10s}) {
+    Vm source = boot(0);
+    Vm stale = migrate_in(1, source);
+    source.disk->write(0, 3);
+    host(0).kill();
+    source = {};
+    wires.boot += " again";
+    restart_host(0, outage);
+    tell(1, control::kConfirmVm, order_for(1));
+    EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+    EXPECT_TRUE(boot(0).disk) << refusal;
+    stop(1, std::move(stale));
+  }
+}
+
+TEST_P(VmOrders, NorBetweenItsExitAndItsHook) {
+  Vm source = boot(0);
+  const Vm stale = migrate_in(1, source);
+  source.disk->write(0, 3);
+  source.disk->say_goodbye();
+  source.process.reset();
+  EXPECT_FALSE(tell(1, control::kConfirmVm, order_for(1)));
+  EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+}
+
+TEST_P(VmOrders, AnotherHostLetsAVmGoOnThatHasLeftOneThatIsDown) {
+  Vm source = boot(0);
+  const pb::VmOrder departure = plugging(source);
+  host(0).kill();
+  const Vm moved = migrate_in(1, source);
+  source = {};
+  ASSERT_TRUE(tell(2, control::kReleaseVm, departure)) << refusal;
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  moved.disk->write(0, 3);
+}
+
 // In post-copy, the source has stopped for good but keeps the disk open.
 TEST_P(VmOrders, AVmInPostCopyGetsNoErrorWhileItsConfirmationIsLate) {
   const Vm source = boot(0);
@@ -467,7 +507,24 @@ TEST_P(VmOrders, ASaveOutlastsAForcedDetachOfAToolThatOnlyRead) {
   const pb::Process stamp = write_and_save();
   const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
   detach(/*force=*/true);
-  expect_to_fail("it is resumed", resume(1, stamp).disk != nullptr);
+  EXPECT_TRUE(resume(1, stamp).disk) << refusal;
+}
+
+TEST_P(VmOrders, ButNotOfOneThatWritesMeanwhile) {
+  cluster.store().latency = {20ms, 20ms};
+  std::set<bool> outcomes;
+  for (Duration lead = 0ms; lead < 500ms; lead += 10ms) {
+    const pb::Process stamp = write_and_save();
+    const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+    TaskGroup writing(stage.env);
+    writing.spawn(after(lead, [&] { tool->send_write(0, 5); }));
+    detach(/*force=*/true);
+    Vm resumed = resume(1, stamp);
+    outcomes.insert(resumed.disk != nullptr);
+    ASSERT_TRUE(!resumed.disk || resumed.disk->read(0) == 3) << lead / 1ms;
+    if (resumed.disk) stop(1, std::move(resumed));
+  }
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
 TEST_P(VmOrders, ItDoesFromOneThatHasStoppedThoughAFailoverHasMovedTheDisk) {
