@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/log/protocol.h"
+
 namespace millpond::logstore {
 
 Space::Space(const Layout& layout)
@@ -11,7 +13,10 @@ Space::Space(const Layout& layout)
 uint32_t Space::reserve(Claim claim) const {
   uint32_t chunks = 0;
   if (claim < Claim::kCopy) chunks += 1;
-  if (claim < Claim::kRecovery) chunks += std::max(obtainable_ < 12 ? 1U : 2U, obtainable_ / 16);
+  const uint32_t for_takeovers = std::max(obtainable_ < 12 ? 1U : 2U, obtainable_ / 16);
+  const uint32_t shared_with_trims = for_takeovers > 1 ? 1 : 0;
+  if (claim < Claim::kRecovery) chunks += for_takeovers - shared_with_trims;
+  if (claim < Claim::kTrim) chunks += shared_with_trims;
   if (claim < Claim::kFront) chunks += std::max(1U, obtainable_ / 64);
   return chunks;
 }
@@ -81,6 +86,13 @@ std::optional<ChunkId> Space::emptiest(const absl::btree_set<Generation>& except
 
 bool Space::allows(Claim claim, uint32_t more_chunks) const {
   return free_chunks() >= reserve(claim) + more_chunks;
+}
+
+uint64_t Space::free_bytes() const {
+  // A long record may end a chunk early.
+  constexpr uint64_t kLongest = log::room_for(log::kMaxDataBytes);
+  const uint32_t chunks = free_chunks() - std::min(free_chunks(), reserve(Claim::kOrdinary));
+  return chunks * std::max(layout_.chunk_bytes - kLongest, kLongest);
 }
 
 std::optional<ChunkId> Space::first_free() const {

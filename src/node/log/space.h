@@ -22,6 +22,7 @@ enum class Claim : uint8_t {
   // A disk's first unacknowledged record. Until it is stored, the later ones cannot be released;
   // once it is, it can be released itself. So a log never fills with records that wait for others.
   kFront,
+  kTrim,      // such a record that zeroes. If the pool is full too, only these can empty the log
   kRecovery,  // a takeover's, without which a dead owner's records cannot be released
   kCopy,      // records on their way out of a chunk that will then be free
 };
@@ -73,6 +74,8 @@ class Space {
 
   // Whether `claim` allows appending after `more_chunks` have been taken.
   bool allows(Claim claim, uint32_t more_chunks) const;
+  // What ordinary appends of any lengths can still fill, not counting the head.
+  uint64_t free_bytes() const;
   // Nothing while the only free chunks have yet to be pre-written.
   std::optional<ChunkId> first_free() const;
   void open(ChunkId id, Generation generation);

@@ -27,14 +27,14 @@ constexpr size_t kMostMarks = 512;
 // short.
 constexpr int kPreparingRest = 20;
 
-// If the pool is full too, only trims can empty the log. So writes leave a part of its last chunk.
+// Once trims can open no further chunk, hosts' other records leave them a part of the head.
 int64_t kept_for_trims(const Space& space, const Append& append) {
-  const Entry& entry = append.listing.entry;
-  if (append.claim != Claim::kFront || entry.zero || entry.pointer ||
-      space.allows(Claim::kFront, 1)) {
+  constexpr uint64_t kMostKept = 128 * kKiB;
+  if (append.claim == Claim::kCopy || append.listing.entry.zero || space.allows(Claim::kTrim, 1)) {
     return 0;
   }
-  return static_cast<int64_t>(space.layout().chunk_bytes - log::kMaxRecordBytes) / 2;
+  return static_cast<int64_t>(
+      std::min((space.layout().chunk_bytes - log::kMaxRecordBytes) / 2, kMostKept));
 }
 
 }  // namespace
@@ -62,6 +62,7 @@ void Writer::submit(Append append) {
     report_({&append, 1}, Verdict::kFull);
     return;
   }
+  if (append.claim == Claim::kFront && append.listing.entry.zero) append.claim = Claim::kTrim;
   const LaneId bulk_or_small = is_small(append.listing.entry) ? kSmall : kBulk;
   Lane& lane = lanes_[append.claim == Claim::kCopy ? kCopies : bulk_or_small];
   queued_bytes_ += append.listing.stored_bytes();
@@ -113,6 +114,11 @@ int64_t Writer::room_after(uint64_t listings, uint64_t data_bytes) const {
   return static_cast<int64_t>(device_.layout().end_of(head_.chunk) - head_.position - needed);
 }
 
+uint64_t Writer::free_bytes() const {
+  if (!space_.allows(Claim::kOrdinary, 0)) return 0;
+  return space_.free_bytes() + std::max<int64_t>(room_after(0, 0), 0);
+}
+
 void Writer::take_from(LaneId lane, Batch& batch) {
   std::deque<Append>& queue = lanes_[lane].queue;
   const uint64_t share = share_of(lane);
@@ -122,11 +128,13 @@ void Writer::take_from(LaneId lane, Batch& batch) {
     const bool fits = room_after(batch.appends.size() + 1, batch.data_bytes + data_bytes) >=
                       kept_for_trims(space_, append);
     // The reserve for front records may be the head itself, which only closing can free.
-    const bool swaps_head = !fits && append.claim == Claim::kFront && batch.appends.empty() &&
-                            in_flight_.empty() && space_.chunk(head_.chunk).live_bytes == 0 &&
+    const bool is_front = append.claim == Claim::kFront || append.claim == Claim::kTrim;
+    const bool swaps_head = !fits && is_front && batch.appends.empty() && in_flight_.empty() &&
+                            space_.chunk(head_.chunk).live_bytes == 0 &&
                             space_.chunk(head_.chunk).pins == 0;
-    const bool allowed =
-        failure_.empty() && space_.allows(append.claim, fits || swaps_head ? 0 : 1);
+    // A takeover may have opened the head.
+    const Claim claim = fits && append.claim == Claim::kTrim ? Claim::kRecovery : append.claim;
+    const bool allowed = failure_.empty() && space_.allows(claim, fits || swaps_head ? 0 : 1);
     if (allowed && !fits) {
       // It goes first in the next chunk, so that no lane can keep another out.
       if (!batch.overflows) first_lane_ = lane;

@@ -66,9 +66,11 @@ class Writer {
   const absl::btree_set<ChunkId>& plain_chunks() const { return plain_chunks_; }
   void note_plain(ChunkId chunk) { plain_chunks_.insert(chunk); }
   std::optional<ChunkId> next_free() const;
-  // Empty while the device works.
   // Of the appends that are in no batch yet.
   uint64_t queued_bytes() const { return queued_bytes_; }
+  // What ordinary appends can still fill.
+  uint64_t free_bytes() const;
+  // Empty while the device works.
   const std::string& failure() const { return failure_; }
 
   // Whether unknown records are missing. Every batch carries this, so that it outlives the damage.

@@ -13,6 +13,9 @@ namespace millpond::log {
 inline constexpr Duration kLease = 1s;
 inline constexpr uint64_t kMaxFetchBytes = 4 * kMiB;
 
+// About what a record takes of a log, if it has a batch to itself.
+constexpr uint64_t room_for(uint64_t data_bytes) { return data_bytes + kBlockBytes; }
+
 // Host to node: the 16 bytes of the boot id that the record's epoch names for this node, then one
 // record. A record may arrive more than once, and out of order.
 inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301};

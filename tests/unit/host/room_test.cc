@@ -125,13 +125,13 @@ class CrowdedLogs : public TrueRoom {
 INSTANTIATE_TEST_SUITE_P(Seeds, CrowdedLogs, testing::Values(1));
 
 // Takeovers append the unacknowledged records again, beyond the room that is kept for trims.
-TEST_P(CrowdedLogs, ShouldTakeATrimAfterAHostsRestart) {
+TEST_P(CrowdedLogs, TakeATrimAfterAHostsRestart) {
   create("other");
   const auto other = open(1, "other");
   world.run_for(2s);
   restart(*cluster.members(sim::Role::kHost)[0]);
   world.run_for(20s);
-  expect_to_fail("it is answered", other->succeeds(other->send_trim(0, kMiB), 1min));
+  EXPECT_TRUE(other->succeeds(other->send_trim(0, kMiB), 1min));
 }
 
 // A deep queue of writes fills the logs, and then their records have no place in the pool.

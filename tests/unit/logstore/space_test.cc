@@ -13,7 +13,8 @@ TEST(Space, EachClaimLeavesAChunkForTheNext) {
     ChunkId next = 0;
     for (const Claim claim : {Claim::kOrdinary, Claim::kFront, Claim::kRecovery, Claim::kCopy}) {
       EXPECT_TRUE(space.allows(claim, 1)) << chunks;
-      for (; space.allows(claim, 1); ++next) space.open(next, next + 1);
+      const Claim taker = claim == Claim::kFront ? Claim::kTrim : claim;
+      for (; space.allows(taker, 1); ++next) space.open(next, next + 1);
     }
     EXPECT_EQ(next, chunks);
   }
