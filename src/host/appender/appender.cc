@@ -40,6 +40,7 @@ Appender::~Appender() { stop(); }
 void Appender::stop() {
   if (std::exchange(stopped_, true)) return;
   links_.tenants().erase(disk_);
+  links_.appending_tenants().erase(disk_);
   for (Pending& pending : pending_) pending.done.notify_all();
   pending_.clear();
   leased_.notify_all();
@@ -87,9 +88,38 @@ bool Appender::has_room() const {
          pending_.size() < kMostPendingRecords;
 }
 
+bool Appender::find_log_room(uint64_t data_bytes) {
+  size_t answering = 0;
+  size_t roomy = 0;
+  for (const Member& member : members_) {
+    if (!member.reachable() || !member.link->alive()) continue;
+    ++answering;
+    if (member.link->has_room(data_bytes)) {
+      ++roomy;
+    } else {
+      member.link->want_room(data_bytes);
+    }
+  }
+  return roomy >= std::min(answering, copies_);
+}
+
+uint64_t Appender::on_the_way_to(const NodeLink& link) const {
+  const size_t index = index_of(link);
+  uint64_t bytes = 0;
+  for (const Pending& pending : pending_) {
+    if (pending.sent[index] && !pending.durable[index])
+      bytes += log::room_for(pending.record.data.size());
+  }
+  return bytes;
+}
+
 Seq Appender::append(log::Record record) {
   check_running();
-  if (pending_.empty()) busy_or_idle_.notify_all();
+  if (pending_.empty()) {
+    links_.appending_tenants().emplace(disk_, static_cast<Tenant*>(this));
+    busy_or_idle_.notify_all();
+  }
+  for (const Member& member : members_) member.link->take_room(record.data.size());
   record.header.disk = disk_;
   record.header.seq = numbered() + 1;
   pending_bytes_ += record.data.size();
@@ -309,8 +339,10 @@ void Appender::advance() {
   if (!pending_.empty() && pending_.front().sent.count() < copies_) {
     send_until(pending_.front(), copies_);
   }
+  if (!pending_.empty()) return;
+  links_.appending_tenants().erase(disk_);
   // Withdraws the hedging timer, which would otherwise wake the host for nothing.
-  if (pending_.empty()) busy_or_idle_.notify_all();
+  busy_or_idle_.notify_all();
 }
 
 void Appender::on_reconnect(const NodeLink& link) {

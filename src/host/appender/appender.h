@@ -47,6 +47,9 @@ class Appender : private Tenant {
   // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
   // short.
   bool has_room() const;
+  // Whether enough logs have promised room for a record with so much data. If not, they are asked,
+  // and Links::room_promised() is notified of their answers.
+  bool find_log_room(uint64_t data_bytes);
   // Takes the kind, the range, `recovery`, the data and its checksum from `record`, and returns its
   // number.
   Seq append(log::Record record);
@@ -93,6 +96,7 @@ class Appender : private Tenant {
   uint32_t term() const override { return log::term_of(epoch_.id()); }
   bool uses(const NodeLink& link) const override { return index_of(link) < members_.size(); }
   std::optional<pb::Mark> mark() const override;
+  uint64_t on_the_way_to(const NodeLink& link) const override;
   void on_lease(const NodeLink& link, Lease lease) override;
   void on_fenced() override;
   void on_ack(NodeLink& link, const log::Ack& ack) override;

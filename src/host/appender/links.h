@@ -33,9 +33,12 @@ class Links {
   Window& window() { return shared_.window; }
   Appetites& appetites() { return appetites_; }
   Tenants& tenants() { return shared_.tenants; }
+  Tenants& appending_tenants() { return shared_.appending; }
+  Condition& room_promised() { return shared_.room_promised; }
   admission::Credits& credits() { return shared_.credits; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
+  void watch_stalls(std::function<Time()> since) { shared_.pool_stalled_since = std::move(since); }
   // The name under which it renews from now on. Leases do not depend on it, but failover does.
   void set_session(SessionId session) { shared_.session = session; }
   // A loop that rests has no disks, and keeps no log set and no links.

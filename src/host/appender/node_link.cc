@@ -1,6 +1,7 @@
 #include "host/appender/node_link.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "runtime/base/probe.h"
 
@@ -19,6 +20,7 @@ constexpr double kUsualLateShareIfCrowded = 0.06;
 constexpr Duration kUsableLease = log::kLease * 9 / 10;
 // On a slow link, a read that waited for the confirmation before its own would take twice as long.
 constexpr Duration kConfirmationsOverlapAfter = 20ms;
+constexpr Duration kBetweenRefusedAsks = 20ms;
 
 void add_tenure(pb::RenewRequest& request, DiskId disk, const Tenant& tenant) {
   pb::Tenure& tenure = *request.add_disks();
@@ -42,6 +44,7 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
       tasks_(env()) {
   tasks_.spawn(keep_renewing());
   tasks_.spawn(keep_confirming());
+  tasks_.spawn(keep_asking_for_room());
 }
 
 NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
@@ -132,6 +135,33 @@ Task<> NodeLink::keep_renewing() {
   }
 }
 
+uint64_t& NodeLink::stranded() {
+  const Time since = shared_.pool_stalled_since();
+  if (std::exchange(stall_, since) != since || since == kNever) stranded_ = 0;
+  return stranded_;
+}
+
+void NodeLink::take_room(uint64_t data_bytes) {
+  room_.take(log::room_for(data_bytes));
+  stranded() += data_bytes;
+  if (room_.runs_short()) room_due_.notify_all();
+}
+
+void NodeLink::want_room(uint64_t data_bytes) {
+  room_.want(log::room_for(data_bytes));
+  room_due_.notify_all();
+}
+
+Task<> NodeLink::keep_asking_for_room() {
+  for (;;) {
+    while (!room_.runs_short()) co_await room_due_.wait();
+    pb::RenewRequest request = empty_request();
+    const Result<pb::RenewReply> reply = co_await attempt(call(request));
+    if (!reply || reply->room() < request.room().wanted())
+      co_await env().sleep(kBetweenRefusedAsks);
+  }
+}
+
 void NodeLink::confirm(DiskId disk) {
   unconfirmed_.insert(disk);
   confirmation_due_.notify_all();
@@ -173,11 +203,22 @@ Lease NodeLink::next_lease() {
   return {.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
 }
 
-Task<pb::RenewReply> NodeLink::call(const pb::RenewRequest& request) {
+Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
+  uint64_t on_the_way = 0;
+  for (const Tenant* tenant : shared_.appending | std::views::values)
+    on_the_way += tenant->on_the_way_to(*this);
+  request.mutable_room()->set_link(id_);
+  request.mutable_room()->set_on_the_way(on_the_way);
+  request.mutable_room()->set_stranded(stranded());
+  const uint64_t asked_at = room_.ask(*request.mutable_room());
   pb::RenewReply reply =
       co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
-  if (reply.node() == node_ && reply.boot().size() == log::kBootIdBytes) co_return reply;
-  throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
+  if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
+    throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
+  }
+  room_.on_reply(asked_at, reply);
+  if (room_.has(log::room_for(0))) shared_.room_promised.notify_all();
+  co_return reply;
 }
 
 Task<> NodeLink::renew() {

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "host/appender/line.h"
+#include "host/appender/log_room.h"
 #include "host/appender/tenant.h"
 #include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
@@ -34,11 +35,15 @@ class NodeLink {
     Ticks ticks;
     admission::Credits credits{network.env()};
     Tenants tenants;
+    Tenants appending;  // those that have records unacknowledged
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     uint64_t renewals = 0;    // that have been sent
     Condition news;           // a node has been heard from after a silence, or under a new boot id
+    Condition room_promised;
     std::function<bool()> reaches_pool = [] { return true; };
+    // Since when a segment has waited with none stored; kNever if none waits.
+    std::function<Time()> pool_stalled_since = [] { return kNever; };
   };
 
   NodeLink(Shared& shared, NodeId node);
@@ -51,6 +56,10 @@ class NodeLink {
 
   // The most unacknowledged bytes that a disk should have in this log.
   uint64_t window() const { return window_; }
+  // Of the room that the log has promised. The last two ask for more as that runs short.
+  bool has_room(uint64_t data_bytes) const { return room_.has(log::room_for(data_bytes)); }
+  void take_room(uint64_t data_bytes);
+  void want_room(uint64_t data_bytes);
   // The node has answered lately, and its log works.
   bool alive() const;
   // Too new to tell whether it is alive.
@@ -81,11 +90,13 @@ class NodeLink {
 
   Task<> keep_renewing();
   Task<> renew();
+  Task<> keep_asking_for_room();
   Task<> keep_confirming();
   Task<> send_confirmation(std::shared_ptr<Condition> answered);
   pb::RenewRequest empty_request() const;
   Lease next_lease();
-  Task<pb::RenewReply> call(const pb::RenewRequest& request);
+  uint64_t& stranded();
+  Task<pb::RenewReply> call(pb::RenewRequest& request);
   void grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease);
   Line::Events events(std::function<void()> reconnected);
   void on_ack(const log::Ack& ack);
@@ -94,6 +105,7 @@ class NodeLink {
   Shared& shared_;
   const NodeId node_;
   const Time created_;
+  const uint64_t id_ = env().random();
 
   BootId boot_;
   uint32_t log_id_ = 0;
@@ -105,6 +117,10 @@ class NodeLink {
   Condition renewal_due_;
   absl::btree_set<DiskId> unconfirmed_;
   Condition confirmation_due_;
+  LogRoom room_;
+  Condition room_due_;
+  Time stall_ = kNever;
+  uint64_t stranded_ = 0;  // in that stall of the pool
 
   double late_share_ = 0;
   Standing standing_{50ms, 10s};

@@ -27,6 +27,8 @@ class Tenant {
   virtual bool uses(const NodeLink& link) const = 0;
   // Nothing unless it has had a record acknowledged that is not yet destaged.
   virtual std::optional<pb::Mark> mark() const = 0;
+  // The room that its unacknowledged records may yet take in that log.
+  virtual uint64_t on_the_way_to(const NodeLink& link) const = 0;
 
   virtual void on_lease(const NodeLink& link, Lease lease) = 0;
   virtual void on_fenced() = 0;

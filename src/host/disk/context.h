@@ -18,8 +18,10 @@
 #include "host/disk/slow_requests.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/pool_guard.h"
+#include "storage/admission/room_poll.h"
 #include "storage/map/chain.h"
 #include "storage/pool/client.h"
+#include "storage/pool/reach.h"
 
 namespace millpond::disk {
 
@@ -78,6 +80,7 @@ struct Context {
         budget(shared.budget),
         links(network, directory, host, session),
         pool_guard(env, directory, shared.unseen),
+        room_poll(network, directory, pool_guard, [this] { return !links.tenants().empty(); }),
         pool(network, directory, meta, budget.blocks),
         keys(pool.keys()),
         pages(env, pool, budget.pages),
@@ -87,7 +90,9 @@ struct Context {
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
         fetching(budget.fetching()),
-        slow(network, directory) {}
+        slow(network, directory) {
+    links.watch_stalls([this] { return pool.reach().stalled_since(); });
+  }
 
   void set_budget(const Budget& part) {
     budget = part;
@@ -107,6 +112,7 @@ struct Context {
 
   appender::Links links;
   admission::PoolGuard pool_guard;
+  admission::RoomPoll room_poll;
   pool::Client pool;
   keys::Ring& keys;
   map::PageCache pages;

@@ -138,26 +138,38 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
     co_await turnstile_.take_room(record.header, need);
     request.note_admitted();
   }
-  if (!can_number(record.header.kind)) co_await await_number(request, record.header.kind);
+  if (!can_number(record.header)) co_await await_number(request, record.header);
   check_staying(position.before);
   co_return appender_->append(std::move(record));
 }
 
-bool Disk::can_number(log::Kind kind) const {
-  return tenure_.has_ended() ||
-         (!paused_ && appender_->has_room() && !destager_.tail_is_full(kind));
+bool Disk::is_within_bounds(log::Kind kind) const {
+  return !paused_ && appender_->has_room() && !destager_.tail_is_full(kind);
+}
+
+bool Disk::can_number(const log::RecordHeader& header) {
+  if (tenure_.has_ended()) return true;
+  return is_within_bounds(header.kind) &&
+         (header.kind == log::Kind::kZero || appender_->find_log_room(header.data_bytes()));
 }
 
 bool Disk::can_number_unawaited() const {
-  return !has_ended() && !leaving_ && can_number(log::Kind::kWrite);
+  return !has_ended() && !leaving_ && is_within_bounds(log::Kind::kWrite);
 }
 
-Task<> Disk::await_number(Meter::Request& request, log::Kind kind) {
+Task<> Disk::await_number(Meter::Request& request, log::RecordHeader header) {
   const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
-  while (!can_number(kind)) {
-    if (kind != log::Kind::kZero && kind != log::Kind::kPointer && context_.pool_guard.refuses()) {
+  const log::Kind kind = header.kind;
+  while (!can_number(header)) {
+    if (kind != log::Kind::kZero && context_.pool_guard.refuses()) {
       probe("admission.no_space");
       throw admission::pool_is_full();
+    }
+    if (is_within_bounds(kind)) {
+      probe("disk.waited_for_log_room");
+      co_await context_.links.room_promised().wait_until(context_.links.next_renewal());
+      request.note_admitted();
+      continue;
     }
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full(kind);

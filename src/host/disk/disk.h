@@ -116,10 +116,13 @@ class Disk {
                         admission::Need need);
   Task<Seq> append_straight(const Arrival& write, Meter::Request& request,
                             admission::Position position);
-  bool can_number(log::Kind kind) const;
+  bool is_within_bounds(log::Kind kind) const;
+  // A record that has its number cannot be refused, so a write gets one only if logs have room.
+  bool can_number(const log::RecordHeader& header);
   // For a write whose client has left.
   bool can_number_unawaited() const;
-  Task<> await_number(Meter::Request& request, log::Kind kind);
+  Task<> await_number(Meter::Request& request, log::RecordHeader header);
+  Task<> fail_after_numbered(Task<> step);
   void check_staying(uint64_t bytes_numbered) const;
   Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
   Task<Tenure::Lock> lock_for_cut();

@@ -12,6 +12,13 @@ constexpr Duration kMappingPatience = 10s;
 
 }  // namespace
 
+// Nothing of a write may take effect after its refusal.
+Task<> Disk::fail_after_numbered(Task<> step) {
+  const Result<> done = co_await attempt(std::move(step));
+  if (!done) co_await appender_->wait_for(numbered());
+  unwrap(done);
+}
+
 // It is admitted as if it went through the log, which any part of it may yet do. It does if its
 // room is not all there at once.
 Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
@@ -22,12 +29,10 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
   if (!context_.pool_guard.try_pledge(room)) {
     probe("straight.short_of_room");
     for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
-      const Result<> taken = co_await attempt(turnstile_.take_room(write.header(done)));
-      // Nothing of a write may take effect after its refusal.
-      if (!taken) co_await appender_->wait_for(numbered());
-      unwrap(taken);
+      const log::RecordHeader part = write.header(done);
+      co_await fail_after_numbered(turnstile_.take_room(part));
       request.note_admitted();
-      if (!can_number(log::Kind::kPointer)) co_await await_number(request, log::Kind::kPointer);
+      if (!can_number(part)) co_await fail_after_numbered(await_number(request, part));
       check_staying(position.before + done);
       log_part(done);
     }
@@ -45,7 +50,8 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
   std::move(if_cancelled).Cancel();
   for (const std::shared_ptr<Straight::Draft>& draft : drafts) {
     for (uint64_t done = 0; done < draft->length; done += log::kMaxRecordBytes) {
-      if (!can_number(log::Kind::kPointer)) co_await await_number(request, log::Kind::kPointer);
+      const log::RecordHeader part = write.header(draft->offset - offset + done);
+      if (!can_number(part)) co_await fail_after_numbered(await_number(request, part));
       check_staying(position.before + (draft->offset - offset) + done);
       // Its seals were made after some waits. The appender deals with a write that has changed.
       const bool may_point = done == 0 && write.is_intact(draft->offset - offset, draft->length);

@@ -38,11 +38,12 @@ void PoolGuard::look() {
   // With too few nodes in the view the last allowance stands, and nothing is taken as seen.
   const std::optional<Room> room = Room::of(view);
   if (!room) return;
+  if (polled_at_ <= directory_.confirmed_at()) polled_.reset();
   wants_destage_ = room->wants_destage();
   const uint32_t hosts = std::max(view.hosts(), 1U);
   for (const Need need : {Need::kData, Need::kHiding, Need::kPatching}) {
     Line& line = lines_.at(std::to_underlying(need));
-    const int64_t slack = room->slack(need);
+    const int64_t slack = std::min(room->slack(need), polled_.value_or(*room).slack(need));
     line.full_since = slack <= 0 && is_full(view, need) ? std::min(line.full_since, now) : kNever;
     line.allowance = slack > 0 ? ceil_div(slack, hosts) : 0;
   }
@@ -52,11 +53,18 @@ void PoolGuard::look() {
   } else if (!unseen_.overdraft_) {
     unseen_.overdraft_ = room->margin / 2 / hosts;
   }
-  while (!unseen_.taken_.empty() &&
-         unseen_.taken_.front().until + kSeenAfter <= directory_.confirmed_at()) {
+  const Time informed_at = std::max(directory_.confirmed_at(), polled_at_);
+  while (!unseen_.taken_.empty() && unseen_.taken_.front().until + kSeenAfter <= informed_at) {
     unseen_.bytes_ -= unseen_.taken_.front().bytes;
     unseen_.taken_.pop_front();
   }
+}
+
+void PoolGuard::note_poll(const pb::ClusterView& view, Time asked) {
+  const std::optional<Room> room = Room::of(view);
+  if (!room) return;
+  polled_ = room;
+  polled_at_ = asked;
 }
 
 bool PoolGuard::is_within(const Line& line) {
@@ -69,9 +77,9 @@ bool PoolGuard::wants_destage() {
   return wants_destage_;
 }
 
-bool PoolGuard::is_closed() {
+bool PoolGuard::is_closed(Need need) {
   look();
-  return lines_.at(std::to_underlying(Need::kData)).allowance == 0;
+  return lines_.at(std::to_underlying(need)).allowance == 0;
 }
 
 bool PoolGuard::refuses(Need need) {

@@ -51,13 +51,15 @@ class PoolGuard {
   // a few seconds, or for a few minutes if the cleaner should be making some.
   Task<> take(uint64_t pool_bytes, Need need);
   // Whether no write would be let through, and whether it would be refused at once, too.
-  bool is_closed();
+  bool is_closed(Need need = Need::kData);
   bool refuses(Need need = Need::kData);
   // Takes all of this for data, or none, and keeps it counted until it is redeemed.
   bool try_pledge(uint64_t pool_bytes);
   void redeem(uint64_t pool_bytes);
   // Whether the logs' debt takes most of the room that is left, so that disks should destage soon.
   bool wants_destage();
+  // The directory's view, with the figures that the nodes gave when they were `asked`.
+  void note_poll(const pb::ClusterView& view, Time asked);
 
  private:
   struct Line {
@@ -73,6 +75,8 @@ class PoolGuard {
   Env& env_;
   cluster::Directory& directory_;
   Time look_again_ = Time::min();
+  std::optional<Room> polled_;  // since the directory was last confirmed
+  Time polled_at_ = Time::min();
   std::set<NodeId> awaited_;
   Time returned_at_ = Time::min();  // the last of those
   bool wants_destage_ = false;

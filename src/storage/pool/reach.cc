@@ -38,12 +38,26 @@ bool Reach::is_silent(GroupId group) {
   return true;
 }
 
-void Reach::note_write(bool stored) {
+Task<bool> Reach::note_write(Task<bool> write) {
+  stalled_since_ = std::min(stalled_since(), peers_.env().now());
+  ++writing_;
+  const absl::Cleanup ended = [this] { --writing_; };
+  const bool stored = co_await std::move(write);
   const Time now = peers_.env().now();
   if (stored || last_failure_ < now - kLastingFailure) failing_since_ = kNever;
-  if (stored) return;
-  failing_since_ = std::min(failing_since_, now);
-  last_failure_ = now;
+  if (stored) {
+    stalled_since_ = now;
+  } else {
+    failing_since_ = std::min(failing_since_, now);
+    last_failure_ = now;
+  }
+  co_return stored;
+}
+
+Time Reach::stalled_since() const {
+  const bool is_failing =
+      failing_since_ != kNever && last_failure_ >= peers_.env().now() - kLastingFailure;
+  return writing_ > 0 || is_failing ? stalled_since_ : kNever;
 }
 
 bool Reach::can_write() const {

@@ -31,7 +31,10 @@ class Reach {
   // Whether none of its nodes answered its last ping. If so, they are tried again.
   bool is_silent(GroupId group);
 
-  void note_write(bool stored);
+  // `write` gives whether its segment was stored.
+  Task<bool> note_write(Task<bool> write);
+  // Since when writes have been tried, and none has succeeded. Or else kNever.
+  Time stalled_since() const;
   // False while every write has failed for seconds, and more are being tried.
   bool can_write() const;
 
@@ -46,6 +49,8 @@ class Reach {
   std::multiset<GroupId> reading_;
   std::set<NodeId> asked_;
   std::set<NodeId> silent_;
+  int writing_ = 0;
+  Time stalled_since_;
   Time failing_since_ = kNever;
   Time last_failure_ = Time::min();
   TaskGroup pings_;

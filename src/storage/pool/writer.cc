@@ -97,9 +97,8 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
                             .group_version = placement.version,
                             .purpose = purpose_};
     const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, size); };
-    const bool stored =
-        co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves);
-    state.reach.note_write(stored);
+    const bool stored = co_await state.reach.note_write(
+        deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves));
     if (stored) {
       Revision& oldest = groups_.try_emplace(placement.group, placement.revision).first->second;
       oldest = std::min(oldest, placement.revision);
