@@ -6,9 +6,11 @@
 
 **Cause.** Only a pool knows which chunks of its log hold its unsettled blocks. A new one pins none.
 
-**Fix.** A blank pool is not formatted while its node is unheard and the cluster's record says that data is missing. One that is really lost, beside sound partners, is still filled unaided.
+**First fix, in 0.8.2.** A blank pool waited while its node was unheard and a loss was on record. It was still formatted if it came before a manager had found data missing, or if the partner had only a bad block.
 
-**Still so.** It is formatted if it comes before a manager has found the data missing, as within the repair delay, or if the partner has only a bad block. Reads then give EIO until the real pool is back,
-and unsettled blocks are lost once the log wraps. Closing that takes a reading of all maps before any blank pool may start.
+**Fix.** Before the pool is formatted, the log's superblock records that its present chunks are to be kept. They are freed once a manager says that the new pool is filled, has no holes, and that no disk may have lost data in its groups.
+A pool whose partner is already known to lack blocks [waits](../blank-drives.md), so reads wait too.
 
-**Test.** `PowerCutWithAnOldPool.TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted`.
+**Cost.** The log is smaller by those chunks while the pool is filled. If it was full, hosts use their spare meanwhile. Managers before 0.8.3 never give the word, so the chunks stay until they are upgraded.
+
+**Tests.** `BlankDrives.ALogKeeps...`, `AReadWaitsForThePoolThatHasTheLastGoodCopy`, and `PowerCutWithAnOldPool.TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted`.

@@ -25,8 +25,7 @@ logs that stand in, so the real ones must be put back one at a time.
 to fail. Guests still get EIO at once, which writes nothing down. A check for blank members of the group was written and taken out:
 `AreKeptWhileThePoolsAreNotMounted` passes without it.
 
-**Open.** Drives whose log and pool are both unmounted, with no note of their mounts, join as new ones. Having them wait for their partners, as a blank pool does, was rejected:
-a machine that was really wiped would then take no writes while any partner is down.
+Drives whose log and pool are both unmounted have [their own entry](unmounted-drives-pass-for-wiped.md).
 
 **Not settled.** On real processes a guest's read of data in such a log was seen to get EIO at once. I staged it for a test that would be expected to fail, and
 it got no error there: `AbsentPatches.AndWholeBlocksGiveNoErrorWhileTheLogsAreNotMounted`. What differs is not known.

@@ -131,6 +131,12 @@ Task<> Losses::keep_looking_at_survivors() {
   }
 }
 
+bool Losses::are_ruled_out() const {
+  pb::ClusterStatus status;
+  judge(status);
+  return status.problems().empty() && finding() == 0;
+}
+
 void Losses::judge(pb::ClusterStatus& status) const {
   const Segments segments = reported();
   const Unheard awaited = unheard();

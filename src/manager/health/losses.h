@@ -20,6 +20,8 @@ class Losses {
   explicit Losses(Context& context);
 
   void judge(pb::ClusterStatus& status) const;
+  // Whether no disk has lost data, and none may have.
+  bool are_ruled_out() const;
 
  private:
   using Segments = std::set<pool::SegmentId>;

@@ -197,9 +197,13 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     }
     judge_replacement(status, record);
     const auto drive = stopped.extract(record.name());
-    if (!each.up() && drive && drive.mapped().failure().contains(cluster::kBlankLogWords)) {
+    const auto says = [&](std::string_view words) {
+      return drive && drive.mapped().failure().contains(words);
+    };
+    if (!each.up() && (says(cluster::kBlankLogWords) || says(cluster::kBlankPoolWords))) {
       add(status, pb::Problem::WARNING,
-          fmt::format("node {} is down: it waits for its log", record.name()),
+          fmt::format("node {} is down: it waits for its {}", record.name(),
+                      says(cluster::kBlankLogWords) ? "log" : "pool"),
           drive.mapped().failure(), "");
       continue;
     }

@@ -22,6 +22,7 @@ class Status {
 
   // A crowd of askers, as after an outage, shares a few reports.
   Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
+  const Losses& losses() const { return losses_; }
 
   std::function<void(pb::ClusterStatus&)> judge_keys;
 

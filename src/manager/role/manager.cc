@@ -8,6 +8,7 @@
 #include "manager/commands/lost_groups.h"
 #include "manager/commands/reaper.h"
 #include "manager/health/chronicle.h"
+#include "manager/health/former_pools.h"
 #include "manager/health/problems.h"
 #include "manager/health/status.h"
 #include "manager/health/upgrade.h"
@@ -298,6 +299,8 @@ void Manager::add_routes() {
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
   on(cluster::kLedger, &Manager::ledger);
+  router_.on(cluster::kFormerPool,
+             std::bind_front(judge_former_pool, std::ref(context_), std::cref(status_.losses())));
 
   on(admin::kHello, &Manager::hello);
   on(admin::kStartEra, &Manager::new_era);

@@ -38,7 +38,9 @@ struct Superblock {
   NodeId node = 0;
   Layout layout;
   uint8_t replaces = 0;
-  std::array<uint8_t, kBlockBytes - 49> unused{};
+  std::array<uint8_t, 7> padding{};
+  Generation kept_through = 0;
+  std::array<uint8_t, kBlockBytes - 64> unused{};
 
   uint32_t expected_checksum() const {
     Superblock copy = *this;
@@ -48,6 +50,11 @@ struct Superblock {
   bool intact() const { return magic == kMagic && own_checksum == expected_checksum(); }
 };
 static_assert(sizeof(Superblock) == kBlockBytes);
+
+Bytes sealed_block(Superblock superblock) {
+  superblock.own_checksum = superblock.expected_checksum();
+  return drive::block_of(bytes_of(superblock));
+}
 
 Task<Bytes> read_patiently(File& file, uint64_t start, uint64_t size) {
   for (int attempts = 1;; ++attempts) {
@@ -153,16 +160,27 @@ Task<uint64_t> Device::audit() {
   co_return co_await drive::mend_twins(*file_, {kSpareAt, 0}, superblock_);
 }
 
+Task<> Device::store_superblock(Bytes block) {
+  for (const uint64_t at : {kSpareAt, uint64_t{0}}) {
+    co_await file_->rewrite(at, block, File::Durability::kOnReturn);
+  }
+  superblock_ = std::move(block);
+}
+
+Generation Device::kept_through() const { return load<Superblock>(superblock_).kept_through; }
+
+Task<> Device::keep_through(Generation generation) {
+  const Semaphore::Permit alone = co_await superblock_at_rest_->acquire();
+  auto superblock = load<Superblock>(superblock_);
+  superblock.kept_through = generation;
+  co_await store_superblock(sealed_block(superblock));
+}
+
 Task<> Device::raise_version_and_write(Window window) {
   Semaphore::Permit alone = co_await superblock_at_rest_->acquire();
   if (auto raised = load<Superblock>(superblock_); raised.version < Superblock::kVersion) {
     raised.version = Superblock::kVersion;
-    raised.own_checksum = raised.expected_checksum();
-    const Bytes block = drive::block_of(bytes_of(raised));
-    for (const uint64_t at : {kSpareAt, uint64_t{0}}) {
-      co_await file_->rewrite(at, block, File::Durability::kOnReturn);
-    }
-    superblock_ = block;
+    co_await store_superblock(sealed_block(raised));
   }
   takes_pieces_ = true;
   alone = {};

@@ -36,6 +36,13 @@ class Device {
   drive::WatchedFile& drive() const { return *file_; }
   uint64_t written_bytes() const { return written_bytes_; }
 
+  // The chunks up to this generation may have blocks of a pool that a blank one has replaced.
+  Generation kept_through() const;
+  // Durable on return.
+  Task<> keep_through(Generation generation);
+  // Stands for the newest, until recovery has found that.
+  static constexpr Generation kEveryGeneration = UINT64_MAX;
+
   // Mends the copies of the superblock that are bad, and returns how many were.
   Task<uint64_t> audit();
 
@@ -63,6 +70,7 @@ class Device {
   Device(std::unique_ptr<drive::WatchedFile> file, Layout layout, Bytes superblock)
       : file_(std::move(file)), layout_(layout), superblock_(std::move(superblock)) {}
 
+  Task<> store_superblock(Bytes block);
   Task<> raise_version_and_write(Window window);
 
   std::unique_ptr<drive::WatchedFile> file_;

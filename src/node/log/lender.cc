@@ -30,7 +30,16 @@ void Lender::recognise(const Listing& listing) {
   space_.pin(found->second.chunk);
 }
 
+void Lender::keep_through(Generation generation) {
+  kept_through_ = generation;
+  for (const ChunkId chunk : std::exchange(kept_for_former_pool_, {})) space_.unpin(chunk);
+}
+
 void Lender::keep_if_needed(ChunkId chunk, bool is_damaged) {
+  if (kept_through_ != 0 && space_.chunk(chunk).generation <= kept_through_) {
+    kept_for_former_pool_.push_back(chunk);
+    space_.pin(chunk);
+  }
   kept_.push_back({chunk, is_damaged});
   space_.pin(chunk);
 }

@@ -9,6 +9,9 @@
 // What a start cannot match to a pin may still be needed. So while any pin is missing it keeps the
 // chunks in which the pool finds sound blocks, and the damaged ones. It keeps all its chunks until
 // the pool has looked, and while the pool holds kEveryChunk.
+//
+// A blank pool knows no pins of the one before it, which may only have failed to mount. So the
+// chunks that were in use then are kept, until the cluster is known to be whole without it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,6 +51,9 @@ class Lender {
 
   // `held` are the pins of the pool's segments, of which recovery has yet to find any.
   Lender(const Layout& layout, Space& space, const Index& index, const Pins& held);
+
+  // Before recovery, and with zero to let them go. See Device::kept_through.
+  void keep_through(Generation generation);
 
   // Recovery calls this for every record of a chunk, while it holds that chunk.
   void recognise(const Listing& listing);
@@ -89,6 +95,8 @@ class Lender {
   const Index& index_;
   absl::flat_hash_map<uint64_t, Held> held_;
   std::vector<Kept> kept_;
+  Generation kept_through_ = 0;
+  std::vector<ChunkId> kept_for_former_pool_;
 };
 
 }  // namespace millpond::logstore

@@ -51,6 +51,7 @@ class Service::State {
   }
   drive::WatchedFile& drive() const { return storage_->device.drive(); }
   Task<> keep_wiped() { return wiper_.run(); }
+  Storage& storage() const { return *storage_; }
   Task<> catch_up(meta::Client meta);
   Task<> fence_before(uint32_t leap, meta::Client meta);
   Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
@@ -369,14 +370,25 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
       co_await Device::open(env, options.path, options.size_if_new, options.node), options.pins);
+  storage->lender.keep_through(storage->device.kept_through());
   Recovered start =
       co_await recover(env, storage->device, storage->space, storage->index, storage->lender);
+  if (storage->device.kept_through() > start.head.generation) {
+    co_await storage->device.keep_through(start.head.generation);
+  }
   co_return std::unique_ptr<Service>(new Service(
       std::make_unique<State>(network, std::move(options), std::move(storage), std::move(start))));
 }
 
 Service::Service(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Service::~Service() = default;
+
+bool Service::keeps_former_blocks() const { return state_->storage().device.kept_through() != 0; }
+
+Task<> Service::free_former_blocks() {
+  co_await state_->storage().device.keep_through(0);
+  state_->storage().lender.keep_through(0);
+}
 
 pb::LogReport Service::report() { return state_->report(); }
 drive::WatchedFile& Service::drive() const { return state_->drive(); }

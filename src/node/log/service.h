@@ -45,6 +45,10 @@ class Service {
   // Mends what only a start would read, and returns how much was bad.
   Task<uint64_t> audit();
 
+  // Whether it keeps chunks for a pool that a blank one has replaced: see node/log/lender.h.
+  bool keeps_former_blocks() const;
+  Task<> free_former_blocks();
+
   // Until cancelled: see node/log/wiper.h.
   Task<> keep_wiped();
 

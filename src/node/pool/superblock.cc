@@ -88,6 +88,11 @@ Task<NodeId> owner_of(File& file) {
   co_return unwrap(std::move(none));
 }
 
+Task<bool> is_blank_pool(File& file) {
+  co_return file.size() >= kMinPoolBytes&& co_await owner_of(file) == 0 &&
+      co_await may_format(file);
+}
+
 Task<std::string> read_keystore(Env& env, File& file) {
   Result<std::string> none;
   bool never_had_one = false;

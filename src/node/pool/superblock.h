@@ -18,6 +18,8 @@ Task<Superblock> open_or_format(Env& env, File& file, std::string path, IdSource
 
 // The node whose pool it holds, or zero if it has no sound superblock. Writes nothing.
 Task<NodeId> owner_of(File& file);
+// Whether open_or_format() would format it.
+Task<bool> is_blank_pool(File& file);
 
 // The cluster's keystore follows each superblock, in its block. See docs/formats/keys.md.
 inline constexpr size_t kKeystoreOffset = 128;

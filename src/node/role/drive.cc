@@ -8,6 +8,7 @@
 #include "node/role/division.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
+#include "node/role/succession.h"
 #include "node/role/witness.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
@@ -95,6 +96,16 @@ Task<> fence_after_leaps(Env& env, cluster::Directory& directory, Remote<OpenLog
     leap = directory.view().leap();
     const auto fence = [leap](OpenLog& open) { return open.service.fence_before(leap, open.meta); };
     while (!co_await attempt(log.call_once_served(env, fence))) co_await env.sleep(100ms);
+  }
+}
+
+Task<> free_former_blocks(Env& env, cluster::Uplink& uplink, NodeId id, Remote<OpenLog> log) {
+  const auto keeps = [](OpenLog& open) { return open.service.keeps_former_blocks(); };
+  while ((co_await attempt(log.call_once_served(env, keeps))).value_or(false)) {
+    co_await outlast_former_pool(uplink, id);
+    probe("node.former_pool_outlasted");
+    co_await attempt(
+        log.call(env, [](OpenLog& open) { return open.service.free_former_blocks(); }));
   }
 }
 
@@ -197,9 +208,8 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
     plan.options.log_path = division.log_path;
     plan.options.pool_path = division.pool_path;
     options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);
-  } else {
-    co_await await_log();
   }
+  co_await await_mounts(plan.options);
   if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
   record_.set_unmet(options_.unmet);
   std::vector<Task<>> tasks;
@@ -209,18 +219,27 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   co_await run_all(env_, std::move(tasks));
 }
 
+Task<std::string> Drive::obstacle_to_blank_log() {
+  if (options_.log_path == options_.pool_path ||
+      !co_await must_keep_log_blank(surroundings_.uplink.meta(), options_, unopened_pool_)) {
+    co_return "";
+  }
+  if (obstacle_.empty()) probe("node.waited_for_log");
+  co_return fmt::format(
+      "its log {} {}: mount the log or put it back, or if it is gone for good run "
+      "`millpond node replace-log {}`",
+      options_.log_path, cluster::kBlankLogWords, options_.name);
+}
+
 // Neither file is kept open meanwhile, so a late mount is found.
-Task<> Drive::await_log() {
-  while (co_await must_keep_log_blank(surroundings_.uplink.meta(), options_, unopened_pool_)) {
-    if (obstacle_.empty()) {
-      probe("node.waited_for_log");
-      obstacle_ = fmt::format(
-          "its log {} {}: mount the log or put it back, or if it is gone for good run "
-          "`millpond node replace-log {}`",
-          options_.log_path, cluster::kBlankLogWords, options_.name);
-      spdlog::warn("drive {} waits, since {}", options_.name, obstacle_);
-    }
-    co_await env_.sleep(kBlankLogPause);
+Task<> Drive::await_mounts(DriveOptions parts) {
+  for (;; co_await env_.sleep(kBlankLogPause)) {
+    std::string why = co_await obstacle_to_blank_pool(surroundings_, record_, parts);
+    if (!why.empty() && obstacle_.empty()) probe("node.waited_for_pool");
+    if (why.empty()) why = co_await obstacle_to_blank_log();
+    if (why.empty()) break;
+    if (why != obstacle_) spdlog::warn("drive {} waits, since {}", options_.name, why);
+    obstacle_ = std::move(why);
   }
   obstacle_.clear();
   unopened_pool_.Clear();
@@ -237,6 +256,7 @@ Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
   std::vector<Task<>> tasks;
   tasks.push_back(log_thread.run(std::bind_front(serve_log, std::move(plan), id)));
   tasks.push_back(announce());
+  tasks.push_back(free_former_blocks(env_, surroundings_.uplink, id, log_));
   tasks.push_back(fence_after_leaps(env_, surroundings_.uplink.directory(), log_));
   tasks.push_back(wipe_once_hosts_pack(env_, surroundings_.uplink.directory(), log_));
   co_await run_all(env_, std::move(tasks));

@@ -2,6 +2,8 @@
 // own. Its log and its pool start and stop together.
 #pragma once
 
+#include <set>
+
 #include "node/role/data_thread.h"
 #include "node/role/node.h"
 #include "node/shard/shards.h"
@@ -15,6 +17,7 @@ struct Surroundings {
   cluster::Uplink& uplink;
   const shard::Shards& shards;
   const std::vector<std::string>& shard_addresses;
+  const std::set<std::string>& failed_pools;  // the paths of those that had, when last stopped
 };
 
 struct OpenLog;
@@ -46,7 +49,8 @@ class Drive {
 
   static Task<> serve_log(const Plan& plan, NodeId id, Workplace place);
   static Task<> serve_pool(const Plan& plan, Workplace place);
-  Task<> await_log();
+  Task<std::string> obstacle_to_blank_log();
+  Task<> await_mounts(DriveOptions parts);
   Task<> follow_pool(Plan plan, DataThread& log_thread);
   Task<> announce();
   Task<> register_after_leaps();

@@ -37,20 +37,6 @@ Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& s
   }
 }
 
-// False if a group has changed since it was read.
-Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id) {
-  for (auto& [group, revision] : groups) {
-    if (std::ranges::count(group.nodes(), id) == 0 || pool::is_blank_member(group, id)) continue;
-    pool::set_boot_of(group, id, pool::kBlankBoot);
-    group.set_version(group.version() + 1);
-    meta::Transaction transaction(meta);
-    transaction.expect(meta::groups() / group.id(), revision);
-    transaction.put(meta::groups() / group.id(), group);
-    if (!co_await transaction.commit()) co_return false;
-  }
-  co_return true;
-}
-
 Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id) {
   meta::Reader reader(meta);
   // What is recorded in such a store is gone when the newest is put back.
@@ -75,12 +61,8 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
                                                    : Verdict::kIsUnlisted;
   }
 
-  const auto cluster = co_await reader.get(meta::cluster_key());
-  const bool is_data_missing = cluster && cluster->record.loss_finding() != 0;
   Verdict verdict = Verdict::kInherits;
   for (const auto& [group, revision] : groups) {
-    // Some of it may be in this log, which a new pool would let go.
-    if (is_data_missing && std::ranges::count(group.unheard(), id) > 0) co_return Verdict::kIsAlone;
     const auto has_one_of = [&members = group.nodes()](const std::set<NodeId>& nodes) {
       return std::ranges::any_of(members, [&](NodeId member) { return nodes.contains(member); });
     };
@@ -116,6 +98,19 @@ std::string obstacle(Verdict verdict, const std::string& log) {
 
 }  // namespace
 
+Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id) {
+  for (auto& [group, revision] : groups) {
+    if (std::ranges::count(group.nodes(), id) == 0 || pool::is_blank_member(group, id)) continue;
+    pool::set_boot_of(group, id, pool::kBlankBoot);
+    group.set_version(group.version() + 1);
+    meta::Transaction transaction(meta);
+    transaction.expect(meta::groups() / group.id(), revision);
+    transaction.put(meta::groups() / group.id(), group);
+    if (!co_await transaction.commit()) co_return false;
+  }
+  co_return true;
+}
+
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options) {
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
@@ -140,6 +135,9 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
     if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
     spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));
   }
+  logstore::Device log =
+      co_await logstore::Device::open(env, options.log_path, options.log_bytes, id);
+  co_await log.keep_through(logstore::Device::kEveryGeneration);
   probe("node.pool_replaced");
   spdlog::warn("{} is blank: keeping the log, and filling the pool from its partners",
                options.pool_path);

@@ -54,6 +54,8 @@ class Process final : public Controls {
       const Bay& bay = each.second;
       if (std::ranges::count(drives, bay.options()) != 0 && !bay.has_failed()) return false;
       spdlog::info("stopping drive {}", bay.options().name);
+      failed_pools_.erase(bay.options().pool_path);
+      if (bay.has_failed()) failed_pools_.insert(bay.options().pool_path);
       return true;
     });
     std::erase_if(numbers_, [&](const auto& each) {
@@ -166,7 +168,8 @@ class Process final : public Controls {
   cluster::Uplink uplink_;
   Remote<cluster::Uplink> remote_uplink_;
   Remote<cluster::Uplink>::Home uplink_home_;
-  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
+  std::set<std::string> failed_pools_;
+  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_, failed_pools_};
   Promise<> failure_;
 
   std::deque<DataThread> threads_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/cluster/former_pool.h"
 #include "protocol/cluster/managers.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
@@ -113,6 +114,20 @@ Directory& Uplink::directory() { return relay_ ? relay_->directory : managers_->
 
 meta::Client Uplink::meta() { return {env_, calls_}; }
 
+Task<bool> Uplink::is_running(BootId boot) {
+  pb::IncumbentQuery query;
+  query.set_boot(std::move(boot));
+  query.set_listen(true);
+  co_return (co_await insist(calls_, meta(), kIncumbent, query)).up();
+}
+
+Task<bool> Uplink::needs_former_pool(NodeId node, bool runs_without) {
+  pb::FormerPoolQuery query;
+  query.set_node(node);
+  query.set_runs_without(runs_without);
+  co_return (co_await calls_.call(kFormerPool, query, true)).is_needed();
+}
+
 Task<> Uplink::register_node(pb::Node node) {
   meta::check_name(node.name());
   for (;;) {
@@ -127,10 +142,7 @@ Task<> Uplink::register_node(pb::Node node) {
       }
     }
     if (old.revision != 0 && old.record.log_address() != node.log_address()) {
-      pb::IncumbentQuery query;
-      query.set_boot(old.record.boot());
-      query.set_listen(true);
-      if ((co_await insist(calls_, meta(), kIncumbent, query)).up()) {
+      if (co_await is_running(old.record.boot())) {
         refuse("node", node.name(), old.record.log_address());
       }
       const std::string before = host_of(old.record.log_address());

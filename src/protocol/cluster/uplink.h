@@ -48,6 +48,10 @@ class Uplink {
 
   // Asks a manager whether the log nodes have stopped hearing from this run of a host.
   Task<bool> is_silent(SessionId session);
+  // Whether a manager gets another heartbeat from this run of a node.
+  Task<bool> is_running(BootId boot);
+  // See former_pool.proto. Throws if no manager answers, or the one that does is too old.
+  Task<bool> needs_former_pool(NodeId node, bool runs_without);
 
  private:
   class Relay;

@@ -14,9 +14,8 @@ LogReplacer::LogReplacer(Env& env, Cluster& cluster, admin::Client& admin)
 bool LogReplacer::waits(const Member& node, size_t drive) {
   // A format that a power cut has undone leaves zeros that take space.
   const bool is_blank = node.log(drive).peek(0, kBlockBytes) == Bytes::zeros(kBlockBytes);
-  if (left_waiting.contains(&node) || !is_blank || node.pool(drive).allocated_bytes() == 0) {
-    return false;
-  }
+  if (left_waiting.contains(&node) || !is_blank) return false;
+  if (node.pool(drive).allocated_bytes() == 0 && !given_up.contains(&node)) return false;
   return std::ranges::any_of(cluster_.store().records(meta::nodes()), [&](const pb::Node& record) {
     return record.name() == node.drives[drive].name && !record.may_format_log();
   });

@@ -14,6 +14,7 @@ class LogReplacer {
   LogReplacer(Env& env, Cluster& cluster, admin::Client& admin);
 
   std::set<const Member*> left_waiting;  // their logs are only not mounted
+  std::set<const Member*> given_up;      // their pools are gone too, whatever only those had
 
  private:
   Task<> run();

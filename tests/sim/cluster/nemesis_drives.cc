@@ -239,7 +239,9 @@ Task<> Nemesis::mount_late() {
   if (victims_ > 0 || std::ranges::any_of(members, &Member::struck)) co_return;
   victims_ += stage_.plan.copies - 1;
   const bool logs = random_.chance(0.7);
-  spdlog::warn("fault: the power fails, and the {} are mounted late", logs ? "logs" : "pools");
+  const bool pools = !logs || random_.chance(0.3);
+  spdlog::warn("fault: the power fails, and the {} are mounted late",
+               logs && pools ? "drives" : (logs ? "logs" : "pools"));
   const std::vector<Member*> nodes = cluster_.members(Role::kNode);
   std::vector<Member*> struck = cluster_.members(Role::kHost);
   struck.insert(struck.end(), nodes.begin(), nodes.end());
@@ -255,9 +257,11 @@ Task<> Nemesis::mount_late() {
       // One that has never registered holds nothing, and rightly stops at a pool that is not its
       // own.
       if (!logs && std::ranges::count(known, node->drives[i].name, &pb::Node::name) == 0) continue;
-      Drive& drive = logs ? node->log(i) : node->pool(i);
-      unmounted.emplace_back(&drive, drive.save());
-      drive.wipe();
+      for (Drive* drive : {&node->log(i), &node->pool(i)}) {
+        if (!(drive == &node->log(i) ? logs : pools)) continue;
+        unmounted.emplace_back(drive, drive->save());
+        drive->wipe();
+      }
     }
     if (!is_mistaken) stage_.log_replacer.left_waiting.insert(node);
     cluster_.start(*node);

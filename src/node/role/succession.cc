@@ -1,0 +1,152 @@
+#include "node/role/succession.h"
+
+#include "node/log/device.h"
+#include "node/pool/superblock.h"
+#include "node/role/inheritance.h"
+#include "protocol/cluster/blank_log.h"
+#include "protocol/meta/keys.h"
+#include "protocol/pool/blank_member.h"
+#include "runtime/base/address.h"
+#include "runtime/rpc/old_release.h"
+
+namespace millpond::node {
+namespace {
+
+constexpr Duration kBetweenQuestions = 250ms;
+constexpr Duration kFormerDriveAnswersWithin = 2s;
+constexpr int kRestPerReading = 10;
+// A pool reports what it could not be given a heartbeat after it counts as filled.
+constexpr Duration kUnneededFor = 2s;
+
+Task<NodeId> owner_of_pool_at(Env& env, std::string path) {
+  const std::unique_ptr<File> pool = co_await env.open_to_read(std::move(path));
+  co_return co_await poolstore::owner_of(*pool);
+}
+
+Task<bool> is_still_in_place(const Surroundings& surroundings, pb::Node former) {
+  if (former.draining() || surroundings.failed_pools.contains(former.drive())) co_return false;
+  Env& env = surroundings.env;
+  const Result<NodeId> owner = co_await attempt(
+      with_timeout(env, kFormerDriveAnswersWithin, owner_of_pool_at(env, former.drive())));
+  co_return owner.value_or(0) == former.id();
+}
+
+// A record is on any `copies` members of its epoch.
+bool may_have_last_records(const pb::Disk& disk, NodeId node, const std::set<NodeId>& left,
+                           uint32_t copies) {
+  return std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    const auto is_lost = [&](const pb::Member& member) { return !left.contains(member.node()); };
+    return std::ranges::count(epoch.members(), node, &pb::Member::node) > 0 &&
+           std::ranges::count_if(epoch.members(), is_lost) >= copies;
+  });
+}
+
+// For a drive whose log is blank too, and which will therefore join under a new id. Of several that
+// start together, each records that it is blank before it looks at the others for the last time.
+Task<bool> is_last_keeper(meta::Client meta, NodeId node) {
+  while (true) {
+    const Time began = meta.env.now();
+    meta::Reader reader = meta::Reader::certain(meta);
+    const auto groups = co_await reader.list(meta::groups());
+    std::set<NodeId> listed;
+    for (const auto& other : co_await reader.list(meta::nodes())) listed.insert(other.record.id());
+    listed.erase(node);
+    std::set<NodeId> left = listed;
+    bool has_owned_up = true;
+    for (const auto& each : groups) {
+      const pb::Group& group = each.record;
+      bool has_other_copy = false;
+      for (const NodeId member : group.nodes()) {
+        if (pool::is_blank_member(group, member)) left.erase(member);
+        has_other_copy |= listed.contains(member) && !pool::is_blank_member(group, member);
+      }
+      if (std::ranges::count(group.nodes(), node) == 0) continue;
+      if (!has_other_copy) co_return true;
+      has_owned_up &= pool::is_blank_member(group, node);
+    }
+    const auto cluster = co_await reader.get(meta::cluster_key());
+    bool is_last = false;
+    co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+      is_last |= cluster && may_have_last_records(disk, node, left, cluster->record.copies());
+    });
+    if (is_last) co_await meta.env.sleep(kRestPerReading * (meta.env.now() - began));
+    if (is_last || has_owned_up) co_return is_last;
+    co_await own_up(meta, groups, node);
+  }
+}
+
+// Its registration will be refused.
+Task<bool> is_name_taken(const Surroundings& surroundings, const DriveOptions& parts,
+                         const pb::Node& former) {
+  const std::string& address =
+      parts.log_address.empty() ? surroundings.options.address : parts.log_address;
+  co_return host_of(address) != host_of(former.log_address()) ||
+      co_await surroundings.uplink.is_running(former.boot());
+}
+
+Task<std::string> claim_of_former_pool(const Surroundings& surroundings, const pb::Node& self,
+                                       const DriveOptions& parts, NodeId log_owner) {
+  cluster::Uplink& uplink = surroundings.uplink;
+  meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
+  const auto listed = co_await reader.get(meta::nodes() / self.name());
+  if (!listed || listed->record.may_format_log()) co_return "";
+  const pb::Node& former = listed->record;
+  if (log_owner != 0 && log_owner != former.id()) co_return "";
+  if (log_owner == 0 && co_await is_name_taken(surroundings, parts, former)) co_return "";
+  if (former.drive() != self.drive() && co_await is_still_in_place(surroundings, former)) {
+    co_return fmt::format("which is still at {}: correct the path", former.drive());
+  }
+  const Result<bool> is_needed = co_await attempt(uplink.needs_former_pool(former.id(), false));
+  const bool is_manager_old =
+      !is_needed && std::string_view(is_needed.error().what()).contains(rpc::kNotServed);
+  if ((!is_manager_old && unwrap(is_needed)) ||
+      (log_owner == 0 && co_await is_last_keeper(uplink.meta(), former.id()))) {
+    co_return "which may have the last copy of some data: mount that or put it back";
+  }
+  co_return "";
+}
+
+Task<bool> has_blank_pool(Env& env, const DriveOptions& parts) {
+  const std::unique_ptr<File> pool =
+      co_await env.open(parts.pool_path, round_down(parts.pool_bytes, kBlockBytes));
+  co_return co_await poolstore::is_blank_pool(*pool);
+}
+
+// Zero if it is blank. What is no log is refused, without waiting for a manager.
+Task<NodeId> owner_of_log(Env& env, const DriveOptions& parts) {
+  using logstore::Device;
+  const NodeId owner = co_await Device::owner(env, parts.log_path, parts.log_bytes);
+  if (owner == 0 && !co_await Device::is_blank(env, parts.log_path, parts.log_bytes)) {
+    co_await Device::open(env, parts.log_path, parts.log_bytes, owner);
+  }
+  co_return owner;
+}
+
+}  // namespace
+
+Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::Node self,
+                                         DriveOptions parts) {
+  Env& env = surroundings.env;
+  for (; co_await has_blank_pool(env, parts); co_await env.sleep(kBetweenQuestions)) {
+    const NodeId log_owner = co_await owner_of_log(env, parts);
+    const Result<std::string> claim =
+        co_await attempt(claim_of_former_pool(surroundings, self, parts, log_owner));
+    if (!claim && claim.error().code() == Code::kDenied) throw Error(claim.error());
+    if (!claim) continue;
+    if (claim->empty()) break;
+    co_return fmt::format("its pool {} {}, {}, or give it up with `millpond node replace-log {}`",
+                          self.drive(), cluster::kBlankPoolWords, *claim, self.name());
+  }
+  co_return "";
+}
+
+Task<> outlast_former_pool(cluster::Uplink& uplink, NodeId node) {
+  Env& env = uplink.meta().env;
+  for (Duration unneeded{}; unneeded < kUnneededFor;) {
+    const bool is_needed = (co_await attempt(uplink.needs_former_pool(node, true))).value_or(true);
+    unneeded = is_needed ? 0ns : unneeded + kBetweenQuestions;
+    co_await env.sleep(is_needed ? kUnneededFor : kBetweenQuestions);
+  }
+}
+
+}  // namespace millpond::node

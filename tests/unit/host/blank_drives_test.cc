@@ -1,0 +1,183 @@
+// Nodes start on blank drives, and cannot tell whether theirs are lost or only not mounted.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/audit.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class BlankDrives : public Site {
+ protected:
+  static constexpr uint32_t kStored = 32;
+
+  BlankDrives() : Site(256 * kMiB, 8 * kMiB) {}
+
+  // In small writes, which the pools of `first` and `second` leave in their logs for a while.
+  void store() {
+    for (uint64_t block = 0; block < kStored; ++block) client->write(block, 1);
+    stored = as_stored(0, client->read_bytes(0));
+    client->say_goodbye();
+    detach();
+  }
+  void unmount(sim::Drive& drive) {
+    unmounted.emplace(&drive, drive.save());
+    drive.wipe();
+  }
+  void mount(sim::Member& node) {
+    restart(node, [&] {
+      for (sim::Drive* drive : {&node.log(), &node.pool()}) {
+        if (const auto image = unmounted.extract(drive)) drive->restore(image.mapped());
+      }
+    });
+  }
+  // The manager runs on. It would otherwise not trust the metadata until most pools were back.
+  void cut_power(const std::function<void()>& meanwhile) {
+    std::vector<sim::Member*> struck = cluster.members();
+    std::erase(struck, cluster.members(sim::Role::kManager)[0]);
+    for (sim::Member* member : struck) member->process.cut_power();
+    client.reset();
+    meanwhile();
+    for (sim::Member* member : struck) cluster.start(*member);
+    world.run_for(kPatience);
+  }
+  void unmount_everything() {
+    cut_power([&] {
+      for (sim::Member* node : nodes()) {
+        unmount(node->log());
+        unmount(node->pool());
+      }
+    });
+  }
+  void spoil_stored_block(sim::Drive& drive) {
+    const size_t at = drive.peek(0, &drive == &first->log() ? plan.log_bytes : 16 * kMiB)
+                          .text()
+                          .find(stored.text());
+    ASSERT_NE(at, std::string::npos);
+    drive.flip_bit(at);
+  }
+  void wrap_the_logs() {
+    const std::string name = fmt::format("other{}", ++others);
+    create(name);
+    const auto other = open(2, name);
+    Bytes noise = Bytes::allocate(8 * kBlockBytes);
+    std::generate_n(noise.mutable_data(), noise.size(), [this] { return stage.env.random(); });
+    for (uint64_t done = 0; done < 3 * plan.log_bytes; done += noise.size()) {
+      other->write_bytes(done % kMiB, noise);
+    }
+  }
+  void expect_stored() {
+    world.run_for(kPatience);
+    client = open(1);
+    for (uint64_t block = 0; block < kStored; ++block) EXPECT_EQ(client->read(block), 1);
+  }
+  std::string problems() { return command(admin::kStatus, {}).DebugString(); }
+
+  Bytes stored;
+  std::map<sim::Drive*, sim::Drive::Image> unmounted;
+  int others = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BlankDrives, kSeeds);
+
+TEST_P(BlankDrives, ALogKeepsWhatAnOldPartnerLacks) {
+  const sim::Drive::Image old = first->pool().save();
+  store();
+  cut_power([&] {
+    first->pool().restore(old);
+    unmount(second->pool());
+  });
+  spare->process.kill();
+  wrap_the_logs();
+  restart(*second);
+  wrap_the_logs();
+  cluster.start(*spare);
+  mount(*second);
+  expect_stored();
+}
+
+TEST_P(BlankDrives, ALogKeepsWhatHasRottedUnseenInItsPartner) {
+  store();
+  cut_power([&] {
+    spoil_stored_block(first->log());
+    unmount(second->pool());
+  });
+  wrap_the_logs();
+  mount(*second);
+  expect_stored();
+}
+
+TEST_P(BlankDrives, ALogKeepsNothingOnceItsNewPoolIsWhole) {
+  store();
+  const ProbeCount freed("node.former_pool_outlasted");
+  cut_power([&] { second->pool().wipe(); });
+  world.run(stage.process, sim::await_health(stage));
+  ASSERT_TRUE(eventually([&] { return freed() == 1; }));
+  restart(*second);
+  expect_stored();
+  EXPECT_EQ(freed(), 1);
+}
+
+TEST_P(BlankDrives, AReadWaitsForThePoolThatHasTheLastGoodCopy) {
+  store();
+  world.run_for(1min);
+  second->process.kill();
+  restart(*first, [&] { spoil_stored_block(first->pool()); });
+  world.run_for(2min);
+  client = open(1);
+  const Client::Ticket read = client->send_read(0);
+  restart(*second, [&] { unmount(second->pool()); });
+  world.run_for(1min);
+  EXPECT_THAT(problems(), testing::HasSubstr(second->name() + " is down: it waits for its pool"));
+  mount(*second);
+  EXPECT_TRUE(client->succeeds(read));
+}
+
+TEST_P(BlankDrives, NoDiskGoesDownThoughNoNodeHasItsDrives) {
+  store();
+  open(0)->write(kStored, 2);
+  unmount_everything();
+  world.run_for(2min);
+  EXPECT_EQ(record().loss(), "");
+  for (sim::Member* node : nodes()) mount(*node);
+  expect_stored();
+  EXPECT_EQ(client->read(kStored), 2);
+  world.run(stage.process, sim::await_health(stage));
+}
+
+TEST_P(BlankDrives, NoReadFailsThoughBothItsNodesLackTheirDrives) {
+  store();
+  client = open(1);
+  for (sim::Member* node : {first, second}) {
+    restart(*node, [&] {
+      unmount(node->log());
+      unmount(node->pool());
+    });
+  }
+  world.run_for(kPatience);
+  const Client::Ticket read = client->send_read(0);
+  world.run_for(2min);
+  for (sim::Member* node : {first, second}) mount(*node);
+  EXPECT_TRUE(client->succeeds(read) || !client->is_open());
+  expect_stored();
+}
+
+TEST_P(BlankDrives, ThatAreAllLostJoinOnAnOperatorsWord) {
+  store();
+  unmount_everything();
+  EXPECT_THAT(problems(), testing::HasSubstr("give it up with `millpond node replace-log"));
+  for (sim::Member* node : nodes()) stage.log_replacer.given_up.insert(node);
+  world.run_for(kPatience);
+  wrap_the_logs();
+}
+
+TEST_P(BlankDrives, OneWipedNodeTakesWritesUnaidedWhileItsPartnerIsDown) {
+  store();
+  first->process.kill();
+  wipe(*second);
+  create("new");
+  open(1, "new")->write(0, 1);
+}
+
+}  // namespace
+}  // namespace millpond::host
