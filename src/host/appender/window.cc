@@ -10,7 +10,13 @@ namespace {
 
 // Far less than a lease. A lower bound would starve busy disks of a host whose link merely has a
 // bad spell: see journal/congestion.md.
-constexpr Duration kTolerableQueue = 100ms;
+constexpr Duration kTolerableQueue = 50ms;
+// Hosts that share a queue must tolerate the same, or the most patient takes the link. Their
+// measures of an answer with no queue differ by chance, so all under this count as this.
+constexpr Duration kLeastUnqueued = 25ms;
+// Every window gains this in every round, and loses in proportion to its size. So all come to
+// equal.
+constexpr uint64_t kEvenStepBytes = kKiB;
 constexpr Duration kShortestRound = 50ms;
 constexpr Duration kCongestionRemembered = 5s;
 // If the way to the logs has become longer, that is believed at 1 ms in 10 s.
@@ -18,7 +24,9 @@ constexpr int64_t kUnqueuedRisesSlowerBy = 10'000;
 
 }  // namespace
 
-Duration Window::longest_wait() const { return unqueued_ + kTolerableQueue; }
+Duration Window::tolerable_wait() const {
+  return std::max(unqueued_, kLeastUnqueued) + kTolerableQueue;
+}
 
 void Window::note_time(Time now, Duration queued) {
   queued_ = queued;
@@ -40,14 +48,19 @@ void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   const Duration quickest = std::exchange(quickest_, Duration::max());
   const uint64_t used = std::min(bytes_, std::exchange(most_pending_, 0));
   unqueued_ = std::min(quickest, unqueued_ + round / kUnqueuedRisesSlowerBy);
-  if (quickest - unqueued_ <= kTolerableQueue) {
+  // Steps of a fixed size would make the queue swing, and favour hosts whose logs swing together.
+  const double slack = 1 - in_seconds(quickest) / in_seconds(tolerable_wait());
+  const auto scaled = [&](uint64_t bytes) {
+    return static_cast<uint64_t>(static_cast<double>(bytes) * std::max(1 + slack / 4, 0.5)) +
+           (slack > 0.5 ? kBlockBytes : kEvenStepBytes);
+  };
+  if (slack >= 0) {
     has_shrunk_ = false;
-    bytes_ = std::min(bytes_ + bytes_ / 4 + kBlockBytes, kMostBytes);
+    bytes_ = std::min(scaled(bytes_), kMostBytes);
     return;
   }
   probe("appender.window_shrunk");
-  const bool is_far_over = quickest - unqueued_ > 2 * kTolerableQueue;
-  bytes_ = std::max<uint64_t>(is_far_over ? used / 2 : used * 3 / 4, 1);
+  bytes_ = scaled(used);
   if (std::exchange(has_shrunk_, true)) congested_until_ = now + kCongestionRemembered;
 }
 

@@ -18,7 +18,7 @@ class Window {
   uint64_t bytes() const { return bytes_; }
   // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
   // before the window could.
-  Duration longest_wait() const;
+  Duration longest_wait() const { return tolerable_wait() * 4 / 3; }
   // Whether most first copies have queued in the last few seconds. One slow node cannot cause this.
   bool is_crowded() const { return crowded_since_ != kNever; }
   Time crowded_since() const { return crowded_since_; }
@@ -35,6 +35,8 @@ class Window {
   void note_refusal(uint64_t pending_bytes);
 
  private:
+  Duration tolerable_wait() const;
+
   uint64_t bytes_ = kMostBytes;
   Duration unqueued_ = 1h;  // what an answer takes with no queue
   Duration queued_{};
