@@ -19,6 +19,8 @@ constexpr Duration kPatiencePerBlock = 20us;
 constexpr int64_t kMostBlocksAhead = 1400;
 constexpr Duration kUpkeepPatience = 1s;
 constexpr uint32_t kLateReadsToAvoid = 3;
+constexpr Duration kQueuedFrom = 25ms;
+constexpr Duration kQueueRemembered = 1s;
 constexpr uint32_t kMaxHints = 16;
 
 }  // namespace
@@ -124,7 +126,8 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
     for (Time since = asked; !has_ended;) {
       has_ended = co_await calls.wait_for_turn(extra_patience(round));
       if (has_ended || round.waited_for.size() != waiting) break;
-      if (!is_in_a_queue(round, asked, std::exchange(since, env.now()))) break;
+      note_wait(round.lane(), nodes[i], asked);
+      if (!is_in_a_queue(round, nodes[i + 1], asked, std::exchange(since, env.now()))) break;
     }
     if (!has_ended && !round.complete) probe("pool.hedged_read");
   }
@@ -169,11 +172,21 @@ Duration CopyReader::extra_patience(const Round& round) const {
   return kPatiencePerBlock * (round.count + std::min(others, kMostBlocksAhead));
 }
 
+void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
+  const Time now = peers_.env().now();
+  if (now - asked < kQueuedFrom) return;
+  peers_.health(node).queues_until.at(std::to_underlying(lane)) = now + kQueueRemembered;
+}
+
 // With the budget spent, a read is not late if its connection has brought answers `since` the last
 // look, or if others of its kind have just taken about as long. The link is full, and a second copy
-// would only cross it too.
-bool CopyReader::is_in_a_queue(const Round& round, Time asked, Time since) {
+// would only cross it too. But if the `next` copy's node keeps no read waiting, the fault is one
+// node's.
+bool CopyReader::is_in_a_queue(const Round& round, NodeId next, Time asked, Time since) {
   if (hedging_.has_credit() || !peers_.is_up(round.waited_for.back())) return false;
+  const Time busy_until = peers_.health(next).queues_until.at(std::to_underlying(round.lane()));
+  const bool had_time_to_show = since - asked >= kQueuedFrom;
+  if (had_time_to_show && peers_.is_sound(next) && peers_.env().now() > busy_until) return false;
   const Time heard =
       peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
   const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
@@ -183,6 +196,9 @@ bool CopyReader::is_in_a_queue(const Round& round, Time asked, Time since) {
 
 Task<> CopyReader::ask_one(Round& round, NodeId node) {
   const Time start = peers_.env().now();
+  const absl::Cleanup ended = [this, lane = round.lane(), node, start] {
+    note_wait(lane, node, start);
+  };
   try {
     Rope request{encode_transfer(
         {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
@@ -247,9 +263,11 @@ void CopyReader::note_answer(const Round& round, NodeId node, Time asked) {
   // One stall would otherwise hide another copy's slowness for dozens of reads.
   health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
   const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
-  const Duration rival = peers_.health(other).read_latency;
-  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
+  const Health& rival = peers_.health(other);
+  if (rival.read_latency > 0ns &&
+      health.reads.answered(now, now - asked, rival.read_latency, rival.reads.slow_share())) {
     probe("pool.slow_node_avoided");
+  }
 }
 
 void CopyReader::note_late(NodeId node) {

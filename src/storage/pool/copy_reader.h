@@ -51,7 +51,8 @@ class CopyReader {
   void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
   void rank(Nodes& nodes, Address address);
   Duration extra_patience(const Round& round) const;
-  bool is_in_a_queue(const Round& round, Time asked, Time since);
+  void note_wait(Lane lane, NodeId node, Time asked);
+  bool is_in_a_queue(const Round& round, NodeId next, Time asked, Time since);
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
   void note_answer(const Round& round, NodeId node, Time asked);

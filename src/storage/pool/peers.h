@@ -3,6 +3,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <array>
+
 #include "protocol/cluster/directory.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/io/standing.h"
@@ -22,6 +24,8 @@ struct Health {
   Standing writes{250ms, 4s};
   Duration read_latency = 0ns;  // a moving average, of small reads
   uint32_t late_reads = 0;      // in a row
+  // By lane. Until then it counts as busy, since it has kept a read waiting.
+  std::array<Time, 3> queues_until{Time::min(), Time::min(), Time::min()};
   Time full_until = Time::min();
   Time by_value_until = Time::min();  // it has refused references
   Time on_trial_until = Time::min();  // it has been called slow

@@ -10,12 +10,7 @@ else()
   add_test(NAME simulator COMMAND millpond_sim run 400)
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
-                wrap-narrow-links wrap-slow-drives overload-packed)
+                wrap-narrow-links wrap-slow-drives overload-packed slow-pool-10 narrow-nodes-3)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
-  # These meet or miss the one target that is named with any change to the order of events.
-  add_test(NAME drill_slow-pool-10
-           COMMAND millpond_sim drill slow-pool-10 --may-miss "p99 of reads" --by 3)
-  add_test(NAME drill_narrow-nodes-3
-           COMMAND millpond_sim drill narrow-nodes-3 --may-miss "Jain's index" --by 0.05)
 endif()

@@ -1,5 +1,6 @@
 // When a write goes to the spare log, and when it must not.
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -23,6 +24,51 @@ TEST_P(Hedging, PassesAFrozenNodeOnceItsSlowPartnerHasAnswered) {
   delay_writes(first->log(), 100ms);
   second->process.pause();
   EXPECT_TRUE(client->succeeds(client->send_write(1, 2), 300ms));
+}
+
+// More requests are late at once than the budget pays for, and their node goes on answering.
+class SpentBudget : public Site {
+ protected:
+  static constexpr uint64_t kBlocks = 4096;
+
+  SpentBudget() : Site(256 * kMiB, 256 * kMiB) {
+    create("wide", kBlocks);
+    writer = open(0, "wide");
+  }
+
+  // Those of a burst that are unanswered after 100 ms.
+  auto count_held_up(Client& sender, const std::function<Client::Ticket(uint64_t block)>& send) {
+    std::vector<Client::Ticket> tickets;
+    for (uint64_t i = 0; i < 500; ++i) {
+      // Scattered, so that nothing is fetched ahead.
+      tickets.push_back(send(i * 1031 % kBlocks));
+      world.run_for(10us);
+    }
+    world.run_for(95ms);
+    return std::ranges::count_if(tickets, [&](auto each) { return !sender.has_succeeded(each); });
+  }
+
+  std::unique_ptr<Client> writer;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SpentBudget, kSeeds);
+
+TEST_P(SpentBudget, OneNarrowLinkHoldsUpNoWrite) {
+  writer->write(0, 1);
+  first->process.downlink.speed = 4 * kMiB;
+  expect_to_fail("no write waits", count_held_up(*writer, [&](uint64_t at) {
+                                     return writer->send_write(at, 2);
+                                   }) == 0);
+}
+
+TEST_P(SpentBudget, OneNarrowLinkHoldsUpNoRead) {
+  for (uint64_t block = 0; block < kBlocks; block += 4) {
+    ASSERT_TRUE(writer->succeeds(writer->send_write(block, 1, 4)));
+  }
+  snapshot("wide@s");
+  world.run_for(20s);
+  const std::unique_ptr<Client> reader = open(1, "wide@s");
+  first->process.uplink.speed = kMiB;
+  EXPECT_EQ(count_held_up(*reader, [&](uint64_t at) { return reader->send_read(at); }), 0);
 }
 
 class SlowPool : public Site {
