@@ -95,10 +95,10 @@ class Faults:
             nodes = [name for name in names if name.startswith("node")]
             pond.recorder.add(Fault(AWAY, nodes, start, time.monotonic()))
 
-    def _upgrade(self, count: int) -> None:
+    def _upgrade(self, count: int, role: str = "") -> None:
         """In any order."""
         pond = self._pond
-        names = sorted(pond.outdated.intersection(pond.names()))
+        names = sorted(pond.outdated.intersection(pond.names(role)))
         for name in self._rng.sample(names, min(count, len(names))):
             with self._down(self._rng.choice(["stop", "kill"]), [name]), self._noted(UPGRADE, []):
                 pond.outdated.remove(name)
@@ -129,7 +129,6 @@ class Faults:
         with self._rng.choice([self.silence(rack)] * 3 + [self._down("power loss", rack)]):
             self._linger()
             self._demand_destages([host for host in self._pond.hosts if host not in rack])
-        self._drain_sockets()
 
     def _rack_lost(self) -> None:
         """For good: blank machines take its place, or ones with old copies of its disks."""
@@ -147,14 +146,7 @@ class Faults:
             self._demand_destages([host for host in pond.hosts if host not in rack])
         demand_health(pond)
 
-    def _drain_sockets(self) -> None:
-        """A real loss of power would end them, but here they would outlast it."""
-        deadline = time.monotonic() + 15
-        while self._network and not self._network.is_drained() and time.monotonic() < deadline:
-            time.sleep(0.1)
-
     def _any_rack(self) -> list[str]:
-        self._drain_sockets()
         demand_health(self._pond)
         return self._pond.rack_mates(self._rng.choice(self._pond.names("node")))
 
@@ -335,6 +327,7 @@ class Faults:
         self._pond.recorder.add(Fault("absent", ["node"], self._absent_since, time.monotonic()))
 
     def _replace_log(self, drive: str) -> None:
+        self._upgrade(len(self._pond.outdated), "manager")  # One of 0.6.0 lacks the command.
         demand(self._pond, f"the log of {drive} can be replaced",
                lambda: self._pond.command("node", "replace-log", drive).outcome == DONE)
 
@@ -343,8 +336,6 @@ class Faults:
         demand_health(self._pond)
         nodes = self._take("node", self._copies - 1)
         kind = self._rng.choice(self._node_harms)
-        if kind == "wipe log" and self._pond.outdated.intersection(self._pond.names("manager")):
-            kind = "wipe"  # Such a manager knows no `node replace-log`.
         if kind.startswith("old"):
             self._keep_copies(nodes, fresh=kind != "old copy")
         note_state(self._pond, kind, nodes)
@@ -464,7 +455,7 @@ class Faults:
             note_state(self._pond, kind, names)
             self._pond.cut_power(names)
             if self._network:
-                self._network.end_closed_sockets()
+                self._network.end_closed_sockets(names)
         else:
             self._pond.kill(names, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         with self._noted(kind, names):

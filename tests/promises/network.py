@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -10,6 +11,7 @@ from .dev import FIRST_GROUP, DevPond
 
 CLONE_NEWNET = 0x40000000
 FIN_WAIT1 = "04"
+DIALLED = re.compile(r"(0x\w+) \. (\d+) \. (\d+)")  # A client's mark, its port and its server's.
 
 
 def enter_namespace() -> bool:
@@ -23,6 +25,12 @@ def enter_namespace() -> bool:
         return False
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     return True
+
+
+def closed_sockets() -> list[tuple[int, int]]:
+    """The port of each, and its peer's."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return [(int(row[1][-4:], 16), int(row[2][-4:], 16)) for row in rows if row[3] == FIN_WAIT1]
 
 
 class Network:
@@ -40,7 +48,11 @@ class Network:
         self._apply(["add table ip cuts",
                      "add chain ip cuts sent { type filter hook output priority 0; }",
                      "add chain ip cuts arriving { type filter hook input priority 0; }",
-                     *(f"add rule ip cuts sent {mark}" for mark in marks)])
+                     *(f"add rule ip cuts sent {mark}" for mark in marks),
+                     "add set ip cuts dialled "
+                     "{ type mark . inet_service . inet_service; flags dynamic; size 1000000; }",
+                     "add rule ip cuts sent ct state new "
+                     "add @dialled { ct mark . tcp sport . tcp dport }"])
 
     def cut(self, senders: list[str], receivers: list[str]) -> None:
         """Loses all that `senders` send to `receivers`."""
@@ -54,18 +66,19 @@ class Network:
     def heal(self) -> None:
         self._apply(["flush chain ip cuts arriving"])
 
-    @staticmethod
-    def is_drained() -> bool:
-        """Whether no closed socket still resends what a cut held up, as it would after a kill."""
-        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-        return not any(row[3] == FIN_WAIT1 and int(row[4].partition(":")[0], 16) > 1
-                       for row in rows)
-
-    @staticmethod
-    def end_closed_sockets() -> None:
-        """As a loss of power does. Otherwise they go on resending what a cut held up."""
-        subprocess.run(["ss", "--kill", "--tcp", "state", "fin-wait-1"], check=True,
-                       capture_output=True)
+    def end_closed_sockets(self, names: list[str]) -> None:
+        """As their loss of power does. Otherwise they go on resending what a cut held up."""
+        listed = subprocess.run(["nft", "list", "set", "ip", "cuts", "dialled"], check=True,
+                                capture_output=True, text=True).stdout
+        groups = {self._pond.group(name) for name in names}
+        dialled = {(int(own), int(other)) for group, own, other in DIALLED.findall(listed)
+                   if int(group, 16) in groups}
+        served = {port for name in names for port in self._pond.ports[name]}
+        for own, other in closed_sockets():
+            if own in served or (own, other) in dialled:
+                subprocess.run(["ss", "--kill", "--tcp", "state", "fin-wait-1",
+                                f"sport = :{own} and dport = :{other}"],
+                               check=True, capture_output=True)
 
     def _drop(self, clients: list[str], side: str, servers: list[str], only: str = "") -> None:
         groups = ",".join(str(self._pond.group(name)) for name in clients)
