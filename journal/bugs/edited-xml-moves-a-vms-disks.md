@@ -11,6 +11,8 @@
 **Stale XML.** If the XML and its stamp were both from before a change of medium, they agreed. The stamp now counts such changes, and the service notes the count and a checksum of the drives in the VM's attachments.
 A migration with a lower count and other drives is refused. The checksum alone would refuse fresh XML whenever the note was late.
 
+**A disk that was never plugged.** Its idle attachment passed for a migration's source, so edited XML could put it in another disk's place. Now only one that the VM has opened, and not unplugged, does (`VmOrders.NoVmMigratesOntoADiskThatItHasNotPlugged`).
+
 **What remains.** The note takes a moment, and needs the service and the host. A VM with no Millpond drive but printed snapshots has no attachment to note it in, and libvirt runs no hook on a migration's source.
 
 **Tests.** `test_no_xml_gives_a_vms_drives_other_contents`, `test_no_xml_restores_a_vm_of_printed_snapshots_on_another` and `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium`.

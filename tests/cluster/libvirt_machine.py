@@ -88,7 +88,7 @@ class Machine:
             yield self
 
     def inside(self, *words: object) -> list[str]:
-        return ["nsenter", "--mount", f"--target={self.daemon.pid}", *map(str, words)]
+        return ["nsenter", "--mount", "--root", f"--target={self.daemon.pid}", *map(str, words)]
 
     def millpond(self, *words: object, status: int = 0) -> str:
         result = run(*self.inside("millpond", *words), env=self.env, status=status)

@@ -74,6 +74,8 @@ void check_has_source(const pb::Disk& disk, const pb::VmOrder& order) {
     const bool is_old = order.id().empty() ? meta::came_by_name(each) && order.resumes().pid() == 0
                                            : each.first_serial() != meta::kNoSerial;
     if (is_old) return meta::is_active(disk, each);
+    // One that is idle may only be between two connections, unless it is not plugged.
+    if (each.route().empty() && !meta::is_active(disk, each)) return false;
     return meta::is_live(disk, each) && !meta::is_pending(disk, each.migration()) &&
            order.resumes().pid() != 0 && meta::is_same_process(meta::vm_of(each), order.resumes());
   };
@@ -380,6 +382,7 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
           is_of_running(order, own) &&
           clients_.whereabouts(record.id(), own.client()) != pb::Whereabouts::CONNECTED) {
         meta::make_idle(record, own, disks_.last_record(record));
+        if (order.id().empty()) own.clear_route();  // as one that was never plugged
       }
     }
   };

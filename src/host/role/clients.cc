@@ -318,6 +318,10 @@ std::optional<Error> Clients::objection_to_write(const pb::Disk& disk, const Pre
                  "disk detach {0} --force`, and start this client afresh",
                  disk.name(), meta::client_text(*writer));
   }
+  if (const pb::Attachment* vm = find_overlay(disk, *own); vm != nullptr && writer != own) {
+    return Error(Code::kDenied, "disk {} backs an overlay of {}", disk.name(),
+                 meta::client_text(*vm));
+  }
   if (may_write) return std::nullopt;
   return Error(Code::kDenied, "another client was writing disk {}: start this one afresh",
                disk.name());

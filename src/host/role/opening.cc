@@ -154,12 +154,12 @@ const pb::Attachment* find_writer(const pb::Disk& disk) {
   return nullptr;
 }
 
-// Its VM may have pivoted to the disk, and not written yet.
-const pb::Attachment* find_backing(const pb::Disk& disk) {
-  const auto found = std::ranges::find_if(disk.attachments(), [&](const pb::Attachment& each) {
-    return each.is_backing() && meta::is_active(disk, each);
-  });
-  return found == disk.attachments().end() ? nullptr : &*found;
+// Whether `other` is in use, and by neither the client of `own` nor its migration's destination.
+bool is_anothers(const pb::Disk& disk, const pb::Attachment& own, const pb::Attachment& other) {
+  const bool follows_it = other.state() == pb::Attachment::NEXT && other.has_stamp() &&
+                          meta::is_same_process(other.stamp(), meta::vm_of(own));
+  return meta::is_in_use(disk, other) && !meta::is_same(other.client(), own.client()) &&
+         !follows_it;
 }
 
 const pb::Attachment* find_active_on(const pb::Disk& disk, const std::string& host) {
@@ -272,9 +272,9 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
   // come.
   const bool may_replace_it = attachment.client().token() != 0 && writer != nullptr &&
                               meta::kind_of(*writer) == pb::Attachment::RELAYED;
-  if ((rival == nullptr || rival->client().host() != host) &&
-      (opens_as_writer(attachment) || may_replace_it)) {
-    rival = writer != nullptr ? writer : find_backing(disk);
+  const bool writes = opens_as_writer(attachment) || may_replace_it;
+  if ((rival == nullptr || rival->client().host() != host) && (writes || attachment.is_backing())) {
+    rival = writer != nullptr || !writes ? writer : find_overlay(disk, attachment);
   }
   if (rival == nullptr || rival->client().host() != host) return;
   probe("host.second_vm_refused");
@@ -370,15 +370,22 @@ const pb::Attachment* find_firm_writer(const pb::Disk& disk, meta::LastRecord la
 bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last) {
   return meta::is_active(disk, attachment) && meta::may_have_written(attachment, last + 1) &&
          (find_firm_writer(disk, last) == &attachment ||
-          std::ranges::none_of(disk.attachments(),
-                               std::bind_front(ends_at_a_write, std::cref(disk))));
+          (find_overlay(disk, attachment) == nullptr &&
+           std::ranges::none_of(disk.attachments(),
+                                std::bind_front(ends_at_a_write, std::cref(disk)))));
+}
+
+const pb::Attachment* find_overlay(const pb::Disk& disk, const pb::Attachment& attachment) {
+  const auto found = std::ranges::find_if(disk.attachments(), [&](const pb::Attachment& other) {
+    return other.is_backing() && is_anothers(disk, attachment, other);
+  });
+  return found == disk.attachments().end() ? nullptr : &*found;
 }
 
 bool may_commit_into(const pb::Disk& disk, const pb::Attachment& attachment) {
   return attachment.is_backing() &&
          std::ranges::none_of(disk.attachments(), [&](const pb::Attachment& other) {
-           return &other != &attachment && other.kind() != pb::Attachment::TOOL &&
-                  meta::is_active(disk, other);
+           return other.kind() != pb::Attachment::TOOL && is_anothers(disk, attachment, other);
          });
 }
 

@@ -54,6 +54,8 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
 const pb::Attachment* find_firm_writer(const pb::Disk& disk, meta::LastRecord last);
 // Whether the record would show it as the writer if it wrote now, with no commit.
 bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last);
+// Another VM, for which the disk lies under an overlay. That shares it with no writer but itself.
+const pb::Attachment* find_overlay(const pb::Disk& disk, const pb::Attachment& attachment);
 // Whether a reader may write after all, since the disk backs its VM's overlay and no other VM has
 // it.
 bool may_commit_into(const pb::Disk& disk, const pb::Attachment& attachment);

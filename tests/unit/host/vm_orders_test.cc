@@ -469,6 +469,47 @@ TEST_P(VmOrders, AVmThatHasMigratedCommitsIntoNoBackingDiskThatItShares) {
   moved.disk->write(0, 5);
 }
 
+TEST_P(VmOrders, NorDoesTheOneThatStayed) {
+  const Vm stayed = boot_on_overlay("/run/a.pid");
+  const Vm moved = boot_on_overlay("/run/b.pid", 1, /*migrating=*/true);
+  EXPECT_FALSE(stayed.disk->succeeds(stayed.disk->send_write(0, 4)));
+  EXPECT_EQ(moved.disk->read(0), 2);
+}
+
+TEST_P(VmOrders, AVmThatHasPivotedWritesDuringItsOwnMigration) {
+  const Vm source = boot_on_overlay("/run/a.pid");
+  const Vm next = migrate_in(1, source);
+  source.disk->write(0, 4);
+}
+
+TEST_P(VmOrders, NoOverlayStartsOnADiskThatAnotherVmMayWrite) {
+  const Vm running = boot(0);
+  EXPECT_FALSE(boot_on_overlay("/run/a.pid").disk);
+  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
+}
+
+TEST_P(VmOrders, NoToolWritesUnderAnOverlay) {
+  const auto earlier = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  const Vm running = boot_on_overlay("/run/a.pid");
+  const auto later = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
+  EXPECT_FALSE(earlier->succeeds(earlier->send_write(0, 9)));
+  EXPECT_FALSE(later->succeeds(later->send_write(0, 9)));
+  running.disk->write(0, 3);
+}
+
+TEST_P(VmOrders, NoVmMigratesOntoADiskThatItHasNotPlugged) {
+  create("e");
+  const Vm running = boot(0);
+  pb::VmOrder order = order_for(1, "e");
+  order.set_migrating(true);
+  *order.mutable_resumes() = plugging(running).running();
+  ASSERT_TRUE(tell(0, control::kAttachVm, plugging(running, "e"))) << refusal;
+  EXPECT_FALSE(tell(1, control::kAttachVm, order));
+  restart_host(0);
+  ASSERT_TRUE(tell(0, control::kUnplugFromVm, plugging(running))) << refusal;
+  EXPECT_FALSE(migrate_in(1, running).disk);
+}
+
 TEST_P(VmOrders, NoVmStartsOnAnothersBackingDisk) {
   const Vm running = boot_on_overlay("/run/a.pid");
   EXPECT_FALSE(boot(0).disk);
