@@ -21,12 +21,16 @@ It still waited if the laggard's log was at least as good as its own and another
 Starting it all the same, with the long election timeout, was built and taken out: etcd had a quorum in 8 of 8 runs, and had lost a confirmed commit in 4.
 etcd has no setting by which a member refuses one candidate, but `--peer-cert-allowed-cn` shuts out every peer but one, in both directions. So until it has caught up, the member runs with the name in the best peer's certificate.
 
-**Still so.** It waits if an operator's own certificates do not tell the two peers apart.
+That first took subjects that were nothing but a common name. Now any will do, and if the common names are equal, `--peer-cert-allowed-hostname` gets a name that only the best peer has.
+
+**Still so.** It waits if the two have all the same names, as with one certificate for all. etcd can then shut out neither, and to start regardless lost commits.
 
 **Test.** `tests/unit/etcd/member_test.cc`: `AreSeenToLackALinkBetweenThem`, `OneThatAloneReachesBothOthersMakesAQuorum`,
-`OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatCouldElectTheWorseOfTwoHearsOnlyTheBetter` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.
+`OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther`, `OneThatCouldElectTheWorseOfTwoHearsOnlyTheBetter`, `TheBetterOfTwoIsToldApartThoughTheirCertificatesHaveOneSubject` and `OneThatCannotCompareItsLogStartsOnTheOperatorsWord`.
 
 **Tried.** Going by the others' commit index, which is all that their status tells, was rejected on paper: an old disk could pass and help the laggard win. So was having the laggard stop
 and join the roll call, since nothing may be there to start it again.
-A two-second cache of the links, with one try at the metrics, made the first `status` after a cut miss it; both were dropped. etcd's gauge
-counts a joining member's link to its first leader twice, so a later cut of that one link may still go unseen.
+A two-second cache of the links, with one try at the metrics, made the first `status` after a cut miss it; both were dropped.
+
+**A link that is counted twice.** etcd's gauge had a rejoined member's link to its first leader at 2, in five of five rejoins, and a cut leaves that at 1. So managers look each minute, and take a count below its highest for a cut.
+One that starts after the cut still misses it. The unit harness's members never counted twice, for a reason that was not found, so `AreSeenToLoseALinkThatEtcdCountsTwice` gives the figures of a real cluster to the parser.

@@ -16,6 +16,11 @@ test, by a model, saw a live member left 14 times in 45 s while syncs took 300 m
 **Fix, of the second.** A manager gives up the commits that it has in flight 100 ms after a read has shown it a new term. Their senders repeat them, as after a timeout. With 12,000 disks,
 the lost commit had been the one that deals hosts their new logs: it ended 3.7 s after the death, and by then 228 hosts had chosen for themselves. The election still takes its 1 to 2 s.
 
+**A third stall.** A follower that gets a new leader fails the reads that wait. The manager took that for a fault of the follower, and went on to the next member, which could be the dead one.
+In 24 elections with a frozen leader, that cost 11 of them 0.25 to 1.1 s. Such a read is now sent to the same member again: `Store.AnElectionSendsNoReadOnToTheDeadLeader`.
+
+**What cannot be mended.** A takeover needs two commits, and etcd makes none without a leader. A split vote adds 1 to 2 s each time, and no consensus has a bound on that.
+
 **Taken out.** An election timeout of 500 ms cured it, and was undone before any release had it. The leader of three real members was killed, and 1.5 s later a commit was sent through a
 follower until it was answered. The same independent test then made two members take 750 ms for each sync, and ran commands for 60 s.
 

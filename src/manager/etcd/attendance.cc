@@ -17,6 +17,27 @@ uint64_t id_after(absl::string_view line, absl::string_view label) {
 
 }  // namespace
 
+std::set<uint64_t> LinkGauge::links_in(const std::string& metrics) {
+  std::map<uint64_t, int> counts;
+  for (const absl::string_view line : absl::StrSplit(metrics, '\n')) {
+    if (absl::StartsWith(line, "process_start_time_seconds ") &&
+        std::exchange(started_, std::string(line)) != line) {
+      peaks_.clear();
+    }
+    if (int count = 0; absl::StartsWith(line, "etcd_network_active_peers{") &&
+                       absl::SimpleAtoi(line.substr(line.rfind(' ') + 1), &count)) {
+      counts[id_after(line, "Remote=\"")] = count;
+    }
+  }
+  std::set<uint64_t> links;
+  for (const auto& [peer, count] : counts) {
+    int& peak = peaks_[peer];
+    peak = std::max({peak, count, 1});
+    if (count == peak) links.insert(peer);
+  }
+  return links;
+}
+
 Attendance::Attendance(Env& env, const Options& options)
     : env_(env), rounds_(env, [this] { return call_all(); }) {
   for (const std::string& endpoint : options.endpoints) {
@@ -41,10 +62,8 @@ Task<> Attendance::Attendee::ask_for_links() {
   for (const absl::string_view line : absl::StrSplit(response.body, '\n')) {
     leads |= line == "etcd_server_is_leader 1";
     if (absl::StartsWith(line, "etcd_server_id{")) id = id_after(line, "server_id=\"");
-    if (absl::StartsWith(line, "etcd_network_active_peers{") && !absl::EndsWith(line, " 0")) {
-      links.insert(id_after(line, "Remote=\""));
-    }
   }
+  links = gauge.links_in(response.body);
 }
 
 // A message that fails late can leave etcd calling a link down after it has come back. So both ends

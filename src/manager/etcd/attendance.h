@@ -10,6 +10,17 @@
 
 namespace millpond::etcd {
 
+// Reads from a member's metrics whom it is connected to. etcd can count the link to its first
+// leader twice, and the loss of that only once.
+class LinkGauge {
+ public:
+  std::set<uint64_t> links_in(const std::string& metrics);
+
+ private:
+  std::map<uint64_t, int> peaks_;  // since its process started
+  std::string started_;
+};
+
 class Attendance {
  public:
   Attendance(Env& env, const Options& options);
@@ -36,8 +47,9 @@ class Attendance {
     bool leads = false;
     std::vector<Membership::Member> roll;  // as it last gave it
     std::set<uint64_t> links;              // the members that it is connected to
-    bool up = true;                        // when it was last asked
-    TaskGroup search;                      // the one question to it while it is down
+    LinkGauge gauge;
+    bool up = true;    // when it was last asked
+    TaskGroup search;  // the one question to it while it is down
   };
 
   Task<std::vector<meta::Store::Member>> call_all();

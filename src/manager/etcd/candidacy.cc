@@ -1,7 +1,6 @@
 #include "manager/etcd/candidacy.h"
 
 #include <bit>
-#include <regex>
 
 #include "manager/etcd/http.h"
 #include "manager/etcd/start.pb.h"
@@ -40,9 +39,7 @@ Task<std::optional<Candidate>> hear_candidate(Env& env, Credentials credentials,
   const Http::Response response = co_await http.get(url, kLongerThanElections);
   const std::optional<Position> last = last_candidacy(response.unfinished);
   if (!last) co_return std::nullopt;
-  std::smatch name;
-  std::regex_match(response.subject, name, std::regex("CN ?= ?([-.\\w]+)"));
-  co_return Candidate{*last, name.str(1)};
+  co_return Candidate{*last, response.certificate};
 }
 
 }  // namespace millpond::etcd

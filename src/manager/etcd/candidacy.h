@@ -11,7 +11,7 @@ namespace millpond::etcd {
 
 struct Candidate {
   Position last;
-  std::string common_name;  // of its certificate; empty unless that is all of its subject
+  std::string certificate;  // as PEM
 };
 
 // Listens for a few seconds to what the member `id` at `peer` sends to the owner of `own`, which

@@ -4,6 +4,8 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+
 #include "runtime/base/address.h"
 #include "runtime/base/error.h"
 #include "runtime/os/files.h"
@@ -97,6 +99,43 @@ std::string alternative_name(const std::string& host) {
   return (address ? "IP:" : "DNS:") + host;
 }
 
+Certificate from_pem(const std::string& text) {
+  const Bio memory(BIO_new_mem_buf(text.c_str(), -1));
+  return Certificate(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
+}
+
+bool covers(const Certificate& certificate, const std::string& host) {
+  return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(certificate.get(), host.c_str(), host.size(), 0, nullptr) == 1;
+}
+
+// etcd goes by the last, if there are several.
+std::string common_name_in(const Certificate& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate.get());
+  const Bio text(BIO_new(BIO_s_mem()));
+  for (int at = -1; (at = X509_NAME_get_index_by_NID(subject, NID_commonName, at)) >= 0;) {
+    BIO_reset(text.get());
+    ASN1_STRING_print_ex(text.get(), X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, at)),
+                         ASN1_STRFLGS_UTF8_CONVERT);
+  }
+  return std::string(text_in(text));
+}
+
+std::vector<std::string> hosts_in(const Certificate& certificate) {
+  const tls::Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> hosts;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    const Bio text(BIO_new(BIO_s_mem()));
+    GENERAL_NAME_print(text.get(), sk_GENERAL_NAME_value(names.get(), i));
+    const std::string_view name = text_in(text);
+    if ((name.starts_with("DNS:") || name.starts_with("IP Address:")) && !name.contains('*')) {
+      hosts.emplace_back(name.substr(name.find(':') + 1));
+    }
+  }
+  return hosts;
+}
+
 }  // namespace
 
 void create_authority(const std::filesystem::path& directory) {
@@ -128,12 +167,27 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
 }
 
 bool is_valid_for(const std::filesystem::path& certificate, const std::string& host) {
-  const std::string text = os::read_file(certificate);
-  const Bio memory(BIO_new_mem_buf(text.c_str(), -1));
-  const Certificate parsed(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
+  const Certificate parsed = from_pem(os::read_file(certificate));
   if (!parsed) throw Error(Code::kInvalid, "{} is not a certificate", certificate.string());
-  return X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1 ||
-         X509_check_host(parsed.get(), host.c_str(), host.size(), 0, nullptr) == 1;
+  return covers(parsed, host);
+}
+
+std::optional<std::string> flag_to_admit(const std::string& wanted,
+                                         const std::vector<std::string>& others) {
+  const Certificate own = from_pem(wanted);
+  std::vector<Certificate> rivals;
+  std::ranges::transform(others, std::back_inserter(rivals), from_pem);
+  if (!own || std::ranges::any_of(rivals, std::logical_not())) return std::nullopt;
+  const std::string name = common_name_in(own);
+  if (!name.empty() && std::ranges::count(rivals, name, common_name_in) == 0) {
+    return "--peer-cert-allowed-cn=" + name;
+  }
+  for (const std::string& host : hosts_in(own)) {
+    if (std::ranges::none_of(rivals, [&](const auto& rival) { return covers(rival, host); })) {
+      return "--peer-cert-allowed-hostname=" + host;
+    }
+  }
+  return std::nullopt;
 }
 
 Credentials credentials_in(const std::filesystem::path& directory, const std::string& name) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,11 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
 
 // Whether whoever dials `host` would accept that certificate's names. Throws if it is unreadable.
 bool is_valid_for(const std::filesystem::path& certificate, const std::string& host);
+
+// With which etcd accepts the peer that has `wanted`, and none of the `others`. All are PEM.
+// Nothing if they have the same names.
+std::optional<std::string> flag_to_admit(const std::string& wanted,
+                                         const std::vector<std::string>& others);
 
 // The files that issue_certificate writes.
 Credentials credentials_in(const std::filesystem::path& directory, const std::string& name);

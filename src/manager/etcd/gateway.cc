@@ -162,6 +162,12 @@ Task<std::string> Gateway::call(std::string path, std::string request, Duration 
     Result<std::string> reply = grpc ? message_in(response, endpoint) : json_in(response, endpoint);
     if (reply || reply.error().code() != Code::kUnavailable) co_return unwrap(std::move(reply));
 
+    // This member is sound, and the next may be the leader that has died.
+    const bool saw_election = std::string_view(reply.error().what()).contains("leader changed");
+    if (saw_election && sending == Sending::kRepeatable && env_.now() < deadline) {
+      --tries;
+      continue;
+    }
     if (current_ == tried) current_ = (tried + 1) % endpoints_.size();
     if (response.was_sent || tries == endpoints_.size() || env_.now() >= deadline) {
       throw Error(reply.error());

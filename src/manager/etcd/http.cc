@@ -44,13 +44,13 @@ int send_only_once(void* was_sent, char* /*far*/, char* /*near*/, int /*far_port
                                                             : CURL_PREREQFUNC_OK;
 }
 
-std::string subject_of(CURL* easy) {
+std::string certificate_of(CURL* easy) {
   curl_certinfo* chain = nullptr;
   curl_easy_getinfo(easy, CURLINFO_CERTINFO, &chain);
   if (chain == nullptr || chain->num_of_certs == 0) return "";
   for (const curl_slist* field = chain->certinfo[0]; field != nullptr; field = field->next) {
     absl::string_view text = field->data;
-    if (absl::ConsumePrefix(&text, "Subject:")) return std::string(text);
+    if (absl::ConsumePrefix(&text, "Cert:")) return std::string(text);
   }
   return "";
 }
@@ -174,7 +174,7 @@ Task<Http::Response> Http::send(const std::string& url, const std::string* body,
   CHECK(curl_multi_add_handle(multi_, transfer.easy) == CURLM_OK);
   co_await transfer.finished.wait_until(deadline);
 
-  if (body == nullptr) response.subject = subject_of(transfer.easy);
+  if (body == nullptr) response.certificate = certificate_of(transfer.easy);
   if (!transfer.result) {
     response.unfinished =
         std::exchange(response.body, fmt::format("timed out after {} ms", timeout / 1ms));

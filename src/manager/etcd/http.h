@@ -26,7 +26,7 @@ class Http {
     std::string unfinished;  // what had come of the body when the time ran out
     std::map<std::string, std::string> fields;  // its headers and trailers
     bool old_connection_broke = false;  // so the server may only have restarted since its last use
-    std::string subject;  // of the server's certificate, for a GET on a new connection
+    std::string certificate;            // the server's, as PEM, for a GET on a new connection
   };
   enum class Version : uint8_t { k1, k2 };
 

@@ -13,6 +13,7 @@
 #include <nlohmann/json.hpp>
 
 #include "manager/etcd/candidacy.h"
+#include "manager/etcd/certificates.h"
 #include "manager/etcd/database.h"
 #include "manager/etcd/shelf.h"
 #include "runtime/os/files.h"
@@ -347,13 +348,12 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
   constexpr Duration kStalemate = 10s;
   undecided_since_ = std::min(undecided_since_, network_.env().now());
   if (network_.env().now() - undecided_since_ < kStalemate) co_return std::nullopt;
-  const auto passes_for_best = [&](const Candidate& each) {
-    return each.common_name.empty() || each.common_name == best.common_name;
-  };
-  if (best.common_name.empty() || std::ranges::any_of(candidates, passes_for_best)) {
-    co_return std::nullopt;
-  }
-  turn.following.push_back("--peer-cert-allowed-cn=" + best.common_name);
+  std::vector<std::string> worse;
+  worse.reserve(candidates.size());
+  for (const Candidate& each : candidates) worse.push_back(each.certificate);
+  const std::optional<std::string> flag = flag_to_admit(best.certificate, worse);
+  if (!flag) co_return std::nullopt;
+  turn.following.push_back(*flag);
   co_return turn;
 }
 

@@ -255,9 +255,10 @@ class EtcdStore final : public meta::Store {
                 .succession = {env, options, shared_.gateway},
                 .cross_check = {env, options, shared_.gateway}},
         attendance_(env, options),
-        compactor_(env) {
+        chores_(env) {
     if (shared_.prefix.empty()) throw Error(Code::kInvalid, "the prefix of etcd's keys is empty");
-    compactor_.spawn(keep_compacting());
+    chores_.spawn(keep_compacting());
+    if (options.endpoints.size() > 1) chores_.spawn(keep_attending());
   }
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override {
@@ -274,6 +275,14 @@ class EtcdStore final : public meta::Store {
   Task<std::vector<Member>> members() override { return attendance_.take(); }
 
  private:
+  // A cut may show only against what was seen before it.
+  Task<> keep_attending() {
+    while (true) {
+      co_await shared_.env.sleep(kCompactionInterval);
+      co_await attempt(attendance_.take());
+    }
+  }
+
   // Every manager does this. A failure means that another was first, or is put right a round later.
   Task<> keep_compacting() {
     std::deque<Revision> samples;
@@ -298,7 +307,7 @@ class EtcdStore final : public meta::Store {
   Lane<CommitBatch> commits_{shared_, meta::Urgency::kNormal, kCommitSpacing};
   Lane<CommitBatch> urgent_commits_{shared_, meta::Urgency::kUrgent};
   Attendance attendance_;
-  TaskGroup compactor_;
+  TaskGroup chores_;
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include <fstream>
 
+#include "manager/etcd/attendance.h"
 #include "manager/etcd/membership.h"
 #include "manager/etcd/roll_call.h"
+#include "runtime/base/address.h"
 #include "runtime/io/task_group.h"
 #include "unit/etcd/cluster.h"
 
@@ -199,6 +201,20 @@ Task<> cut_the_followers_apart(Env& env) {
 }
 TEST(Members, AreSeenToLackALinkBetweenThem) { os::run(cut_the_followers_apart); }
 
+TEST(Members, AreSeenToLoseALinkThatEtcdCountsTwice) {
+  LinkGauge gauge;
+  const auto is_linked_at = [&](int count, int started) {
+    constexpr auto kMetrics =
+        "etcd_network_active_peers{{Local=\"a\",Remote=\"b\"}} {}\nprocess_start_time_seconds {}\n";
+    return gauge.links_in(fmt::format(kMetrics, count, started)).contains(0xb);
+  };
+  EXPECT_TRUE(is_linked_at(2, 100));
+  EXPECT_FALSE(is_linked_at(1, 100));
+  EXPECT_TRUE(is_linked_at(2, 100));
+  EXPECT_TRUE(is_linked_at(1, 200));
+  EXPECT_FALSE(is_linked_at(0, 200));
+}
+
 // Members 1 and 2 run, and accept only the certificate that this returns for member 0.
 MemberOptions run_the_others_apart(TestCluster& cluster) {
   for (size_t i = 1; i < 3; ++i) cluster.spawn(i, {"--peer-cert-allowed-cn=other"});
@@ -229,11 +245,25 @@ Task<> commit_patiently(Env& env, meta::Store& store, std::string key) {
   }
 }
 
+// As an operator may make them: only their machines' names differ.
+void give_one_subject(const TestCluster& cluster) {
+  for (size_t i = 0; i < 3; ++i) {
+    const MemberOptions member = cluster.member(i);
+    const Credentials made =
+        issue_certificate(std::filesystem::path(member.credentials.key).parent_path(), "our etcd",
+                          {host_of(member.self().peer), "127.0.0.1", member.name + ".test"});
+    std::filesystem::rename(made.certificate, member.credentials.certificate);
+    std::filesystem::rename(made.key, member.credentials.key);
+  }
+}
+
 // Only members 0 and 1 have the last commit, and 0 then forgets it. Its log is then better than
 // that of 2, or else worse.
-Task<> put_an_old_disk_between_cut_followers(Env& env, bool beats_the_laggard) {
+Task<> put_an_old_disk_between_cut_followers(Env& env, bool beats_the_laggard,
+                                             bool have_one_subject = false) {
   namespace fs = std::filesystem;
   TestCluster cluster(env, 3);
+  if (have_one_subject) give_one_subject(cluster);
   co_await cluster.start_all();
   const auto store = open_store(env, cluster.options());
   const auto commit = [&](const char* key) { return commit_patiently(env, *store, key); };
@@ -265,6 +295,9 @@ TEST(Members, OneThatIsBehindElectsTheBestOfTwoThatCannotReachEachOther) {
 }
 TEST(Members, OneThatCouldElectTheWorseOfTwoHearsOnlyTheBetter) {
   os::run([](Env& env) { return put_an_old_disk_between_cut_followers(env, false); });
+}
+TEST(Members, TheBetterOfTwoIsToldApartThoughTheirCertificatesHaveOneSubject) {
+  os::run([](Env& env) { return put_an_old_disk_between_cut_followers(env, false, true); });
 }
 
 Task<> vouch_between_cut_followers(Env& env) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "manager/etcd/gateway.h"
+#include "manager/etcd/transactions.h"
 #include "manager/etcd/version.h"
 #include "runtime/base/probe.h"
 #include "unit/etcd/cluster.h"
@@ -295,6 +296,24 @@ Task<> freeze_the_leader(Env& env) {
   EXPECT_TRUE(!done && !std::string(done.error().what()).contains("timed out"));
 }
 TEST(Store, DoesNotWaitOutACommitThatWentToADeadLeader) { os::run(freeze_the_leader); }
+
+// etcd fails the reads that wait when it gets a new leader.
+Task<> read_through_an_election(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const Options options = cluster.options();
+  const size_t leader = co_await find_leader(env, options);
+  Gateway gateway(env, options.endpoints, options.credentials, Gateway::Dialect::kGrpc);
+  gateway.turn_to((leader + 2) % 3);
+  const auto reads = std::make_shared<ReadBatch>();
+  pb::ReadRequest read = lookup("a");
+  reads->try_add(read);
+
+  cluster.signal(leader, SIGSTOP);
+  const auto answer = co_await attempt(send<ReadBatch>(env, gateway, options.prefix, reads, 60s));
+  EXPECT_TRUE(answer || !std::string(answer.error().what()).contains("leader changed"));
+}
+TEST(Store, AnElectionSendsNoReadOnToTheDeadLeader) { os::run(read_through_an_election); }
 
 Task<> commit_one(meta::Store& store, pb::CommitRequest request, int& answered) {
   if (co_await attempt(store.commit(request))) ++answered;
