@@ -23,13 +23,15 @@ Task<> try_drive(rpc::Network& network, std::string node, std::string address,
       tried.error().what(), "check its drive, and that managers can reach its ports");
 }
 
-// One that gives no answer is judged by its heartbeats alone.
+// One that does not know the call is judged by its heartbeats alone.
 Task<> try_links(rpc::Network& network, pb::Host host, Duration delay, const pb::NodeIds& excused,
-                 std::map<NodeId, std::vector<std::string>>& cut_hosts) {
+                 std::map<NodeId, std::vector<std::string>>& cut_hosts,
+                 std::vector<std::string>& mute_hosts) {
   if (delay >= kLeastDelay) co_await network.env().sleep(delay);
   const Result<pb::NodeIds> silent =
       co_await attempt(network.peer(host.address(), cluster::kQuietLane)
                            .call(cluster::kTryLinks, excused, kHostTrialTimeout));
+  if (!silent && silent.error().code() == Code::kUnavailable) mute_hosts.push_back(host.name());
   if (!silent) co_return;
   for (const NodeId node : silent->nodes()) cut_hosts[node].push_back(host.name());
 }
@@ -41,6 +43,7 @@ Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
   pb::ClusterStatus found;
   pb::NodeIds excused;
   std::map<NodeId, std::vector<std::string>> cut_hosts;
+  std::vector<std::string> mute_hosts;
   std::vector<Task<>> trials;
   for (const pb::NodeView& each : view.nodes()) {
     const pb::Node& node = each.node();
@@ -57,7 +60,7 @@ Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
   Duration delay{};
   for (const auto& [name, host] : hosts) {
     if (!context.liveness.host_up(host.session())) continue;
-    trials.push_back(try_links(context.network, host, delay, excused, cut_hosts));
+    trials.push_back(try_links(context.network, host, delay, excused, cut_hosts, mute_hosts));
     delay += step;
   }
   co_await run_all(context.env(), std::move(trials));
@@ -67,6 +70,12 @@ Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
     add(found, pb::Problem::DEGRADED,
         fmt::format("{} cannot reach node {}", names_text("host", cut->second), each.node().name()),
         "its calls have just gone unanswered", "check the network between them");
+  }
+  if (!mute_hosts.empty()) {
+    add(found, pb::Problem::DEGRADED,
+        fmt::format("a manager cannot call {}", names_text("host", mute_hosts)),
+        "no disk can be moved there, and links from there cannot be tried",
+        "check that managers can reach the port in the host's `address`");
   }
   co_return std::vector(found.problems().begin(), found.problems().end());
 }

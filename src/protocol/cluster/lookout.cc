@@ -243,17 +243,16 @@ Task<pb::NodeIds> Lookout::try_links(pb::NodeIds excused) {
   for (const pb::NodeView& each : directory_.view().nodes()) {
     const NodeId id = each.node().id();
     if (!each.up() || std::ranges::count(excused.nodes(), id) != 0) continue;
-    // Full frames between every host and every node would be a load of their own.
-    trials.push_back(try_link(each.node(), watches_.contains(id) ? kFullFrameBytes : 0, silent));
+    trials.push_back(try_link(each.node(), silent));
   }
   co_await run_all(env_, std::move(trials));
   co_return silent;
 }
 
-Task<> Lookout::try_link(pb::Node node, size_t padding, pb::NodeIds& silent) {
+Task<> Lookout::try_link(pb::Node node, pb::NodeIds& silent) {
   for (const Time deadline = env_.now() + kOutOfReachAfter; env_.now() < deadline;
        co_await env_.sleep(kHurriedInterval)) {
-    if (co_await call_both(node, padding)) co_return;
+    if (co_await call_both(node, kFullFrameBytes)) co_return;
   }
   silent.add_nodes(node.id());
 }

@@ -57,7 +57,7 @@ class Lookout {
   Task<> meet(pb::Node node);
   bool has_met(const std::string& address);
   Task<> keep_calling(NodeId id, Watch& watch);
-  Task<> try_link(pb::Node node, size_t padding, pb::NodeIds& silent);
+  Task<> try_link(pb::Node node, pb::NodeIds& silent);
   Task<Result<>> call_both(const pb::Node& node, size_t padding);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);

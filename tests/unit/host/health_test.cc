@@ -83,6 +83,14 @@ TEST_P(Health, IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch) {
   }
 }
 
+TEST_P(Health, IsNotOkJustAfterACutOfAHostThatTheManagerCannotCall) {
+  wires.block_new(manager(), host(0));
+  wires.reset_connections(manager());
+  world.run_for(5s);
+  wires.cut(host(0), spare->process);
+  EXPECT_NE(health(), "ok");
+}
+
 TEST_P(Health, NamesAPoolThatTakesNoDataSinceItsDriveFailedForAMoment) {
   const auto is_named = [&] { return problems().contains("node " + first->name() + " "); };
   first->pool().write_error_rate = 1;

@@ -43,13 +43,5 @@ TEST_P(KnownManagerFaults, AHostThatReachesOneNodeLosesItsDisksThoughAnotherNode
   expect_to_fail("the disk has moved", record().owner() != host(0).name());
 }
 
-TEST_P(KnownManagerFaults, HealthIsNotOkJustAfterACutOfAHostThatTheManagerCannotCall) {
-  wires.block_new(manager(), host(0));
-  wires.reset_connections(manager());
-  world.run_for(5s);
-  wires.cut(host(0), spare->process);
-  expect_to_fail("health is not ok", status().health() != "ok");
-}
-
 }  // namespace
 }  // namespace millpond::host
