@@ -52,5 +52,5 @@ its memory may be the last copy. Handing leases back would save that second. It 
   a process found that no manager answered within 0.5 s. The first try had started at a like load, so the start may have become dearer in between. I did not find out.
 - **The 3 s, for a desktop.** `disk attach` and the first opening made about eleven reads a disk in an early run, one after another, and now take as long as the takeover. They are the next thing to batch.
 - **A thread for heartbeats.** Managers answer them on their one thread. In the collapse, on an overloaded machine, hosts said 91 times that no manager answered. No run on cores of its own that I traced had that.
-- **One order for many disks.** A dead host's disks go to as many takers, so there is little to merge. One host with 2,048 stuck takeovers still takes no further order from that manager.
+- **One order for many disks.** A dead host's disks go to as many takers, so there is little to merge.
 - **The start after a power cut.** Of 10.3 s in one run, etcd took 4.7 to answer, and nodes 2.1 more, probably to read their disks' records piece by piece. They now read 16 pieces at once. The next run took 11.7 s, and I did not trace it.

@@ -1,5 +1,6 @@
 #include "manager/membership/hosts.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
@@ -20,6 +21,8 @@ constexpr Duration kLoadLag = 2s;
 constexpr Duration kFailureCounts = 1min;
 // Hosts that die together do not all count as silent at the same moment.
 constexpr Duration kAlmostSilent = kSilence / 2;
+// A host reads no further from a connection while 2,048 of its calls are open.
+constexpr int kOrdersPerLane = 512;
 constexpr size_t kRememberedImages = 64;
 
 // Candidates by their load when last looked at. That may have risen since, but not fallen.
@@ -206,7 +209,12 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   std::optional<Result<Bytes>> answer;
   Condition answered;
   TaskGroup call(network_.env());
-  rpc::Caller& peer = network_.peer(host.address());
+  int lane = 0;
+  while (open_orders_[{name, lane}] == kOrdersPerLane)
+    lane = std::max(lane, cluster::kQuietLane) + 1;
+  int& open = ++open_orders_[{name, lane}];
+  const absl::Cleanup close = [&open] { --open; };
+  rpc::Caller& peer = network_.peer(host.address(), lane);
   call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
   for (;;) {
     co_await answered.wait_until(network_.env().now() + kCheckInterval);

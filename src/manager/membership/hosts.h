@@ -79,6 +79,7 @@ class Hosts {
   const Liveness& liveness_;
   const WatchedStore& store_;
   absl::node_hash_map<std::string, Load> loads_;
+  absl::node_hash_map<std::pair<std::string, int>, int> open_orders_;  // by host and lane
 };
 
 }  // namespace millpond::manager

@@ -52,6 +52,7 @@ uint64_t Liveness::hear(pb::Heartbeat heartbeat, uint64_t number) {
       const auto place = std::ranges::find(known.last, key, &std::pair<LogKey, Time>::first);
       (place == known.last.end() ? known.last.emplace_back() : *place) = {key, renewed};
       known.latest = std::max(known.latest, renewed);
+      if (renewal.stranded()) known.stranded = now;
     }
     if (const auto node = nodes_.find(log.node()); node != nodes_.end()) node->second.log = key;
     log.mutable_renewals()->DeleteSubrange(0, log.renewals_size());
@@ -190,7 +191,12 @@ Liveness::Testimony Liveness::testimony_on(const Renewals& renewals) const {
     if (node != nullptr && clock_.now() - renewed < kFaintness) {
       testimony.hearers.insert(node->domain);
     }
-    if (witness(key) == nullptr) continue;
+    if (witness(key) == nullptr) {
+      if (node != nullptr && node->log == key && heard->last - renewed < kSilence) {
+        testimony.unheard.insert(node->domain);
+      }
+      continue;
+    }
     // A log that the host had already left says nothing of its silence.
     if (heard->last - heard->since >= kSilence && renewals.latest - renewed < kSilence) {
       attested = std::max(attested, heard->last);
@@ -223,6 +229,9 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration wi
   if (testimony.silent) {
     return speaks && !lacks_logs && possible.size() >= copies ? Voice::kHeard : Voice::kSilent;
   }
+  if (!speaks && renewals != nullptr && renewals->stranded > clock_.now() - kGap) {
+    return Voice::kFaint;
+  }
 
   possible.insert(testimony.hearers.begin(), testimony.hearers.end());
   const bool too_few = (lacks_logs && testimony.hearers.size() < copies) ||
@@ -233,6 +242,7 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration wi
   }
   if (renewals == nullptr) return Voice::kUnheard;
   // That none of its own log nodes reaches us is no fault of the host's.
+  if (testimony.unheard.size() >= copies) return Voice::kHeard;
   const bool lately = clock_.now() - renewals->latest < kFaintness;
   return testimony.known || lately || host_up(session) ? Voice::kHeard : Voice::kUnheard;
 }

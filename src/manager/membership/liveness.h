@@ -79,7 +79,7 @@ class Liveness {
   enum class Voice : uint8_t {
     kHeard,    // by enough log nodes, or else nothing can be concluded
     kSilent,   // its log nodes heard it, and then nothing for kSilence
-    kFaint,    // for several seconds, by too few nodes to hold a lease
+    kFaint,    // by too few nodes to hold a lease: for several seconds, or by its own word
     kUnheard,  // by no node since that node started, as when the whole cluster restarts
   };
   static bool cannot_serve(Voice voice) {
@@ -97,6 +97,7 @@ class Liveness {
   struct Renewals {
     Time first;  // when any log first told us of this host
     Time latest = Time::min();
+    Time stranded = Time::min();  // when a log last had that word from it
     absl::InlinedVector<std::pair<LogKey, Time>, 4> last;
   };
 
@@ -108,6 +109,7 @@ class Liveness {
   // What the witnesses say of one host.
   struct Testimony {
     Domains hearers;      // that have heard it in the last few seconds
+    Domains unheard;      // that were hearing it when their reports stopped
     bool known = false;   // to one that has been reporting steadily
     bool silent = false;  // to all, for kSilence by that one's clock
   };

@@ -236,7 +236,7 @@ TEST_F(Failover, SpreadsADeadHostsDisksOnceItHasBeenSilentLongEnough) {
 class FailoverOfMany : public Site {};
 
 TEST_F(FailoverOfMany, IsNotHeldUpByThousandsOfDisksThatAreStuck) {
-  start(1, 3, 3);  // two takers, since one connection carries only 2,048 orders at once
+  start(1, 3, 2);
   desktops(2100, "h0");
   for (const pb::Disk& each : records(meta::disks())) stuck.insert(each.id());
   process("h0").cut_power();

@@ -1,0 +1,61 @@
+// What a manager concludes about hosts that it hears only in part, or late.
+#include "protocol/meta/keys.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class Verdicts : public Site {
+ protected:
+  void grow_by(int nodes) {
+    while (nodes-- > 0) cluster.add(sim::Role::kNode);
+    world.run_for(30s);
+  }
+  bool moves_within(Duration time) {
+    return eventually([&] { return record().owner() != host(0).name(); }, time);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Verdicts, kSeeds);
+
+TEST_P(Verdicts, AHostThatReachesEnoughLogsKeepsItsDisksWithoutAManager) {
+  wires.cut(host(0), manager());
+  first->process.kill();
+  EXPECT_FALSE(moves_within(10s));
+  client->write(0, 1);
+}
+
+TEST_P(Verdicts, AManagerThatIsFarBehindWithAHostAndItsLogsLeavesItsDisks) {
+  grow_by(3);
+  const pb::Epoch epoch = *record().epochs().rbegin();
+  for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+    if (std::ranges::count(epoch.members(), node.id(), &pb::Member::node) == 0) continue;
+    wires.cut_one_way(world.process(node.name()), manager());
+  }
+  wires.cut_one_way(host(0), manager());
+  const ProbeCount moves("manager.failover");
+  world.run_for(20s);
+  EXPECT_EQ(moves(), 0);
+  client->write(0, 1);
+}
+
+// It hears nothing for a while, and then works off one connection after another.
+TEST_P(Verdicts, AManagerThatFallsBehindUnevenlyMovesNoDisk) {
+  grow_by(3);
+  const ProbeCount moves("manager.failover");
+  for (int round = 0; round < 10; ++round) {
+    for (const sim::Member* each : cluster.members()) {
+      if (each->role == sim::Role::kManager) continue;
+      const Duration from = world.random().between(0s, 2s);
+      const Duration until = from + world.random().between(0s, 8s);
+      stage.process.spawn(after(from, [=, this] { wires.cut_one_way(each->process, manager()); }));
+      stage.process.spawn(
+          after(until, [=, this] { wires.heal_one_way(each->process, manager()); }));
+    }
+    world.run_for(10s);
+  }
+  EXPECT_EQ(moves(), 0);
+}
+
+}  // namespace
+}  // namespace millpond::host
