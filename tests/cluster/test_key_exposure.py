@@ -24,18 +24,28 @@ def test_init_warns_if_the_master_key_is_on_the_drive_of_the_data(tmp_path: Path
     assert warning not in site.join("d", "--address", site.addresses["d"])
 
 
+def turn_encryption_off(cluster: Cluster) -> None:
+    text = re.sub(r"(?m)^encrypt =.*\n", "", cluster.config.read_text())
+    cluster.config.write_text(text.replace("[cluster]\n", "[cluster]\nencrypt = false\n"))
+
+
+def relay(cluster: Cluster, clients: Clients, address: str) -> tuple[Path, Path]:
+    """A configuration whose manager is a relay to `address`, and a file of all that answers."""
+    manager, port = cluster.settings()["manager"]["manager0"]["address"], free_ports(1)
+    config, heard = cluster.dir / f"relayed-{port}.toml", cluster.dir / f"heard-{port}"
+    config.write_text(cluster.config.read_text().replace(f'"{manager}"', f'"127.0.0.1:{port}"'))
+    clients.keep(Process("socat", "-R", heard, f"TCP-LISTEN:{port},bind=127.0.0.1,reuseaddr,fork",
+                         f"TCP:{address}"))
+    return config, heard
+
+
 def test_a_disks_key_never_crosses_the_network_in_the_clear(
     strict: Cluster, clients: Clients
 ) -> None:
     strict.kill("host0", "manager0")
-    text = re.sub(r"(?m)^encrypt =.*\n", "", strict.config.read_text())
-    strict.config.write_text(text.replace("[cluster]\n", "[cluster]\nencrypt = false\n"))
+    turn_encryption_off(strict)
     strict.start("manager0")
-    manager, port = strict.settings()["manager"]["manager0"]["address"], free_ports(1)
-    heard, relayed = strict.dir / "heard", strict.dir / "relayed.toml"
-    relayed.write_text(strict.config.read_text().replace(f'"{manager}"', f'"127.0.0.1:{port}"'))
-    clients.keep(Process("socat", "-R", heard, f"TCP-LISTEN:{port},bind=127.0.0.1,reuseaddr,fork",
-                         f"TCP:{manager}"))
+    relayed, heard = relay(strict, clients, strict.settings()["manager"]["manager0"]["address"])
     clients.keep(Process(MILLPOND, "--config", relayed, "host", "--name", "host0"))
     strict.wait_for_member("host0", up=True)
     strict.write("d", 0, b"x" * 4096)
@@ -45,3 +55,16 @@ def test_a_disks_key_never_crosses_the_network_in_the_clear(
     key = derive(tenant, b"blocks", disk.to_bytes(8, "little"))
     strict.kill_all()
     assert key not in heard.read_bytes(), "the relay saw the disk's key"
+
+
+def test_a_host_answers_nobody_in_the_clear(strict: Cluster, clients: Clients) -> None:
+    """Its answers include what a migrating VM reads. A node's show that the relay would see them."""
+    strict.kill("host0", "node0")
+    turn_encryption_off(strict)
+    strict.start("host0", "node0")
+    settings = strict.settings()
+    for role, address, is_clear in (("node", "log_address", True), ("host", "address", False)):
+        strict.wait_for_member(f"{role}0", up=True)
+        config, heard = relay(strict, clients, settings[role][f"{role}0"][address])
+        strict.cli("--config", config, "disk", "ls", status=1)
+        assert (b"is not served here" in heard.read_bytes()) == is_clear and heard.stat().st_size

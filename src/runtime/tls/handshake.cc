@@ -33,9 +33,9 @@ Terms propose(Encryption encryption, const Stream& wire, bool is_client) {
         is_client ? ends->near + " " + ends->far : ends->far + " " + ends->near;
     route.copy(terms.route.data(), terms.route.size());
   }
-  if (encryption == Encryption::kNever) {
+  if (encryption == Encryption::kNever || (encryption == Encryption::kAsServer && is_client)) {
     terms.plain = Terms::Plain::kAccepted;
-  } else if (encryption == Encryption::kBetweenMachines && ends && wire.is_local()) {
+  } else if (encryption != Encryption::kAlways && ends && wire.is_local()) {
     terms.plain = Terms::Plain::kIfDirect;
   }
   return terms;

@@ -8,8 +8,13 @@
 
 namespace millpond::tls {
 
-// A connection stays encrypted if either end wants it to.
-enum class Encryption : uint8_t { kBetweenMachines, kNever, kAlways };
+// A connection stays encrypted if either end wants it to. Each wants it more than the one before.
+enum class Encryption : uint8_t {
+  kNever,
+  kAsServer,  // between machines
+  kBetweenMachines,
+  kAlways
+};
 
 class Handshake final : public rpc::Handshake {
  public:

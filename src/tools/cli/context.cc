@@ -88,9 +88,9 @@ const config::Config& Context::config() {
   return *config_;
 }
 
-void Context::insist_on_encryption() {
+void Context::insist_on_encryption(tls::Encryption least) {
   config();
-  config_->encryption = tls::Encryption::kBetweenMachines;
+  config_->encryption = std::max(config_->encryption, least);
 }
 
 void Context::run(const std::function<Task<>(rpc::Network&)>& main) {

@@ -27,8 +27,8 @@ class Context {
   // Loaded on first use, with no look at drives or caches.
   const config::Config& config();
 
-  // For a process whose connections carry keys: from now on it ignores `encrypt = false`.
-  void insist_on_encryption();
+  // For a process whose connections carry keys or plain text: it overrules `encrypt = false`.
+  void insist_on_encryption(tls::Encryption least);
 
   // Runs an event loop, with the cluster's key, until `main` ends.
   void run(const std::function<Task<>(rpc::Network&)>& main);

@@ -146,6 +146,8 @@ void run_host(Context& context, const std::string& name) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
   forbid_core_files();
+  // It answers the reads of a migration's destination in plain text.
+  context.insist_on_encryption(tls::Encryption::kAsServer);
   make_parent(options.socket);
   options.crashed_at = os::exchange_crash_note(options.socket + ".crashed");
   find_cache(context.config(), options);
@@ -162,7 +164,7 @@ void run_manager(Context& context, const std::string& name) {
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
   forbid_core_files();
-  context.insist_on_encryption();
+  context.insist_on_encryption(tls::Encryption::kBetweenMachines);
   try {
     config::pin_master_key(config.master_key);
   } catch (const Error& error) {
