@@ -11,6 +11,10 @@ It also checks the snapshots' identities after each new connection. Without that
 
 **What failed.** With `-f raw`, QEMU overrides the graph's top driver and then finds no file. The NBD node has to be the graph's `file`.
 
-**What is left.** A command whose host is down just as it first connects still exits 1, as if it had been started a moment later. A second independent test, by a model, met that in 8 of 55 restarts at random times.
-
 **Tests.** `tests/cluster/test_transfer_restarts.py`. It holds `qemu-img` still by making it trace into a small pipe, so the restart always falls inside the copy.
+
+**The first connection.** An independent test of that fix, by a model, found that 8 of 55 transfers still failed: no export tried its first connection again. It does now, unless the host answers with a refusal.
+libnbd gives ENOENT both for a missing socket and for an unknown name, so the two are told apart by whether the server still negotiates. qemu-img cannot tell them apart, so libnbd connects first.
+The test is `test_an_export_that_begins_while_its_host_restarts`.
+
+**The last five seconds.** A third test found that a host that was back after 15 to 20 s was missed: QEMU tries after 0, 1, 3, 7, 15 and 31 s. It is now given twice the time.

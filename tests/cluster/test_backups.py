@@ -186,6 +186,21 @@ def test_a_clone_is_backed_up_against_its_image(shared_cluster: Cluster, tmp_pat
     assert_same(cluster.read("desk-0002"), cluster.read("desk-0001"))
 
 
+def test_a_backup_against_a_later_snapshot_takes_a_copy_back(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster, full, back = shared_cluster, tmp_path / "full", tmp_path / "back"
+    cluster.create("forth", MIB)
+    for day in ("mon", "tue"):
+        cluster.write("forth", 0, day.encode() * 4096)
+        cluster.cli("snapshot", "create", f"forth@{day}")
+    cluster.cli("disk", "export-diff", "forth@tue", full)
+    cluster.cli("disk", "export-diff", "forth@mon", back, "--from", "tue")
+    for file in (full, back):
+        cluster.cli("disk", "import-diff", "back", file)
+    assert_same(cluster.read("back"), (b"mon" * 4096).ljust(MIB, b"\0"))
+
+
 @pytest.mark.parametrize("fault", ["cut short", "damaged", "no copy", "has changed", "in use"])
 def test_a_refused_backup_changes_nothing(
     shared_cluster: Cluster, tmp_path: Path, fault: str

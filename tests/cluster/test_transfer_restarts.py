@@ -2,7 +2,9 @@
 
 import fcntl
 import os
+import select
 import shutil
+import socket
 import subprocess
 from pathlib import Path
 from typing import Callable
@@ -44,6 +46,28 @@ def test_an_export_to_a_pipe(lone: Cluster) -> None:
     done = through_a_pipe(lone, lone.restart_host, "disk", "export", "d@s", "-")
     assert done.returncode == 0, done.stderr
     assert_same(done.stdout, DATA)
+
+
+@pytest.mark.parametrize("piped", [False, True])
+def test_an_export_that_begins_while_its_host_restarts(lone: Cluster, tmp_path: Path,
+                                                       piped: bool) -> None:
+    """A socket that hangs up stands in for the host, while the managers take that to be up."""
+    path, file = Path(lone.socket("host0")), tmp_path / "d.raw"
+    aside = path.rename(path.with_suffix(".aside"))
+    with socket.socket(socket.AF_UNIX) as dying, (tmp_path / "piped").open("wb") as output:
+        dying.bind(str(path))
+        dying.listen()
+        dying.settimeout(PATIENCE)
+        with subprocess.Popen([MILLPOND, "disk", "export", "d@s", "-" if piped else file],
+                              env=lone.env, stdout=output) as export:
+            while True:  # past any look at whether something listens
+                with dying.accept()[0] as caller:
+                    if not select.select([caller], [], [], 1)[0]:
+                        aside.rename(path)
+                        break
+            dying.close()
+            assert export.wait(PATIENCE) == 0
+    assert_same((tmp_path / "piped" if piped else file).read_bytes(), DATA)
 
 
 def test_a_backup_and_its_import(lone: Cluster) -> None:

@@ -189,16 +189,16 @@ class Handshake {
   }
 
   // Null for a query that selects nothing, which is no error and leaves the others standing.
-  Task<std::unique_ptr<Bitmap>> find_bitmap(const std::string& name, const std::string& query) {
+  Task<std::unique_ptr<Bitmap>> find_bitmap(Selection& selection, const std::string& query) {
     if (!query.starts_with(kBitmapContext)) co_return nullptr;
     auto found = co_await attempt(
-        exports_.open_bitmap(name, query.substr(kBitmapContext.size()), stream_.peer()));
+        exports_.open_bitmap(selection.name, query.substr(kBitmapContext.size()), stream_.peer()));
     if (found) co_return std::move(*found);
     const Code code = found.error().code();
     if (code == Code::kNotFound || code == Code::kInvalid) co_return nullptr;
-    // QEMU passes over this refusal, and without its bitmap would then reconnect without end.
-    if (code == Code::kExists) selection_ = {.name = name, .refusal = found.error()};
-    throw rejection_for(found.error());
+    if (code != Code::kExists) throw rejection_for(found.error());
+    selection.refusal = found.error();
+    co_return nullptr;
   }
 
   // A connection gets one bitmap at most.
@@ -207,8 +207,14 @@ class Handshake {
                         .allocation = queries.contains(std::string(kAllocationContext))};
     auto bitmap = queries.begin();
     for (; bitmap != queries.end(); ++bitmap) {
-      selection.bitmap = co_await find_bitmap(name, *bitmap);
+      selection.bitmap = co_await find_bitmap(selection, *bitmap);
       if (selection.bitmap) break;
+    }
+    if (selection.bitmap) selection.refusal.reset();
+    if (selection.refusal) {
+      // QEMU passes over this refusal, and without its bitmap would then reconnect without end.
+      selection_ = {.name = name, .refusal = selection.refusal};
+      throw rejection_for(*selection.refusal);
     }
     if (selection.allocation) {
       haggling_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);

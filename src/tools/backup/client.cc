@@ -12,6 +12,9 @@ namespace {
 // NBD counts in 32 bits. A zeroing may be this long only if it asks to be fast.
 constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
 
+using Clock = std::chrono::steady_clock;
+constexpr std::chrono::milliseconds kReconnectPause(100);
+
 Error last_error() { return {Code::kIo, "{}", nbd_get_error()}; }
 
 template <class T>
@@ -43,7 +46,12 @@ Client::Client(std::string uri, std::vector<std::string> contexts, std::function
       contexts_(std::move(contexts)),
       check_(std::move(check)),
       handle_(nullptr, leave) {
-  if (!connect()) throw last_error();
+  // A server that goes on negotiating has refused.
+  for (const auto deadline = Clock::now() + admin::kToolsReconnectFor; !connect();) {
+    const Error error = last_error();
+    if (nbd_aio_is_negotiating(handle_.get()) != 0 || Clock::now() >= deadline) throw Error(error);
+    std::this_thread::sleep_for(kReconnectPause);
+  }
   check_();
 }
 
@@ -53,12 +61,12 @@ bool Client::connect() {
   for (const std::string& context : contexts_) {
     checked(nbd_add_meta_context(handle_.get(), context.c_str()));
   }
-  return nbd_connect_uri(handle_.get(), uri_.c_str()) == 0;
+  checked(nbd_set_opt_mode(handle_.get(), true));
+  return nbd_connect_uri(handle_.get(), uri_.c_str()) == 0 && nbd_opt_go(handle_.get()) == 0;
 }
 
 // No two requests of a command overlap, so it does no harm if a write lands twice.
 void Client::persist(const std::function<void()>& requests) {
-  using Clock = std::chrono::steady_clock;
   for (auto deadline = Clock::time_point::max();; check_()) {
     try {
       return requests();
@@ -67,7 +75,7 @@ void Client::persist(const std::function<void()>& requests) {
       deadline = std::min(deadline, Clock::now() + admin::kToolsReconnectFor);
       do {
         if (Clock::now() >= deadline) throw;
-        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+        std::this_thread::sleep_for(kReconnectPause);
       } while (!connect());
     }
   }

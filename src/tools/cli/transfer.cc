@@ -3,6 +3,7 @@
 #include "protocol/admin/uri.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/wording.h"
+#include "tools/backup/client.h"
 #include "tools/backup/copy.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
@@ -101,8 +102,11 @@ void export_disk(Context& context, const Transfer& transfer) {
     const std::string activity = "Exporting " + transfer.name;
     const auto check = [&] { require_same_snapshot(context, read, info.identity()); };
     const auto copy = [&] {
-      if (pipe == nullptr)
+      if (pipe == nullptr) {
+        // qemu-img would wait out a refusal as it does a restart.
+        const backup::Client trial(attached.uri(), {});
         return write_image(activity, image, file, format, transfer.overwrite, check);
+      }
       Progress progress;
       backup::stream(attached.uri(), image.size, *pipe, shown_on(progress, activity), check);
     };

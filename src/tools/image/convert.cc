@@ -40,9 +40,12 @@ std::string cache_mode(const Image& from, const Image& to, Target target) {
 
 Image nbd_export(const std::string& socket, const std::string& name,
                  std::chrono::seconds patience) {
+  // QEMU doubles its pauses, so its first try after that long can be twice as late.
+  patience *= 2;
   const nlohmann::json graph{{"driver", "nbd"},
                              {"server", {{"type", "unix"}, {"path", socket}}},
                              {"export", name},
+                             {"open-timeout", patience.count()},
                              {"reconnect-delay", patience.count()}};
   return {.location = "json:" + nlohmann::json{{"file", graph}}.dump(), .format = "raw"};
 }
