@@ -6,6 +6,6 @@
 
 **Cause.** `check_unused` passes over a silent host, whose attachments its other callers end. A detach ended none.
 
-**Fix.** It is refused, and names `--force`. Ending them would cut off a VM at any restart of its host. A tool's attachment does not count, so that an import whose host dies can finish.
+**Fix.** It is refused, and names `--force`. Ending them would cut off a VM at any restart of its host. At first no tool's attachment counted, so that an import whose host dies can finish. That left the bug for every other tool. Now only a disk that is being imported is passed over.
 
-**Test.** `Attachments.ADetachIsRefusedWhileAVmWaitsForItsHost`.
+**Test.** `Attachments.ADetachIsRefusedWhileAVmWaitsForItsHost` and `KnownAbsenceFaults.ADetachIsRefusedWhileAToolWaitsForItsHost`.

@@ -1,9 +1,11 @@
-# During an upgrade from 0.6.0, `status` blames a host that is well
+# During an upgrade from 0.6.0, `status` blamed a sound host
 
-**Found by.** An independent test of the fixes for the end of an upgrade, by a model.
+**Found by.** An independent test of the latest fixes, by a model.
 
-**How it showed.** While another machine was still old, the first warning advised seeing that a disk's host reaches a manager, which it did. With the old machine dead, the next said that disks open by their plain names, which they no longer do.
+**How it showed.** With one machine still old, the first warning advised mending a host's link to the managers. With that machine dead, the next said that disks open by their plain names, which hosts then refuse.
 
-**Cause.** `judge_disks` does not look at the cluster's level, and `consequence_of` does not ask whether an old program runs.
+**Cause.** Two earlier fixes. One warned of every disk without its key, even before any key can exist. The other closed plain names, and left the words as they were.
 
-**Open.** Neither cure has been tried, and there is no test.
+**Fix.** The first warning waits for the level at which encryption begins. The second asks the same question that hosts are told the answer to.
+
+**Test.** `ClusterLevel.TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey` and `IsSaidToWaitForWhatHoldsItBack`.

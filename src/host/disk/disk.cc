@@ -53,6 +53,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
     recovered = co_await recover(context_, tenure_, accept_loss, era);
     stopwatch.end_phase("survey");
   }
+  has_recovered_ = true;
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
   co_await obtain_key(recovered);

@@ -28,6 +28,8 @@ class Disk {
   // Recovers the log and loads the chain. Nothing else may be called before it returns.
   Task<> open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch);
 
+  // Until then, opening it has accepted no loss.
+  bool has_recovered() const { return has_recovered_; }
   const pb::Disk& record() const { return tenure_.record(); }
   Revision revision() const { return tenure_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
@@ -141,6 +143,7 @@ class Disk {
 
   Context& context_;
   const bool needs_recovery_;
+  bool has_recovered_ = false;
   std::optional<meta::Reader> claimed_;  // until it is open
   bool leaving_ = false;
   Time found_slow_to_leave_ = Time::min();

@@ -160,8 +160,9 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish 
     }
     // Somebody else's failure may not be ours: their order may have been weaker.
     if (!opened && fresh) {
-      const bool claimed = obeyed && owned->disk;
-      throw claimed ? left_open(opened.error()) : opened.error();
+      const bool has_begun =
+          obeyed && owned->disk && (!order.accept_loss() || owned->disk->has_recovered());
+      throw has_begun ? left_open(opened.error()) : opened.error();
     }
     co_await owned->until_serving_or_over();
   }

@@ -251,10 +251,12 @@ Task<bool> plan(Context& context, std::vector<Wanted>& all) {
   co_return true;
 }
 
-// Other commands end the attachments of a silent host. A detach is no reason to cut a VM off.
-void require_no_waiting_vm(const pb::Disk& disk) {
+// Other commands end the attachments of a silent host. A detach is no reason to cut a client off.
+// An import detaches its disk once its own client has ended.
+void require_no_waiting_client(const pb::Disk& disk) {
+  if (meta::is_being_imported(disk)) return;
   for (const pb::Attachment& each : disk.attachments()) {
-    if (!meta::is_in_use(disk, each) || meta::kind_of(each) == pb::Attachment::TOOL) continue;
+    if (!meta::is_in_use(disk, each)) continue;
     throw Error(Code::kBusy,
                 "{} has disk {} on {}, which is down, and may go on once that is back. To cut it "
                 "off, run `millpond disk detach {} --force`",
@@ -269,7 +271,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   const pb::Disk& disk = present.record;
   refuse_if_waiting(context, disk);
   if (!force && !co_await check_unused(context, reader, disk)) co_return false;
-  if (!force) require_no_waiting_vm(disk);
+  if (!force) require_no_waiting_client(disk);
   if (!disk.owner().empty() && force) {
     const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kCutOff;
     outcome.set_warning(co_await release_by_force(context, disk, clients, begun));

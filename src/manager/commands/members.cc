@@ -306,7 +306,9 @@ Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request) {
 Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request) {
   pb::Node seen = co_await resolve_member(context, request, "node", meta::nodes());
   const auto change = [&](pb::Node& node) {
-    if (node.boot() == seen.boot()) node.set_may_format_log(!request.cancel());
+    if (node.boot() != seen.boot()) return;
+    node.set_may_format_log(!request.cancel());
+    node.clear_may_format_until();
   };
   co_await converge(context, [&] { return try_change_node(context, seen, change); });
   co_return {};

@@ -12,6 +12,7 @@
 #include "manager/health/trial.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/pool/protocol.h"
@@ -225,7 +226,7 @@ void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
       "restore a backup of the metadata");
 }
 
-void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count, uint32_t level) {
   status.set_lost_disks(count.lost.disks);
   status.set_exposed_disks(count.exposed.disks);
   status.set_stranded_disks(count.stranded.disks);
@@ -234,10 +235,10 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
         count.loss,
         "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
   }
-  if (count.plain.disks != 0) {
+  if (count.plain.disks != 0 && level >= cluster::kRacksLevel) {
     add(status, Problem::WARNING,
         "the upgrade is not complete, so writes are not encrypted on " + disks_text(count.plain),
-        "a disk that was open before needs its key from a manager, once every machine is upgraded",
+        "a disk that was open before needs its key from a manager",
         "see that its host reaches a manager that has the master key");
   }
   if (count.doubtful.disks != 0) {
@@ -314,7 +315,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   co_await await_overdue_answers(context_, asked);
 
   std::optional<Census::Count> count;
-  if (!outage) judge_disks(status, count.emplace(census_.count()));
+  if (!outage) judge_disks(status, count.emplace(census_.count()), context_.overview.level());
   const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
   if (outage && !store_.unheard().empty()) {

@@ -18,19 +18,22 @@ class Lapses {
     earlier_ = std::exchange(ends_, {});
     std::vector<std::pair<pb::Node, pb::Node>> changes;
     for (const pb::Node& node : nodes) {
-      const bool has_kept_log = node.may_format_log() && liveness_.node_up(node.boot()) &&
-                                seconds_left({node.boot(), 0}, kReplacementLapses) == 0;
+      const std::optional<int64_t> until = next_format_limit(node);
       const std::optional<uint32_t> away = next_count(node);
-      if (!has_kept_log && !away) continue;
+      if (!until && !away) continue;
       pb::Node& next = changes.emplace_back(node, node).second;
-      if (has_kept_log) next.clear_may_format_log();
+      if (until) {
+        next.set_may_format_log(*until != 0);
+        next.set_may_format_until(*until);
+      }
       if (away) meta::set_seconds_away(next, *away);
     }
     return changes;
   }
 
  private:
-  using Order = std::pair<BootId, int64_t>;  // with its `away_until`, or zero for a replacement
+  enum class Kind : uint8_t { kAway, kReplacement };
+  using Order = std::tuple<BootId, Kind, int64_t>;  // with the end that its record gives
 
   uint32_t seconds_left(const Order& order, Duration at_most) {
     Time& end = ends_[order] = env_.now() + at_most;
@@ -38,10 +41,21 @@ class Lapses {
     return static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(end - env_.now()).count());
   }
 
+  // Stored once, for a manager that starts later. Zero when the time is up.
+  std::optional<int64_t> next_format_limit(const pb::Node& node) {
+    if (!node.may_format_log() || !liveness_.node_up(node.boot())) return std::nullopt;
+    const int64_t until = node.may_format_until();
+    if (until == 0) return env_.unix_seconds() + kReplacementLapses / 1s;
+    const int64_t left =
+        std::clamp<int64_t>(until - env_.unix_seconds(), 0, kReplacementLapses / 1s);
+    if (seconds_left({node.boot(), Kind::kReplacement, until}, left * 1s) != 0) return std::nullopt;
+    return 0;
+  }
+
   // The record follows once a minute, for a manager that starts later.
   std::optional<uint32_t> next_count(const pb::Node& node) {
     if (!meta::is_away(node)) return std::nullopt;
-    const uint32_t left = seconds_left({node.boot(), node.away_until()},
+    const uint32_t left = seconds_left({node.boot(), Kind::kAway, node.away_until()},
                                        meta::seconds_away(node, env_.unix_seconds()) * 1s);
     const auto minutes = [](uint64_t seconds) { return (seconds + 59) / 60; };
     if (meta::is_counted(node) && minutes(left) == minutes(node.away_seconds()))

@@ -282,6 +282,18 @@ TEST_P(BothCopies, AnOperatorsWordShowsInTheStatusAndLapsesWhileTheNodeRuns) {
   EXPECT_EQ(first->log().allocated_bytes(), 0);
 }
 
+TEST_P(BothCopies, AnOperatorsWordLapsesThoughTheManagerKeepsRestarting) {
+  pb::MemberRequest request;
+  request.set_name(first->name());
+  command(admin::kReplaceLog, request);
+  for (const bool holds : {true, true, false}) {
+    world.run_for(4min);
+    restart(*cluster.members(sim::Role::kManager)[0]);
+    world.run_for(10s);
+    EXPECT_EQ(command(admin::kStatus, {}).DebugString().contains("may format a blank log"), holds);
+  }
+}
+
 TEST_P(BothCopies, RotInALastWriteIsReportedAfterACrashAtOnce) {
   lose_the_last_write(0ms);
   EXPECT_EQ(open(1)->read(0), 1);

@@ -66,7 +66,7 @@ TEST_P(KnownCommandFaults, ARefusalToAcceptALossIsPlain) {
   const auto done = try_command(admin::kAcceptLoss, request);
   ASSERT_FALSE(done);
   ASSERT_THAT(done.error().what(), HasSubstr("remove d@lost with"));
-  expect_to_fail("it says that nothing changed", !is_left_open(done.error()));
+  EXPECT_FALSE(is_left_open(done.error()));
 }
 
 TEST_P(KnownCommandFaults, ARefusalIsPlainThoughTheHostWasOutOfReachForSeconds) {

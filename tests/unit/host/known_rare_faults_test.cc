@@ -52,8 +52,7 @@ TEST_P(KnownAbsenceFaults, ADetachIsRefusedWhileAToolWaitsForItsHost) {
   host(0).pause();
   world.run_for(10s);
   ASSERT_TRUE(tool->is_open());
-  const std::string objection = run(admin::kDetach);
-  expect_to_fail("it takes force", !objection.empty());
+  EXPECT_THAT(run(admin::kDetach), HasSubstr("--force"));
 }
 
 class KnownTrimFaults : public Site {

@@ -127,6 +127,8 @@ TEST_P(ClusterLevel, TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey) {
   pb::AttachRequest attach;
   attach.add_names("d");
   admin::require_success(world.run(stage.process, stage.admin.call(admin::kAttach, attach)));
+  world.run_for(5s);
+  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("needs its key")));
   sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
   for (sim::Member* manager : managers) world.wires().cut(host, manager->process);
   remove_old_host();
