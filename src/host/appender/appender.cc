@@ -298,13 +298,16 @@ void Appender::judge(Pending& pending) {
   }
 }
 
-// With the budget spent, a member that is still answering is waited for.
+// With the budget spent, a member that is still answering is waited for, unless it alone is slow and
+// new records go round it.
 bool Appender::is_worth_a_hedge(const Pending& pending, Time now) const {
   if (links_.appending().has_credit() || now > pending.sent_at + kHedgedRegardlessAfter)
     return true;
   for (size_t i = 0; i < members_.size(); ++i) {
-    const bool is_awaited = pending.sent[i] && !pending.durable[i];
-    if (is_awaited && members_[i].link->is_silent(now, links_.hedge_delay())) return true;
+    if (!pending.sent[i] || pending.durable[i]) continue;
+    const NodeLink& link = *members_[i].link;
+    if (link.is_silent(now, links_.hedge_delay())) return true;
+    if (!links_.window().is_crowded() && link.lagging(now, links_.hedge_delay())) return true;
   }
   return false;
 }

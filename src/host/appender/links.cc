@@ -112,6 +112,7 @@ bool Links::is_ailing(NodeId node) const {
 bool Links::note_ailments() {
   const Time now = env().now();
   bool changed = false;
+  shared_.lossy = 0;
   for (const pb::Member& member : log_set_) ailing_.try_emplace(member.node(), Ailing{now, now});
   for (auto at = ailing_.begin(); at != ailing_.end();) {
     Ailing& ailing = at->second;
@@ -130,6 +131,11 @@ bool Links::note_ailments() {
     }
     // Once it is spared, only long calls show whether it is still narrow.
     if (is_link && !shared_.window.is_crowded()) shared_.directory.suspect(at->first);
+    // Its losses are too far apart for the penalties of lateness to add up.
+    if (is_link && view->ailment() == pb::LOSSY && !shared_.window.is_crowded() &&
+        !do_other_links_ail(directory().view(), at->first)) {
+      shared_.lossy = at->first;
+    }
     const Duration patience = is_link ? kAilingLinkBelievedAfter : kAilingBelievedAfter;
     const bool believed = ailing.is_believed
                               ? now < ailing.until

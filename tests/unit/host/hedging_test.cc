@@ -1,6 +1,5 @@
 // When a write goes to the spare log, and when it must not.
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -24,6 +23,23 @@ TEST_P(Hedging, PassesAFrozenNodeOnceItsSlowPartnerHasAnswered) {
   delay_writes(first->log(), 100ms);
   second->process.pause();
   EXPECT_TRUE(client->succeeds(client->send_write(1, 2), 300ms));
+}
+
+TEST_P(Hedging, IsNotNeededOnceALogIsCalledLossy) {
+  const auto write_for = [&](Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; world.run_for(25ms)) {
+      client->write(0, 1);
+    }
+  };
+  first->process.loss_rate = 0.02;
+  const auto is_named = [&] {
+    return command(admin::kStatus, admin::health_request()).DebugString().contains(" is lossy");
+  };
+  for (int seconds = 0; !is_named(); write_for(1s)) ASSERT_LT(++seconds, 30);
+  write_for(2s);
+  const ProbeCount hedges("appender.hedged");
+  write_for(8s);
+  EXPECT_EQ(hedges(), 0U);
 }
 
 // More requests are late at once than the budget pays for, and their node goes on answering.
@@ -55,9 +71,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SpentBudget, kSeeds);
 TEST_P(SpentBudget, OneNarrowLinkHoldsUpNoWrite) {
   writer->write(0, 1);
   first->process.downlink.speed = 4 * kMiB;
-  expect_to_fail("no write waits", count_held_up(*writer, [&](uint64_t at) {
-                                     return writer->send_write(at, 2);
-                                   }) == 0);
+  EXPECT_EQ(count_held_up(*writer, [&](uint64_t at) { return writer->send_write(at, 2); }), 0);
 }
 
 TEST_P(SpentBudget, OneNarrowLinkHoldsUpNoRead) {
