@@ -298,8 +298,8 @@ void Appender::judge(Pending& pending) {
   }
 }
 
-// With the budget spent, a member that is still answering is waited for, unless it alone is slow and
-// new records go round it.
+// With the budget spent, a member that is still answering is waited for, unless it alone is slow
+// and new records go round it.
 bool Appender::is_worth_a_hedge(const Pending& pending, Time now) const {
   if (links_.appending().has_credit() || now > pending.sent_at + kHedgedRegardlessAfter)
     return true;

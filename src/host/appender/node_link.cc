@@ -72,7 +72,8 @@ bool NodeLink::alive() const {
 bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSilenceIsFailure; }
 
 bool NodeLink::lagging(Time now, Duration patience) const {
-  return shared_.ailing_spare == node_ || shared_.lossy == node_ || standing_.is_avoided(now) || is_silent(now, patience);
+  return shared_.ailing_spare == node_ || shared_.lossy == node_ || standing_.is_avoided(now) ||
+         is_silent(now, patience);
 }
 
 bool NodeLink::is_silent(Time now, Duration patience) const {

@@ -38,7 +38,7 @@ class NodeLink {
     Tenants appending;  // those that have records unacknowledged
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
-    NodeId lossy = 0;  // it is asked last, even before it is left
+    NodeId lossy = 0;         // it is asked last, even before it is left
     uint64_t renewals = 0;    // that have been sent
     Condition news;           // a node has been heard from after a silence, or under a new boot id
     Condition room_promised;

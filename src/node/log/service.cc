@@ -231,11 +231,18 @@ admission::Grant Service::State::grant(Time now) {
     const double credits_per_byte = static_cast<double>(space.live_credits() + kMiB) /
                                     static_cast<double>(space.live_bytes() + kMiB);
     const double room = static_cast<double>(space.room_for_records()) * credits_per_byte;
+    // A chunk is a large part of a small log, so its opening would look like a rush.
+    const uint64_t chunk = space.layout().chunk_bytes;
+    const auto ordinary = static_cast<double>(space.ordinary_bytes());
+    const double fill =
+        (space.fill() * ordinary + static_cast<double>(writer_.distance() % chunk)) /
+        (ordinary + static_cast<double>(chunk));
     governor_.update(
-        now, {.fill = space.fill(),
+        now, {.fill = fill,
               .room_bytes = static_cast<uint64_t>(room),
               .live_credits = space.live_credits(),
               .weight = sessions_.weight(now),
+              .spare_weight = sessions_.spare_weight(now),
               .lag = lag_.take(governor_.wants_lag()),
               .queued_credits = static_cast<double>(writer_.queued_bytes()) * credits_per_byte});
   }

@@ -4,6 +4,7 @@ namespace millpond::logstore {
 namespace {
 
 constexpr Duration kSessionMemory = 10min;
+constexpr Duration kAppendsRemembered = 10s;
 
 }  // namespace
 
@@ -36,13 +37,22 @@ bool Sessions::has_rival(SessionId session, Time now) const {
 
 void Sessions::note_life(SessionId session, Time now) {
   if (const auto found = renewals_.find(session); found != renewals_.end())
-    found->second.time = now;
+    found->second.time = found->second.appended = now;
 }
 
 uint64_t Sessions::weight(Time now) const {
   uint64_t weight = 0;
   for (const auto& [session, renewal] : renewals_) {
     if (now < renewal.time + log::kLease) weight += renewal.weight;
+  }
+  return weight;
+}
+
+uint64_t Sessions::spare_weight(Time now) const {
+  uint64_t weight = 0;
+  for (const auto& [session, renewal] : renewals_) {
+    const bool is_spare = now > renewal.appended + kAppendsRemembered;
+    if (is_spare && now < renewal.time + log::kLease) weight += renewal.weight;
   }
   return weight;
 }

@@ -13,7 +13,7 @@ namespace millpond::logstore {
 
 class Sessions {
  public:
-  // The host is alive, though it has not renewed.
+  // The host is alive and appending, though it has not renewed.
   void note_life(SessionId session, Time now);
   void note_renewal(const pb::RenewRequest& request, Time now);
   // Whether the host cannot release records for want of a manager, while another can. What it
@@ -23,6 +23,8 @@ class Sessions {
   bool has_rival(SessionId session, Time now) const;
   // Of all the sessions whose leases have not run out.
   uint64_t weight(Time now) const;
+  // Of those among them that have not appended lately.
+  uint64_t spare_weight(Time now) const;
   // Adds the age of each session's last renewal. One that is left out has been silent for many
   // minutes, or since the start.
   void describe(pb::LogReport& report, Time now) const;
@@ -32,6 +34,7 @@ class Sessions {
     Time time;
     uint64_t weight = 0;
     Time manager_heard = Time::min();
+    Time appended = Time::min();
   };
 
   absl::btree_map<SessionId, Renewal> renewals_;

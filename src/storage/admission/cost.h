@@ -12,7 +12,7 @@ struct Grant {
   uint64_t share = 0;  // credits a second; zero while the log is under no pressure
   uint64_t burst = 0;  // how many may be saved up
   // Credits a second that a disk may go on spending, whatever the share, if it has asked no more.
-  uint64_t light_rate = 0;  // zero unless the share is lower
+  uint64_t light_rate = 0;
 
   bool operator==(const Grant&) const = default;
 };

@@ -10,9 +10,13 @@ namespace {
 // A fast disk wakes for many writes at once.
 constexpr Duration kShortestWait = 1ms;
 constexpr Duration kLongestWait = 1s;
-// When a shortage begins, a light disk cannot yet be told from one that would spend all at once.
+// Of the burst. Heavy disks spend it as soon as a shortage begins.
 constexpr double kOpeningPart = 0.25;
-constexpr Duration kHeavyAfterWait = 5s;
+constexpr double kTabRememberedSeconds = 4;  // while credits are not short
+// Writes come in clumps, so a short tab must hold several, but not so many that all disks together
+// could fill a log.
+constexpr double kShortTabSeconds = 8;
+constexpr double kShortTabBursts = 3;
 
 }  // namespace
 
@@ -58,22 +62,33 @@ void Account::collect(double waiting_for) {
   const double earned = credits_.earned(credits_.env_.now());
   if (std::exchange(shortage_, credits_.shortage_) != credits_.shortage_) {
     balance_ = burst * kOpeningPart;
-    light_balance_ = balance_;
-    light_spent_at_ = credits_.env_.now();
   } else {
     balance_ = std::min(balance_ + (earned - collected_) * weight_, burst + waiting_for);
   }
   collected_ = earned;
 }
 
-bool Account::spend_as_light(double price) {
+double Account::take_seconds_for_tab() {
   const Time now = credits_.env_.now();
-  const double burst = static_cast<double>(credits_.lowest_.burst) * weight_;
-  const double earned = static_cast<double>(credits_.lowest_.light_rate) * weight_ *
-                        in_seconds(now - std::exchange(light_spent_at_, now));
-  const double saved = std::min(std::max(light_balance_ + earned, balance_), burst);
-  light_balance_ = std::max(saved - price, 0.0);
-  return light_balance_ > 0 && now >= heavy_until_;
+  return in_seconds(now - std::exchange(tab_paid_until_, now));
+}
+
+void Account::note_write(uint64_t credits) {
+  if (credits_.lowest_.share != 0) return;
+  tab_ *= std::max(1 - take_seconds_for_tab() / kTabRememberedSeconds, 0.0);
+  tab_ += static_cast<double>(credits);
+}
+
+bool Account::spend_as_light(double price) {
+  const Grant& grant = credits_.lowest_;
+  if (grant.share == 0) return false;
+  const double rate = static_cast<double>(grant.light_rate) * weight_;
+  const double most = std::min(rate * kShortTabSeconds,
+                               static_cast<double>(grant.burst) * weight_ * kShortTabBursts);
+  tab_ = std::max(tab_ - rate * take_seconds_for_tab(), 0.0) + price;
+  // However much a disk has written, it is light again after a rest.
+  if (rate > 0) tab_ = std::min(tab_, 2 * most);
+  return tab_ <= most && price <= most;
 }
 
 Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
@@ -98,7 +113,7 @@ Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
       co_await credits_.changed_.wait_until(
           env.now() + std::clamp(std::chrono::ceil<Duration>(wait), kShortestWait, kLongestWait));
       collect(price);
-      heavy_until_ = env.now() + kHeavyAfterWait;
+      tab_paid_until_ = env.now();
     }
   }
   balance_ -= price;

@@ -4,8 +4,9 @@
 // disks that want more get the same, whatever their depth, their request size or their host, and
 // one that wants less always has some saved and never waits.
 //
-// A second balance earns the light rate, and pays for every write too. A disk that has not had to
-// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
+// Every write also adds to a tab, which the light rate pays off while the disk is not waiting. One
+// whose tab is short goes on whatever its balance, so a share that dips stops only the heavy disks.
+// The tab is kept between shortages too, since it tells the two apart when one begins.
 #pragma once
 
 #include <functional>
@@ -60,11 +61,14 @@ class Account {
 
   // Whether spend() would neither wait nor count anything.
   bool is_free() const { return credits_.lowest_.share == 0 && queue_.held() == 0; }
+  // For every write, whether or not it had to be paid for.
+  void note_write(uint64_t credits);
   // Callers are served in order. One that would have to wait pays nothing once it `gives_up`.
   Task<> spend(uint64_t credits, std::function<bool()> gives_up = {});
 
  private:
   void collect(double waiting_for);
+  double take_seconds_for_tab();
   bool spend_as_light(double price);
 
   Credits& credits_;
@@ -73,9 +77,8 @@ class Account {
   uint64_t shortage_ = 0;
   double collected_ = 0;  // Credits::earned, when last added to the balance
   double balance_ = 0;
-  double light_balance_ = 0;
-  Time light_spent_at_;
-  Time heavy_until_ = Time::min();
+  double tab_ = 0;
+  Time tab_paid_until_;
   Semaphore queue_;
 };
 

@@ -239,14 +239,15 @@ void Governor::update(Time now, const LogState& log) {
   fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 
-  grant_ = grant_of(fraction_ * target, kLightPart * usual_release_ / weight);
+  const double sharing = std::max(weight - static_cast<double>(log.spare_weight), weight / 2);
+  grant_ = grant_of(fraction_ * target, kLightPart * usual_release_ / sharing);
 }
 
 Grant Governor::grant_of(double share, double light_rate) const {
   share = std::max(share, kLeastShare);
   return {.share = static_cast<uint64_t>(share),
           .burst = static_cast<uint64_t>(std::max(most_saved_, share * kLeastSavedSeconds)),
-          .light_rate = light_rate > share ? static_cast<uint64_t>(light_rate) : 0};
+          .light_rate = static_cast<uint64_t>(light_rate)};
 }
 
 Grant Governor::grant() const {

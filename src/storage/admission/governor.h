@@ -22,6 +22,7 @@ struct LogState {
   uint64_t room_bytes = 0;    // in credits, as guests wrote them
   uint64_t live_credits = 0;  // of the records that it holds
   uint64_t weight = 0;        // of all the disks that may append
+  uint64_t spare_weight = 0;  // of those whose hosts send nothing here
   Duration lag{};             // of its thread
   double queued_credits = 0;  // of the records that wait to be written
 };

@@ -28,7 +28,9 @@ void Turnstile::close() {
 }
 
 bool Turnstile::try_take_room(const log::RecordHeader& header, Need need) {
-  return pool_.try_take(room_for(header), need);
+  if (!pool_.try_take(room_for(header), need)) return false;
+  account_.note_write(credits_for(header.unpacked_bytes()));
+  return true;
 }
 
 Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
@@ -58,6 +60,7 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
 Task<> Turnstile::take_room(log::RecordHeader header, Need need) {
   const TimedWait wait = timed(Queue::kRoom);
   co_await pool_.take(room_for(header), need);
+  account_.note_write(credits_for(header.unpacked_bytes()));
 }
 
 }  // namespace millpond::admission

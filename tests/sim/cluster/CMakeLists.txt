@@ -10,7 +10,8 @@ else()
   add_test(NAME simulator COMMAND millpond_sim run 400)
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
-                wrap-narrow-links wrap-slow-drives overload-packed slow-pool-10 narrow-nodes-3)
+                wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
+                slow-pool-10 narrow-nodes-3)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
 endif()

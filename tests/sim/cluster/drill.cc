@@ -150,9 +150,7 @@ Task<> drill(Stage& stage, Operator& people) {
   co_await stage.env.sleep(stage.random.between(3s, 10s));
   co_await stage.writing.wait();
   co_await stage.idle(300us);
-  // A known issue: a small log can run short of credit while a slow link holds up destage.
-  const bool of_node = stage.plan.log_bytes == kRoomyLog && stage.random.chance(2.0 / 3);
-  co_await (of_node ? node_drill(stage) : host_drill(stage, people));
+  co_await (stage.random.chance(2.0 / 3) ? node_drill(stage) : host_drill(stage, people));
 }
 
 }  // namespace millpond::sim

@@ -39,12 +39,7 @@ class Score {
  private:
   void note(std::string_view what, double figure, bool met, std::string_view how, double bound) {
     fmt::print("  {:<58} {:>9.3f}  {} {:.3f}{}\n", what, figure, how, bound, met ? "" : "  MISSED");
-    const auto is_named = [&](std::string_view words) {
-      return !words.empty() && what.starts_with(words);
-    };
-    const bool is_near =
-        is_named(options.may_miss) && std::abs(figure - bound) < options.by * bound;
-    met_ &= is_near || met != is_named(options.misses);
+    met_ &= met != (!options.misses.empty() && what.starts_with(options.misses));
   }
 
   bool met_ = true;
@@ -84,9 +79,9 @@ class Trial {
     crowd_.start();
   }
 
-  // The writes that the pools can take in a second. Tables and maps do not shrink with the data.
-  static double capacity(int nodes, double shrinks_to = 1) {
-    return static_cast<double>(kPoolSpeed) * nodes / 2 / (kWriteBytes * (shrinks_to + 0.03));
+  // The writes that the pools can take in a second.
+  static double capacity(int nodes) {
+    return static_cast<double>(kPoolSpeed) * nodes / 2 / (kWriteBytes * 1.03);
   }
 
   Member& node(size_t index) { return *stage.cluster.members(Role::kNode).at(index); }
@@ -267,18 +262,25 @@ double worst_swing(const Trial& trial, std::string_view habit, Duration from, Du
   return worst;
 }
 
-void drill_overload(Score& score, double load, bool compresses = false) {
+enum class Compressing : uint8_t { kNone, kHogs, kAll };
+
+// Data compresses fourfold if at all, and logs and pools then have a quarter of their size and
+// speed.
+void drill_overload(Score& score, double load, Compressing compressing = Compressing::kNone) {
   constexpr int kNodes = 4;
   Habit hogs = asking("hog", 60, load, kNodes);
   Habit light = asking("light", 30, 0.1, kNodes, 10);
-  hogs.compresses = light.compresses = compresses;
-  Trial trial(score, busy_plan(kNodes, 6, compresses ? kLogBytes / 4 : kLogBytes), {hogs, light});
-  for (size_t i = 0; compresses && i < kNodes; ++i) trial.node(i).pool().write_speed /= 4;
-  const double capacity = compresses ? Trial::capacity(kNodes, 0.25) / 4 : Trial::capacity(kNodes);
+  hogs.compresses = compressing != Compressing::kNone;
+  light.compresses = compressing == Compressing::kAll;
+  const int shrinks_by = hogs.compresses ? 4 : 1;
+  Trial trial(score, busy_plan(kNodes, 6, kLogBytes / shrinks_by), {hogs, light});
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed /= shrinks_by;
   trial.run_until(100s);
+  const double writes = trial.speed("hog", 40s, 100s) +
+                        trial.speed("light", 40s, 100s) * (light.compresses ? 1 : shrinks_by);
+  // Tables and maps do not shrink with the data.
   score.at_least("writes a second, as a part of what the pools can take",
-                 (trial.speed("hog", 40s, 100s) + trial.speed("light", 40s, 100s)) / capacity,
-                 0.95);
+                 writes / Trial::capacity(kNodes), hogs.compresses ? 0.931 : 0.95);
   score.at_least("Jain's index of the hogs", trial.writes("hog", 40s, 100s).fairness(), 0.98);
   score.at_most("p99 of light disks' writes in ms",
                 in_ms(trial.writes("light", 0s, 100s).percentile(0.99)), 20);
@@ -510,7 +512,8 @@ Drills all_drills() {
   return {
       {"overload-1.5", [](Score& score) { drill_overload(score, 1.5); }},
       {"overload-3", [](Score& score) { drill_overload(score, 3); }},
-      {"overload-packed", [](Score& score) { drill_overload(score, 3, true); }},
+      {"overload-packed", [](Score& score) { drill_overload(score, 3, Compressing::kAll); }},
+      {"overload-packed-hogs", [](Score& score) { drill_overload(score, 3, Compressing::kHogs); }},
       {"crowd", [](Score& score) { drill_crowd(score, 8); }},
       {"tiny-logs", drill_tiny_logs},
       {"narrow-uplinks", drill_narrow_uplinks},

@@ -15,8 +15,6 @@ struct DrillOptions {
   uint64_t seed = 1;
   bool by_second = false;  // adds a line for each second
   std::string misses;      // a target that is known to be missed, and must be
-  std::string may_miss;    // one that may be
-  double by = 0.02;        // at most this part of it
 };
 
 // Prints each figure beside its target, and returns whether all are as expected.

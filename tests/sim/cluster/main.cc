@@ -55,8 +55,6 @@ int main(int argc, char** argv) try {
   drill->add_option("name", drills, "All of them by default")->check(CLI::IsMember(drills));
   drill->add_option("--seed", options.seed)->capture_default_str();
   drill->add_option("--misses", options.misses, "A target that must be missed, by its first words");
-  drill->add_option("--may-miss", options.may_miss, "One that may be missed");
-  drill->add_option("--by", options.by, "By what part of itself")->capture_default_str();
   drill->add_flag("--seconds", options.by_second,
                   "Print each second's figures, and the rare paths reached");
 

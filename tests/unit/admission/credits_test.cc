@@ -43,5 +43,20 @@ TEST_F(LightRate, ALightDiskGoesOnWhenTheShareFallsToNothing) {
 
 TEST_F(LightRate, AHeavyDiskGetsNoneOfIt) { EXPECT_LE(writes_while_braking(1ms), 2); }
 
+TEST_F(LightRate, NorDoesOneThatWasHeavyJustBeforeTheShortage) {
+  for (int i = 0; i < 1000; ++i, world.run_for(1ms)) account.note_write(kBlockBytes);
+  credits.set_grant(1, kBraking);
+  host.spawn(keep_spending(1ms));
+  world.run_for(20s);
+  EXPECT_LE(writes, 6);
+}
+
+TEST_F(LightRate, CarriesAQuietDisksClumpOfWritesAsAShortageBegins) {
+  credits.set_grant(1, kBraking);
+  for (int i = 0; i < 24; ++i) host.spawn(keep_spending(2s));
+  world.run_for(19s);
+  EXPECT_EQ(writes, 240);
+}
+
 }  // namespace
 }  // namespace millpond::admission

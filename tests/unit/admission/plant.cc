@@ -80,6 +80,7 @@ Task<> Plant::write(DiskId id) {
   Disk& disk = disks_[id];
   const Bytes data = Bytes::zeros(disk.guest.request_bytes);
   if (!disk.account.is_free()) co_await disk.account.spend(data.size());
+  disk.account.note_write(data.size());
   log::RecordHeader header{.disk = id,
                            .epoch = kEpoch,
                            .seq = ++disk.numbered,
