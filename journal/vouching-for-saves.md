@@ -31,4 +31,4 @@ Vouching was once rejected because a save during an outage of etcd would be refu
 | `qemu-monitor-command` | None | It cannot. libvirt marks the VM as tainted |
 
 So only a job `start` with neither argument is a boot. A first guess for newer libvirt looked for a capability in the status file, and let every revert of 11.3 through.
-`test_libvirt_memory.py` was run under 9.0, and under 11.3 in a root of Debian 13. The external revert, which 9.0 lacks, was not run.
+All but the last way were run under 11.3 with QEMU 10.0, in a root of Debian 13: 72 cases of the libvirt tests, and `test_libvirt_versions.py`. Left out were the upgrades, and those that wait for 9.0's pause.

@@ -8,6 +8,9 @@
 
 **Fix.** The destination first asks the source's host. Unless that answers that libvirt has not stopped the source, it closes the connection, and the guest sends the write again.
 
-**What remains.** With both services down, nothing tells post-copy from such a copy.
+**With both services down,** that host could not answer. But libvirt's status shows whether a migration copies storage at all. The hook now tells its host if it does not, and then no write is refused.
+Under libvirt 11.3, with both services frozen for 25 s, a guest of 0.8.2 got errors, and with this it got none.
 
-**Test.** `VmOrders.AVmInPostCopyGetsNoErrorWhileItsConfirmationIsLate`.
+**What remains.** A post-copy migration that also copies local disks, or whose VM has a token, still needs one of the services.
+
+**Tests.** `VmOrders.AVmInPostCopyGetsNoErrorWhileItsConfirmationIsLate`, the one after it, and `test_a_guest_writes_during_post_copy`.

@@ -14,4 +14,6 @@ refusing those would refuse good saves whenever the service is slow. The test is
 
 **A save that root cannot open,** as on NFS, was judged by the XML alone. The hook now borrows libvirt's own descriptor, with `pidfd_getfd`, and refuses the restore if that fails too. The test takes root's capabilities away; NFS itself was not tried.
 
+**What remains.** With `--bypass-cache`, a save of under 1 MiB fits in a pipe, and libvirt has closed it before the hook runs. Only the tests' boot sector makes one so small.
+
 **Test.** `test_an_old_save_does_not_pass_with_a_later_runs_xml` and `test_a_save_that_root_cannot_open_is_checked_against_its_xml`.

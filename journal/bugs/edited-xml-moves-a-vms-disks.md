@@ -11,6 +11,9 @@
 **Stale XML.** If the XML and its stamp were both from before a change of medium, they agreed. The stamp now counts such changes, and the service notes the count and a checksum of the drives in the VM's attachments.
 A migration with a lower count and other drives is refused. The checksum alone would refuse fresh XML whenever the note was late.
 
+**XML that was edited inside a save** was compared only with itself. It is now compared with its stamp too. A stamp can be a moment behind a change of medium, so if they differ, the voucher's checksum of the drives decides
+(`test_a_save_fits_though_its_stamp_has_the_medium_before`). Saves of earlier releases have none, and pass.
+
 **A disk that was never plugged.** Its idle attachment passed for a migration's source, so edited XML could put it in another disk's place. Now only one that the VM has opened, and not unplugged, does (`VmOrders.NoVmMigratesOntoADiskThatItHasNotPlugged`).
 
 **What remains.** The note takes a moment, and needs the service and the host. A VM with no Millpond drive but printed snapshots has no attachment to note it in, and libvirt runs no hook on a migration's source.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
@@ -258,6 +259,19 @@ def test_a_vm_that_closes_its_disk_after_a_restart_lets_go(
     strict.restart_host()
     vm.close()
     strict.cli("disk", "rm", "d")
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its last flush waits")
+def test_a_migrations_source_quits_after_its_hosts_restart(
+    strict: Cluster, clients: Clients
+) -> None:
+    source = clients.vm(for_vm(strict), delay=3600)
+    assert source.does("write -P 1")
+    [next_one] = strict.json("disk", "migrate", "d", "--to", "host1")
+    assert clients.vm(next_one["export"], "host1").does("write -P 2")
+    strict.restart_host()
+    source.process.terminate()
+    source.process.wait(3)
 
 
 def test_a_vm_that_closes_a_second_drive_after_a_restart_keeps_the_disk(

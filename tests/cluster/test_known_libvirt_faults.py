@@ -9,7 +9,7 @@ import pytest
 import test_libvirt
 from cluster import Cluster, run, wait_until
 from libvirt_machine import Machine, create_guest, device_xml, domain_xml
-from test_libvirt import SOURCE, Machines, boot, plain_device
+from test_libvirt import LENIENT_HOOK, SOURCE, Machines, boot, flash, plain_device
 from test_restore import OpenBug, require
 
 pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
@@ -56,6 +56,21 @@ def test_a_backing_disk_gives_no_error_after_a_restart(
     a.virsh("resume", "vm")
     wait_until(lambda: len(serial.read_text()) > before + 3, "the guest's next reads")
     require("E" not in serial.read_text(), "the guest had an I/O error")
+
+
+def test_no_vm_is_restored_with_uefi_variables_that_a_restart_would_lose(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    cluster, (a, b) = shared_site
+    cluster.create("variables", "128K")
+    with a.replaced_hook(LENIENT_HOOK):
+        boot((a, b), domain_xml(device_xml(cluster, disk), flash(SOURCE.format("variables"))),
+             tmp_path)
+    a.virsh("save", "vm", tmp_path / "save")
+    if not refusal(a, "restore", tmp_path / "save"):
+        words = Path(f"/proc/{a.pid()}/cmdline").read_text().split("\0")
+        [drive] = (word for word in words if '"variables"' in word)
+        require("reconnect-delay" in drive, "QEMU would not wait for its host")
 
 
 def test_two_vms_that_share_a_read_only_disk_both_migrate(

@@ -31,6 +31,11 @@ def plain_device(name: str, target: str) -> str:
     return f"<disk type='network'>{SOURCE.format(name)}{ending}</disk>"
 
 
+def flash(source: str) -> str:
+    loader = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
+    return f"{loader}<nvram type='network'>{source}</nvram>"
+
+
 @contextlib.contextmanager
 def site(folder: Path, program: str = MILLPOND) -> Iterator[tuple[Cluster, Machines]]:
     if os.geteuid() != 0:
@@ -226,6 +231,7 @@ def test_a_guest_writes_during_post_copy(machines: Machines, vm: str, tmp_path: 
         state = a.virsh("domstate", "--reason", "vm")
         a.virsh("migrate-setspeed", "vm", "1000", "--postcopy")
     assert state == "paused (post-copy)"
+    assert (b.root / "qemu/vm.pid.no-copy").read_text() == str(b.pid())
     assert migration.returncode == 0
     b.wait_for_work()
 
@@ -283,8 +289,7 @@ def test_every_kind_of_disk_follows_its_vm(
     firmware, disk, overlay = "", "", tmp_path / "overlay"
     if place == "firmware":
         shared_cluster.create(f"{vm}-variables", "128K")
-        firmware = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
-        firmware += f"<nvram type='network'>{SOURCE.format(f'{vm}-variables')}</nvram>"
+        firmware = flash(SOURCE.format(f"{vm}-variables"))
     elif place == "read-only":
         disk = f"<disk type='network'>{SOURCE.format(f'{vm}-idle')}<readonly/>"
     else:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 from typing import Iterator
@@ -56,24 +57,48 @@ def test_no_xml_gives_a_vms_drives_other_contents(
     a.virsh("save", "vm", tmp_path / "save")
     file.write_text(xml.replace('serial="0"', 'serial="1"'))
     assert "but this XML has" in a.virsh("restore", tmp_path / "save", "--xml", file, status=1)
+    edited = shutil.copy(tmp_path / "save", tmp_path / "edited")
+    a.virsh("save-image-define", edited, file)
+    assert "gives a drive other contents" in a.virsh("restore", edited, status=1)
     a.virsh("restore", tmp_path / "save")
     a.wait_for_work()
 
 
-def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
-    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
-) -> None:
-    (a, b), file, drives = machines, tmp_path / "dumped.xml", []
+@pytest.fixture
+def next_medium(shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path) -> Path:
+    """Starts the VM with a snapshot as its CD, and gives the XML for another."""
+    drives = []
     for name in (f"{vm}@one", f"{vm}@two"):
         shared_cluster.cli("snapshot", "create", name)
         source = SOURCE.format(shared_cluster.attach(name))
         drives.append(f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
     boot(machines, domain_xml(device_xml(shared_cluster, vm) + drives[0]), tmp_path)
-    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
     (tmp_path / "drive.xml").write_text(drives[1])
+    return tmp_path / "drive.xml"
+
+
+def test_a_save_fits_though_its_stamp_has_the_medium_before(
+    machines: Machines, next_medium: Path
+) -> None:
+    a = machines[0]
+    a.service.send_signal(signal.SIGSTOP)
+    try:
+        a.virsh("update-device", "vm", next_medium, "--live", "--force")
+        a.virsh("managedsave", "vm")
+    finally:
+        a.service.send_signal(signal.SIGCONT)
+    a.virsh("start", "vm")
+    assert a.virsh("domstate", "--reason", "vm") == "running (restored)"
+
+
+def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
+    machines: Machines, next_medium: Path, tmp_path: Path
+) -> None:
+    (a, b), file = machines, tmp_path / "dumped.xml"
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
     with (a.root / "service.log").open() as log:
         log.read()
-        a.virsh("update-device", "vm", tmp_path / "drive.xml", "--live", "--force")
+        a.virsh("update-device", "vm", next_medium, "--live", "--force")
         wait_until(lambda: "drives of the VM vm: done" in log.read(), "the word to the host")
     assert "this XML is from before" in a.migrate(b, f"--xml={file}", status=1)
     a.wait_for_stamp(serial=1)

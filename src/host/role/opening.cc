@@ -180,6 +180,18 @@ void displace_others(pb::Disk& disk, const pb::Client& client, Seq last) {
   }
 }
 
+void check_is_that_save(const pb::Process& stamp, const pb::Process& vouched) {
+  const auto differ = [](uint64_t a, uint64_t b) { return a != 0 && b != 0 && a != b; };
+  if (differ(stamp.memory(), vouched.memory())) {
+    throw Error(Code::kExists, "this save has been given the stamp of another, or is damaged");
+  }
+  if (differ(stamp.drives(), vouched.drives())) {
+    throw Error(Code::kExists,
+                "this save's XML gives a drive other contents than the VM had: put back what its "
+                "stamp lists, with `virsh save-image-edit` or `managedsave-edit`");
+  }
+}
+
 // The disk may have been written since libvirt's hook looked at it.
 void take_stamp(pb::Disk& disk, pb::Attachment& attachment, Seq last) try {
   if (attachment.must_fit()) check_fits(disk, attachment.stamp(), last);
@@ -284,11 +296,7 @@ void check_room_for(const pb::Disk& disk, const pb::Attachment& attachment, meta
 void check_fits(const pb::Disk& disk, const pb::Process& stamp, meta::LastRecord last) {
   for (const pb::Process& listed : meta::stopped_vms(disk, last)) {
     if (!meta::is_same_process(listed, stamp)) continue;
-    if (listed.memory() != 0 && stamp.memory() != 0 && stamp.memory() != listed.memory() &&
-        stamp.serial() >= listed.serial()) {
-      throw Error(Code::kExists, "this save has been given the stamp of another, or is damaged");
-    }
-    if (stamp.serial() >= listed.serial()) return;
+    if (stamp.serial() >= listed.serial()) return check_is_that_save(stamp, listed);
     throw Error(Code::kExists,
                 "this VM may have written disk {} after this memory was taken: it is a memory "
                 "image and no save, or millpond-libvirt has not reported a save with that disk",

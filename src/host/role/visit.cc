@@ -115,11 +115,15 @@ Task<> Visit::await_confirmation() {
   if (co_await attempt(use_->confirmed.get(network_.env().now() + kConfirmationPatience)))
     co_return;
   // Only a source that runs can be copying the disk. The guest must not get an error, and resends.
-  bool source_runs = network_.env().now() <= source_seen_at_ + kSourceRemembered;
-  if (source_runs && resumable_source_) {
-    source_runs = co_await is_said_to_run(network_, meta_, disk_, *resumable_source_);
+  const pb::Attachment& own = use_->attachment();
+  bool may_be_copy =
+      network_.env().now() <= source_seen_at_ + kSourceRemembered &&
+      (own.pid_file().empty() || network_.env().read_pid_file(meta::no_copy_file(own.pid_file())) !=
+                                     own.client().process().pid());
+  if (may_be_copy && resumable_source_) {
+    may_be_copy = co_await is_said_to_run(network_, meta_, disk_, *resumable_source_);
   }
-  if (!source_runs) {
+  if (!may_be_copy) {
     throw Error(Code::kBusy,
                 "the migration has not been confirmed: see that millpond-libvirt runs");
   }

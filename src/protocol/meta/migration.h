@@ -35,6 +35,8 @@ inline std::string handover_file(const std::string& pid_file) { return pid_file 
 inline std::string stay_file(const std::string& pid_file) { return pid_file + ".stayed"; }
 bool has_left(const Env& env, const pb::Attachment& source);
 void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string& host);
+// The hook puts a destination's pid in this file if its migration copies no storage.
+inline std::string no_copy_file(const std::string& pid_file) { return pid_file + ".no-copy"; }
 
 // All three call off any earlier migration.
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);

@@ -109,6 +109,7 @@ void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last) {
   if (pb::Process* listed = find_stop(*disk.mutable_stopped_vms()->mutable_processes(), stamp)) {
     listed->set_serial(stamp.serial());
     listed->set_memory(stamp.memory());
+    listed->set_drives(stamp.drives());
   }
 }
 

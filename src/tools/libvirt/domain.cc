@@ -179,6 +179,9 @@ std::optional<Status> read_status(const std::filesystem::path& file) {
                 .job_began = root.child("job").attribute("asyncStarted").as_ullong(),
                 .has_run = shows_a_run(state, root.attribute("reason").value()),
                 .has_handed_over = state == "paused" && shows_a_handover(root)};
+  constexpr unsigned kCopiesStorage = 0xc0;  // VIR_MIGRATE_NON_SHARED_DISK and _INC
+  const unsigned flags = root.child("job").attribute("flags").as_uint(kCopiesStorage);
+  status.leaves_disks_alone = status.job == Job::kMigrationIn && (flags & kCopiesStorage) == 0;
   const pid_t pid = root.attribute("pid").as_int();
   status.process.set_boot(os::this_boot());
   status.process.set_pid(pid);

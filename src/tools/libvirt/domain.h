@@ -72,7 +72,8 @@ struct Status {
   uint64_t job_began = 0;
   bool has_run = false;  // its guest runs here, or is paused as only one that has arrived can be
   bool has_handed_over = false;  // it is paused, and a migration's destination may run in its place
-  int written_by = 0;            // the pid that closed the file, if that was seen
+  bool leaves_disks_alone = false;  // it is migrating in, and no storage is copied
+  int written_by = 0;               // the pid that closed the file, if that was seen
 
   // Nothing until it has a stamp of its own.
   std::optional<uint32_t> serial() const;

@@ -154,6 +154,13 @@ void start(const config::Config& config, const VmDisks& disks, const Domain& dom
   verdict_note(domain.name).leave(text + "\n" + verdict.refusal);
 }
 
+// In a file that the host may read.
+void show_pid(const std::string& file, const pb::Process& process) {
+  std::ofstream(file) << process.pid();
+  std::error_code ignored;
+  std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
+}
+
 void check_started(const VmDisks& disks, const Domain& domain) {
   const std::optional<std::string> verdict = verdict_note(domain.name).take();
   const std::optional<Status> vm = find_running(domain.name);
@@ -168,16 +175,9 @@ void check_started(const VmDisks& disks, const Domain& domain) {
   } else {
     disks.check_firmware();
   }
+  if (vm->leaves_disks_alone) show_pid(meta::no_copy_file(pid_file_of(domain.name)), vm->process);
   const size_t end = verdict->find('\n');
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
-}
-
-// For a host that is down, and must not take the exit for the end of a migration.
-void note_stay(const std::string& vm, const pb::Process& process) {
-  const std::string file = meta::stay_file(pid_file_of(vm));
-  std::ofstream(file) << process.pid();
-  std::error_code ignored;
-  std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
 }
 
 void note_stopped(const VmDisks& disks, Domain domain) {
@@ -185,12 +185,14 @@ void note_stopped(const VmDisks& disks, Domain domain) {
   if (!domain.stamp || !last || !last->serial()) return;
   if (last->job == Job::kSave) {
     domain.stamp->process.set_memory(memory_of_save(*last));
+    domain.stamp->drives = disks.drives();
     Voucher{Voucher::Kind::kRequested, domain}.store();
   }
   if (last->has_handed_over) disks.leave(domain.stamp->process);
-  // The service may have missed the failure of a migration.
+  // The service may have missed the failure of a migration, and a host that is down must not take
+  // the exit for its end.
   if (!last->may_leave() && !disks.keep_stopped(domain.stamp->process)) {
-    note_stay(domain.name, domain.stamp->process);
+    show_pid(meta::stay_file(pid_file_of(domain.name)), domain.stamp->process);
   }
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
@@ -222,6 +224,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
     way_note(domain.name).take();
     verdict_note(domain.name).take();
     forget_snapshots(domain.name);
+    std::filesystem::remove(meta::no_copy_file(pid_file_of(domain.name)));
     disks.release();
   } else {
     way_note(domain.name).leave(way_text(operation, domain));

@@ -199,15 +199,21 @@ bool VmDisks::are_all_snapshots() const {
          });
 }
 
-void VmDisks::check_drives(const Drives& before) const {
+std::string VmDisks::find_moved_drive(const Drives& before) const {
   for (const auto& [target, name] : drives_) {
     if (before.contains({target, name})) continue;
     for (const auto& [old_target, old_name] : before) {
       if (old_name != name && !(old_target == target && is_printed_snapshot(name))) continue;
-      throw Error(Code::kExists, "this VM knows {} as {}, but this XML has {} as {}", old_name,
-                  old_target, name, target);
+      return fmt::format("this VM knows {} as {}, but this XML has {} as {}", old_name, old_target,
+                         name, target);
     }
   }
+  return "";
+}
+
+void VmDisks::check_drives(const Drives& before) const {
+  const std::string moved = find_moved_drive(before);
+  if (!moved.empty()) throw Error(Code::kExists, "{}", moved);
 }
 
 // QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.
@@ -234,6 +240,10 @@ Attached VmDisks::attach(const Memory& memory) const {
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
     if (memory.resumes && !disk.is_remote) *disk.order.mutable_resumes() = memory.resumes->process;
+    // A save's stamp may have been a moment behind a change of medium. Its voucher was not.
+    if (disk.order.has_resumes() && stamp_ && !find_moved_drive(stamp_->drives).empty()) {
+      disk.order.mutable_resumes()->set_drives(summary_of(drives_, 0).checksum());
+    }
     if (stamp_) *disk.order.mutable_drives() = summary_of(drives_, stamp_->changes);
     return attach_one(network, *disk.host, disk.order, attached);
   });
@@ -293,10 +303,11 @@ bool VmDisks::keep_stopped(const pb::Process& process) const try {
 
 // A host of 0.8.0 needs no voucher.
 void VmDisks::vouch(const Voucher& voucher) const {
+  Stamp stamp = stamp_.value_or(Stamp());
+  stamp.process.set_drives(summary_of(stamp.drives, 0).checksum());
   for_each([&](rpc::Network& network, Disk disk) {
     const bool is_saved = voucher.kind == Voucher::Kind::kSaved;
-    *(is_saved ? disk.order.mutable_stamp() : disk.order.mutable_running()) =
-        stamp_.value_or(Stamp()).process;
+    *(is_saved ? disk.order.mutable_stamp() : disk.order.mutable_running()) = stamp.process;
     return without_reply(send_patiently(network, *disk.host, control::kVouchForVm, disk.order));
   });
 }

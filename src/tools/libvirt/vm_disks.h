@@ -36,8 +36,9 @@ class VmDisks {
   bool empty() const { return disks_.empty() && remote_.empty(); }
   bool are_all_snapshots() const;
   const Drives& drives() const { return drives_; }
-  // Throws kExists if memory that had the drives `before` would find other contents in one. Each
-  // disk can tell only whether the VM had it at all.
+  // Says how memory that had the drives `before` would find other contents in one, if it would.
+  // Each disk can tell only whether the VM had it at all. The second throws that, as kExists.
+  std::string find_moved_drive(const Drives& before) const;
   void check_drives(const Drives& before) const;
   // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
   void check_firmware() const;
