@@ -1,6 +1,7 @@
 """Members of etcd that are not where, or what, the configuration says."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
@@ -21,6 +22,30 @@ def test_members_find_data_that_is_mounted_late(make_cluster: Callable[..., Clus
     for name in late:
         (cluster.dir / f"{name}.unmounted").rename(cluster.dir / name / "member")
     wait_until(lambda: "kept" in cluster.cli("disk", "ls", status=None).stdout, "the metadata")
+
+
+def test_a_member_waits_for_the_mount_that_it_last_ran_on(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(etcd=3, hosts=1, log_size="8M")
+    cluster.kill("etcd2")
+    cluster.wipe("etcd2")
+    note = cluster.dir / "certs/member-etcd2.mounts"
+    note.write_text(f"{cluster.dir.resolve()}/etcd2\n")
+    with ThreadPoolExecutor() as threads:
+        start = threads.submit(cluster.start, "etcd2")
+        wait_until(lambda: start.done() or "is not mounted" in cluster.log("etcd2"), "its wait")
+        assert not (cluster.dir / "etcd2/member").exists()
+        note.unlink()
+        start.result()
+
+
+def test_a_member_stops_once_its_folder_is_covered(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(hosts=1, log_size="8M")
+    (cluster.dir / "etcd0").rename(cluster.dir / "beneath")
+    (cluster.dir / "etcd0").mkdir()
+    wait_until(lambda: not cluster.processes()["etcd0"]["pid"], "its end", 20)
+    assert "a mount has covered" in cluster.log("etcd0")
 
 
 def test_health_counts_a_voter_that_has_left_the_configuration(

@@ -131,6 +131,7 @@ bool is_whole_database(const std::filesystem::path& file) {
     for (const auto& [name, bucket] : database.buckets) {
       database.walk_bucket(bucket, [](auto /*key*/, auto /*value*/) {});
     }
+    check_last_changes(image.view(), "");
   } catch (const Error&) {
     return false;
   }

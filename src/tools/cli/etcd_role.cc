@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <array>
@@ -66,8 +67,21 @@ Task<> report_lack_of_room(rpc::Network& network, std::vector<std::string> manag
   }
 }
 
+// etcd would go on in its open files, where its next start does not find them.
+Task<> end_if_covered(Env& env, etcd::MemberOptions member, int process) {
+  for (std::optional<std::pair<dev_t, ino_t>> first;; co_await env.sleep(250ms)) {
+    struct stat now{};
+    if (stat(member.directory.c_str(), &now) != 0) continue;
+    if (!first) first = {now.st_dev, now.st_ino};
+    if (first != std::pair(now.st_dev, now.st_ino)) break;
+  }
+  spdlog::error("{} stops, since a mount has covered {}: its newest data lies beneath", member.name,
+                member.directory);
+  syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0);
+}
+
 // Leaves a process behind that, once the result is closed, sees the member through to its vote, and
-// then watches its room if no manager does. It ends with the member. Call this before any thread
+// then watches its folder, and its room if no manager does. It ends with the member. Call this before any thread
 // is started.
 os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member) {
   const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
@@ -85,13 +99,16 @@ os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member
   char nothing = 0;
   std::ignore = read(ends[0], &nothing, 1);
   try {
-    os::run([&](Env& env) { return either(env, readable(env, self.get()), promote(env, member)); });
-    if (!has_manager_beside(context.config(), member)) {
-      context.run([&](rpc::Network& network) {
-        return either(network.env(), readable(network.env(), self.get()),
-                      report_lack_of_room(network, context.config().manager_addresses, member));
-      });
-    }
+    context.run([&](rpc::Network& network) {
+      Env& env = network.env();
+      std::vector<Task<>> tasks;
+      tasks.push_back(end_if_covered(env, member, self.get()));
+      tasks.push_back(promote(env, member));
+      if (!has_manager_beside(context.config(), member)) {
+        tasks.push_back(report_lack_of_room(network, context.config().manager_addresses, member));
+      }
+      return either(env, readable(env, self.get()), run_all(env, std::move(tasks)));
+    });
   } catch (const std::exception& error) {
     complain(error.what());
   }
@@ -171,14 +188,34 @@ void follow_restore(const etcd::FetchedBackup& backup, etcd::MemberOptions& memb
   member.excused = backup.excused;
 }
 
+// Under its mount point it would find no data, and rejoin there.
+void await_mount(const etcd::MemberOptions& member) {
+  for (bool has_said = false;; std::this_thread::sleep_for(200ms)) {
+    try {
+      return config::require_mounted({fs::path(member.directory) / "member"},
+                                     founded_mark(member).replace_extension(".mounts"));
+    } catch (const Error& error) {
+      if (error.code() != Code::kUnavailable) {
+        return spdlog::warn("{} cannot note its mounts: {}", member.name, error.what());
+      }
+      if (!std::exchange(has_said, true)) spdlog::warn("{} is waiting: {}", member.name, error.what());
+    }
+  }
+}
+
+void become_folders_owner(const etcd::MemberOptions& member) {
+  const fs::path folder = member.directory;
+  setup::become_owner_of(fs::exists(folder) ? folder : folder.parent_path(), member.credentials.key);
+}
+
 }  // namespace
 
 void run_etcd(Context& context, const std::string& name) {
   etcd::MemberOptions member =
       assume(context.config(), context.config().etcd_members, "etcd", name);
-  const fs::path folder = member.directory;
-  setup::become_owner_of(fs::exists(folder) ? folder : folder.parent_path(),
-                         member.credentials.key);
+  become_folders_owner(member);
+  await_mount(member);
+  become_folders_owner(member);
   config::require_usable(member);
   setup::check_etcd(member);
   member.founding = !fs::exists(founded_mark(member));

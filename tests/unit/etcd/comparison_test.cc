@@ -147,6 +147,10 @@ Task<> damage_the_changes_of_a_lone_member(Env& env) {
   EXPECT_EQ(found_with(kept_at(last), kept_at(1)), "millpond/kept");
   EXPECT_EQ(found_with("t\n\rmillpond/gone", "u\n\rmillpond/gone"), "millpond/gone");
   EXPECT_EQ(found_with("t\n\rmillpond/gone", "t\n\rmillpond/gond"), "millpond/gond");
+
+  EXPECT_TRUE(is_whole_database(database_of(cluster.member(0))));
+  rot(cluster.member(0), "\n\rmillpond/kept");
+  EXPECT_FALSE(is_whole_database(database_of(cluster.member(0))));
 }
 TEST(Copies, ALoneOnesRevisionsAndErasuresAreChecked) {
   os::run(damage_the_changes_of_a_lone_member);
