@@ -209,6 +209,9 @@ void Socket::deliver() {
     Packet& packet = packets_.front();
     if (packet.arrival > world_.now()) return deliver_after(packet.arrival - world_.now());
     if (!local_ && !wires_.reaches(process_, remote_)) return deliver_after(kRetransmit);
+    if (packet.bytes.size() > 1500 && wires_.narrow_.contains({&process_, &remote_})) {
+      return deliver_after(kRetransmit);
+    }
     if (peer_closed) {
       // The other kernel answers with a reset, which is how a loss of power is found out.
       if (!local_ && !wires_.reaches(remote_, process_)) return deliver_after(kRetransmit);

@@ -124,6 +124,7 @@ void Wires::heal_all() {
   cuts_.clear();
   blocked_.clear();
   blocked_ports_.clear();
+  narrow_.clear();
   isolated_.clear();
 }
 

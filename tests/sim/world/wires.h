@@ -44,6 +44,8 @@ class Wires {
   void block_new(const Process& from, const std::string& address) {
     blocked_ports_.emplace(&from, address);
   }
+  // A path with the wrong MTU: a connection stalls at the first piece that fills a frame.
+  void drop_full_frames(const Process& from, const Process& to) { narrow_.emplace(&from, &to); }
   // From every other process, in both directions.
   void isolate(const Process& process) { isolated_.insert(&process); }
   void rejoin(const Process& process);
@@ -88,6 +90,7 @@ class Wires {
   std::multiset<std::pair<const Process*, const Process*>> cuts_;
   std::multiset<std::pair<const Process*, const Process*>> blocked_;
   std::set<std::pair<const Process*, std::string>> blocked_ports_;
+  std::set<std::pair<const Process*, const Process*>> narrow_;
   std::multiset<const Process*> isolated_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   std::vector<std::weak_ptr<Socket>> callers_;  // of unix sockets, by Peer::socket less one

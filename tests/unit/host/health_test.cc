@@ -91,6 +91,17 @@ TEST_P(Health, IsNotOkJustAfterACutOfAHostThatTheManagerCannotCall) {
   EXPECT_NE(health(), "ok");
 }
 
+TEST_P(Health, IsNotOkWhileThePathToANodeThatAHostDoesNotWatchDropsFullFrames) {
+  for (int i = 0; i < 7; ++i) cluster.add(sim::Role::kNode);
+  for (int i = 0; i < 17; ++i) cluster.add(sim::Role::kHost);
+  for (size_t i = 3; i < 7; ++i) {
+    expect_recovery(10s);
+    wires.drop_full_frames(host(2), cluster.members(sim::Role::kNode)[i]->process);
+    EXPECT_EQ(health(), "degraded");
+    wires.heal_all();
+  }
+}
+
 TEST_P(Health, NamesAPoolThatTakesNoDataSinceItsDriveFailedForAMoment) {
   const auto is_named = [&] { return problems().contains("node " + first->name() + " "); };
   first->pool().write_error_rate = 1;

@@ -281,6 +281,28 @@ TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
   EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
 }
 
+TEST_P(PutBackMetadata, LosesNoLoggedWriteOfAnOwnerThatItKnows) {
+  client->write(0, 1);
+  Copy old = cluster.store().save();
+  create("last");
+  cluster.store().put_back(std::move(old));
+  client->write(0, 2);
+  expect_alarm();
+  command(admin::kResumeDeletion, {});
+  EXPECT_EQ(open(1, attach(1, true))->read(0), 2);
+}
+
+TEST_P(PutBackMetadata, ShouldLoseNoWriteOfAnOwnerThatItLacks) {
+  Copy old = copy_when_detached();
+  client = open(0);
+  client->write(0, 2);
+  cluster.store().put_back(std::move(old));
+  client->write(0, 3);
+  expect_alarm();
+  command(admin::kResumeDeletion, {});
+  expect_to_fail("the write is kept", open(1, attach(1, true))->read(0) == 3);
+}
+
 TEST_P(PutBackMetadata, IsNotedByNodesWhoseOwnLooksAreStuck) {
   Copy old = copy_when_detached();
   // Each node's next look waits for its timeout.
