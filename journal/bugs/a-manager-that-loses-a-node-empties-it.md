@@ -11,6 +11,8 @@ being rebuilt elsewhere, though every other process reached it.
 failover, repair or cleaning, and tells its peers so. The second keeps the work from changing hands at each node's death, which managers
 notice at slightly different moments.
 
-**What remains.** A lone manager has nobody to compare with. It rebuilds the node's copies, which costs work and no data.
+A lone manager has no peer, so it has hosts, in turn, ask the node's log, pool and shards how they are. While they work, the node keeps its copies and `status` names the link.
 
-**Test.** `Outheard.ManagerDoesNotEmptyANodeThatOnlyItHasLost`.
+That ends after an hour, or as soon as another node is really down. Without a manager the node's copies are not mended or cleaned, and cannot be rebuilt from, so to leave them for good would risk data to save work.
+
+**Test.** `Outheard.ManagerDoesNotEmptyANodeThatOnlyItHasLost`, `Verdicts.ALoneManagerDoesNotEmptyANodeThatHostsReach` and `ANodeThatOnlyHostsReachIsRebuiltOnceItsDriveFails`.

@@ -9,6 +9,11 @@
 **Fix.** Managers state their addresses when they call each other, and each names its recent callers in its answer to every heartbeat. So this works even before the first manager has been restarted with the new tables.
 A process adds those addresses if fewer of its own answer. Otherwise they are only other names for the same managers.
 
-**What is left.** What a process has learnt ends with it. If it restarts while every manager in its file is down, it waits. It logs a warning whenever it learns of one. A host's questions about new images still go only to the managers in its file.
+What a process had learnt ended with it, so one that restarted waited for good. Managers now call each registered node and host that they do not hear, every 2 s, and state their address (`outreach.cc`).
+A node answers on its first shard's port, and a host on its own, where all other calls wait until it has registered.
 
-**Test.** `test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of`.
+**Not chosen.** Storing the addresses. A host has no lasting place, and a machine that was off while managers were added would have none.
+
+**What is left.** A process that has never registered at its address cannot be called. Commands use only their file.
+
+**Test.** `test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of` and `test_a_node_and_a_host_start_though_they_list_only_a_lost_manager`.

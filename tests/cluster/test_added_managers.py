@@ -5,6 +5,7 @@ from typing import Callable
 
 from clients import Clients, Process
 from cluster import MIB, MILLPOND, Cluster, wait_until
+from ports import free_ports
 
 
 def test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of(
@@ -33,3 +34,28 @@ def test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of(
         cluster.create("d", "1M")
         cluster.write("d", 0, b"d" * MIB)
         assert cluster.read("d") == b"d" * MIB
+
+
+def test_a_node_and_a_host_start_though_they_list_only_a_lost_manager(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(managers=2, hosts=1, log_size="8M")
+    # As on a real machine, its shards have the same port at each start.
+    address = f'address = "127.0.0.1:{free_ports(1)}"\nshards = 1\n'
+    text = re.sub(r"(?m)^shards = .*\n", "", cluster.config.read_text())
+    cluster.config.write_text(text.replace("[node.node0]\n", "[node.node0]\n" + address))
+    cluster.kill("node0")
+    cluster.start("node0")
+    cluster.wait_for_health("ok")
+
+    earlier = cluster.dir / "earlier.toml"
+    earlier.write_text(re.sub(r"\[manager\.manager1\][^[]*", "", cluster.config.read_text()))
+    cluster.kill("manager0", "node0", "host0")
+    with Clients(cluster) as started:
+        for name in ("node0", "host0"):
+            cluster.wait_for_member(name, up=False)
+            started.keep(Process(MILLPOND, "--config", earlier, name[:-1], "--name", name))
+        for name in ("node0", "host0"):
+            cluster.wait_for_member(name, up=True)
+        cluster.create("d", "1M")
+        cluster.write("d", 0, b"d" * MIB)

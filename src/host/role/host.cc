@@ -16,6 +16,7 @@ namespace {
 // How long a stopping host waits for requests in flight. Clients send the unanswered ones again.
 constexpr Duration kShutdownPatience = 5s;
 constexpr Duration kFiguresPatience = 1s;
+constexpr Duration kStartPatience = 2s;
 // The marks of a loop that takes longer stay as they were.
 constexpr Duration kMarksPatience = 100ms;
 
@@ -35,6 +36,7 @@ class Host {
     router.on(control::kSlowRequests, std::bind_front(&Host::slow_requests, this));
     router.on(cluster::kFigures, std::bind_front(&Host::figures, this));
     router.on(cluster::kTryLinks, std::bind_front(&cluster::Lookout::try_links, &lookout_));
+    router.on(cluster::kFindSound, std::bind_front(&cluster::Lookout::find_sound, &lookout_));
     router.on(images::kWarm, std::bind_front(&cache::HostCache::warm, &*first_.cache));
     router.on(images::kShare, std::bind_front(&cache::HostCache::share, &*first_.cache));
   }
@@ -86,6 +88,22 @@ class Host {
     });
   }
 
+  // It may need an introduction in order to register. Every other call waits for that.
+  void serve_control(std::unique_ptr<Listener> listener) {
+    control_router_ = dispatch_.router();
+    for (auto& [method, handler] : control_router_.calls) {
+      handler = std::bind_front(&Host::answer_once_registered, this, method);
+    }
+    control_router_.on(cluster::kIntroduce, std::bind_front(&cluster::Uplink::meet, &uplink_));
+    control_.emplace(network_, std::move(listener), control_router_);
+  }
+
+  Task<Rope> answer_once_registered(uint16_t method, Bytes request) {
+    if (!is_registered_) co_await registered_.wait_until(network_.env().now() + kStartPatience);
+    if (!is_registered_) throw Error(Code::kUnavailable, "host {} is starting", options_.name);
+    co_return co_await dispatch_.router().calls.at(method)(std::move(request));
+  }
+
   // The addresses are taken first, so that a second copy of a running host changes nothing.
   Task<> listen_and_register(Promise<> stop) {
     Env& env = network_.env();
@@ -102,13 +120,15 @@ class Host {
     record.set_opens_by_name(options_.open_by_name);
     record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
+    serve_control(std::move(control));
     co_await recall_leap(record);
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     if (options_.commit_memory) context_.pool.cache().commit_memory();
-    first_.cache->start(
-        {options_.managers, options_.cache_path, options_.cache_bytes, options_.late_cache});
-    control_.emplace(network_, std::move(control), dispatch_.router());
+    first_.cache->start({uplink_.manager_addresses(), options_.cache_path, options_.cache_bytes,
+                         options_.late_cache});
+    is_registered_ = true;
+    registered_.notify_all();
     first_.serve(std::move(clients), dispatch_);
     if (remote) first_.server->serve_remote(std::move(remote), options_.start_tls);
     spdlog::info("host {} serves NBD on {}", options_.name, options_.socket);
@@ -179,6 +199,9 @@ class Host {
   Loops loops_;
   Dispatch dispatch_;
   appender::MarkKeeper marks_;
+  bool is_registered_ = false;
+  Condition registered_;
+  rpc::Router control_router_;
   std::optional<rpc::Server> control_;
   TaskGroup tasks_;
 };

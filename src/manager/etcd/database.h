@@ -10,7 +10,8 @@
 
 namespace millpond::etcd {
 
-// Whether every page that is in use can be reached and is what it should be, and every record parses.
+// Whether every page that is in use can be reached and is what it should be, and every record
+// parses.
 bool is_whole_database(const std::filesystem::path& file);
 
 // Of one version of a record, within this process. `key` is without the prefix.

@@ -20,6 +20,8 @@ struct Options {
   // The sets of logs that hosts write to first. Each is to have a group.
   std::function<Pairs()> pairs_in_use = [] { return Pairs(); };
   std::function<bool()> has_images = [] { return false; };
+  // Whether a node that is down should keep its copies beyond `delay`.
+  std::function<bool(NodeId)> spares = [](NodeId) { return false; };
   // Told how much of each pool a rebuild is going to take, which writers should count as used.
   std::function<void(Promised)> promise = [](const Promised&) {};
   // Told which nodes have been down for longer than `delay`, and their time away.

@@ -20,6 +20,7 @@
 #include "manager/membership/lapses.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
+#include "manager/membership/outreach.h"
 #include "manager/membership/pool_limit.h"
 #include "manager/membership/strays.h"
 #include "manager/repair/repair.h"
@@ -163,6 +164,7 @@ class Manager {
   OldPrograms old_programs_;
   KeyService keys_;
   Hosts hosts_;
+  Outreach outreach_;
   Failover failover_;
   Dealer dealer_;
   cleaner::Cleaner cleaner_;
@@ -196,6 +198,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       old_programs_(network, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
+      outreach_(network, options.address, roster_, liveness_, hosts_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
       dealer_(meta_, roster_, liveness_, overview_,
               [this] { return leads(kRepairWork) && !store_.went_back_unasked(); }),
@@ -258,6 +261,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
        .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
        .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
        .has_images = [this] { return !librarian_.layers().value_or(std::set<LayerId>()).empty(); },
+       .spares = std::bind_front(&Outreach::spares, &outreach_),
        .promise = std::bind_front(&Overview::promise, &overview_),
        .note_overdue = std::bind_front(&Overview::note_overdue, &overview_),
        .pass_over = std::bind_front(&Overview::pass_over, &overview_),
@@ -349,6 +353,12 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
     add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
         "etcd was empty when a manager started, or is not the one that they used",
         "correct the managers' addresses for etcd, put its data back, or restore a backup");
+  }
+  for (const pb::Node& node : roster_.records().nodes) {
+    if (liveness_.node_up(node.boot()) || !outreach_.spares(node.id())) continue;
+    add(status, pb::Problem::WARNING, fmt::format("node {} reaches no manager", node.name()),
+        "hosts find it sound, so it is rebuilt only after an hour",
+        "check the network between it and the managers, or stop it");
   }
   status.set_level(overview_.level());
   if (roster_.records().revision != 0) judge_upgrade(status, roster_.records(), peers_);

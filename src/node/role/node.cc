@@ -18,8 +18,14 @@ namespace {
 constexpr Duration kPollPatience = 50ms;
 
 Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::string& first_port,
-                   Workplace place) {
-  return shards.serve(index, place.network, listen_in_run(place.network.env(), first_port, index));
+                   const Remote<cluster::Uplink>& uplink, Workplace place) {
+  Env& env = place.network.env();
+  rpc::Router router;
+  router.on(cluster::kIntroduce, [&env, uplink](const pb::Introduction& introduction) {
+    return uplink.call(env, [=](cluster::Uplink& first) { return first.meet(introduction); });
+  });
+  return shards.serve(index, place.network, listen_in_run(env, first_port, index),
+                      std::move(router));
 }
 
 Task<> settle_or_warn(const Bay& bay) {
@@ -121,8 +127,9 @@ class Process final : public Controls {
   Task<> start_shards() {
     for (uint32_t i = 0; i < shards_.size(); ++i) {
       DataThread& thread = add_thread(fmt::format("shard{}", i));
-      tasks_.spawn(
-          relay(thread.run(std::bind_front(serve_shard, shards_, i, options_.address)), failure_));
+      tasks_.spawn(relay(
+          thread.run(std::bind_front(serve_shard, shards_, i, options_.address, remote_uplink_)),
+          failure_));
     }
     for (uint32_t i = 0; i < shards_.size(); ++i) {
       shard_addresses_.push_back(co_await shards_[i].call_once_served(

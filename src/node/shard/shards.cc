@@ -27,13 +27,12 @@ Shards::Attachment::~Attachment() {
   }
 }
 
-Task<> Shards::serve(size_t index, rpc::Network& network,
-                     std::unique_ptr<Listener> listener) const {
+Task<> Shards::serve(size_t index, rpc::Network& network, std::unique_ptr<Listener> listener,
+                     rpc::Router router) const {
   Env& env = network.env();
   Shard shard(env, cache_bytes_ / size(), std::max(kReadsOfADrive / size(), kFewestReads),
               listener->address());
   if (commit_memory_) shard.commit_memory();
-  rpc::Router router;
   shard.route(router);
   // Each step is read by the shard that caches it.
   router.on(pool::kReadSteps, [&env, this](pb::ReadStepsRequest request) {

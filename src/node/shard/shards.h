@@ -30,7 +30,9 @@ class Shards {
   const Remote<Shard>& operator[](size_t index) const { return shards_[index]; }
 
   // Runs one of them on the network's thread, until cancelled. Attach drives once all are running.
-  Task<> serve(size_t index, rpc::Network& network, std::unique_ptr<Listener> listener) const;
+  // `router` has what it is to answer besides reads.
+  Task<> serve(size_t index, rpc::Network& network, std::unique_ptr<Listener> listener,
+               rpc::Router router = {}) const;
 
   // For a pool on the thread of `env`.
   poolstore::ShardReader reader(Env& env) const;

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/cluster/figures.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/median.h"
@@ -255,6 +256,35 @@ Task<> Lookout::try_link(pb::Node node, pb::NodeIds& silent) {
     if (co_await call_both(node, kFullFrameBytes)) co_return;
   }
   silent.add_nodes(node.id());
+}
+
+Task<pb::NodeIds> Lookout::find_sound(pb::NodeIds asked) {
+  pb::NodeIds sound;
+  std::vector<Task<>> visits;
+  for (const NodeId id : asked.nodes()) {
+    if (const pb::NodeView* node = directory_.node(id)) {
+      visits.push_back(examine(node->node(), sound));
+    }
+  }
+  co_await run_all(env_, std::move(visits));
+  co_return sound;
+}
+
+Task<> Lookout::examine(pb::Node node, pb::NodeIds& sound) {
+  std::vector<Task<pb::Figures>> calls;
+  const auto ask = [&](const std::string& address) {
+    calls.push_back(network_.peer(address, kQuietLane).call(kFigures, {}, kEchoTimeout));
+  };
+  ask(node.log_address());
+  ask(node.pool_address());
+  std::ranges::for_each(node.shard_addresses(), ask);
+  const auto figures = co_await attempt(gather(env_, std::move(calls)));
+  const auto works = [&](const auto& report) {
+    return report.boot() == node.boot() && report.failure().empty() && !report.drive().stalled();
+  };
+  if (figures && works((*figures)[0].log()) && works((*figures)[1].pool())) {
+    sound.add_nodes(node.id());
+  }
 }
 
 Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {

@@ -27,6 +27,8 @@ class Lookout {
 
   // Answers kTryLinks.
   Task<pb::NodeIds> try_links(pb::NodeIds excused);
+  // Answers kFindSound.
+  Task<pb::NodeIds> find_sound(pb::NodeIds asked);
 
  private:
   struct Answer {
@@ -59,6 +61,7 @@ class Lookout {
   Task<> keep_calling(NodeId id, Watch& watch);
   Task<> try_link(pb::Node node, pb::NodeIds& silent);
   Task<Result<>> call_both(const pb::Node& node, size_t padding);
+  Task<> examine(pb::Node node, pb::NodeIds& sound);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);
   Task<Duration> time_for_padding(NodeId id);

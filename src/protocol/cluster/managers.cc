@@ -164,12 +164,24 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
 // If as many answer as there are, an unknown address is only another name for one of them.
 void Managers::learn_of_managers(const pb::PulseReply& reply) {
   if (std::ranges::count(managers_, false, &Manager::failed) > reply.other_managers_size()) return;
-  for (const std::string& address : reply.other_managers()) {
-    if (std::ranges::count(managers_, address, &Manager::address) != 0) continue;
-    probe("cluster.manager_learnt");
-    spdlog::warn("there is also a manager at {}: see that the configuration lists it", address);
-    managers_.push_back({.address = address, .failed = true});
-  }
+  for (const std::string& address : reply.other_managers()) learn_of(address);
+}
+
+void Managers::learn_of(const std::string& address) {
+  if (std::ranges::count(managers_, address, &Manager::address) != 0) return;
+  probe("cluster.manager_learnt");
+  spdlog::warn("there is also a manager at {}: see that the configuration lists it", address);
+  managers_.push_back({.address = address, .failed = true});
+}
+
+void Managers::meet(const std::string& address) {
+  if (chosen_->failed || !chosen_->standing.reaches_store()) learn_of(address);
+}
+
+std::vector<std::string> Managers::addresses() const {
+  std::vector<std::string> all;
+  std::ranges::transform(managers_, std::back_inserter(all), &Manager::address);
+  return all;
 }
 
 void Managers::note_refusal(Manager& manager, const Result<pb::PulseReply>& reply) {

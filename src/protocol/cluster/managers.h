@@ -56,6 +56,10 @@ class Managers : public ManagerCalls {
   // Notified when a manager has had more pulses from this node than it remembers sending.
   Condition& rewound() { return rewound_; }
 
+  // That manager has called. It is used if none of the others serves.
+  void meet(const std::string& address);
+  std::vector<std::string> addresses() const;
+
   Task<Bytes> call_bytes(uint16_t method, Rope request, bool urgent) override;
   Task<uint64_t> cluster() override { co_return directory_.view().cluster(); }
 
@@ -85,6 +89,7 @@ class Managers : public ManagerCalls {
   void take_view(const pb::Pulse& sent, pb::PulseReply& reply);
   void note_refusal(Manager& manager, const Result<pb::PulseReply>& reply);
   void learn_of_managers(const pb::PulseReply& reply);
+  void learn_of(const std::string& address);
   bool has_wrong_key() const;
   void choose();
   Manager& choose_for_normal_call();

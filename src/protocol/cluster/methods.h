@@ -41,4 +41,9 @@ inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};
 // names the ones that give no answer within seconds.
 inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232};
 
+// From a manager to a host, or to a node's shard.
+inline constexpr rpc::Method<pb::Introduction, pb::Echo> kIntroduce{0x0250};
+// From a manager to a host: which of these nodes tell it that their logs and pools work.
+inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kFindSound{0x0251};
+
 }  // namespace millpond::cluster

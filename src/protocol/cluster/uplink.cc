@@ -128,6 +128,13 @@ Task<bool> Uplink::needs_former_pool(NodeId node, bool runs_without) {
   co_return (co_await calls_.call(kFormerPool, query, true)).is_needed();
 }
 
+Task<pb::Echo> Uplink::meet(pb::Introduction introduction) {
+  managers_->meet(introduction.manager());
+  co_return {};
+}
+
+std::vector<std::string> Uplink::manager_addresses() const { return managers_->addresses(); }
+
 Task<> Uplink::register_node(pb::Node node) {
   meta::check_name(node.name());
   for (;;) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/cluster/directory.h"
+#include "protocol/cluster/echo.pb.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
@@ -32,6 +33,10 @@ class Uplink {
 
   Directory& directory();
   meta::Client meta();
+  // Answers kIntroduce.
+  Task<pb::Echo> meet(pb::Introduction introduction);
+  // With those that it has learnt of.
+  std::vector<std::string> manager_addresses() const;
 
   // Record this process under its name, and return once the directory has a view. They throw
   // kExists if another node or host of that name is up at another address.

@@ -81,8 +81,8 @@ Task<> end_if_covered(Env& env, etcd::MemberOptions member, int process) {
 }
 
 // Leaves a process behind that, once the result is closed, sees the member through to its vote, and
-// then watches its folder, and its room if no manager does. It ends with the member. Call this before any thread
-// is started.
+// then watches its folder, and its room if no manager does. It ends with the member. Call this
+// before any thread is started.
 os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member) {
   const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> ends{};
@@ -198,14 +198,16 @@ void await_mount(const etcd::MemberOptions& member) {
       if (error.code() != Code::kUnavailable) {
         return spdlog::warn("{} cannot note its mounts: {}", member.name, error.what());
       }
-      if (!std::exchange(has_said, true)) spdlog::warn("{} is waiting: {}", member.name, error.what());
+      if (!std::exchange(has_said, true))
+        spdlog::warn("{} is waiting: {}", member.name, error.what());
     }
   }
 }
 
 void become_folders_owner(const etcd::MemberOptions& member) {
   const fs::path folder = member.directory;
-  setup::become_owner_of(fs::exists(folder) ? folder : folder.parent_path(), member.credentials.key);
+  setup::become_owner_of(fs::exists(folder) ? folder : folder.parent_path(),
+                         member.credentials.key);
 }
 
 }  // namespace

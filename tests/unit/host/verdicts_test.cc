@@ -1,6 +1,7 @@
-// What a manager concludes about hosts that it hears only in part, or late.
+// What a manager concludes about hosts and nodes that it hears only in part, or late.
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -11,6 +12,16 @@ class Verdicts : public Site {
   void grow_by(int nodes) {
     while (nodes-- > 0) cluster.add(sim::Role::kNode);
     world.run_for(30s);
+  }
+  uint32_t groups_of(const sim::Member* node) {
+    const pb::ClusterStatus now = command(admin::kStatus, {});
+    return std::ranges::find(now.nodes(), node->name(), &pb::NodeStatus::name)->groups();
+  }
+  void cut_first_of_four_from_the_manager() {
+    grow_by(1);
+    ASSERT_GT(groups_of(first), 0);
+    wires.cut(manager(), first->process);
+    world.run_for(3 * plan.repair_delay);
   }
   bool moves_within(Duration time) {
     return eventually([&] { return record().owner() != host(0).name(); }, time);
@@ -37,6 +48,21 @@ TEST_P(Verdicts, AManagerThatIsFarBehindWithAHostAndItsLogsLeavesItsDisks) {
   world.run_for(20s);
   EXPECT_EQ(moves(), 0);
   client->write(0, 1);
+}
+
+TEST_P(Verdicts, ALoneManagerDoesNotEmptyANodeThatHostsReach) {
+  cut_first_of_four_from_the_manager();
+  expect_to_fail("its copies stay", groups_of(first) > 0);
+  client->write(0, 1);
+  snapshot("d@1");
+}
+
+TEST_P(Verdicts, ANodeThatOnlyHostsReachIsRebuiltOnceItsDriveFails) {
+  cut_first_of_four_from_the_manager();
+  first->damaged = true;
+  first->pool().write_error_rate = 1;
+  world.run_for(1min);
+  EXPECT_EQ(groups_of(first), 0);
 }
 
 // It hears nothing for a while, and then works off one connection after another.
