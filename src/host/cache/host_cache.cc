@@ -93,7 +93,7 @@ Task<pb::WarmProgress> HostCache::warm(pb::WarmOrder order) {
   if (order.squad_size() < 2) {
     image->squad.reset();
   } else if (!image->squad || !image->squad->is_of(order)) {
-    image->squad = std::make_shared<Squad>(order);
+    image->squad = std::make_shared<Squad>(library_.env, order);
   }
   const bool informed = library_.looked_from >= image->urged_at && image->is_image() &&
                         (library_.file || !library_.file_expected || !file_failure_.empty());

@@ -67,9 +67,17 @@ Task<Bytes> take_own_share(Library& library, Image& image, std::vector<pool::Ste
   co_return flatten(co_await gather_share(library, image, std::move(steps)));
 }
 
+pb::ShareRequest share_request(const Image& image, std::span<const pool::Step> steps) {
+  pb::ShareRequest request;
+  request.set_layer(image.layer);
+  request.set_image(image.record.id());
+  request.set_steps(pool::encode_steps(steps));
+  return request;
+}
+
 }  // namespace
 
-Squad::Squad(const pb::WarmOrder& order) : own_place_(order.place()) {
+Squad::Squad(Env& env, const pb::WarmOrder& order) : own_place_(order.place()), readmissions_(env) {
   for (const std::string& address : order.squad()) members_.push_back({address});
 }
 
@@ -89,7 +97,12 @@ Task<std::vector<pool::SealedRun>> Squad::fetch(Library& library, Image& image,
   }
   std::vector<Task<>> requests;
   for (size_t member = 0; member < members_.size(); ++member) {
-    if (members_[member].failures.is_avoided(library.env.now())) continue;
+    if (members_[member].is_left_out) {
+      if (members_[member].failures.impose(library.env.now())) {
+        readmissions_.spawn(readmit(library, member, share_request(image, {})));
+      }
+      continue;
+    }
     for (const auto piece : in_pieces(errands[member], pool::kMostStepsAtOnce)) {
       requests.push_back(ask(library, image, member, piece));
     }
@@ -103,10 +116,7 @@ Task<> Squad::ask(Library& library, Image& image, size_t member, std::span<const
   steps.reserve(errands.size());
   uint32_t total = 0;
   for (const Errand& errand : errands) total += steps.emplace_back(errand.step).count;
-  pb::ShareRequest request;
-  request.set_layer(image.layer);
-  request.set_image(image.record.id());
-  request.set_steps(pool::encode_steps(steps));
+  pb::ShareRequest request = share_request(image, steps);
   try {
     const bool own = member == own_place_;
     const pool::SealedRun all = pool::decode_run(
@@ -123,8 +133,18 @@ Task<> Squad::ask(Library& library, Image& image, size_t member, std::span<const
     }
   } catch (const Error&) {
     probe("cache.share_not_given");
+    members_[member].is_left_out = true;
     members_[member].failures.impose(library.env.now());
   }
+}
+
+// The request is for no blocks, so nothing waits for a member that is still silent.
+Task<> Squad::readmit(Library& library, size_t member, pb::ShareRequest request) {
+  if (member != own_place_) {
+    rpc::Caller& peer = library.network.peer(members_[member].address, kShareLane);
+    if (!co_await attempt(peer.call(images::kShare, std::move(request), kShareTimeout))) co_return;
+  }
+  members_[member].is_left_out = false;
 }
 
 // In another history of the metadata, the same addresses may hold other blocks.

@@ -11,6 +11,7 @@
 #include "protocol/images/images.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/io/backoff.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::cache {
 
@@ -19,7 +20,7 @@ struct Library;
 
 class Squad {
  public:
-  explicit Squad(const pb::WarmOrder& order);
+  Squad(Env& env, const pb::WarmOrder& order);
 
   bool is_of(const pb::WarmOrder& order) const;
 
@@ -31,6 +32,7 @@ class Squad {
   struct Member {
     std::string address;
     Penalty failures{2s, 1min};
+    bool is_left_out = false;  // from a failure until it answers again
   };
   struct Errand {
     pool::Step step;
@@ -38,9 +40,11 @@ class Squad {
   };
 
   Task<> ask(Library& library, Image& image, size_t member, std::span<const Errand> errands);
+  Task<> readmit(Library& library, size_t member, pb::ShareRequest request);
 
   std::vector<Member> members_;
   size_t own_place_;
+  TaskGroup readmissions_;
 };
 
 // Answers images::kShare.

@@ -370,6 +370,33 @@ TEST_F(Images, MembersOfASquadThatAreFrozenGoneOrWrongCostOnlyTime) {
   EXPECT_LT(report(0).node_read_bytes(), kSetBytes / 20);
 }
 
+TEST_F(Images, ASquadWaitsOnlyOnceForAMemberThatIsSilent) {
+  std::vector<Duration> asked;
+  const auto answer_late = [](Env& env) -> Task<Rope> {
+    co_await env.sleep(1h);
+    co_return Rope{};
+  };
+  rpc::Router router;
+  router.on(images::kShare, [&](pb::ShareRequest request) {
+    if (!request.steps().empty()) asked.push_back(world.now());
+    return answer_late(stage.env);
+  });
+  const rpc::Server silent(stage.network, stage.env.listen("users:1"), router);
+  // So that the warming outlasts several timeouts.
+  for (sim::Member* node : stage.cluster.members(sim::Role::kNode)) {
+    node->log().read_latency = node->pool().read_latency = {400ms, 400ms};
+  }
+  pb::NameImageRequest name;
+  name.set_snapshot("golden@v1");
+  const std::vector<std::string> squad{"host0:1", "users:1"};
+  const pb::WarmOrder order = images::warm_orders(command(images::kName, name).layer(), squad)[0];
+  for (int second = 0; second < 30; ++second, world.run_for(1s)) {
+    world.run(stage.process, stage.network.peer(squad[0]).call(images::kWarm, order, 1s));
+  }
+  ASSERT_FALSE(asked.empty());
+  EXPECT_LE(asked.back() - asked.front(), 5s);
+}
+
 TEST_F(Images, AHostGivesNoShareOfAnImageThatItKnowsUnderAnotherId) {
   learn();
   const pb::Image image = stage.cluster.store().records(images::records()).at(0);
