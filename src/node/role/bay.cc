@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/meta/away.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/probe.h"
 
@@ -41,7 +42,7 @@ Task<bool> Bay::could_join_again() {
 Task<> Bay::await_recovery() {
   Env& env = surroundings_.env;
   const Time started = env.now();
-  while (!run_->needs_restart) {
+  while (run_->failure.empty()) {
     co_await env.sleep(kRecoveryLookEvery);
     if (run_->drive.is_registered()) is_recovering_ = false;
   }
@@ -52,6 +53,23 @@ Task<> Bay::await_recovery() {
   }
 }
 
+// Of that run of the drive. Nothing if the cluster does not list the drive.
+std::optional<bool> Bay::is_away(const pb::Node& record) const {
+  const pb::NodeView* listed = surroundings_.uplink.directory().node(record.id());
+  if (listed == nullptr) return std::nullopt;
+  return listed->node().boot() == record.boot() && meta::is_away(listed->node());
+}
+
+// A failed drive goes on serving reads, since it may have a last copy. Its open files keep it from
+// being unmounted, so `node away` stops it.
+Task<> Bay::await_release() {
+  while (run_->failure.empty() || !is_away(run_->drive.record()).value_or(false)) {
+    co_await surroundings_.uplink.directory().changed().wait();
+  }
+  run_->is_released = is_recovering_ = true;
+  throw Error(Code::kUnavailable, "{}; its files are closed while it is away", run_->failure);
+}
+
 // Returns if the drive has failed, and works again.
 Task<> Bay::run_once(Threads threads) {
   if (const auto& check = surroundings_.options.before_opening) co_await check(options_);
@@ -59,6 +77,7 @@ Task<> Bay::run_once(Threads threads) {
   TaskGroup tasks(surroundings_.env);
   tasks.spawn(relay(run_->drive.run(threads.log, threads.pool), ended));
   tasks.spawn(relay(await_recovery(), ended));
+  tasks.spawn(relay(await_release(), ended));
   co_await ended.get();
 }
 
@@ -80,9 +99,15 @@ Task<> Bay::keep_running(Threads threads, Condition& stopped) {
       probe("node.drive_stopped");
       spdlog::error("drive {} has stopped: {}", options_.name, result.error().what());
     }
+    const bool is_released = run_->is_released;
+    const pb::Node record = run_->drive.record();
     run_.reset();
     error_.emplace(result.error());
     stopped.notify_all();
+    // One that is removed meanwhile must not join again by itself.
+    while (is_released && is_away(record).value_or(true)) {
+      co_await surroundings_.uplink.directory().changed().wait();
+    }
   }
 }
 
@@ -111,12 +136,12 @@ void Bay::report(pb::Heartbeat& heartbeat, bool with_pool) {
   if (!run_) return;
   if (std::optional<pb::LogReport> log = run_->log.take()) {
     run_->log_failed = shows_failure(*log);
-    run_->needs_restart |= !log->failure().empty();
+    if (run_->failure.empty()) run_->failure = log->failure();
     *(heartbeat.has_log() ? heartbeat.add_more_logs() : heartbeat.mutable_log()) = std::move(*log);
   }
   if (std::optional<pb::PoolReport> pool = run_->pool.take(); pool && with_pool) {
     run_->pool_failed = shows_failure(*pool);
-    run_->needs_restart |= !pool->failure().empty();
+    if (run_->failure.empty()) run_->failure = pool->failure();
     *(heartbeat.has_pool() ? heartbeat.add_more_pools() : heartbeat.mutable_pool()) =
         std::move(*pool);
   }

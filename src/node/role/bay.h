@@ -42,12 +42,15 @@ class Bay {
     Poll<pb::PoolReport> pool;
     bool log_failed = false;
     bool pool_failed = false;
-    bool needs_restart = false;  // its log or its pool takes no more writes
+    std::string failure;  // why its log or its pool takes no more writes
+    bool is_released = false;
   };
 
   Task<> run_once(Threads threads);
   Task<bool> could_join_again();
   Task<> await_recovery();
+  std::optional<bool> is_away(const pb::Node& record) const;
+  Task<> await_release();
   Task<> keep_running(Threads threads, Condition& stopped);
 
   const Surroundings& surroundings_;
