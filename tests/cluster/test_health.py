@@ -1,8 +1,10 @@
 """Nodes that run and are of no use, or of little. Tests make their own volumes and networks."""
 
 import ctypes
+import fcntl
 import os
 import shutil
+import signal
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -12,6 +14,7 @@ import pytest
 from cluster import MIB, Cluster, run, wait_until
 
 CLONE_NEWNET = 0x40000000
+EXT4_IOC_SHUTDOWN = 0x8004587D
 
 
 @pytest.fixture
@@ -190,3 +193,34 @@ def test_a_node_makes_no_log_where_a_mount_would_hide_it(
     assert not start_is_refused()
     cluster.wait_for_health("ok")
     assert cluster.read("a", 0, 4096) == b"a" * 4096
+
+
+def test_a_failed_drive_can_be_unmounted_and_then_waits_for_its_mount(
+    volume: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(nodes=3, hosts=1, log_size="16M", pool_size="64M")
+    with cluster.config.open("a") as config:
+        config.write(f'\n[node.node0.drive.1]\npath = "{volume}/drive/"\n')
+        config.write('log_size = "16M"\npool_size = "64M"\n')
+    cluster.signal(signal.SIGHUP, "node0")
+    cluster.wait_for_member("node0.1", up=True)
+
+    def wait_for_problem(words: str) -> None:
+        wait_until(lambda: f"node0.1 is down: {words}" in str(cluster.status()["problems"]), words)
+
+    folder = os.open(volume, os.O_RDONLY)
+    fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, bytes(4))
+    os.close(folder)
+    wait_for_problem("its drive has failed")
+    cluster.cli("node", "away", "node0.1")
+    wait_until(lambda: run("umount", volume, status=None).returncode == 0, "the unmounting")
+    try:
+        cluster.signal(signal.SIGHUP, "node0")
+        wait_for_problem("it waits for its file system")
+        assert "replace the drive" not in str(cluster.status()["problems"])
+        assert not list(volume.iterdir())
+        run("mkfs.ext4", "-qF", "-b4096", "-m0", volume.with_suffix(".img"))
+    finally:
+        run("mount", "-o", "loop", volume.with_suffix(".img"), volume)
+    cluster.wait_for_member("node0.1", up=True)
+    cluster.wait_for_health("ok")

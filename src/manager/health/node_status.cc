@@ -6,12 +6,14 @@
 #include <cmath>
 
 #include "manager/health/problems.h"
+#include "manager/health/unusable_room.h"
 #include "manager/membership/lapses.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/away.h"
 #include "runtime/base/timing.h"
+#include "runtime/base/wording.h"
 #include "storage/admission/room.h"
 
 namespace millpond::manager {
@@ -130,21 +132,24 @@ void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
                       const std::string& failure) {
   add(status, pb::Problem::WARNING, fmt::format("node {} is down: its drive has failed", name),
       failure,
-      fmt::format(
-          "replace the drive and `systemctl reload millpond-node`, or `millpond node remove {}`",
-          name));
+      fmt::format("run `millpond node away {0}`, replace the drive and `systemctl reload "
+                  "millpond-node`, or `millpond node remove {0}`",
+                  name));
 }
 
 void judge_stopped(pb::ClusterStatus& status, pb::NodeStatus& node, const std::string& failure,
                    int64_t now) {
   node.set_failed(!failure.empty());
   if (!failure.empty()) return add_failed_drive(status, node.name(), failure);
+  const std::string what = fmt::format("node {} is down", node.name());
+  if (node.away_until() == 0) {
+    return add(status, pb::Problem::WARNING, what, "it sends no heartbeats",
+               fmt::format("start it, or `millpond node remove {}`", node.name()));
+  }
   const int64_t minutes = (node.away_until() - now + 59) / 60;
-  add(status, pb::Problem::WARNING, fmt::format("node {} is down", node.name()),
-      node.away_until() == 0
-          ? "it sends no heartbeats"
-          : fmt::format("it is away as planned, and nothing is rebuilt for {} min more", minutes),
-      fmt::format("start it, or `millpond node remove {}`", node.name()));
+  add(status, pb::Problem::WARNING, what,
+      fmt::format("it is away as planned, and nothing is rebuilt for {} min more", minutes),
+      "start it before then");
 }
 
 void judge_replacement(pb::ClusterStatus& status, const pb::Node& node) {
@@ -156,6 +161,29 @@ void judge_replacement(pb::ClusterStatus& status, const pb::Node& node) {
       fmt::format("replace its log, or run `millpond node replace-log {} --cancel`", node.name()));
 }
 
+// Takes up to `bytes` of what is free from the pool's capacity, and gives how many.
+uint64_t take_from_capacity(pb::Space& pool, uint64_t bytes) {
+  const uint64_t unused =
+      pool.capacity_bytes() - std::min(pool.capacity_bytes(), pool.used_bytes());
+  bytes = std::min(bytes, unused);
+  pool.set_capacity_bytes(pool.capacity_bytes() - bytes);
+  return bytes;
+}
+
+void judge_unusable_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
+  const UnusableRoom unusable = unusable_room_in(view);
+  const uint64_t bytes = take_from_capacity(*status.mutable_pool(), unusable.bytes);
+  if (bytes <= status.pool().capacity_bytes() / 10 ||
+      std::ranges::any_of(view.nodes(), admission::is_awaited)) {
+    return;
+  }
+  add(status, pb::Problem::WARNING,
+      fmt::format("{} in {} cannot be used", human_size(bytes),
+                  names_text("failure domain", unusable.domains)),
+      "a domain takes one copy at most, and the other domains are too small for the rest",
+      "add nodes or drives to the other domains");
+}
+
 void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
   if (admission::is_limit_waived(view)) {
     add(status, pb::Problem::WARNING, "the room to rebuild a machine is not kept back",
@@ -163,11 +191,22 @@ void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
   }
   const std::optional<admission::Room> room = admission::Room::of(view);
   if (!room) return;
-  pb::Space& pool = *status.mutable_pool();
-  const uint64_t unused =
-      pool.capacity_bytes() - std::min(pool.capacity_bytes(), pool.used_bytes());
-  status.set_kept_back_bytes(std::min(unused, room->kept_back * view.copies()));
-  pool.set_capacity_bytes(pool.capacity_bytes() - status.kept_back_bytes());
+  status.set_kept_back_bytes(
+      take_from_capacity(*status.mutable_pool(), room->kept_back * view.copies()));
+}
+
+// Whether the drive only waits for something, which is no failure. Its own words say what to do.
+bool judge_waiting(pb::ClusterStatus& status, const pb::StoppedDrive& drive) {
+  for (const auto& [words, awaited] :
+       {std::pair(cluster::kBlankLogWords, "log"), std::pair(cluster::kBlankPoolWords, "pool"),
+        std::pair(cluster::kUnmountedWords, "file system")}) {
+    if (!drive.failure().contains(words)) continue;
+    add(status, pb::Problem::WARNING,
+        fmt::format("node {} is down: it waits for its {}", drive.name(), awaited), drive.failure(),
+        "");
+    return true;
+  }
+  return false;
 }
 
 std::string failure_text(const pb::StoppedDrive& drive) {
@@ -197,16 +236,7 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     }
     judge_replacement(status, record);
     const auto drive = stopped.extract(record.name());
-    const auto says = [&](std::string_view words) {
-      return drive && drive.mapped().failure().contains(words);
-    };
-    if (!each.up() && (says(cluster::kBlankLogWords) || says(cluster::kBlankPoolWords))) {
-      add(status, pb::Problem::WARNING,
-          fmt::format("node {} is down: it waits for its {}", record.name(),
-                      says(cluster::kBlankLogWords) ? "log" : "pool"),
-          drive.mapped().failure(), "");
-      continue;
-    }
+    if (!each.up() && drive && judge_waiting(status, drive.mapped())) continue;
     if (!each.up()) {
       judge_stopped(status, node, drive ? failure_text(drive.mapped()) : diagnosis.evidence, now);
       continue;
@@ -231,8 +261,10 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }
   }
+  judge_unusable_room(status, view);
   judge_kept_room(status, view);
   for (const auto& [name, drive] : stopped) {
+    if (judge_waiting(status, drive)) continue;
     add(status, pb::Problem::WARNING, fmt::format("the drive of node {} cannot be used", name),
         failure_text(drive),
         "replace it, or take it out of the configuration, and `systemctl reload millpond-node`");

@@ -26,14 +26,16 @@ std::string note_of_mounts(const std::filesystem::path& config_file,
 }
 
 void prepare_places(const std::filesystem::path& config_file, const node::DriveOptions& drive) {
+  const std::string note = note_of_mounts(config_file, drive);
   for (const std::string& path : {drive.log_path, drive.pool_path}) {
+    config::require_mounted(path, note);
     config::require_no_missing_device(path);
     os::require_small_sectors(path);
     make_parent(path);
     config::require_outlasting_boot(path, config_file);
   }
   try {
-    config::require_mounted({drive.log_path, drive.pool_path}, note_of_mounts(config_file, drive));
+    config::note_mounts({drive.log_path, drive.pool_path}, note);
   } catch (const Error& error) {
     if (error.code() == Code::kUnavailable) throw;
     spdlog::warn("drive {} cannot note its mounts: {}", drive.name, error.what());

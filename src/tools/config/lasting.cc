@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/cluster/blank_log.h"
 #include "runtime/base/error.h"
 #include "runtime/os/files.h"
 
@@ -89,6 +90,13 @@ void require_outside(const Path& path, Folders emptied) {
   }
 }
 
+std::set<std::string> mounts_noted_in(const Path& note) {
+  std::set<std::string> points;
+  std::ifstream lines(note);
+  for (std::string line; std::getline(lines, line);) points.insert(line);
+  return points;
+}
+
 }  // namespace
 
 void require_reachable(const Path& path, const Path& config_file) {
@@ -116,25 +124,28 @@ void require_lasting(const Path& path, const Path& config_file) {
   require_reachable(path, config_file);
 }
 
-void require_mounted(const std::vector<Path>& paths, const Path& note) {
-  std::set<std::string> before;
-  std::ifstream lines(note);
-  for (std::string line; std::getline(lines, line);) before.insert(line);
+void require_mounted(const Path& path, const Path& note) {
+  std::error_code ignored;
+  if (is_block_file(path, ignored)) return;
+  for (const std::string& former : mounts_noted_in(note)) {
+    if (!is_within(resolved(path), former) || is_within(mount_point_of(path), former)) continue;
+    throw Error(Code::kUnavailable,
+                "{} was on a file system at {}, {}: mount it, or a new one in its place. If it is "
+                "gone for good, delete {}",
+                path.string(), former, cluster::kUnmountedWords, note.string());
+  }
+}
+
+void note_mounts(const std::vector<Path>& paths, const Path& note) {
   std::set<std::string> now;
   std::error_code ignored;
   for (const Path& path : paths) {
     if (is_block_file(path, ignored)) continue;
     const Path point = mount_point_of(path);
-    for (const std::string& former : before) {
-      if (!is_within(resolved(path), former) || is_within(point, former)) continue;
-      throw Error(Code::kUnavailable,
-                  "{} was on a file system at {}, which is not mounted: mount it, or a new one in "
-                  "its place. If it is gone for good, delete {}",
-                  path.string(), former, note.string());
-    }
     if (!is_within(resolved(note), point)) now.insert(point.string());
   }
-  if (now == before) return;
+  if (now == mounts_noted_in(note)) return;
+  for (const Path& path : paths) require_mounted(path, note);
   remove(note, ignored);
   if (!now.empty()) os::write_private_file(note, fmt::format("{}\n", fmt::join(now, "\n")));
 }

@@ -26,9 +26,11 @@ void require_outlasting_boot(const std::filesystem::path& path,
 // Throws kInvalid if `path` is in a /tmp or /var/tmp that systemd has made for this process alone.
 void require_no_private_tmp(const std::filesystem::path& path);
 
-// Throws kUnavailable if one of `paths` was last used on a file system that is not mounted now,
+// Throws kUnavailable if `path` was last used on a file system that is not mounted now,
 // since that would hide what is written there meanwhile. The file `note` remembers them.
-void require_mounted(const std::vector<std::filesystem::path>& paths,
-                     const std::filesystem::path& note);
+void require_mounted(const std::filesystem::path& path, const std::filesystem::path& note);
+// Writes that note. Throws likewise, rather than forget a file system that is not mounted.
+void note_mounts(const std::vector<std::filesystem::path>& paths,
+                 const std::filesystem::path& note);
 
 }  // namespace millpond::config

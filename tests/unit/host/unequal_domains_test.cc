@@ -1,0 +1,63 @@
+// A failure domain takes one copy at most, so a small one limits what the large ones can hold.
+#include "protocol/images/images.h"
+#include "unit/host/clone_pool.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::HasSubstr;
+
+// Each node is a domain of its own, and the last is small.
+class LopsidedPool : public ClonePool {
+ public:
+  explicit LopsidedPool(uint64_t image_bytes = 0)
+      : ClonePool({.nodes = 2, .hosts = 1, .pool_bytes = 256 * kMiB, .image_bytes = image_bytes}) {
+    add_nodes(1, 32 * kMiB);
+    world.run_for(1min);
+  }
+
+  // Gives the refusal.
+  std::string take_out(const std::string& name) {
+    pb::MemberRequest request;
+    request.set_name(name);
+    request.set_seconds(600);
+    const auto done =
+        world.run(stage.process, attempt(stage.admin.call(admin::kExcuseNode, request)));
+    return done ? "" : done.error().what();
+  }
+  std::string advice_on(std::string_view what) {
+    const pb::ClusterStatus now = status();
+    const auto found = std::ranges::find(now.problems(), what, &pb::Problem::what);
+    return found == now.problems().end() ? now.DebugString() : found->action();
+  }
+};
+
+TEST(UnequalDomains, StatusCountsNoRoomThatNoCopyCanUse) {
+  LopsidedPool pool;
+  EXPECT_THAT(pool.problems(), testing::Not(HasSubstr("cannot be used")));
+  pb::MemberRequest drain;
+  drain.set_name("node1");
+  pool.command(admin::kDrainNode, drain);
+  pool.world.run_for(30s);
+  const pb::ClusterStatus empty = pool.status();
+  EXPECT_EQ(empty.pool().capacity_bytes(), 2 * empty.nodes(2).pool().capacity_bytes());
+  EXPECT_THAT(pool.problems(), HasSubstr("MiB in failure domain node0 cannot be used"));
+
+  const auto guest = pool.open(0);
+  for (uint64_t piece = 0; writes_piece(*guest, piece);) ++piece;
+  pool.world.run_for(30s);
+  const pb::ClusterStatus full = pool.status();
+  EXPECT_GT(full.pool().used_bytes(), full.pool().capacity_bytes() * 2 / 3);
+}
+
+TEST(UnequalDomains, APlannedStopIsToldWithNoAdviceToRemove) {
+  LopsidedPool pool;
+  ASSERT_EQ(pool.take_out("node0"), "");
+  pool.world.process("node0").kill();
+  pool.world.run_for(10s);
+  EXPECT_EQ(pool.advice_on("node node0 is down"), "start it before then");
+  EXPECT_EQ(pool.status().health(), "degraded");
+}
+
+}  // namespace
+}  // namespace millpond::host
