@@ -67,6 +67,7 @@ void Census::take(const pb::Entry& entry) {
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
   disk.plain = !record_.owner().empty() && record_.plain_term() == record_.term();
+  disk.first_key = !record_.owner().empty() && record_.tenant() == 0;
   disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.users.clear();
@@ -108,6 +109,7 @@ Census::Count Census::count() const {
       continue;
     }
     if (disk.plain) count.plain.add(disk.name);
+    if (disk.first_key) count.first_key.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);

@@ -30,9 +30,10 @@ class Census {
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
-    Tally doubtful;  // it may lack an acknowledged write
-    Tally plain;     // its owner opened it before encryption began, and may still lack its key
-    Tally stuck;     // its log cannot be destaged
+    Tally doubtful;   // it may lack an acknowledged write
+    Tally plain;      // its owner opened it before encryption began, and may still lack its key
+    Tally first_key;  // its owner may write, or have logged, under the first master key
+    Tally stuck;      // its log cannot be destaged
     std::string obstacle;
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
     absl::flat_hash_set<std::string> needed_hosts;    // where a disk is in use
@@ -54,6 +55,7 @@ class Census {
     bool lost = false;
     bool doubtful = false;
     bool plain = false;
+    bool first_key = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it
   };

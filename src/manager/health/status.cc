@@ -340,7 +340,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     host.set_has_clients(count && count->needed_hosts.contains(host.name()));
   }
   add_managers(status);
-  judge_keys(status);
+  judge_keys(status, count ? count->first_key.disks : 0);
   judge_etcd_room(status, peers_);
   judge_lone_member(status, context_.roster.records());
   judge_broken_link(status, context_.cleaner.broken_link());

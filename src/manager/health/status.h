@@ -24,7 +24,7 @@ class Status {
   Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
   const Losses& losses() const { return losses_; }
 
-  std::function<void(pb::ClusterStatus&)> judge_keys;
+  std::function<void(pb::ClusterStatus&, size_t disks_with_first_key)> judge_keys;
 
  private:
   Task<pb::ClusterStatus> compose(pb::StatusRequest request);

@@ -8,11 +8,11 @@
 namespace millpond::manager {
 namespace {
 
-std::string consequence_of(uint32_t level) {
+std::string consequence_of(uint32_t level, bool runs_old_program) {
   if (level >= cluster::kRacksLevel) return "";
-  return level >= cluster::kAttachmentsLevel
-             ? ", so disks are not encrypted"
-             : ", so disks are not encrypted, and open by their plain names";
+  return level < cluster::kAttachmentsLevel && runs_old_program
+             ? ", so disks are not encrypted, and open by their plain names"
+             : ", so disks are not encrypted";
 }
 
 // Such as "hosts a, b". A manager that has never answered has level zero.
@@ -35,7 +35,8 @@ std::vector<std::string> programs_behind(const Roster::Records& records, const P
 
 }  // namespace
 
-void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers) {
+void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers,
+                   bool runs_old_program) {
   if (status.level() >= cluster::kOwnLevel) {
     for (const Peers::Peer& peer : peers.all()) {
       if (!peer.up || peer.level == 0 || peer.level >= cluster::kOwnLevel) continue;
@@ -44,7 +45,8 @@ void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, co
     }
     return;
   }
-  const std::string what = "the upgrade is not complete" + consequence_of(status.level());
+  const std::string what =
+      "the upgrade is not complete" + consequence_of(status.level(), runs_old_program);
   if (const std::vector<std::string> behind = programs_behind(records, peers); !behind.empty()) {
     add(status, pb::Problem::WARNING, what, fmt::format("it waits for {}", fmt::join(behind, "; ")),
         "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "

@@ -8,6 +8,7 @@
 namespace millpond::manager {
 
 // `status` has the cluster's level.
-void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers);
+void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers,
+                   bool runs_old_program);
 
 }  // namespace millpond::manager

@@ -232,8 +232,10 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
-  status_.judge_keys = [this](pb::ClusterStatus& status) {
-    keys_.describe(status, context_.cleaner.layers_to_rekey());
+  status_.judge_keys = [this](pb::ClusterStatus& status, size_t open_disks) {
+    // A layer lists a key only from its first destage.
+    const auto or_disks = [=](size_t layers) { return std::max(layers, open_disks); };
+    keys_.describe(status, context_.cleaner.layers_to_rekey().transform(or_disks));
   };
   add_routes();
   tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
@@ -361,7 +363,9 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
         "check the network between it and the managers, or stop it");
   }
   status.set_level(overview_.level());
-  if (roster_.records().revision != 0) judge_upgrade(status, roster_.records(), peers_);
+  if (roster_.records().revision != 0) {
+    judge_upgrade(status, roster_.records(), peers_, overview_.runs_old_program());
+  }
   std::set<std::string> too_old = old_programs_.refused();
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.is_too_old) too_old.insert("the manager at " + peer.address);

@@ -45,6 +45,14 @@ bool falls_back(const MasterKeyFiles& files) {
   return !files.fallback.empty() && !may_exist(files.file);
 }
 
+// At no moment is there no file.
+void save_over(const std::filesystem::path& file, const packing::Secret& key) {
+  const std::filesystem::path next = fmt::format("{}.new-{}", file.string(), random_word());
+  tls::Key{key}.save(next);
+  std::filesystem::rename(next, file);
+  os::sync_parent(file);
+}
+
 }  // namespace
 
 std::filesystem::path MasterKeyFiles::former(const packing::Secret& key) const {
@@ -77,12 +85,14 @@ void pin_master_key(const MasterKeyFiles& files) {
 
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key) {
   if (key_in(files.file) == key) return {};
-  std::filesystem::path former;
-  if (may_exist(files.file)) {
-    former = fmt::format("{}.before-restore-{}", files.file.string(), random_word());
-    std::filesystem::rename(files.file, former);
+  if (!may_exist(files.file)) {
+    tls::Key{key}.save(files.file);
+    return {};
   }
-  tls::Key{key}.save(files.file);
+  std::filesystem::path former =
+      fmt::format("{}.before-restore-{}", files.file.string(), random_word());
+  std::filesystem::create_hard_link(files.file, former);
+  save_over(files.file, key);
   return former;
 }
 
@@ -94,13 +104,9 @@ void replace_master_key(const MasterKeyFiles& files, const packing::Secret& form
   restore_master_key({.file = files.former(key)}, former);
   if (key_in(files.file) != former) {
     restore_master_key(files, key);
-    return;
+  } else {
+    save_over(files.file, key);
   }
-  // At no moment is there no file.
-  const std::filesystem::path next = fmt::format("{}.new-{}", files.file.string(), random_word());
-  tls::Key{key}.save(next);
-  std::filesystem::rename(next, files.file);
-  os::sync_parent(files.file);
 }
 
 }  // namespace millpond::config

@@ -88,6 +88,19 @@ TEST_P(ReplacedKey, AnOpenDiskGoesOnUnderTheNewOne) {
   EXPECT_THAT(problems(), testing::HasSubstr("former master key"));
 }
 
+TEST_P(ReplacedKey, IsWarnedOfWhileACutOffHostWritesUnderTheFormer) {
+  create("e");
+  const std::unique_ptr<Client> guest = open(1, "e");
+  world.wires().cut(host(1), manager());
+  replace();
+  world.run_for(1min);
+  guest->write(0, 3);
+  ASSERT_TRUE(is_on_a_drive(0, guest->read_bytes(0), "e"));
+  EXPECT_THAT(problems(), testing::HasSubstr("former master key"));
+  world.wires().heal(host(1), manager());
+  await_conversion();
+}
+
 TEST_P(ReplacedKey, TheFormerOneOpensNothingOnDrivesThatAreFilledAfterwards) {
   constexpr uint32_t kLarge = 1280;  // more than one order converts
   create("large", kLarge);

@@ -79,7 +79,7 @@ TEST_P(ClusterLevel, IsKnownToAManagerThatStartsWhileAnotherIsAway) {
 }
 
 TEST_P(ClusterLevel, IsSaidToWaitForWhatHoldsItBack) {
-  EXPECT_THAT(problems(), testing::HasSubstr("their plain names: it waits for host old"));
+  EXPECT_THAT(problems(), testing::HasSubstr("are not encrypted: it waits for host old"));
   for (sim::Member* manager : managers) manager->process.kill();
   start({managers[0]});
   remove_old_host();
