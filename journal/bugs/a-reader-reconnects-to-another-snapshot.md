@@ -34,3 +34,6 @@ tomorrow's backup for ever; so would refusing plain names there. `test_a_plain_s
 
 **Tried, and taken out.** Such an entry, for each address and for all proxies of a host together. The test above then passed. But a remote reader that had closed the snapshot was refused the next one
 of that name five minutes later, as a nightly backup would be. Dropping the entry at a goodbye was not built: it needs one for each connection, and a reader that is killed would still leave its own for ever.
+
+**Also tried.** An entry for every local process, not only QEMU. `KnownFaultsByName.AReaderDoesNotReconnectToAnotherSnapshot`, which is expected to fail, then held. But a program that had closed a snapshot
+properly was refused the next one of that name.
