@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "host/disk/recopying.h"
 #include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
@@ -56,7 +57,11 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   has_recovered_ = true;
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
-  co_await obtain_key(recovered);
+  const Result<> has_key = co_await attempt(obtain_key(recovered));
+  if (!has_key && has_key.error().code() == Code::kNoKey && needs_recovery_) {
+    co_await recopy_unopened(context_, tenure_, recovered);
+  }
+  unwrap(has_key);
   co_await stack_.open(std::move(*claimed_));
   claimed_.reset();
   tasks_.spawn(destager_.run());
@@ -80,6 +85,7 @@ void Disk::begin_serving() {
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
+  tasks_.spawn(keep_recopying(context_, tenure_, [this] { return tail_.last(); }));
   if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }
 
@@ -401,7 +407,7 @@ Task<> Disk::replace_epoch() {
   if (!is_whole) tasks_.spawn(restore_copies(end));
 }
 
-// An old epoch's records may be down to one copy, and destage is the log's only repair. If all the
+// An old epoch's records may be down to one copy, and destage is the log's usual repair. If all the
 // disks of a dead node did that at once, their guests would wait behind it. So busy ones take
 // turns, and one whose turn finds the host's writes queueing draws another.
 Task<> Disk::restore_copies(Seq through) {

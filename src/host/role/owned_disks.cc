@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/disk/obstacles.h"
+#include "host/disk/recopying.h"
 #include "host/role/opening.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/strikes.h"
@@ -520,23 +521,34 @@ Task<> OwnedDisks::keep(std::shared_ptr<OwnedDisk> owned, DiskId disk,
   }
   if (is_stuck(why->code()) && owned->disk && owned->disk->record().loss().empty() &&
       unopened_.insert(disk).second) {
-    spawn_for(disk, outlast_stuck_image(disk, keys::name_of(owned->disk->record())));
+    spawn_for(disk, outlast_stuck_image(owned->disk->record()));
   }
 }
 
 // The disk is ours, and starts from a snapshot that is stuck in another disk's log, or lacks a key.
 // Its own snapshots cannot be read until it has been opened.
-Task<> OwnedDisks::outlast_stuck_image(DiskId disk, packing::KeyName key) {
+Task<> OwnedDisks::outlast_stuck_image(pb::Disk record) {
+  const DiskId disk = record.id();
+  int looks = 0;  // since the last try
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_take_from(context_.session);
   for (Code why = Code::kNoSpace; is_stuck(why) || why == Code::kUnavailable;) {
     co_await context_.env.sleep(kBetweenLooksAtAnImage);
     // Every disk of the site may be waiting, and each try costs a commit.
-    if (why == Code::kNoKey && !co_await attempt(context_.keys.get({key}))) continue;
+    const bool lacks_copies =
+        ++looks >= record.epochs_size() && disk::wants_recopying_unopened(context_.links, record);
+    if (why == Code::kNoKey && !lacks_copies &&
+        !co_await attempt(context_.keys.get({keys::name_of(record)}))) {
+      continue;
+    }
     const auto opened = co_await attempt(attach(order));
     if (opened) break;
     why = opened.error().code();
+    looks = 0;
+    meta::Reader reader(context_.meta);
+    const auto seen = co_await attempt(reader.get(meta::disks() / disk));
+    if (seen && *seen) record = (*seen)->record;
   }
   unopened_.erase(disk);
 }
@@ -606,7 +618,9 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
       co_return std::nullopt;
   }
   // A claim that came to nothing would foil that of a host which has the keys.
-  if (mine && unopened_.contains(disk.id())) co_await disk::obtain_keys_of(context_, disk);
+  if (mine && unopened_.contains(disk.id()) &&
+      !disk::wants_recopying_unopened(context_.links, disk))
+    co_await disk::obtain_keys_of(context_, disk);
   std::optional<uint32_t> strikes;
   if (order.has_read_by_ns()) {
     strikes = order.strikes();

@@ -107,7 +107,7 @@ class OwnedDisks {
                                                   const Edit& edit);
   Task<> reclaim_after_silences();
   Task<> outlast_loss(DiskId disk);
-  Task<> outlast_stuck_image(DiskId disk, packing::KeyName key);
+  Task<> outlast_stuck_image(pb::Disk record);
   Task<> reclaim();
   Task<> take_back(DiskId disk, SessionId from);
 

@@ -8,7 +8,7 @@ bool Continuity::has_all_after(DiskId id, Seq after) const {
     // A copy shows nothing: it is younger than those, or in an epoch that the metadata may lack.
     for (const auto& [epoch, entries] : disk->epochs) {
       const auto next = entries.find(after + 1);
-      if (next != entries.end() && !next->recovery && !next->copied &&
+      if (next != entries.end() && !next->recovery && !next->copied && next->mark < next->seq &&
           space_.chunk(layout_.chunk_at(next->position())).generation >= unbroken_from_) {
         return true;
       }

@@ -1,0 +1,96 @@
+// Logs are lost one after the other, while a disk cannot destage.
+#include <gmock/gmock.h>
+
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class LogsLostInTurn : public Site {
+ protected:
+  // A power cut comes first, from which the manager returns with that key.
+  bool write_survives(std::optional<keys::Secret> key) {
+    sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
+    client->write(0, 1);
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+    keeper.master_key = key;
+    for (sim::Member* member : cluster.members()) cluster.start(*member);
+    for (sim::Member* node : {first, second}) {
+      world.run_for(1min);
+      wipe(*node);
+      world.run_for(2min);
+    }
+    keeper.master_key = sim::true_master_key();
+    world.run_for(kPatience);
+    client = try_open(1);
+    return client != nullptr && client->read(0) == 1;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LogsLostInTurn, testing::Values(1));
+
+TEST_P(LogsLostInTurn, LoseNoWrite) { EXPECT_TRUE(write_survives(sim::true_master_key())); }
+
+TEST_P(LogsLostInTurn, LoseNoWriteThoughTheMasterKeyIsMissing) {
+  EXPECT_TRUE(write_survives(std::nullopt));
+}
+
+class StuckTail : public Site {
+ protected:
+  StuckTail() {
+    client->write(0, 1);
+    client->write(1, 2);
+    EXPECT_TRUE(client->succeeds(client->send_write(2, 3, 200)));
+    EXPECT_TRUE(client->succeeds(client->send_trim(kBlockBytes, kBlockBytes)));
+  }
+
+  void lose_log(sim::Member& node) {
+    restart(node, [&] { node.log().wipe(); });
+    world.run_for(90s);
+  }
+  void expect_writes_on_another_host() {
+    host(0).kill();
+    world.run_for(kPatience);
+    client = open(1, attach(1, /*force=*/true));
+    EXPECT_EQ(client->read(0), 1);
+    EXPECT_EQ(client->read(1), 0);
+    EXPECT_EQ(client->read(201), 3);
+  }
+
+  const ProbeCount recopied{"disk.record_recopied"};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StuckTail, kSeeds);
+
+TEST_P(StuckTail, OutlastsEveryLogWhileThePoolsAreFull) {
+  for (sim::Member* node : nodes()) node->pool().full = true;
+  for (sim::Member* node : nodes()) {
+    lose_log(*node);
+    EXPECT_THAT(command(admin::kStatus, {}).DebugString(),
+                testing::Not(testing::HasSubstr("lack a copy")));
+  }
+  ASSERT_EQ(record().destaged(), 0);
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  expect_writes_on_another_host();
+}
+
+TEST_P(StuckTail, IsCopiedToTheSpareWhileTheMetadataIsAway) {
+  manager().kill();
+  first->process.kill();
+  world.run_for(90s);
+  host(0).kill();
+  for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  // Nobody can know that no later write went to those two.
+  ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 1min));
+  accept_loss();
+  expect_writes_on_another_host();
+}
+
+TEST_P(StuckTail, IsNotCopiedIfItCanBeDestaged) {
+  lose_log(*first);
+  EXPECT_EQ(recopied(), 0);
+  expect_writes_on_another_host();
+}
+
+}  // namespace
+}  // namespace millpond::host
