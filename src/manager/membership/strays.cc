@@ -58,20 +58,26 @@ Task<> compare(meta::Client meta, pb::PoolReport report, uint32_t leap) {
   if (!co_await transaction.commit()) throw Error(Code::kStale, "another manager compared it");
 }
 
-// The group with its usual number of members, if that many are up and whole. The last to have been
-// added stay, since the copies were last put there.
+}  // namespace
+
 std::optional<pb::Group> trimmed(const pb::Group& group, const Roster::Records& records,
-                                 const Liveness& liveness) {
+                                 const std::function<bool(const BootId&)>& is_up) {
   const int copies =
       group.for_images() ? pool::kImageCopies : static_cast<int>(records.cluster.copies());
   if (group.nodes_size() <= copies || !group.joining().empty()) return std::nullopt;
+  const auto is_absent = [&](const pb::Node& node) {
+    return std::ranges::count(group.nodes(), node.id()) > 0 && !is_up(node.boot());
+  };
+  // Repair decides whether that one is waited for.
+  if (!group.for_images() && std::ranges::any_of(records.nodes, is_absent)) return std::nullopt;
   pb::Group next = group;
   next.clear_nodes();
   next.clear_boots();
+  std::set<std::string_view> domains;
   for (int i = group.boots_size() - 1; i >= 0 && next.nodes_size() < copies; --i) {
     const auto node = std::ranges::find(records.nodes, group.nodes(i), &pb::Node::id);
-    if (node == records.nodes.end() || node->boot() != group.boots(i) ||
-        !liveness.node_up(node->boot())) {
+    if (node == records.nodes.end() || node->boot() != group.boots(i) || !is_up(node->boot()) ||
+        !domains.insert(node->domain()).second) {
       continue;
     }
     next.add_nodes(node->id());
@@ -80,11 +86,10 @@ std::optional<pb::Group> trimmed(const pb::Group& group, const Roster::Records& 
   return next.nodes_size() == copies ? std::optional(next) : std::nullopt;
 }
 
-}  // namespace
-
 Task<> gather_strays(meta::Client meta, const Roster& roster, const Liveness& liveness,
                      std::function<bool()> is_mine) {
   std::map<NodeId, uint32_t> compared_at;
+  const auto is_up = [&](const BootId& boot) { return liveness.node_up(boot); };
   for (;; co_await meta.env.sleep(kInterval)) {
     const Roster::Records& records = roster.records();
     const uint32_t leap = records.leap;
@@ -101,7 +106,7 @@ Task<> gather_strays(meta::Client meta, const Roster& roster, const Liveness& li
     }
     std::vector<Task<Result<bool>>> trims;
     for (const auto& [group, revision] : records.groups) {
-      if (std::optional<pb::Group> next = trimmed(group, records, liveness)) {
+      if (std::optional<pb::Group> next = trimmed(group, records, is_up)) {
         trims.push_back(attempt(change(meta, {std::move(*next), revision})));
       }
     }

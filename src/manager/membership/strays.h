@@ -17,4 +17,9 @@ namespace millpond::manager {
 Task<> gather_strays(meta::Client meta, const Roster& roster, const Liveness& liveness,
                      std::function<bool()> is_mine);
 
+// The group with its usual number of members, if that many are up and whole, each in a failure
+// domain of its own. The last to have been added stay, since the copies were last put there.
+std::optional<pb::Group> trimmed(const pb::Group& group, const Roster::Records& records,
+                                 const std::function<bool(const BootId&)>& is_up);
+
 }  // namespace millpond::manager
