@@ -9,7 +9,10 @@
 **Fix.** Once every group is whole on other nodes, and the node would be allowed to drop them all, it writes zeros there. Its next start succeeds.
 It does so for at most 16 blocks: a long run of zeros would pass for the end of the index.
 
-**Still so.** The pool stays as it is while a group needs it: if there is no other node to rebuild on, if it is unheard because its partner had restarted too, or if it has had the
-bad sector since before a restore. The sector may then hold the only copy.
+**With nowhere to rebuild,** it stayed so until 0.8.3. The sector can hide only segments that the pool lacks. So it now reads just those from a partner that is known to be whole, and goes on if all are sound.
+Having the partner read all its copies was rejected: the drive's restarts would cut that short.
 
-**Tests.** `RecoveringDrives.OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain` and `ItWritesNothingOverThatSectorWhileAPartnerIsDown`.
+**Still so.** The pool stays as it is if its partner is down or has restarted too, or if it has had the bad sector since before a restore. The partner may then be an old copy, and the sector may hold the only entry of a segment.
+Only a reading of all maps could tell. `KnownDriveFaults.APoolWithABadSectorInItsIndexIsUsedAgainAfterAPowerCut` is expected to fail.
+
+**Tests.** `RecoveringDrives.OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain`, `SoIsOneWhoseGroupsHaveNowhereToBeRebuilt`, `ItKeepsThatSectorIfThePartnersCopyOfWhatItHidesIsBad` and `ItWritesNothingOverThatSectorWhileAPartnerIsDown`.

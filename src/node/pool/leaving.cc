@@ -6,6 +6,7 @@
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/probe.h"
+#include "storage/pool/copy_reader.h"
 
 namespace millpond::poolstore {
 namespace {
@@ -52,14 +53,46 @@ Task<bool> may_delete(meta::Reader& reader, NodeId self, uint32_t& leap) {
   co_return compared.has_value() && compared->record.leap() == leap;
 }
 
-// What the index hides may be of any group. So each must be whole without this node.
+// Throws unless the partner gives all of each segment that this pool lacks.
+Task<> read_what_is_lacking(Store& store, pool::Peers& peers, meta::Client meta, GroupId group,
+                            NodeId partner) {
+  pool::GroupRecords groups(peers.directory(), meta);
+  pool::CopyReader copies(peers, groups);
+  for (pool::SegmentId from;;) {
+    const pool::Inventory page =
+        co_await peers.inventory(partner, group, from, pool::kInventoryPage, true);
+    const pb::GroupView* view = groups.find(group);
+    if (view == nullptr || !pool::is_verified(view->group(), partner, page.boot)) {
+      throw Error(Code::kStale, "the partner has restarted");
+    }
+    for (const pool::StoredSegment& segment : page.segments) {
+      const Name name{group, segment.id};
+      if (store.blocks_in(name) > 0 && !store.flaws().contains(name)) continue;
+      pool::SealedBlocks blocks(segment.blocks);
+      co_await copies.ask({partner}, name.address(), blocks, pool::Purpose::kUpkeep);
+      if (!is_complete(blocks)) throw Error(Code::kDamaged, "the partner lacks blocks too");
+    }
+    if (page.segments.size() < pool::kInventoryPage) co_return;
+    from = successor(page.segments.back().id);
+  }
+}
+
+// What the index hides may be of any group. So each must be whole without this node: it has been
+// rebuilt, or else a partner shows that it has what this pool lacks.
 Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Client meta,
                                      const BootId& boot) {
+  const auto whole_partner = [&](const pb::Group& group) -> NodeId {
+    const auto found = std::ranges::find_if(group.nodes(), [&](NodeId id) {
+      return id != store.id() && peers.is_up(id) &&
+             pool::is_verified(group, id, peers.directory().node(id)->node().boot());
+    });
+    return found == group.nodes().end() ? 0 : *found;
+  };
+  const auto stays_in = [&](const pb::Group& group) {
+    return !group.closed() && std::ranges::count(group.nodes(), store.id()) > 0;
+  };
   const auto is_needed = [&](const pb::Group& group) {
-    return includes(group, store.id(), boot) || std::ranges::none_of(group.nodes(), [&](NodeId id) {
-             return peers.is_up(id) &&
-                    pool::is_verified(group, id, peers.directory().node(id)->node().boot());
-           });
+    return (includes(group, store.id(), boot) && !stays_in(group)) || whole_partner(group) == 0;
   };
   if (std::ranges::any_of(peers.directory().view().groups(), is_needed, &pb::GroupView::group))
     co_return;
@@ -68,6 +101,12 @@ Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Cli
   if (!co_await may_delete(reader, store.id(), leap)) co_return;
   const auto groups = co_await reader.list(meta::groups());
   if (std::ranges::any_of(groups, is_needed, &meta::Versioned<pb::Group>::record)) co_return;
+  for (const auto& [group, revision] : groups) {
+    if (!stays_in(group)) continue;
+    const NodeId partner = whole_partner(group);
+    if (partner == 0) co_return;
+    co_await read_what_is_lacking(store, peers, meta, group.id(), partner);
+  }
   co_await store.erase_bad_sectors();
 }
 

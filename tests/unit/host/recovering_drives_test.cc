@@ -59,6 +59,36 @@ TEST_P(RecoveringDrives, OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain
   EXPECT_FALSE(is_failed());
 }
 
+TEST_P(RecoveringDrives, SoIsOneWhoseGroupsHaveNowhereToBeRebuilt) {
+  spare->process.kill();
+  client->write(0, 1);
+  world.run_for(5min);
+  restart(*first, [&] {
+    first->pool().bad_blocks = {poolstore::index_block(0, 0), poolstore::index_block(0, 1)};
+  });
+  ASSERT_TRUE(eventually([&] { return is_failed(); }));
+  world.run_for(5min);
+  ASSERT_FALSE(is_failed());
+  wipe(*second);
+  client.reset();
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
+TEST_P(RecoveringDrives, ItKeepsThatSectorIfThePartnersCopyOfWhatItHidesIsBad) {
+  spare->process.kill();
+  client->write(0, 1);
+  const Bytes stored = as_stored(0, client->read_bytes(0));
+  world.run_for(5min);
+  const size_t at = second->pool().peek(0, 16 * kMiB).text().find(stored.text());
+  ASSERT_NE(at, std::string::npos);
+  second->pool().flip_bit(at);
+  restart(*first, [&] {
+    first->pool().bad_blocks = {poolstore::index_block(0, 0), poolstore::index_block(0, 1)};
+  });
+  world.run_for(3min);
+  EXPECT_EQ(first->pool().bad_blocks.size(), 2);
+}
+
 TEST_P(RecoveringDrives, ItWritesNothingOverThatSectorWhileAPartnerIsDown) {
   second->process.kill();
   restart(*first, [&] { first->pool().bad_blocks = {poolstore::kFirstIndexBlock}; });
