@@ -11,8 +11,8 @@ source then lost the data.
 [flaw](../flaws.md), so that health is `degraded` and it goes on asking. If a source is to leave the group, the move does not
 finish.
 
-**Cost.** Such a group is closed for 30 s longer. A node with a lasting bad sector under the only good copy cannot be drained:
-stop it and remove it.
+**Cost.** Such a group is closed for 30 s longer. A node with a lasting bad sector under the only good copy is [not drained](a-bad-sector-of-garbage-stops-a-drain.md)
+while a disk needs that block.
 
 **Test.** `tests/unit/repair/damage_test.cc`: `ReadErrorsInARebuildLeaveNoHoles`,
 `ANodeThatCannotReadTheLastGoodCopyDoesNotLeave`.

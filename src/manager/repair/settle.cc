@@ -150,20 +150,28 @@ Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchU
 }
 
 // Read errors are given time to pass. If they last, the node stores what there is, and goes on
-// asking its partners for the rest: so the source must stay one of them.
-Task<> catch_up(pool::Peers& peers, pb::CatchUpRequest request, const Registered& registered,
-                bool a_source_leaves) {
+// asking its partners for the rest: so the source must stay one of them, unless the rest is
+// garbage.
+Task<> catch_up(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
+                const Registered& registered, bool is_closed, bool a_source_leaves) {
   request.set_accept_damage(true);
   request.set_awaits_unreadable(true);
   Time first_error = kNever;
-  while ((co_await catch_up_once(peers, request, registered)).unreadable &&
-         request.awaits_unreadable()) {
+  const pool::Nodes sources(request.sources().begin(), request.sources().end());
+  while (true) {
+    const Gaps gaps = co_await catch_up_once(peers, request, registered);
+    if (!gaps.unreadable) co_return;
     probe("repair.source_unreadable");
     first_error = std::min(first_error, peers.env().now());
     if (peers.env().now() > first_error + pool::kReadErrorsPass) {
-      if (a_source_leaves) {
+      // More may have failed to be read by the time that the node stored it.
+      const bool is_stored = !request.awaits_unreadable();
+      const pool::Nodes holders = is_stored ? pool::Nodes{request.node()} : sources;
+      if (a_source_leaves && !(is_closed && co_await lack_only_garbage(peers, meta, request.group(),
+                                                                       holders, gaps.damaged))) {
         throw Error(Code::kIo, "a node that is to leave cannot read a block that no other has");
       }
+      if (is_stored) co_return;
       request.set_awaits_unreadable(false);
     }
     co_await peers.env().sleep(kRetryPause);
@@ -217,8 +225,8 @@ Task<> hear(pool::Peers& peers, meta::Client meta, meta::Versioned<pb::Group> fo
   std::vector<Task<>> copies;
   copies.reserve(members.size());
   for (const NodeId member : members) {
-    copies.push_back(
-        catch_up(peers, request_to(member, group, back), registered, /*a_source_leaves=*/true));
+    copies.push_back(catch_up(peers, meta, request_to(member, group, back), registered,
+                              group.closed(), /*a_source_leaves=*/true));
   }
   co_await run_all(meta.env, std::move(copies));
   for (const NodeId node : back) note_heard(group, registered.at(node).record);
@@ -290,7 +298,8 @@ Task<> settle(pool::Peers& peers, meta::Client meta, GroupId id) {
                          ? catch_up_without_absent(peers, meta, std::move(request), registered,
                                                    group.closed(), absence == Absence::kOverdue,
                                                    lacks_live_blocks)
-                         : catch_up(peers, std::move(request), registered, a_source_leaves));
+                         : catch_up(peers, meta, std::move(request), registered, group.closed(),
+                                    a_source_leaves));
   }
   co_await run_all(meta.env, std::move(copies));
 
