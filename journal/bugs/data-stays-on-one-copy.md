@@ -1,16 +1,19 @@
-# Two ways in which data stays on one copy
+# After a rack's loss, data stayed on one copy though it would have fitted
 
-**Found by.** A model's reading of the project's own notes. Both are open, and `status` names both. The cures below were worked through in the code, and not built.
+**Found by.** A model's reading of the project's own notes.
 
-**A disk that cannot be destaged.** Destage is the logs' only repair, so logged writes that lose a copy stay on one while the disk has no key, no room or no metadata:
-`LogsLostInTurn.LoseNoWriteThoughTheMasterKeyIsMissing`.
+**How it showed.** What did not fit with a fifth of the pool to spare was never rebuilt, even if guests wrote nothing.
 
-| Cure | Why not |
-|---|---|
-| Destage without the key | Writes to parts of a block are joined in plain, and packed again |
-| Append the whole tail again in a new epoch, as a takeover does with its last records | Those go to a reserve of a sixteenth of the log, and tails take more. Nothing would free it, so no other disk could be taken over. It needs a claim on ordinary room, and an owner that follows its epochs without being open |
+**Cause.** The same room cannot go both to those copies and to guests, and [guests were promised it](../lost-racks.md). A rebuild could not be taken back.
 
-Without the metadata there can be no new epoch at all.
+**Fix.** Beyond that line a group gains a member, and keeps the absent one. So it takes no new data, and dropping the new member brings back exactly the state before. Managers drop all such
+members when guests have a fortieth of the pool left, and no write is refused while any remains. Health stays `degraded`, since an operator must not count on them.
 
-**A lost rack.** What does not fit with a fifth of the pool to spare is not rebuilt: `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt`.
-The same room cannot go both to those copies and to guests, and [guests were promised it](../lost-racks.md). Lifting the limit after a day would give them ENOSPC for a rack that may come back.
+**Cost.** As guests fill the pool, the copies that still fit are made again several times. Programs before 0.8.3 do not know of them: while such a manager leads the repair, none is given up.
+
+**Still open.** What would leave guests under a twentieth is not rebuilt: `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt`, where they would have nothing. With the fix, 23 MiB still lacked a copy there.
+Managers see guests' need only as room that shrinks, and in a full pool nothing does. Groups for images get no provisional copies.
+
+**Rejected.** Lifting the limit after a day gives guests ENOSPC for a rack that may come back.
+
+**Tests.** `ATightFit.*`.

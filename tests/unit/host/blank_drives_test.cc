@@ -96,6 +96,22 @@ TEST_P(BlankDrives, ALogKeepsWhatAnOldPartnerLacks) {
   expect_stored();
 }
 
+TEST_P(BlankDrives, AWriteWaitsForAMapThatOnlyALateNodeHas) {
+  std::map<sim::Member*, sim::Drive::Image> old;
+  for (sim::Member* node : {first, spare}) old[node] = node->pool().save();
+  store();
+  second->process.kill();
+  for (auto& each : old) restart(*each.first, [&] { each.first->pool().restore(each.second); });
+  world.run_for(2min);
+  client = open(1);
+  client->write(kStored, 2);
+  world.run_for(3min);
+  const Client::Ticket write = client->send_write(kStored, 3);
+  world.run_for(2min);
+  cluster.start(*second);
+  EXPECT_TRUE(client->succeeds(write));
+}
+
 TEST_P(BlankDrives, ALogKeepsWhatHasRottedUnseenInItsPartner) {
   store();
   cut_power([&] {
