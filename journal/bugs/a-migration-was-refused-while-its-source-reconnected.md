@@ -9,4 +9,4 @@ back first, and that refusal was final.
 
 **Fix.** If a migration is refused, the disk is in use elsewhere and no destination is next, the order begins again.
 
-**Test.** Only that seed.
+**Test.** `VmOrders.AMigrationIsNotRefusedWhileItsSourceReconnects`.

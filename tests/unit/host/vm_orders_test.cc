@@ -186,6 +186,31 @@ TEST_P(VmOrders, ACopyOfTheDiskOntoItselfNeverLands) {
   EXPECT_EQ(boot(0).disk->read(0), 3);
 }
 
+// Over a range of moments, so that one falls after the destination has found the disk free.
+TEST_P(VmOrders, AMigrationIsNotRefusedWhileItsSourceReconnects) {
+  cluster.store().latency = {2ms, 2ms};
+  for (Duration lead = 0ms; lead < 16ms; lead += 2ms) {
+    Vm source = boot(0);
+    source.disk->write(0, 3);
+    source.disk.reset();
+    world.run_for(1s);
+    pb::VmOrder order = order_for(1);
+    *order.mutable_resumes() = meta::to_record(source.process->name());
+    order.set_migrating(true);
+    std::optional<Result<pb::VmAttached>> attached;
+    Condition done;
+    TaskGroup hook(stage.env);
+    rpc::Caller& destination = stage.network.peer(host(1).name() + ":1");
+    hook.spawn(deliver(destination.call(control::kAttachVm, order, kPatience), attached, done));
+    world.run_for(lead);
+    source.disk = try_open(0, "d", source.process->name());
+    ASSERT_TRUE(eventually([&] { return attached.has_value(); }));
+    ASSERT_TRUE(*attached) << attached->error().what();
+    EXPECT_TRUE(tell(1, control::kReleaseVm, order_for(1)));
+    stop(0, std::move(source));
+  }
+}
+
 TEST_P(VmOrders, AVmThatHasLostItsDiskDoesNotRegainItByMigrating) {
   const Vm stale = boot(0);
   detach(/*force=*/true);
