@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "protocol/pool/space.h"
 #include "runtime/base/median.h"
@@ -22,6 +23,8 @@ constexpr double kBestSpeedRememberedSeconds = 120;
 constexpr double kQuickPartOfBest = 0.4;
 // A pool's times are medians, which trail its queue by this much.
 constexpr Duration kTimesTrailBy = 4s;
+// Each node sums up its times once a second, so in a rush one pool is the first to show it.
+constexpr Duration kOthersHeardWithin = 1200ms;
 struct Measure {
   const char* what;
   Duration least;
@@ -126,6 +129,7 @@ void find_quick_pools(Diagnoses& diagnoses) {
 }
 
 void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnoses& diagnoses) {
+  std::set<NodeId> slow_pools;
   for (size_t i = 0; i < kMeasures.size(); ++i) {
     std::vector<Duration> all;
     all.reserve(times.size());
@@ -140,19 +144,29 @@ void compare_drives(const std::map<NodeId, DriveTimes>& times, Time now, Diagnos
       if (own[i] * (was_slow ? kQuickerToClearBy : 1) <
           std::max(kMeasures[i].least, kSlowDriveFactor * usual))
         continue;
-      const bool has_queue = i > 0 && own.back() >= kMeasures.back().least;
+      const bool has_queue = i > 0 && diagnosis.pool_speed.has_queue;
       if (has_queue && !was_slow && now < diagnosis.pool_speed.quick_until) continue;
+      if (i > 0) {
+        slow_pools.insert(node);
+        diagnosis.pool_slow_since = std::min(diagnosis.pool_slow_since, now);
+        if (!was_slow && now < diagnosis.pool_slow_since + kOthersHeardWithin) continue;
+      }
       diagnosis.doubted_until = now + kDoubtLasts;
       find(diagnosis, pb::SLOW_DRIVE,
            fmt::format("{} takes {:.0f} ms, against {:.1f} ms on other nodes", kMeasures[i].what,
                        in_ms(own[i]), in_ms(usual)));
     }
   }
+  for (auto& [node, diagnosis] : diagnoses) {
+    if (!slow_pools.contains(node)) diagnosis.pool_slow_since = kNever;
+  }
 }
 
 }  // namespace
 
-void PoolSpeed::note(Time at, uint64_t written_bytes) {
+void PoolSpeed::note(Time at, uint64_t written_bytes, bool is_behind) {
+  // A pool that falls behind shows what it can keep up, which may be far less than in a burst.
+  if (!std::exchange(has_queue, is_behind) && is_behind) best = last;
   if (noted_at != kNever && written_bytes >= written) {
     if (at < noted_at + kSpeedTakenOver) return;
     const double seconds = in_seconds(at - noted_at);
@@ -186,9 +200,11 @@ Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
     diagnosis.drive_write = std::max(own[0], own[1]);
     if (const auto earlier = before.find(node.id()); earlier != before.end()) {
       diagnosis.doubted_until = earlier->second.doubted_until;
+      diagnosis.pool_slow_since = earlier->second.pool_slow_since;
       diagnosis.pool_speed = earlier->second.pool_speed;
     }
-    diagnosis.pool_speed.note(pool->last, pool->report.device_written_bytes());
+    diagnosis.pool_speed.note(pool->last, pool->report.device_written_bytes(),
+                              own.back() >= kMeasures.back().least);
     judge_drives(diagnosis, log->report, pool->report);
   }
   find_quick_pools(running);

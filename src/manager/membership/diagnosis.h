@@ -14,10 +14,11 @@ namespace millpond::manager {
 
 // How fast a pool writes, in bytes a second.
 struct PoolSpeed {
-  void note(Time at, uint64_t written_bytes);
+  void note(Time at, uint64_t written_bytes, bool is_behind);
 
   Time noted_at = kNever;
   uint64_t written = 0;
+  bool has_queue = false;
   double last = 0;
   double best = 0;                 // of late
   Time quick_until = Time::min();  // its speed has just been of the order of the best
@@ -31,6 +32,7 @@ struct Diagnosis {
   Duration drive_write{};              // of its slower drive
   bool file_system_full = false;
   Time doubted_until = Time::min();  // a drive was slow, and less will do to find it so again
+  Time pool_slow_since = kNever;
   PoolSpeed pool_speed;
 };
 

@@ -7,39 +7,71 @@
 namespace millpond::manager {
 namespace {
 
-// Three pools have been writing 8 MiB/s. Then two catch up, and the first keeps a queue of 2 s.
-pb::Ailment ailment_of_a_pool_that_then_writes(uint64_t speed) {
-  sim::World world;
-  Env& env = world.process("manager").env();
-  Liveness liveness(env);
-  Roster::Records records;
-  std::vector<pb::Heartbeat> beats(3);
-  for (NodeId id = 1; id <= beats.size(); ++id) {
-    pb::Node& node = records.nodes.emplace_back();
-    node.set_id(id);
-    node.set_boot(std::to_string(id));
-    beats[id - 1].mutable_log()->set_boot(node.boot());
-    beats[id - 1].mutable_pool()->set_boot(node.boot());
-  }
-  Diagnoses diagnoses;
-  for (int second = 0; second < 20; ++second) {
-    world.run_for(1s);
-    for (pb::Heartbeat& beat : beats) {
-      pb::PoolReport& pool = *beat.mutable_pool();
-      const bool is_behind = second >= 10 && &beat == beats.data();
-      const uint64_t usual = second < 10 ? 8 * kMiB : kMiB;
-      pool.set_device_written_bytes(pool.device_written_bytes() + (is_behind ? speed : usual));
-      pool.mutable_drive()->set_segment_microseconds(is_behind ? 2'000'000 : 100'000);
-      liveness.hear(beat);
+class Diagnosing : public testing::Test {
+ protected:
+  struct Pool {
+    uint64_t speed;
+    Duration queue = 100ms;
+  };
+
+  Diagnosing() {
+    for (NodeId id = 1; id <= beats_.size(); ++id) {
+      pb::Node& node = records_.nodes.emplace_back();
+      node.set_id(id);
+      node.set_boot(std::to_string(id));
+      beats_[id - 1].mutable_log()->set_boot(node.boot());
+      beats_[id - 1].mutable_pool()->set_boot(node.boot());
     }
-    diagnoses = diagnose(records, liveness, diagnoses, env.now());
   }
-  return diagnoses.at(1).ailment;
+
+  // Gives the ailment of the first of three pools.
+  pb::Ailment run(int seconds, Pool first, Pool others) {
+    for (int second = 0; second < seconds; ++second) {
+      world_.run_for(1s);
+      for (pb::Heartbeat& beat : beats_) {
+        const Pool& own = &beat == beats_.data() ? first : others;
+        pb::PoolReport& pool = *beat.mutable_pool();
+        pool.set_device_written_bytes(pool.device_written_bytes() + own.speed);
+        pool.mutable_drive()->set_segment_microseconds(own.queue / 1us);
+        liveness_.hear(beat);
+      }
+      diagnoses_ = diagnose(records_, liveness_, diagnoses_, env_.now());
+    }
+    return diagnoses_.at(1).ailment;
+  }
+  void run(int seconds, Pool all) { run(seconds, all, all); }
+
+ private:
+  sim::World world_;
+  Env& env_ = world_.process("manager").env();
+  Liveness liveness_{env_};
+  Roster::Records records_;
+  std::vector<pb::Heartbeat> beats_{3};
+  Diagnoses diagnoses_;
+};
+
+TEST_F(Diagnosing, APoolWithALongQueueIsNotSlowIfItWritesMuch) {
+  run(10, {8 * kMiB});
+  EXPECT_EQ(run(10, {8 * kMiB, 2s}, {kMiB}), pb::SOUND);
 }
 
-TEST(Diagnosing, APoolWithALongQueueIsSlowOnlyIfItWritesLittle) {
-  EXPECT_EQ(ailment_of_a_pool_that_then_writes(8 * kMiB), pb::SOUND);
-  EXPECT_EQ(ailment_of_a_pool_that_then_writes(kMiB), pb::SLOW_DRIVE);
+TEST_F(Diagnosing, ButItIsIfItWritesLittle) {
+  run(10, {8 * kMiB});
+  EXPECT_EQ(run(10, {kMiB, 2s}, {kMiB}), pb::SLOW_DRIVE);
+}
+
+TEST_F(Diagnosing, ABurstIsNoMeasureOnceEveryPoolHasFallenBehind) {
+  run(3, {64 * kMiB});
+  run(4, {8 * kMiB});
+  run(4, {8 * kMiB, 2s});
+  EXPECT_EQ(run(10, {8 * kMiB, 2s}, {kMiB}), pb::SOUND);
+  EXPECT_EQ(run(10, {kMiB, 2s}, {kMiB}), pb::SLOW_DRIVE);
+}
+
+TEST_F(Diagnosing, ThePoolThatIsFirstToReportARushIsNotSlow) {
+  run(10, {64 * kMiB});
+  run(10, {kMiB});
+  EXPECT_EQ(run(1, {8 * kMiB, 2s}, {8 * kMiB}), pb::SOUND);
 }
 
 }  // namespace
