@@ -7,7 +7,7 @@ A review of 0.3.0 listed the places where a check had been loosened. This is the
 
 | Excuse | Now | What stays, and why |
 |---|---|---|
-| The simulator's drills ran only on logs of 32 MiB | Drills of hosts run on 4 and 8 MiB too | Drills of nodes miss there: [an open bug](bugs/a-small-log-runs-short-behind-a-failed-node.md), with a test that is expected to fail |
+| The simulator's drills ran only on logs of 32 MiB | All run on 4 and 8 MiB too | Nothing |
 | ENOSPC on real processes, for 10 s after the pool was 70% full | 5 s, with a planted test | 70%. In a run with 2,909 refusals the emptiest pool that refused was 77% full, so there is little to gain, and the reserves vary with the cluster's shape |
 | A storm's command may blame etcd's recovery for 20 s, untested | It has a planted test | Members wait for each other before they vote. The excuse ends as soon as any command has been served |
 | `make test` needed checks of only five promises | Eleven | The run's length and load. Removing everything took 5, 6 and 32 s more, and a storm changes the cluster's size. Storms and upgrades have their own cluster tests |

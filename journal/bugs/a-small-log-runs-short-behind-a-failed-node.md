@@ -24,7 +24,7 @@ Until 0.8.2 a copy was given 250 ms. The test below then passed by its three see
 Avoiding the pool for 2 s longer only moved the failures.
 
 **What remains.** That one seed has three copies, logs of 4 MiB and a node with a slow network, and a write waited 124 ms. No copy was given up. I could not stage it
-with two copies, at six delays from 30 to 500 ms, so it has no test. The simulator still drills nodes on roomy logs only.
+with two copies, at six delays from 30 to 500 ms, so it has no test. Since [another fix](a-small-logs-next-chunk-looks-like-a-rush.md), the simulator drills nodes on small logs too.
 
 **Cost.** Such a segment is sent twice, and its node is asked last for up to 4 s.
 
