@@ -18,3 +18,5 @@ libnbd gives ENOENT both for a missing socket and for an unknown name, so the tw
 The test is `test_an_export_that_begins_while_its_host_restarts`.
 
 **The last five seconds.** A third test found that a host that was back after 15 to 20 s was missed: QEMU tries after 0, 1, 3, 7, 15 and 31 s. It is now given twice the time.
+
+**Signals.** A fourth found that both waits ignored SIGTERM, for 20 s each. They now look for it between tries: `test_an_export_that_waits_for_its_host_can_be_stopped`.

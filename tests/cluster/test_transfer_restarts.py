@@ -1,13 +1,13 @@
 """Imports and exports outlast a restart of the host that they go through."""
 
+import contextlib
 import fcntl
 import os
-import select
 import shutil
 import socket
 import subprocess
 from pathlib import Path
-from typing import Callable
+from typing import Callable, Iterator
 
 import pytest
 
@@ -48,26 +48,41 @@ def test_an_export_to_a_pipe(lone: Cluster) -> None:
     assert_same(done.stdout, DATA)
 
 
-@pytest.mark.parametrize("piped", [False, True])
-def test_an_export_that_begins_while_its_host_restarts(lone: Cluster, tmp_path: Path,
-                                                       piped: bool) -> None:
-    """A socket that hangs up stands in for the host, while the managers take that to be up."""
-    path, file = Path(lone.socket("host0")), tmp_path / "d.raw"
+@contextlib.contextmanager
+def export_whose_host_dies(cluster: Cluster, to: Path | str, output: Path
+                           ) -> Iterator[tuple[subprocess.Popen[bytes], Callable[[], Path]]]:
+    """A socket that hangs up stands in for the host, which the managers take to be up.
+
+    Gives the export once it has met that, and a function that brings the host back.
+    """
+    path = Path(cluster.socket("host0"))
     aside = path.rename(path.with_suffix(".aside"))
-    with socket.socket(socket.AF_UNIX) as dying, (tmp_path / "piped").open("wb") as output:
+    with socket.socket(socket.AF_UNIX) as dying, output.open("wb") as file:
         dying.bind(str(path))
         dying.listen()
         dying.settimeout(PATIENCE)
-        with subprocess.Popen([MILLPOND, "disk", "export", "d@s", "-" if piped else file],
-                              env=lone.env, stdout=output) as export:
-            while True:  # past any look at whether something listens
-                with dying.accept()[0] as caller:
-                    if not select.select([caller], [], [], 1)[0]:
-                        aside.rename(path)
-                        break
+        with subprocess.Popen([MILLPOND, "disk", "export", "d@s", to], env=cluster.env,
+                              stdout=file, stderr=subprocess.PIPE) as export:
+            for _ in ("its look at whether a host listens", "its connection"):
+                dying.accept()[0].close()
             dying.close()
-            assert export.wait(PATIENCE) == 0
-    assert_same((tmp_path / "piped" if piped else file).read_bytes(), DATA)
+            yield export, lambda: aside.rename(path)
+
+
+@pytest.mark.parametrize("piped", [False, True])
+def test_an_export_that_begins_while_its_host_restarts(lone: Cluster, tmp_path: Path,
+                                                       piped: bool) -> None:
+    file, output = tmp_path / "d.raw", tmp_path / "output"
+    with export_whose_host_dies(lone, "-" if piped else file, output) as (export, bring_back):
+        bring_back()
+        assert export.wait(PATIENCE) == 0, export.stderr.read()
+    assert_same((output if piped else file).read_bytes(), DATA)
+
+
+def test_an_export_that_waits_for_its_host_can_be_stopped(lone: Cluster, tmp_path: Path) -> None:
+    with export_whose_host_dies(lone, tmp_path / "d.raw", tmp_path / "output") as (export, _):
+        export.terminate()
+        assert b"interrupted" in export.communicate(timeout=PATIENCE)[1]
 
 
 def test_a_backup_and_its_import(lone: Cluster) -> None:

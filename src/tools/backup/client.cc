@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "protocol/admin/uri.h"
+#include "runtime/process/interrupts.h"
 
 namespace millpond::backup {
 namespace {
@@ -13,7 +14,11 @@ namespace {
 constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
 
 using Clock = std::chrono::steady_clock;
-constexpr std::chrono::milliseconds kReconnectPause(100);
+
+void pause_before_reconnecting() {
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  process::throw_if_interrupted();
+}
 
 Error last_error() { return {Code::kIo, "{}", nbd_get_error()}; }
 
@@ -50,7 +55,7 @@ Client::Client(std::string uri, std::vector<std::string> contexts, std::function
   for (const auto deadline = Clock::now() + admin::kToolsReconnectFor; !connect();) {
     const Error error = last_error();
     if (nbd_aio_is_negotiating(handle_.get()) != 0 || Clock::now() >= deadline) throw Error(error);
-    std::this_thread::sleep_for(kReconnectPause);
+    pause_before_reconnecting();
   }
   check_();
 }
@@ -75,7 +80,7 @@ void Client::persist(const std::function<void()>& requests) {
       deadline = std::min(deadline, Clock::now() + admin::kToolsReconnectFor);
       do {
         if (Clock::now() >= deadline) throw;
-        std::this_thread::sleep_for(kReconnectPause);
+        pause_before_reconnecting();
       } while (!connect());
     }
   }

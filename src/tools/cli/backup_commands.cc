@@ -68,7 +68,7 @@ void export_diff(Context& context, const BackupArguments& arguments) {
     const fs::path file = fs::weakly_canonical(fs::absolute(arguments.file));
     if (fs::is_block_file(file)) throw Error(Code::kInvalid, "a backup goes to a file, or to -");
     require_writable(file, arguments.overwrite);
-    defer_interrupts();
+    process::defer_interrupts();
     write_whole(file, arguments.overwrite, [&](const fs::path& unfinished) {
       std::ofstream out(unfinished, std::ios::binary);
       save(out);

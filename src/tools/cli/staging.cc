@@ -21,8 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kExportFolder = ".millpond-export";
 
-volatile std::sig_atomic_t interrupted = 0;
-
 // Machines that were set up alike have sockets of one path, so this machine's hosts are tried
 // first.
 Task<> find_host(Env& env, const config::Config& config, const pb::ClusterStatus& status,
@@ -91,24 +89,9 @@ std::ostream& binary_output() {
   return std::cout;
 }
 
-void throw_if_interrupted() {
-  if (interrupted != 0) throw Error(Code::kUnavailable, "interrupted");
-}
-
-void defer_interrupts() {
-  struct sigaction action{};
-  action.sa_handler = [](int) { interrupted = 1; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction before{};
-    sigaction(number, nullptr, &before);
-    if (before.sa_handler != SIG_IGN) sigaction(number, &action, nullptr);
-  }
-}
-
 std::function<void(double)> shown_on(Progress& progress, std::string activity) {
   return [&progress, activity = std::move(activity)](double done) {
-    throw_if_interrupted();
+    process::throw_if_interrupted();
     progress.show(fmt::format("{}: {:.0f}%", activity, 100 * done));
   };
 }
@@ -215,7 +198,7 @@ void explain_refusal(const std::function<void()>& check, const std::function<voi
     read();
   } catch (const Error& error) {
     const std::string_view said = error.what();
-    if (said.contains("nbd_connect_uri") || said.contains("Could not open 'json:")) check();
+    if (said.contains("nbd_opt_go") || said.contains("Could not open 'json:")) check();
     throw;
   }
 }

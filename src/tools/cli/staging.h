@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "protocol/meta/catalog.h"
+#include "runtime/process/interrupts.h"
 #include "tools/cli/context.h"
 #include "tools/cli/progress.h"
 
@@ -15,9 +16,6 @@ inline constexpr std::string_view kPipe = "-";
 // Throws kInvalid if it is a terminal.
 std::ostream& binary_output();
 
-// Lets the work unwind at its next throw_if_interrupted. A second signal ends the process.
-void defer_interrupts();
-void throw_if_interrupted();
 // Shows the share that is done, and throws if interrupted.
 std::function<void(double)> shown_on(Progress& progress, std::string activity);
 

@@ -53,7 +53,7 @@ Temporary::Temporary(std::string_view prefix)
 
 void with_temporary(Context& context, const Temporary& temporary,
                     const std::function<void()>& create, const std::function<void()>& use) {
-  defer_interrupts();
+  process::defer_interrupts();
   // On a thread of its own, since this one may wait for its input for any time.
   const os::Doorbell done;
   const std::vector<std::string>& managers = context.config().manager_addresses;

@@ -130,7 +130,7 @@ void export_disk(Context& context, const Transfer& transfer) {
         context, source, [&] { context.call(admin::kCreateSnapshot, source.creating(request)); },
         [&] { write_from(source.name); });
   } else {
-    defer_interrupts();
+    process::defer_interrupts();
     write_from(transfer.name);
   }
   fmt::print(stderr, "Exported {}: 100% ({}) in {:.1f} s.\n", transfer.name, format,
