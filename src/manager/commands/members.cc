@@ -169,7 +169,8 @@ Task<bool> try_take_out(Context& context, const pb::Node& seen, const pb::Member
     }
     std::set<std::string> names(request.along_with().begin(), request.along_with().end());
     names.insert(seen.name());
-    const std::string obstacle = repair::obstacle_to_stopping(names, view);
+    const std::string obstacle =
+        repair::obstacle_to_stopping(names, view, context.liveness.last_pool_reports());
     if (!obstacle.empty()) {
       throw Error(Code::kBusy,
                   "{}; take out one failure domain at a time, end another's time with `millpond "

@@ -10,6 +10,7 @@
 #include "manager/health/overdue.h"
 #include "manager/health/problems.h"
 #include "manager/health/trial.h"
+#include "manager/health/unusable_room.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
@@ -149,7 +150,10 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Di
   if (!room) return;
   const int64_t slack = room->slack();
   status.set_writable_bytes(std::max<int64_t>(slack, 0));
-  const char* const remedy = "remove disks or snapshots, trim from the guests, or add a node";
+  std::string remedy = "remove disks or snapshots, trim from the guests, or add a node";
+  if (const UnusableRoom unusable = unusable_room_in(view); unusable.bytes > 0) {
+    remedy += " outside " + names_text("failure domain", unusable.domains);
+  }
   if (admission::is_full(view)) {
     return add(status, Problem::DEGRADED,
                has_been_refusing ? "writes are refused" : "writes are waiting for room",

@@ -11,6 +11,7 @@
 #include "manager/repair/third_copies.h"
 #include "runtime/base/units.h"
 #include "runtime/base/wording.h"
+#include "storage/admission/room.h"
 
 namespace millpond::repair {
 
@@ -90,6 +91,22 @@ uint64_t flawed_bytes(const Reports& reports, NodeId node, const GroupState& gro
   return bytes == report->second.flawed_bytes().end() ? 0 : bytes->second;
 }
 
+// Whether guests have room now, and would have none on `staying`, even without third copies.
+bool would_lack_room(const std::set<NodeId>& staying, const pb::ClusterView& view,
+                     const Picture& picture) {
+  pool::Takers takers = pool::takers_in(view);
+  std::erase_if(takers, [&](const auto* node) { return !staying.contains(node->node().id()); });
+  const std::optional<admission::Room> now = admission::Room::of(view);
+  std::optional<admission::Room> then = admission::Room::of(view, takers);
+  // In a pool that is all but full anyway, `status` allows a stop too.
+  if (!now || !then || now->slack() < now->little() / 4) return false;
+  then->debt = 0;
+  for (const GroupState& group : picture.groups) {
+    if (pool::has_third_copy(group.record)) then->free += group.bytes;
+  }
+  return then->slack() <= 0;
+}
+
 }  // namespace
 
 Assessment assess(const pb::ClusterView& view, const Reports& reports) {
@@ -134,7 +151,8 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   }
   for (const auto& [trouble, bytes] : bytes_by_trouble) {
     assessment.degraded_bytes += bytes;
-    assessment.problems.push_back(fmt::format("{} of copies {}", human_size(bytes), trouble));
+    assessment.problems.push_back(
+        (bytes == 0 ? "groups with no known data " : human_size(bytes) + " of copies ") + trouble);
   }
   for (const auto& [domain, bytes] : provisional_by_domain) {
     assessment.problems.push_back(fmt::format(
@@ -182,8 +200,9 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
   return holdings;
 }
 
-std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view) {
-  const Picture picture(view, {});
+std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view,
+                                 const Reports& reports) {
+  const Picture picture(view, reports);
   std::set<NodeId> stopping;
   std::set<NodeId> staying;
   std::set<std::string_view> domains;
@@ -219,7 +238,12 @@ std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::C
             (partners.size() > 1 ? fmt::format(" and {} more", partners.size() - 1) : ""));
   }
   if (strands_data) return "some data would have no copy within reach, since it has no other yet";
-  if (stopping.empty() || domains.size() >= view.copies()) return {};
+  if (stopping.empty()) return {};
+  if (domains.size() >= view.copies()) {
+    return would_lack_room(staying, view, picture)
+               ? "all writes would wait, since the other nodes have no room for them"
+               : "";
+  }
   return fmt::format(
       "all writes would wait, since each needs {} failure domains that are not drained",
       view.copies());

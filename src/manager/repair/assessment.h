@@ -40,6 +40,7 @@ struct Holdings {
 Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& reports);
 
 // Why `nodes` must not stop, given those that are down or out for maintenance. Empty if they may.
-std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view);
+std::string obstacle_to_stopping(const std::set<std::string>& nodes, const pb::ClusterView& view,
+                                 const Reports& reports = {});
 
 }  // namespace millpond::repair

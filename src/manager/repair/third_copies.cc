@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/pool/space.h"
+
 namespace millpond::repair {
 namespace {
 
@@ -69,6 +71,20 @@ std::optional<uint64_t> room_left(const Picture& picture) {
   }
   const uint64_t room = picture.ample_room * picture.copies;
   return needed < room ? std::optional(room - needed) : std::nullopt;
+}
+
+// The most that three failure domains could each take. An image that is written again frees its
+// ordinary copies, so those count as room.
+uint64_t room_in_three_domains(const Picture& picture) {
+  pool::DomainRooms rooms;
+  for (const auto& [id, node] : picture.nodes) {
+    if (node.takes_groups()) rooms[node.domain] += node.ample_room();
+  }
+  for (const GroupState& group : picture.groups) {
+    if (group.record.for_images()) continue;
+    for (const NodeId id : group.final_nodes()) rooms[picture.node(id).domain] += group.bytes;
+  }
+  return pool::placeable(rooms, pool::kImageCopies).value_or(0);
 }
 
 // One at a time for each node, which leaves it free for a rebuild.
@@ -145,7 +161,7 @@ std::vector<NodeId> wanted_image_group(const Picture& picture) {
 cleaner::RoomForImages room_for_images(const Picture& picture) {
   cleaner::RoomForImages room;
   if (!picture.wants_third_copies || trouble_in(picture) != Trouble::kNone) return room;
-  room.in_all = room_left(picture).value_or(0);
+  room.in_all = std::min(room_left(picture).value_or(0), room_in_three_domains(picture));
   for (const GroupState& group : picture.groups) {
     if (!pool::has_third_copy(group.record) || group.is_moving()) continue;
     uint64_t least = picture.is_whole(group) ? room.in_all : 0;

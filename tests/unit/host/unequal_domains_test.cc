@@ -1,6 +1,7 @@
 // A failure domain takes one copy at most, so a small one limits what the large ones can hold.
 #include "protocol/images/images.h"
 #include "unit/host/clone_pool.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
@@ -48,15 +49,27 @@ TEST(UnequalDomains, StatusCountsNoRoomThatNoCopyCanUse) {
   pool.world.run_for(30s);
   const pb::ClusterStatus full = pool.status();
   EXPECT_GT(full.pool().used_bytes(), full.pool().capacity_bytes() * 2 / 3);
+  EXPECT_THAT(full.DebugString(), HasSubstr("guests, or add a node outside failure domain node0"));
 }
 
-TEST(UnequalDomains, APlannedStopIsToldWithNoAdviceToRemove) {
+TEST(UnequalDomains, AnImageIsNotWrittenAgainForAThirdCopyThatCannotFit) {
+  LopsidedPool pool(40 * kMiB);
+  const ProbeCount moves("cleaner.image_moved_in");
+  pb::NameImageRequest release;
+  release.set_snapshot("gold@v1");
+  pool.command(images::kName, release);
+  pool.world.run_for(2min);
+  EXPECT_EQ(moves(), 0);
+}
+
+TEST(UnequalDomains, APlannedStopIsToldWithNoAdviceToRemoveAndNoCopiesOfNoSize) {
   LopsidedPool pool;
   ASSERT_EQ(pool.take_out("node0"), "");
   pool.world.process("node0").kill();
   pool.world.run_for(10s);
   EXPECT_EQ(pool.advice_on("node node0 is down"), "start it before then");
   EXPECT_EQ(pool.status().health(), "degraded");
+  EXPECT_THAT(pool.problems(), HasSubstr("groups with no known data in node0 are out of reach"));
 }
 
 }  // namespace

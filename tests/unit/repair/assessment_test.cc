@@ -40,6 +40,14 @@ TEST_F(Parting, ADrainedNodeDoesNotStandInForOneThatStops) {
   EXPECT_EQ(obstacle_to_stopping({"3"}, view), "");
 }
 
+TEST_F(Parting, NoNodeStopsWhoseRoomGuestsNeed) {
+  view.mutable_nodes(2)->set_pool_used_bytes(kGiB);
+  EXPECT_THAT(obstacle_to_stopping({"1"}, view), testing::HasSubstr("no room"));
+  EXPECT_EQ(obstacle_to_stopping({"3"}, view), "");
+  view.mutable_nodes(1)->set_pool_used_bytes(kGiB);
+  EXPECT_EQ(obstacle_to_stopping({"1"}, view), "") << "the pool is full with it too";
+}
+
 TEST_F(Parting, APartnerWithBadBlocksIsNoWholeCopy) {
   view.mutable_nodes(0)->set_up(false);
   EXPECT_EQ(holdings_of(1, view, reports).sole_groups, 0U);
