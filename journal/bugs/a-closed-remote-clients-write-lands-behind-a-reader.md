@@ -10,6 +10,10 @@ The judge had been given an excuse for this, in the belief that no host could kn
 **Fix.** A machine answers data for a closed socket with a reset. So before a new client is served, each remote connection with writes under way is sent an empty TLS record. The opening waits until that is acknowledged,
 the connection has ended, or the writes have. Other connections get theirs at their next write: QEMU reads nothing while it is idle, and TLS libraries limit empty records in a row.
 
+**A fault of that fix,** found by an independent test, by a model: a ping amid a write that is served in pieces hung libnbd, which then waits for a reply before it sends more.
+Such a write now gets its ping after its last piece, and the opening waits while pieces keep coming (`test_a_write_in_pieces_goes_on_after_a_reader_has_come`).
+So if the network or a wait for memory holds such a write up, all but its last piece can still land late.
+
 **Cost.** A remote writer waits for a round trip, and a delayed acknowledgement, after each opening of its disk.
 
 **What remains.** A proxy acknowledges for a client that has gone, so nothing shows that to the host. The judge excuses that, and hosts of earlier releases.

@@ -13,6 +13,7 @@ A migration with a lower count and other drives is refused. The checksum alone w
 
 **XML that was edited inside a save** was compared only with itself. It is now compared with its stamp too. A stamp can be a moment behind a change of medium, so if they differ, the voucher's checksum of the drives decides
 (`test_a_save_fits_though_its_stamp_has_the_medium_before`). Saves of earlier releases have none, and pass.
+A VM of snapshots alone has no voucher, so its stamp decides. A plain name counts as a printed one does (`test_no_edit_of_a_save_puts_an_ejected_snapshot_back`).
 
 **A disk that was never plugged.** Its idle attachment passed for a migration's source, so edited XML could put it in another disk's place. Now only one that the VM has opened, and not unplugged, does (`VmOrders.NoVmMigratesOntoADiskThatItHasNotPlugged`).
 

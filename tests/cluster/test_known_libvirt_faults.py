@@ -62,14 +62,14 @@ def test_no_vm_is_restored_with_uefi_variables_that_a_restart_would_lose(
     shared_site: Site, disk: str, tmp_path: Path
 ) -> None:
     cluster, (a, b) = shared_site
-    cluster.create("variables", "128K")
+    cluster.create(name := f"{disk}-variables", "128K")
     with a.replaced_hook(LENIENT_HOOK):
-        boot((a, b), domain_xml(device_xml(cluster, disk), flash(SOURCE.format("variables"))),
+        boot((a, b), domain_xml(device_xml(cluster, disk), flash(SOURCE.format(name))),
              tmp_path)
     a.virsh("save", "vm", tmp_path / "save")
     if not refusal(a, "restore", tmp_path / "save"):
         words = Path(f"/proc/{a.pid()}/cmdline").read_text().split("\0")
-        [drive] = (word for word in words if '"variables"' in word)
+        [drive] = (word for word in words if name in word)
         require("reconnect-delay" in drive, "QEMU would not wait for its host")
 
 

@@ -14,7 +14,7 @@ import test_libvirt
 import test_libvirt_memory
 from cluster import MILLPOND, Cluster, wait_until
 from libvirt_machine import create_guest, device_xml, domain_xml, export_of
-from test_libvirt import SOURCE, Machines, boot, site
+from test_libvirt import SOURCE, Machines, boot, plain_device, site
 from test_libvirt_memory import PROXY
 from test_upgrade_from_last import LAST
 
@@ -89,6 +89,25 @@ def test_a_save_fits_though_its_stamp_has_the_medium_before(
         a.service.send_signal(signal.SIGCONT)
     a.virsh("start", "vm")
     assert a.virsh("domstate", "--reason", "vm") == "running (restored)"
+
+
+def test_no_edit_of_a_save_puts_an_ejected_snapshot_back(
+    machines: Machines, vm: str, next_medium: Path, tmp_path: Path
+) -> None:
+    a, file, save = machines[0], tmp_path / "edited.xml", tmp_path / "save"
+
+    def write_with_first_medium(xml: str) -> None:
+        file.write_text(re.sub(f"name='{vm}@two[^']*", f"name='{vm}@one", xml))
+
+    write_with_first_medium(domain_xml(next_medium.read_text() + plain_device(f"{vm}@new", "vda")))
+    a.virsh("destroy", "vm")
+    a.virsh("create", file, "--paused")
+    a.virsh("update-device", "vm", next_medium, "--live", "--force")
+    wait_until(lambda: f"hdc={vm}@two" in a.virsh("dumpxml", "vm"), "the new stamp")
+    a.virsh("save", "vm", save)
+    write_with_first_medium(a.virsh("save-image-dumpxml", save))
+    a.virsh("save-image-define", save, file)
+    assert "but this XML has" in a.virsh("restore", save, status=1)
 
 
 def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(

@@ -116,6 +116,18 @@ def test_queued_writes_land_behind_a_reader_only_if_their_client_is_there(
     assert_same(reader.pread(32 * MIB, 8 * MIB), b"1" * 32 * MIB)
 
 
+def test_a_write_in_pieces_goes_on_after_a_reader_has_come(cluster: Cluster, port: Port) -> None:
+    cluster.create("other", "40M")
+    hog = cluster.open("other")
+    hog.aio_pwrite(bytes(32 * MIB), 0)  # It sends only the start, and so keeps the shared memory.
+    writer = port.open(port.uri(port.named("d")))
+    reader = cluster.open(cluster.attach("d", "host0", "--token"))
+    cookie = writer.aio_pwrite(data := os.urandom(32 * MIB), 0)
+    while not writer.aio_command_completed(cookie):
+        assert writer.poll(int(PATIENCE * 1000)), "the write hangs"
+    assert_same(reader.pread(len(data), 0), data)
+
+
 def test_a_remote_qemu_writes_on_through_any_number_of_readers(
     strict: Cluster, clients: Clients
 ) -> None:

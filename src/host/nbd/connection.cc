@@ -13,6 +13,8 @@ constexpr uint32_t kMaxPrefetchBytes = kMiB;
 // The payload of a refused write is skipped. Beyond this it is no mistake worth waiting out.
 constexpr uint32_t kMaxSkippedBytes = 4 * kMaxPayloadBytes;
 constexpr Duration kBetweenLooksAtAPing = 2ms;
+// What a closed socket has queued keeps coming, so a client that stops in a payload is still there.
+constexpr Duration kPiecePatience = 1s;
 
 uint32_t prefetch_bytes(const Request& request) {
   return std::min<uint32_t>(request.length, kMaxPrefetchBytes);
@@ -78,13 +80,20 @@ Task<> Connection::run() {
 // write.
 Task<> Connection::fence_if_gone() {
   doubt_ = Doubt::kRaised;
-  while (unanswered_mutations_ > 0 && (phase_ == Phase::kClosed || !has_sign_of_life())) {
+  const auto is_writing = [this] {
+    return unanswered_mutations_ > 0 ||
+           piece_awaited_since_ > commons_.scheduler.now() - kPiecePatience;
+  };
+  while (is_writing() && (phase_ == Phase::kClosed || !has_sign_of_life())) {
     co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
   }
 }
 
+// After a ping libnbd sends nothing until it has a reply, so that must need no more of a payload.
 bool Connection::has_sign_of_life() {
-  if (doubt_ == Doubt::kRaised) doubt_ = stream_->ping() ? Doubt::kPinged : Doubt::kNone;
+  if (doubt_ == Doubt::kRaised && !piece_awaited_since_) {
+    doubt_ = stream_->ping() ? Doubt::kPinged : Doubt::kNone;
+  }
   if (doubt_ == Doubt::kPinged) {
     watch_for_hang_up();
     if (stream_->is_all_delivered()) doubt_ = Doubt::kNone;

@@ -103,6 +103,7 @@ class Connection {
   Parting parting_ = Parting::kHungUp;
   bool watching_hang_up_ = false;
   Doubt doubt_ = Doubt::kNone;
+  std::optional<Time> piece_awaited_since_;  // while a write in pieces is partly read
   // A read's reply is leaving in pieces. No other read is in flight then, and writes' replies wait.
   bool reply_open_ = false;
   Condition reply_closed_;

@@ -35,10 +35,15 @@ Task<> Connection::serve_in_pieces(Request request, Allowance& allowance) {
 }
 
 Task<> Connection::write_in_pieces(Request request) {
+  const absl::Cleanup ended = [this] { piece_awaited_since_.reset(); };
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
     const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
+    piece_awaited_since_ = commons_.scheduler.now();
     Bytes piece = co_await stream_->read(length);
-    co_await await_sign_of_life();
+    if (done + length == request.length) {
+      piece_awaited_since_.reset();
+      co_await await_sign_of_life();
+    }
     ++unanswered_mutations_;
     const Result<> written = co_await attempt(write_piece(*export_, request, done, piece));
     --unanswered_mutations_;

@@ -85,6 +85,7 @@ Verdict attach_for_restore(const config::Config& config, const VmDisks& disks,
                 "this save has no stamp to check against its disks: it was made under an earlier "
                 "release, or while millpond-libvirt was not running");
   }
+  if (disks.are_all_snapshots()) disks.check_drives(domain.stamp->drives);  // they have no voucher
   await_vouchers(*domain.stamp, kRestorePatience);
   Stamp stamp = *domain.stamp;
   stamp.process.set_memory(memory);

@@ -203,7 +203,7 @@ std::string VmDisks::find_moved_drive(const Drives& before) const {
   for (const auto& [target, name] : drives_) {
     if (before.contains({target, name})) continue;
     for (const auto& [old_target, old_name] : before) {
-      if (old_name != name && !(old_target == target && is_printed_snapshot(name))) continue;
+      if (old_name != name && !(old_target == target && name.contains('@'))) continue;
       return fmt::format("this VM knows {} as {}, but this XML has {} as {}", old_name, old_target,
                          name, target);
     }

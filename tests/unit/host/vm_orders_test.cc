@@ -461,6 +461,14 @@ TEST_P(VmOrders, AVmInPostCopyGetsNoErrorWhileItsConfirmationIsLate) {
   EXPECT_TRUE(moved.disk->succeeds(write) || !moved.disk->is_open());
 }
 
+TEST_P(VmOrders, NorIfTheSourcesServiceIsDownToo) {
+  const Vm source = boot(0);
+  const Vm moved = migrate_in(1, source);
+  wires.pid_files[meta::no_copy_file(order_for(1).pid_file())] = moved.process->name().pid;
+  EXPECT_FALSE(moved.disk->succeeds(moved.disk->send_write(0, 4)));
+  EXPECT_FALSE(moved.disk->is_open());
+}
+
 TEST_P(VmOrders, ADiskThatIsUnpluggedAfterARestartIsFree) {
   const Vm running = boot(0);
   ASSERT_TRUE(tell(0, control::kUnplugFromVm, plugging(running))) << refusal;
