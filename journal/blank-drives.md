@@ -17,6 +17,17 @@ The rule is that **it gives up nothing that the cluster may still need**:
 | It waits until its partners have read all their copies | That takes as long as the rebuild. Disks that need its log after a power cut would stay shut for hours |
 | A wiped node waits until its partners answer | With three nodes, one wiped and one down, no write could be made |
 
+## What the first version got wrong
+
+An independent test, by a model, found both.
+
+| It | So | Now |
+|---|---|---|
+| Marked the former id as blank, like a pool that is being filled | The real drive was no source once it was back, and with a dead partner its data stayed on one copy | The mark names the former boot, and lapses with it: `OneThatIsBackCountsAsTheCopyThatItIs` |
+| Kept the log's chunks only when a pool was formatted | The pool that one late mount left behind passed at the next, and data was lost | The log notes its pool's salt. Any other pool makes it keep its chunks, and has the managers read all maps: `ALogKeepsItsBlocksBesideThePool...` |
+
+Still open: two blank pools that have their logs wait for each other, and only their own logs say why. `PoolsThatWaitForEachOtherShouldBeNamed` is expected to fail.
+
 ## What cannot be had
 
 If a partner is old or has rotted, and nobody knows yet, the blank drive goes on. Reads of those blocks give EIO until the real drive is back, and nothing is lost.

@@ -8,9 +8,9 @@
 
 **First fix, in 0.8.2.** A blank pool waited while its node was unheard and a loss was on record. It was still formatted if it came before a manager had found data missing, or if the partner had only a bad block.
 
-**Fix.** Before the pool is formatted, the log's superblock records that its present chunks are to be kept. They are freed once a manager says that the new pool is filled, has no holes, and that no disk may have lost data in its groups.
+**Fix.** Beside another pool than at its last start, the log's superblock records that its present chunks are to be kept. They are freed once a manager says that the new pool is filled, has no holes, and that no disk may have lost data in its groups.
 A pool whose partner is already known to lack blocks [waits](../blank-drives.md), so reads wait too.
 
-**Cost.** The log is smaller by those chunks while the pool is filled. If it was full, hosts use their spare meanwhile. Managers before 0.8.3 never give the word, so the chunks stay until they are upgraded.
+**Cost.** A reading of all maps. The log is smaller by those chunks while the pool is filled, and while any disk is known to have lost data. If it was full, hosts use their spare meanwhile. Managers before 0.8.3 never give the word, so the chunks stay until they are upgraded.
 
 **Tests.** `BlankDrives.ALogKeeps...`, `AReadWaitsForThePoolThatHasTheLastGoodCopy`, and `PowerCutWithAnOldPool.TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted`.

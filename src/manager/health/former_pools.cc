@@ -46,8 +46,9 @@ Task<pb::FormerPoolReply> judge_former_pool(Context& context, const Losses& loss
            (query.runs_without() && (pool::is_blank_member(group, node) ||
                                      lacks_blocks(context, node, group.id(), may_be_lost)));
   };
+  const pb::Cluster& cluster = context.roster.records().cluster;
   const bool knows_too_little =
-      !context.liveness.settled() || context.roster.records().cluster.deletion_stopped();
+      !context.liveness.settled() || cluster.deletion_stopped() || cluster.loss_finding() != 0;
   pb::FormerPoolReply reply;
   reply.set_is_needed((query.runs_without() && knows_too_little) ||
                       std::ranges::any_of(context.overview.directory().view().groups(), needs_it,

@@ -2,15 +2,13 @@
 // cluster's record tells managers that have not made one that they must.
 #pragma once
 
-#include "protocol/meta/client.h"
+#include "protocol/meta/loss_finding.h"
 #include "storage/cleaner/cleaner.h"
 
 namespace millpond::repair {
 
 // Does nothing unless a disk or snapshot in `found` has lost data.
 Task<> record_loss_finding(meta::Client meta, const cleaner::MapReport& found);
-// Has the managers read all maps, as after a finding.
-Task<> suspect_loss(meta::Client meta);
 
 // After a reading of all maps that began under `finding`, and found no victim. A later one stays.
 Task<> clear_loss_finding(meta::Client meta, uint64_t finding);

@@ -40,7 +40,8 @@ struct Superblock {
   uint8_t replaces = 0;
   std::array<uint8_t, 7> padding{};
   Generation kept_through = 0;
-  std::array<uint8_t, kBlockBytes - 64> unused{};
+  uint64_t pool_salt = 0;
+  std::array<uint8_t, kBlockBytes - 72> unused{};
 
   uint32_t expected_checksum() const {
     Superblock copy = *this;
@@ -173,6 +174,13 @@ Task<> Device::keep_through(Generation generation) {
   const Semaphore::Permit alone = co_await superblock_at_rest_->acquire();
   auto superblock = load<Superblock>(superblock_);
   superblock.kept_through = generation;
+  co_await store_superblock(sealed_block(superblock));
+}
+
+Task<> Device::pair_with(uint64_t pool_salt) {
+  auto superblock = load<Superblock>(superblock_);
+  if (std::exchange(superblock.pool_salt, pool_salt) == pool_salt) co_return;
+  superblock.kept_through = kEveryGeneration;
   co_await store_superblock(sealed_block(superblock));
 }
 

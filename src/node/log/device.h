@@ -36,10 +36,12 @@ class Device {
   drive::WatchedFile& drive() const { return *file_; }
   uint64_t written_bytes() const { return written_bytes_; }
 
-  // The chunks up to this generation may have blocks of a pool that a blank one has replaced.
+  // The chunks up to this generation may have blocks of a pool that another has replaced.
   Generation kept_through() const;
   // Durable on return.
   Task<> keep_through(Generation generation);
+  // Durable on return. Unless the last start was beside the pool with this salt, keeps every chunk.
+  Task<> pair_with(uint64_t pool_salt);
   // Stands for the newest, until recovery has found that.
   static constexpr Generation kEveryGeneration = UINT64_MAX;
 

@@ -196,6 +196,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 
 drive::WatchedFile& Service::drive() const { return state_->store->drive(); }
 NodeId Service::id() const { return state_->store->id(); }
+uint64_t Service::salt() const { return state_->store->salt(); }
 logstore::Pins Service::pins() const { return state_->store->pins(); }
 
 Task<> Service::finish_settling() const {

@@ -40,6 +40,8 @@ class Service {
 
   NodeId id() const;
   logstore::Pins pins() const;
+  // Tells it from other pools that have had its id.
+  uint64_t salt() const;
   drive::WatchedFile& drive() const;
   pb::PoolReport report() const;
   // See Settler::finish. Throws kUnavailable unless it serves.

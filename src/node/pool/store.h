@@ -58,6 +58,7 @@ class Store {
                                            Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
+  uint64_t salt() const { return superblock_.salt; }
   bool has_older_format() const { return superblock_.version < kPlainVersion; }
   // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
   // another cluster.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log/device.h"
 #include "node/log/service.h"
 #include "node/pool/service.h"
 #include "node/role/blank_log.h"
@@ -76,7 +77,8 @@ struct Drive::Plan {
   Remote<logstore::Lender> lender{};
   std::optional<Remote<Divided>> divided{};
   Witness::Cleared cleared = std::make_shared<std::atomic<bool>>();
-  logstore::Pins pins{};  // known once the pool is open
+  logstore::Pins pins{};   // known once the pool is open
+  uint64_t pool_salt = 0;  // likewise
 };
 
 namespace {
@@ -99,10 +101,13 @@ Task<> fence_after_leaps(Env& env, cluster::Directory& directory, Remote<OpenLog
   }
 }
 
-Task<> free_former_blocks(Env& env, cluster::Uplink& uplink, NodeId id, Remote<OpenLog> log) {
+// It commits, so it waits until the drive has found the metadata to be current.
+Task<> free_former_blocks(Env& env, cluster::Uplink& uplink, const Drive& drive,
+                          Remote<OpenLog> log) {
   const auto keeps = [](OpenLog& open) { return open.service.keeps_former_blocks(); };
   while ((co_await attempt(log.call_once_served(env, keeps))).value_or(false)) {
-    co_await outlast_former_pool(uplink, id);
+    while (!drive.is_registered()) co_await env.sleep(kBlankLogPause);
+    co_await outlast_former_pool(uplink, drive.record().id());
     probe("node.former_pool_outlasted");
     co_await attempt(
         log.call(env, [](OpenLog& open) { return open.service.free_former_blocks(); }));
@@ -137,6 +142,11 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
 Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
   Env& env = place.network.env();
   ClearedStore store(place.meta.store, plan.cleared);
+  {
+    logstore::Device device =
+        co_await logstore::Device::open(env, plan.options.log_path, plan.options.log_bytes, id);
+    co_await device.pair_with(plan.pool_salt);
+  }
   const auto service =
       co_await logstore::Service::open(place.network, {.path = plan.options.log_path,
                                                        .size_if_new = plan.options.log_bytes,
@@ -247,16 +257,17 @@ Task<> Drive::await_mounts(DriveOptions parts) {
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.
 Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
-  auto [id, address, pins] = co_await pool_.call_once_served(env_, [](OpenPool& pool) {
-    return std::tuple(pool.service.id(), pool.address, pool.service.pins());
+  auto [id, address, pins, salt] = co_await pool_.call_once_served(env_, [](OpenPool& pool) {
+    return std::tuple(pool.service.id(), pool.address, pool.service.pins(), pool.service.salt());
   });
   plan.pins = std::move(pins);
+  plan.pool_salt = salt;
   record_.set_id(id);
   record_.set_pool_address(address);
   std::vector<Task<>> tasks;
   tasks.push_back(log_thread.run(std::bind_front(serve_log, std::move(plan), id)));
   tasks.push_back(announce());
-  tasks.push_back(free_former_blocks(env_, surroundings_.uplink, id, log_));
+  tasks.push_back(free_former_blocks(env_, surroundings_.uplink, *this, log_));
   tasks.push_back(fence_after_leaps(env_, surroundings_.uplink.directory(), log_));
   tasks.push_back(wipe_once_hosts_pack(env_, surroundings_.uplink.directory(), log_));
   co_await run_all(env_, std::move(tasks));

@@ -73,7 +73,8 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
     if (!has_one_of(others)) co_return Verdict::kIsAlone;
     verdict = Verdict::kWaitsForPartners;
   }
-  if (verdict == Verdict::kInherits && !co_await own_up(meta, groups, id)) {
+  if (verdict == Verdict::kInherits &&
+      !co_await own_up(meta, groups, id, std::string(pool::kBlankBoot))) {
     co_return Verdict::kAsksAgain;
   }
   co_return verdict;
@@ -98,10 +99,11 @@ std::string obstacle(Verdict verdict, const std::string& log) {
 
 }  // namespace
 
-Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id) {
+Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id,
+                  std::string mark) {
   for (auto& [group, revision] : groups) {
     if (std::ranges::count(group.nodes(), id) == 0 || pool::is_blank_member(group, id)) continue;
-    pool::set_boot_of(group, id, pool::kBlankBoot);
+    pool::set_boot_of(group, id, mark);
     group.set_version(group.version() + 1);
     meta::Transaction transaction(meta);
     transaction.expect(meta::groups() / group.id(), revision);
@@ -135,9 +137,6 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
     if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
     spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));
   }
-  logstore::Device log =
-      co_await logstore::Device::open(env, options.log_path, options.log_bytes, id);
-  co_await log.keep_through(logstore::Device::kEveryGeneration);
   probe("node.pool_replaced");
   spdlog::warn("{} is blank: keeping the log, and filling the pool from its partners",
                options.pool_path);

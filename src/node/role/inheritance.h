@@ -10,15 +10,15 @@
 
 namespace millpond::node {
 
-// Records in each of the node's groups that its pool is blank. False if one has changed meanwhile.
-Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id);
+// Puts `mark` for the node's boot in each of its groups. False if one has changed meanwhile.
+Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id,
+                  std::string mark);
 
 // The id for a blank pool, or zero if the log is blank too. Waits until each of the node's
 // groups has another member with a pool: two blank ones would agree that the group is empty, though
 // their devices might only have failed to mount. So it also records in each group that this one is
 // blank, which holds until it has been filled. Waits too while the metadata has gone back unasked.
 // It never gives up: a pool with another id could not be used with this log.
-// The log is told to keep what it may have of the former pool.
 // A node that is not listed and has never used its log is new, and waits for none of this.
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options);
 

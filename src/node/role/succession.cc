@@ -5,6 +5,7 @@
 #include "node/role/inheritance.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/meta/keys.h"
+#include "protocol/meta/loss_finding.h"
 #include "protocol/pool/blank_member.h"
 #include "runtime/base/address.h"
 #include "runtime/rpc/old_release.h"
@@ -41,15 +42,27 @@ bool may_have_last_records(const pb::Disk& disk, NodeId node, const std::set<Nod
   });
 }
 
+// In place of a member's boot in its groups. It means nothing once that drive has started again.
+std::string mark_of_replaced(const pb::Node& node) { return "replaced " + node.boot(); }
+
 // For a drive whose log is blank too, and which will therefore join under a new id. Of several that
 // start together, each records that it is blank before it looks at the others for the last time.
-Task<bool> is_last_keeper(meta::Client meta, NodeId node) {
+Task<bool> is_last_keeper(meta::Client meta, pb::Node former) {
+  const NodeId node = former.id();
   while (true) {
     const Time began = meta.env.now();
     meta::Reader reader = meta::Reader::certain(meta);
     const auto groups = co_await reader.list(meta::groups());
     std::set<NodeId> listed;
-    for (const auto& other : co_await reader.list(meta::nodes())) listed.insert(other.record.id());
+    std::map<NodeId, std::string> marks{{node, mark_of_replaced(former)}};
+    for (const auto& other : co_await reader.list(meta::nodes())) {
+      listed.insert(other.record.id());
+      marks.emplace(other.record.id(), mark_of_replaced(other.record));
+    }
+    const auto is_blank = [&](const pb::Group& group, NodeId member) {
+      return pool::is_blank_member(group, member) ||
+             (marks.contains(member) && std::ranges::count(group.boots(), marks.at(member)) > 0);
+    };
     listed.erase(node);
     std::set<NodeId> left = listed;
     bool has_owned_up = true;
@@ -57,12 +70,12 @@ Task<bool> is_last_keeper(meta::Client meta, NodeId node) {
       const pb::Group& group = each.record;
       bool has_other_copy = false;
       for (const NodeId member : group.nodes()) {
-        if (pool::is_blank_member(group, member)) left.erase(member);
-        has_other_copy |= listed.contains(member) && !pool::is_blank_member(group, member);
+        if (is_blank(group, member)) left.erase(member);
+        has_other_copy |= listed.contains(member) && !is_blank(group, member);
       }
       if (std::ranges::count(group.nodes(), node) == 0) continue;
       if (!has_other_copy) co_return true;
-      has_owned_up &= pool::is_blank_member(group, node);
+      has_owned_up &= is_blank(group, node);
     }
     const auto cluster = co_await reader.get(meta::cluster_key());
     bool is_last = false;
@@ -71,7 +84,7 @@ Task<bool> is_last_keeper(meta::Client meta, NodeId node) {
     });
     if (is_last) co_await meta.env.sleep(kRestPerReading * (meta.env.now() - began));
     if (is_last || has_owned_up) co_return is_last;
-    co_await own_up(meta, groups, node);
+    co_await own_up(meta, groups, node, marks.at(node));
   }
 }
 
@@ -100,7 +113,7 @@ Task<std::string> claim_of_former_pool(const Surroundings& surroundings, const p
   const bool is_manager_old =
       !is_needed && std::string_view(is_needed.error().what()).contains(rpc::kNotServed);
   if ((!is_manager_old && unwrap(is_needed)) ||
-      (log_owner == 0 && co_await is_last_keeper(uplink.meta(), former.id()))) {
+      (log_owner == 0 && co_await is_last_keeper(uplink.meta(), former))) {
     co_return "which may have the last copy of some data: mount that or put it back";
   }
   co_return "";
@@ -142,6 +155,8 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
 
 Task<> outlast_former_pool(cluster::Uplink& uplink, NodeId node) {
   Env& env = uplink.meta().env;
+  // The pool may be an old one that looks whole, as may its partners. Only the maps can tell.
+  while (!co_await attempt(meta::suspect_loss(uplink.meta()))) co_await env.sleep(kUnneededFor);
   for (Duration unneeded{}; unneeded < kUnneededFor;) {
     const bool is_needed = (co_await attempt(uplink.needs_former_pool(node, true))).value_or(true);
     unneeded = is_needed ? 0ns : unneeded + kBetweenQuestions;

@@ -3,6 +3,7 @@
 
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -121,6 +122,49 @@ TEST_P(BlankDrives, ALogKeepsWhatHasRottedUnseenInItsPartner) {
   wrap_the_logs();
   mount(*second);
   expect_stored();
+}
+
+TEST_P(BlankDrives, ALogKeepsItsBlocksBesideThePoolThatAnEarlierLateMountLeft) {
+  restart(*second, [&] { unmount(second->pool()); });
+  world.run_for(kPatience);
+  const sim::Drive::Image left_over = second->pool().save();
+  mount(*second);
+  world.run_for(1min);
+  const sim::Drive::Image old = first->pool().save();
+  store();
+  cut_power([&] {
+    first->pool().restore(old);
+    unmount(second->pool());
+    second->pool().restore(left_over);
+  });
+  spare->process.kill();
+  wrap_the_logs();
+  cluster.start(*spare);
+  mount(*second);
+  expect_stored();
+}
+
+TEST_P(BlankDrives, OneThatIsBackCountsAsTheCopyThatItIs) {
+  store();
+  first->process.kill();
+  restart(*second, [&] {
+    unmount(second->log());
+    unmount(second->pool());
+  });
+  world.run_for(kPatience);
+  mount(*second);
+  wipe(*first);
+  world.run_for(2min);
+  world.run(stage.process, sim::await_health(stage));
+  expect_stored();
+}
+
+TEST_P(BlankDrives, PoolsThatWaitForEachOtherShouldBeNamed) {
+  store();
+  cut_power([&] {
+    for (sim::Member* node : {first, second}) unmount(node->pool());
+  });
+  expect_to_fail("status says why", problems().contains("waits for its pool"));
 }
 
 TEST_P(BlankDrives, ALogKeepsNothingOnceItsNewPoolIsWhole) {

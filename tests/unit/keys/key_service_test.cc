@@ -163,6 +163,11 @@ TEST_P(KeyServiceTest, NodesThatAreWipedOrAddedGetIt) {
   }
   start(cluster.members());
   trust_metadata(0);
+  for (const Member* node : nodes) {
+    pb::MemberRequest request;
+    request.set_name(node->name());
+    ASSERT_TRUE(call(address_of(0), admin::kReplaceLog, request));
+  }
   const Member& added = cluster.add(Role::kNode);
   world.run_for(5s);
   EXPECT_EQ(holders(), 4);
