@@ -40,7 +40,10 @@ Task<pb::FormerPoolReply> judge_former_pool(Context& context, const Losses& loss
                                             pb::FormerPoolQuery query) {
   co_await context.roster.refresh(kRecordsReadWithin);
   const NodeId node = query.node();
-  const bool may_be_lost = !losses.are_ruled_out() || !context.liveness.settled();
+  // A mere doubt must not keep the node out. Ending it takes disks that may wait for this very
+  // node.
+  const bool may_be_lost =
+      query.runs_without() ? !losses.are_ruled_out() : !losses.victims().empty();
   const auto needs_it = [&](const pb::Group& group) {
     return is_short_without(context, group, node, may_be_lost) ||
            (query.runs_without() && (pool::is_blank_member(group, node) ||

@@ -131,6 +131,18 @@ Task<> Losses::keep_looking_at_survivors() {
   }
 }
 
+std::set<std::string> Losses::victims() const {
+  std::set<std::string> lost;
+  const auto note = [&](const std::map<std::string, cleaner::Harm>& victims) {
+    for (const auto& [name, harm] : victims) {
+      if (harm.kind == cleaner::Harm::kLost) lost.insert(name);
+    }
+  };
+  note(context_.cleaner.last_victims());
+  if (!reported().empty()) note(found_.victims);
+  return lost;
+}
+
 bool Losses::are_ruled_out() const {
   pb::ClusterStatus status;
   judge(status);
@@ -143,14 +155,7 @@ void Losses::judge(pb::ClusterStatus& status) const {
   const std::string keeper =
       awaited.empty() ? ""
                       : context_.overview.directory().node(awaited.begin()->first)->node().name();
-  std::set<std::string> lost;
-  const auto note = [&](const std::map<std::string, cleaner::Harm>& victims) {
-    for (const auto& [name, harm] : victims) {
-      if (harm.kind == cleaner::Harm::kLost) lost.insert(name);
-    }
-  };
-  note(context_.cleaner.last_victims());
-  if (!segments.empty()) note(found_.victims);
+  const std::set<std::string> lost = victims();
   if (!lost.empty()) {
     const size_t others = lost.size() - 1;
     add(status, pb::Problem::DEGRADED,

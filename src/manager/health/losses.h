@@ -20,6 +20,8 @@ class Losses {
   explicit Losses(Context& context);
 
   void judge(pb::ClusterStatus& status) const;
+  // Those that are known to have lost data.
+  std::set<std::string> victims() const;
   // Whether no disk has lost data, and none may have.
   bool are_ruled_out() const;
 

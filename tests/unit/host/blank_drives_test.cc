@@ -231,6 +231,19 @@ TEST_P(BlankDrives, ThatAreAllLostJoinOnAnOperatorsWord) {
   wrap_the_logs();
 }
 
+TEST_P(BlankDrives, OneWipedNodeJoinsUnaidedLongAfterAPowerCut) {
+  store();
+  open(0)->write(kStored, 2);
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  for (sim::Member* member : cluster.members()) {
+    if (member != second) cluster.start(*member);
+  }
+  world.run_for(2min);
+  wipe(*second);
+  expect_stored();
+  EXPECT_EQ(client->read(kStored), 2);
+}
+
 TEST_P(BlankDrives, OneWipedNodeTakesWritesUnaidedWhileItsPartnerIsDown) {
   store();
   first->process.kill();
