@@ -19,7 +19,7 @@ Now only a log that the host was still using can attest: `Witnesses.ThatAHostHas
 **Not chosen.** Counting only the unheard nodes that had once known the host. That needs a memory which a new manager lacks, and which
 lapses after ten minutes. Believing the host's heartbeat always would delay the failover of a crowded host, which keeps a silent log for 10 s.
 
-**Cost.** A host that reaches one node and no manager, while a node of another domain is down, keeps its disks until one of those changes,
-or `--force`. That cannot be told from a manager's own bad link.
+**A third round.** A host that reached one node and no manager, while a node of another domain was down, then kept its disks. With all nodes up it lost them only after 5 s. A manager cannot tell that from its own bad link, but the host can.
+So it says in its renewals when it has too few logs and has heard no manager for 1.5 s, and the one log passes that on. Such a host can record no other logs, so nothing is gained by waiting. It takes this release on all three.
 
-**Tests.** `Witnesses.ThatTheManagerHasLostDoNotCountAgainstAHost` and `Witnesses.ThatAHostHasLeftDoNotSpeakForThoseThatTheManagerHasLost`.
+**Tests.** `Verdicts.AHostThatReachesOneNodeLosesItsDisksThoughAnotherNodeIsDown`, `Verdicts.ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost`, `Witnesses.ThatTheManagerHasLostDoNotCountAgainstAHost` and `Witnesses.ThatAHostHasLeftDoNotSpeakForThoseThatTheManagerHasLost`.

@@ -26,3 +26,7 @@ The first version watched the directory of the log's thread, which is never fill
 
 **Why those writes cannot be kept.** Disks are promised to go on while etcd is down, and until a manager has compared it with the nodes, an etcd that has gone back looks like one that is down. So some writes are acknowledged.
 They lie on top of maps whose roots only the lost commits had. Replayed onto the older disk they would give contents that no guest ever saw. It takes old or empty disks on most members at once, or an operator's `start-without` for an old one.
+
+That argument was checked, and covers less than it said. If the old metadata knows the owner's epoch and nothing has been destaged since, the writes are kept: `PutBackMetadata.LosesNoLoggedWriteOfAnOwnerThatItKnows`.
+If it lacks the epoch, the logs may still hold every write. But only the lost commits said which logs, and whether a rollback or a reset came in between. A replay could thus give wrong bytes, and was not built.
+`ShouldLoseNoWriteOfAnOwnerThatItLacks` is expected to fail.

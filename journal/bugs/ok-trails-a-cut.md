@@ -20,7 +20,7 @@ A node whose ports the manager cannot reach makes health `degraded`.
 **A host that the manager cannot call** was still judged by its heartbeats. It can be given no disk either, so that now makes health `degraded`: `IsNotOkJustAfterACutOfAHostThatTheManagerCannotCall`.
 
 **Over eight nodes.** A host tried only the nodes that it watches, so a cut from another went unseen for good. It now tries all that are up: two calls from each host to each node for a `status` that says `ok`, not measured at scale.
-Each call fills a frame, so that a wrong MTU shows: 20 KiB each way for each link. The test is `IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch`.
+Each call fills a frame, so that a wrong MTU shows: 20 KiB each way for each link. The tests are `IsNotOkWhileAHostIsCutFromANodeThatItDoesNotWatch` and `IsNotOkWhileThePathToANodeThatAHostDoesNotWatchDropsFullFrames`.
 
 **Tried.** On paper: putting the age of the last call and write into heartbeats. An idle drive is tried once a second, so every `status` would have taken that long.
 

@@ -299,7 +299,8 @@ void Links::settle_on(LogSet chosen, const Roll& roll) {
     log_set_changed_.notify_all();
   }
   is_asked_ = false;
-  if (log_set_.size() < copies()) outage_until_ = env().now() + cluster::kOutageLasts;
+  shared_.lacks_logs = log_set_.size() < copies();
+  if (shared_.lacks_logs) outage_until_ = env().now() + cluster::kOutageLasts;
   is_lasting_ =
       has_log_set() && log_set_.size() >= std::ssize(hand_) && env().now() >= outage_until_;
   if (is_lasting_) prefer(nodes_in(log_set_), hand_);

@@ -9,6 +9,8 @@ namespace millpond::appender {
 namespace {
 
 constexpr Duration kManagerSilence = 5s;
+// Longer than a host rests between heartbeats.
+constexpr Duration kStrandedAfter = 1500ms;
 constexpr Duration kSilenceIsFailure = 1s;
 // Changing logs sends everything again, which is the last thing that a full link needs.
 constexpr Duration kSilenceIfCrowded = 10s;
@@ -197,6 +199,8 @@ pb::RenewRequest NodeLink::empty_request() const {
   request.set_weight(shared_.credits.weight());
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());
+  request.set_stranded(shared_.lacks_logs && !shared_.tenants.empty() &&
+                       env().now() - kStrandedAfter >= shared_.directory.confirmed_at());
   return request;
 }
 

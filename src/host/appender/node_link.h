@@ -42,6 +42,7 @@ class NodeLink {
     uint64_t renewals = 0;    // that have been sent
     Condition news;           // a node has been heard from after a silence, or under a new boot id
     Condition room_promised;
+    bool lacks_logs = false;
     std::function<bool()> reaches_pool = [] { return true; };
     // Since when a segment has waited with none stored; kNever if none waits.
     std::function<Time()> pool_stalled_since = [] { return kNever; };

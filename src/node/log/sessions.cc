@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSessionMemory = 10min;
 constexpr Duration kAppendsRemembered = 10s;
+// Longer than between two renewals.
+constexpr Duration kStrandedFor = 500ms;
 
 }  // namespace
 
@@ -12,6 +14,7 @@ void Sessions::note_renewal(const pb::RenewRequest& request, Time now) {
   const auto [found, is_new] = renewals_.try_emplace(request.session());
   Renewal& last = found->second;
   last.time = now;
+  if (request.stranded()) last.stranded = now;
   if (request.hears_manager() && !request.disks().empty())
     manager_heard_ = last.manager_heard = now;
   // The disks of a host that yields take no part of the intake.
@@ -63,6 +66,7 @@ void Sessions::describe(pb::LogReport& report, Time now) const {
     pb::Renewal& renewal = *report.add_renewals();
     renewal.set_session(session);
     renewal.set_age_ms(static_cast<uint32_t>((now - renewed.time) / 1ms));
+    renewal.set_stranded(renewed.stranded > now - kStrandedFor);
   }
 }
 

@@ -35,6 +35,7 @@ class Sessions {
     uint64_t weight = 0;
     Time manager_heard = Time::min();
     Time appended = Time::min();
+    Time stranded = Time::min();  // when any of the host's loops last said so
   };
 
   absl::btree_map<SessionId, Renewal> renewals_;

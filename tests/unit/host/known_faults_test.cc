@@ -59,16 +59,6 @@ TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails)
   EXPECT_TRUE(!has_passed || !record().owner().empty());
 }
 
-TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
-  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
-    wires.cut(host(0), *other);
-  }
-  const auto has_moved = [&] { return record().owner() != host(0).name(); };
-  const bool is_in_time = eventually(has_moved, 3s);
-  ASSERT_TRUE(eventually(has_moved));
-  expect_to_fail("it moves in time", is_in_time);
-}
-
 // With no leader, etcd loses commits and says nothing. An election can take 2 s.
 TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughEtcdHoldsAnElection) {
   host(0).kill();

@@ -29,6 +29,29 @@ class Verdicts : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Verdicts, kSeeds);
 
+TEST_P(Verdicts, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
+  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
+    wires.cut(host(0), *other);
+  }
+  const Duration began = world.now();
+  EXPECT_TRUE(moves_within(3s));
+  open(record().owner() == host(1).name() ? 1 : 2)->write(0, 2);
+  EXPECT_LT(world.now() - began, 3s);
+}
+
+TEST_P(Verdicts, AHostThatReachesOneNodeLosesItsDisksThoughAnotherNodeIsDown) {
+  grow_by(1);
+  first->process.kill();
+  world.run_for(10s);
+  client->write(0, 1);
+  wires.cut(host(0), manager());
+  for (const sim::Member* node : cluster.members(sim::Role::kNode)) {
+    if (node != second) wires.cut(host(0), node->process);
+  }
+  ASSERT_FALSE(client->succeeds(client->send_write(0, 2), 30s));
+  EXPECT_NE(record().owner(), host(0).name());
+}
+
 TEST_P(Verdicts, AHostThatReachesEnoughLogsKeepsItsDisksWithoutAManager) {
   wires.cut(host(0), manager());
   first->process.kill();
