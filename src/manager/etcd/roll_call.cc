@@ -346,6 +346,7 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
   if (candidates.empty()) co_return turn;
   // An ordinary election looks the same, until it ends.
   constexpr Duration kStalemate = 10s;
+  if (std::exchange(undecided_at_, best.last) != best.last) undecided_since_ = kNever;
   undecided_since_ = std::min(undecided_since_, network_.env().now());
   if (network_.env().now() - undecided_since_ < kStalemate) co_return std::nullopt;
   std::vector<std::string> worse;
@@ -421,11 +422,14 @@ Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> mem
   pb::RollQuery query;
   query.set_excused(absent);
   size_t told = 0;
-  for (const MemberAddress& member : members) {
-    if (member.name == absent) continue;
-    if (co_await attempt(network.peer(member.peer).call(kRoll, query, 2 * kRollTimeout))) ++told;
+  // One that has just started looks for a quorum for seconds, before it answers.
+  for (const Time deadline = network.env().now() + 5s;; co_await network.env().sleep(200ms)) {
+    for (const MemberAddress& member : members) {
+      if (member.name == absent) continue;
+      if (co_await attempt(network.peer(member.peer).call(kRoll, query, 2 * kRollTimeout))) ++told;
+    }
+    if (told != 0 || network.env().now() >= deadline) co_return told;
   }
-  co_return told;
 }
 
 }  // namespace millpond::etcd

@@ -106,6 +106,7 @@ class RollCall {
   std::string restore_;
   bool has_lapsed_ = false;
   Time undecided_since_ = kNever;
+  Position undecided_at_{};    // the end of the best log then, which any new leader moves
   bool gives_backup_ = false;  // every other member has been asked about the restore
   const Time began_;
   std::set<std::string> excused_;

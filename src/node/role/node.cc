@@ -21,7 +21,7 @@ Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::strin
                    const Remote<cluster::Uplink>& uplink, Workplace place) {
   Env& env = place.network.env();
   rpc::Router router;
-  router.on(cluster::kIntroduce, [&env, uplink](const pb::Introduction& introduction) {
+  router.on(cluster::kIntroduce, [&env, &uplink](const pb::Introduction& introduction) {
     return uplink.call(env, [=](cluster::Uplink& first) { return first.meet(introduction); });
   });
   return shards.serve(index, place.network, listen_in_run(env, first_port, index),
