@@ -8,8 +8,10 @@
 
 **Fix.** There is no verdict while logs in `copies` domains, which were hearing the host, have stopped reporting and have not restarted. If they run they may be serving it, and if not a takeover would wait for them.
 
+**A fault of the fix.** It counted logs that had died minutes before. An independent test, by a model, then saw a failover after a power cut take 628 s. Only those count that heard the host within 5 s of the last.
+
 **Not chosen.** A thread for heartbeats. It would be as late on a machine that is short of cores, or behind a full link.
 
 **Cost.** If the host has really died and the only manager is cut from all its logs, its disks wait up to ten minutes, or for `--force`.
 
-**Test.** `Verdicts.AManagerThatIsFarBehindWithAHostAndItsLogsLeavesItsDisks`.
+**Test.** `Verdicts.AManagerThatIsFarBehindWithAHostAndItsLogsLeavesItsDisks` and `LogsThatDiedEarlierDoNotKeepADeadHostsDisks`.

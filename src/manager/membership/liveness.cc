@@ -192,7 +192,8 @@ Liveness::Testimony Liveness::testimony_on(const Renewals& renewals) const {
       testimony.hearers.insert(node->domain);
     }
     if (witness(key) == nullptr) {
-      if (node != nullptr && node->log == key && heard->last - renewed < kSilence) {
+      if (node != nullptr && node->log == key && heard->last - renewed < kSilence &&
+          renewals.latest - renewed < kFaintness) {
         testimony.unheard.insert(node->domain);
       }
       continue;

@@ -109,7 +109,7 @@ class Liveness {
   // What the witnesses say of one host.
   struct Testimony {
     Domains hearers;      // that have heard it in the last few seconds
-    Domains unheard;      // that were hearing it when their reports stopped
+    Domains unheard;      // that were among the last to hear it, when their reports stopped
     bool known = false;   // to one that has been reporting steadily
     bool silent = false;  // to all, for kSilence by that one's clock
   };

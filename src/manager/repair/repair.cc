@@ -91,7 +91,7 @@ class Maintainer {
       down_since[id] = down_since_.try_emplace(id, env_.now()).first->second;
       if (meta::is_away(node.node())) {
         excused.insert(id);
-      } else if (env_.now() >= down_since[id] + options_.delay) {
+      } else if (env_.now() >= down_since[id] + options_.delay && !options_.spares(id)) {
         overdue.insert(id);
       }
     }

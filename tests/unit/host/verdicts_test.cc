@@ -1,7 +1,6 @@
 // What a manager concludes about hosts and nodes that it hears only in part, or late.
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -73,9 +72,28 @@ TEST_P(Verdicts, AManagerThatIsFarBehindWithAHostAndItsLogsLeavesItsDisks) {
   client->write(0, 1);
 }
 
+TEST_P(Verdicts, LogsThatDiedEarlierDoNotKeepADeadHostsDisks) {
+  grow_by(3);
+  std::set<std::string> dead;
+  for (int deaths = 0; deaths < 2; ++deaths) {
+    const NodeId log = record().epochs().rbegin()->members(0).node();
+    const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+    const std::string name = std::ranges::find(all, log, &pb::Node::id)->name();
+    world.process(name).kill();
+    dead.insert(name);
+    world.run_for(1min);
+  }
+  host(0).kill();
+  for (sim::Member* node : cluster.members(sim::Role::kNode)) node->process.kill();
+  for (sim::Member* node : cluster.members(sim::Role::kNode)) {
+    if (!dead.contains(node->name())) restart(*node);
+  }
+  EXPECT_TRUE(moves_within(40s));
+}
+
 TEST_P(Verdicts, ALoneManagerDoesNotEmptyANodeThatHostsReach) {
   cut_first_of_four_from_the_manager();
-  expect_to_fail("its copies stay", groups_of(first) > 0);
+  EXPECT_GT(groups_of(first), 0);
   client->write(0, 1);
   snapshot("d@1");
 }
