@@ -361,7 +361,9 @@ Task<> Destager::publish(Flight& flight, map::Extents changes, pool::Writer& wri
 // it is still the present one afterwards, since no segment is deleted while a map names it.
 Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks) {
   const std::shared_ptr<const LayerView> view = stack_.view();
-  const map::Chain image = view->below.from(tenure_.record().origin_layer());
+  const map::Chain image = tail_.destaged() < patched_through_
+                               ? view->below
+                               : view->below.from(tenure_.record().origin_layer());
   const bool again = met_stale_;
   const auto& given_up = tenure_.record().given_up_nodes();
   std::vector<Remains> bases = co_await read_bases({context_.env,

@@ -36,6 +36,8 @@ class Destager {
 
   // Everything acknowledged so far is to be destaged without delay.
   void hurry();
+  // Up to this record, parts of any frozen layer's blocks become patches, as an image's always do.
+  void patch_through(Seq seq) { patched_through_ = seq; }
   // No later record has it.
   void retire_first_key(Seq through);
   void on_log_asks();
@@ -104,6 +106,7 @@ class Destager {
   Semaphore writing_{kMostFlights};
   std::deque<Flight> flights_;
   Seq first_key_through_ = std::numeric_limits<Seq>::max();
+  Seq patched_through_ = 0;
   Seq wanted_ = 0;
   Seq trimmed_ = 0;           // the map has had all trims up to here
   LayerId needless_cut_ = 0;  // no snapshot or clone needs it, or any before it

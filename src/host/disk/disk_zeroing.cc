@@ -167,7 +167,10 @@ Task<> Disk::append_zeroing(Piece range, Meter::Request& request, admission::Pos
     co_await turnstile_.pass(header, position);
     request.note_admitted();
   }
-  co_await appender_->wait_for(co_await append({.header = header}, request, position, need));
+  const Seq seq = co_await append({.header = header}, request, position, need);
+  // The blocks that paid for this end may have been far smaller than its own would be if completed.
+  if (position.before > 0) destager_.patch_through(seq);
+  co_await appender_->wait_for(seq);
 }
 
 }  // namespace millpond::disk
