@@ -15,6 +15,11 @@ four times a second, so no refusal of it lasts.
 
 **Cost.** Up to four small messages a second on each busy connection. When all managers stop, a host that takes half of a log within 5 s pauses for the rest of those.
 
-**What remains.** A host of an earlier release is not held so. Nor is one that hears a manager and reaches no pool, until it yields after 5 s.
+**What remains.** A host of an earlier release is not held so.
 
-**Test.** `QuicklyFilledLogs.AFastHostThatLosesTheManagersStopsNoOthersWrites`.
+**The same with no pool.** A host that heard a manager and reached no pool could still fill a log. It now tells each log when it numbers writes while segments are tried and none is stored, and the log counts all since its last release. Counting only from the first such try failed on 7 seeds of 20.
+By the same rule, the log then [promises it no room](full-logs-leave-writes-unanswered.md). Refusing its appends would leave numbered writes unanswered in a full pool. So when all pools stall, a lone busy host pauses before the log is full.
+
+**What it bred.** Trims were refused too, and waited on the host that had filled the logs of a full pool. An independent test, by a model, found that. They are now exempt.
+
+**Tests.** `QuicklyFilledLogs.AFastHostThatLosesTheManagersStopsNoOthersWrites` and the two after it.

@@ -46,16 +46,7 @@ Both are mended by giving such a disk to a host again, which is today's state. A
 
 ## Without a manager, writes stop at a host's part of the pool's room
 
-That may be long before the log fills. Hosts divide the room because none knows what the others take, and letting each use more would acknowledge writes that can
-never be destaged. Nothing was built. These were rejected on paper:
-
-| Idea | Why not |
-|---|---|
-| Go on while the room exceeds the logs' size | Records are packed, so a log can owe hundreds of times its size |
-| Each log takes what its own pool can hold | Other hosts still have their parts, so twice the room can be handed out. If they give those up, one small pool stops all its hosts sooner than today |
-| Divide the room among the logs, which report what they owe | Sound, but needs every host upgraded, and gives less than today where hosts use their logs unevenly |
-
-The last is the one to build, used only where hosts far outnumber logs.
+That [has since been fixed](writes-stop-at-a-hosts-part-of-the-room.md).
 
 ## With a dead node and no other room, writes wait for the repair delay before ENOSPC
 

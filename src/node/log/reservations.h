@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "node/log/space.h"
 #include "protocol/log/protocol.h"
 
 namespace millpond::logstore {
@@ -14,7 +15,12 @@ namespace millpond::logstore {
 class Reservations {
  public:
   // How much the link may number after `request`, in place of what it was promised before.
-  uint64_t renew(const pb::RoomRequest& request, uint64_t free_bytes, Time now);
+  uint64_t renew(const pb::RoomRequest& request, Space::Room room, Time now);
+  // What a host has appended since it last released anything.
+  uint64_t& unreleased(SessionId session, Time now);
+  // One of 0.8.2 or earlier, which asks for no room.
+  void note_older_host(Time now) { older_host_until_ = now + 10min; }
+  bool has_older_host(Time now) const { return now < older_host_until_; }
 
  private:
   struct Reservation {
@@ -26,7 +32,9 @@ class Reservations {
 
   absl::flat_hash_map<uint64_t, Reservation> by_link_;
   uint64_t bytes_ = 0;  // of all
+  absl::flat_hash_map<SessionId, Reservation> unreleased_;
   Time next_sweep_;
+  Time older_host_until_ = Time::min();
 };
 
 }  // namespace millpond::logstore

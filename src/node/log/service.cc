@@ -8,6 +8,7 @@
 #include "node/log/fetcher.h"
 #include "node/log/peers.h"
 #include "node/log/reclaimer.h"
+#include "node/log/reservations.h"
 #include "node/log/sessions.h"
 #include "node/log/suspects.h"
 #include "node/log/wiper.h"
@@ -59,7 +60,7 @@ class Service::State {
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
-  bool has_had_its_part(const Peer& peer) const;
+  bool has_had_its_part(SessionId session, uint64_t bytes) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
   pb::Vitals vitals() const;
@@ -77,6 +78,7 @@ class Service::State {
   Continuity continuity_;
   Fences fences_;
   Sessions sessions_;
+  Reservations reservations_;
   admission::Governor governor_;
   admission::LagMeter lag_{env_};
   Debt debt_;
@@ -132,6 +134,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     pb::Figures figures;
     *figures.mutable_log() = report();
     figures.mutable_log()->clear_renewals();
+    figures.set_all_hosts_poll(!reservations_.has_older_host(env_.now()));
     return cluster::stamped(env_, std::move(figures));
   });
   router_.on(log::kStillHere, [this](const ConnectionPtr& from, const pb::StillHere& here) {
@@ -143,18 +146,19 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   });
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
     peers_.of(from)->bytes_since_manager = 0;
+    reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
     index_.release(release);
   });
 }
 
-// A host that has lost the managers can release nothing, and may fill the log before it knows. So
-// between two of their answers it leaves the other hosts as much room as it takes.
-bool Service::State::has_had_its_part(const Peer& peer) const {
+// A host that has lost the managers or the pools can release nothing, and may fill the log before
+// it knows. So between two of their answers it leaves the other hosts as much room as it takes.
+bool Service::State::has_had_its_part(SessionId session, uint64_t bytes) const {
   const Space& space = storage_->space;
-  if (peer.session == 0 || peer.bytes_since_manager < space.whole_bytes() / 16) return false;
+  if (session == 0 || bytes < space.whole_bytes() / 16) return false;
   const double taken = space.fill() * static_cast<double>(space.ordinary_bytes());
-  return peer.bytes_since_manager + static_cast<uint64_t>(taken) > space.whole_bytes() &&
-         sessions_.has_rival(peer.session, env_.now());
+  return bytes + static_cast<uint64_t>(taken) > space.whole_bytes() &&
+         sessions_.has_rival(session, env_.now());
 }
 
 // The answer to an append that is not to be written.
@@ -181,7 +185,8 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
     return;
   }
-  if (header.recovery == 0 && has_had_its_part(*peer)) {
+  const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero;
+  if (is_write && has_had_its_part(peer->session, peer->bytes_since_manager)) {
     probe("log.host_had_its_part");
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
     return;
@@ -190,6 +195,7 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   Listing listing = Listing::of(header);
   if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
   peer->bytes_since_manager += listing.stored_bytes();
+  reservations_.unreleased(peer->session, env_.now()) += listing.stored_bytes();
   if (listing.entry.pieces) storage_->device.expect_pieces();
   writer_.submit(
       {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});
@@ -234,9 +240,12 @@ admission::Grant Service::State::grant(Time now) {
     // A chunk is a large part of a small log, so its opening would look like a rush.
     const uint64_t chunk = space.layout().chunk_bytes;
     const auto ordinary = static_cast<double>(space.ordinary_bytes());
+    // What a tiny log has lent is little to settle, and comes back as soon as it is needed.
+    const auto usable =
+        space.whole_bytes() < 4 * kMiB ? static_cast<double>(space.whole_bytes()) : ordinary;
     const double fill =
         (space.fill() * ordinary + static_cast<double>(writer_.distance() % chunk)) /
-        (ordinary + static_cast<double>(chunk));
+        (usable + static_cast<double>(chunk));
     governor_.update(
         now, {.fill = fill,
               .room_bytes = static_cast<uint64_t>(room),
@@ -280,7 +289,19 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   reply.set_accepting(failure().empty() && !storage_->device.drive().is_stalled() &&
                       !vitals().unwritable());
   reply.set_window(storage_->space.recovery_bytes() / 2);
-  const admission::Grant granted = grant(now);
+  if (request.has_room()) {
+    const uint64_t stranded = request.room().stranded();
+    const uint64_t held = std::max(stranded, reservations_.unreleased(request.session(), now));
+    const bool is_barred = stranded > 0 && has_had_its_part(request.session(), held);
+    const Space::Room room = is_barred ? Space::Room() : writer_.room();
+    reply.set_room(reservations_.renew(request.room(), room, now));
+  } else {
+    reservations_.note_older_host(now);
+  }
+  // Requests for room alone come just after a burst, and would show the governor only the peaks.
+  const bool is_for_room = request.has_room() && request.disks().empty() && request.weight() > 0;
+  const admission::Grant granted =
+      is_for_room && failure().empty() ? governor_.grant() : grant(now);
   reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
   reply.set_light_rate(yields ? 0 : granted.light_rate);

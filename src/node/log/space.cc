@@ -88,11 +88,16 @@ bool Space::allows(Claim claim, uint32_t more_chunks) const {
   return free_chunks() >= reserve(claim) + more_chunks;
 }
 
-uint64_t Space::free_bytes() const {
+Space::Room Space::room(uint64_t head_bytes) const {
   // A long record may end a chunk early.
   constexpr uint64_t kLongest = log::room_for(log::kMaxDataBytes);
-  const uint32_t chunks = free_chunks() - std::min(free_chunks(), reserve(Claim::kOrdinary));
-  return chunks * std::max(layout_.chunk_bytes - kLongest, kLongest);
+  const uint64_t per_chunk = std::max(layout_.chunk_bytes - kLongest, kLongest);
+  const auto left_for = [&](Claim claim) {
+    return allows(claim, 0) ? head_bytes + (free_chunks() - reserve(claim)) * per_chunk : 0;
+  };
+  const uint64_t kept = (reserve(Claim::kOrdinary) - reserve(Claim::kFront)) * per_chunk / 2;
+  return {.ordinary = left_for(Claim::kOrdinary),
+          .front = std::max(left_for(Claim::kFront), kept) - kept};
 }
 
 std::optional<ChunkId> Space::first_free() const {

@@ -74,8 +74,12 @@ class Space {
 
   // Whether `claim` allows appending after `more_chunks` have been taken.
   bool allows(Claim claim, uint32_t more_chunks) const;
-  // What ordinary appends of any lengths can still fill, not counting the head.
-  uint64_t free_bytes() const;
+  // What hosts may be promised for records of any lengths, if the head has that much left.
+  struct Room {
+    uint64_t ordinary = 0;
+    uint64_t front = 0;  // with half of that reserve. The rest is for promises that were too large
+  };
+  Room room(uint64_t head_bytes) const;
   // Nothing while the only free chunks have yet to be pre-written.
   std::optional<ChunkId> first_free() const;
   void open(ChunkId id, Generation generation);

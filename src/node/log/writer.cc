@@ -114,11 +114,6 @@ int64_t Writer::room_after(uint64_t listings, uint64_t data_bytes) const {
   return static_cast<int64_t>(device_.layout().end_of(head_.chunk) - head_.position - needed);
 }
 
-uint64_t Writer::free_bytes() const {
-  if (!space_.allows(Claim::kOrdinary, 0)) return 0;
-  return space_.free_bytes() + std::max<int64_t>(room_after(0, 0), 0);
-}
-
 void Writer::take_from(LaneId lane, Batch& batch) {
   std::deque<Append>& queue = lanes_[lane].queue;
   const uint64_t share = share_of(lane);

@@ -68,8 +68,7 @@ class Writer {
   std::optional<ChunkId> next_free() const;
   // Of the appends that are in no batch yet.
   uint64_t queued_bytes() const { return queued_bytes_; }
-  // What ordinary appends can still fill.
-  uint64_t free_bytes() const;
+  Space::Room room() const { return space_.room(std::max<int64_t>(room_after(0, 0), 0)); }
   // Empty while the device works.
   const std::string& failure() const { return failure_; }
 

@@ -145,7 +145,9 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
 double Governor::coming_fill(const LogState& log, double elapsed) {
   past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
   const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
-  return log.fill < kOnset ? log.fill : log.fill + rise * kLookAheadSeconds;
+  // One modest disk takes much of a tiny log in that time, and would be stopped for nobody's sake.
+  const bool is_one_disks = writers_ <= 1 && static_cast<double>(log.room_bytes) < kTinyBelow;
+  return log.fill < kOnset || is_one_disks ? log.fill : log.fill + rise * kLookAheadSeconds;
 }
 
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back

@@ -1,7 +1,6 @@
 #include "storage/admission/room_poll.h"
 
 #include "protocol/cluster/figures.h"
-#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 
 namespace millpond::admission {
@@ -27,11 +26,8 @@ RoomPoll::RoomPoll(rpc::Network& network, const cluster::Directory& directory, P
 Task<> RoomPoll::run() {
   for (Env& env = network_.env();;) {
     co_await env.sleep(std::max(kLeastPollGap, kPollGapPerHost * directory_.view().hosts()));
-    // A host of an earlier release would keep its whole part, however much the others took.
-    const bool all_poll = directory_.view().level() > cluster::kSecondKeyLevel;
     const bool is_shared = directory_.view().hosts() > 1;
-    if (all_poll && is_shared && has_disks_() &&
-        directory_.confirmed_at() < env.now() - kViewsMissedAfter) {
+    if (is_shared && has_disks_() && directory_.confirmed_at() < env.now() - kViewsMissedAfter) {
       co_await poll();
     }
   }
@@ -41,18 +37,20 @@ Task<> RoomPoll::poll() {
   probe("admission.polled_nodes");
   const Time asked = network_.env().now();
   pb::ClusterView view = directory_.view();
-  uint64_t growth = 0;
+  Findings findings;
   std::vector<Task<>> calls;
   for (pb::NodeView& node : *view.mutable_nodes()) {
-    if (node.up()) calls.push_back(refresh(node, growth));
+    if (node.up()) calls.push_back(refresh(node, findings));
   }
   co_await run_all(network_.env(), std::move(calls));
-  view.set_stored_bytes(view.stored_bytes() + growth / view.copies());
+  // A host of an earlier release would keep its whole part, however much the others took.
+  if (!findings.all_hosts_poll) co_return;
+  view.set_stored_bytes(view.stored_bytes() + findings.growth / view.copies());
   guard_.note_poll(view, asked);
 }
 
 // A view also counts what a rebuild has been promised, so no pool is taken to have gained room.
-Task<> RoomPoll::refresh(pb::NodeView& node, uint64_t& growth) {
+Task<> RoomPoll::refresh(pb::NodeView& node, Findings& findings) {
   const auto ask = [this](const std::string& address) {
     return attempt(
         network_.peer(address, cluster::kQuietLane).call(cluster::kFigures, {}, kPollTimeout));
@@ -65,7 +63,8 @@ Task<> RoomPoll::refresh(pb::NodeView& node, uint64_t& growth) {
   if (!node.up()) co_return;
   node.set_log_debt_bytes(log->log().debt_bytes());
   const uint64_t used = std::max(node.pool_used_bytes(), pool->pool().used_bytes());
-  growth += used - node.pool_used_bytes();
+  findings.all_hosts_poll &= log->all_hosts_poll();
+  findings.growth += used - node.pool_used_bytes();
   node.set_pool_used_bytes(used);
   node.set_pool_capacity_bytes(std::min(node.pool_capacity_bytes(), pool->pool().capacity_bytes()));
 }

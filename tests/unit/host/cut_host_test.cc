@@ -2,9 +2,17 @@
 // can.
 #include "protocol/meta/catalog.h"
 #include "unit/host/site.h"
+#include "unit/probe_count.h"
 
 namespace millpond::host {
 namespace {
+
+void cut_from_pools(sim::Cluster& cluster, sim::Wires& wires, sim::Process& host) {
+  for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+    wires.block_new(host, node.pool_address());
+  }
+  wires.reset_connections(host);
+}
 
 class HostWithoutManager : public Site {
  protected:
@@ -47,10 +55,7 @@ TEST_P(HostWithoutManager, LeavesTheOthersTheirPartOfTheLogs) {
 }
 
 TEST_P(HostWithoutManager, LeavesThemLikewiseIfItIsThePoolsThatItCannotReach) {
-  for (const pb::Node& node : cluster.store().records(meta::nodes())) {
-    wires.block_new(host(1), node.pool_address());
-  }
-  wires.reset_connections(host(1));
+  cut_from_pools(cluster, wires, host(1));
   busy = open(1, "busy");
   expect_others_go_on();
 }
@@ -74,28 +79,56 @@ TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
   EXPECT_GT(keep_busy(), 11 * kMiB);
 }
 
-using QuicklyFilledLogs = Site;
+class QuicklyFilledLogs : public Site {
+ protected:
+  static constexpr uint32_t kWriteBlocks = 16;
+
+  QuicklyFilledLogs() {
+    create("busy", blocks);
+    busy = open(1, "busy");
+    busy->write(0, 1);
+  }
+
+  void expect_only_the_busy_disk_stops() {
+    uint64_t block = 0;
+    while (block < blocks && busy->succeeds(busy->send_write(block, 1, kWriteBlocks))) {
+      block += kWriteBlocks;
+    }
+    ASSERT_LT(block, blocks);
+    bool goes_on = true;
+    for (block = 0; goes_on && block < kDiskBlocks; block += kWriteBlocks) {
+      goes_on = client->succeeds(client->send_write(block, 1, kWriteBlocks));
+    }
+    EXPECT_TRUE(goes_on);
+    wires.heal_all();
+    busy->write(0, 2);
+  }
+
+  const uint64_t blocks = 2 * plan.log_bytes / kBlockBytes;
+  const ProbeCount held{"log.host_had_its_part"};
+  std::unique_ptr<Client> busy;
+};
 INSTANTIATE_TEST_SUITE_P(Seeds, QuicklyFilledLogs, kSeeds);
 
 TEST_P(QuicklyFilledLogs, AFastHostThatLosesTheManagersStopsNoOthersWrites) {
-  constexpr uint32_t kWriteBlocks = 16;
-  const uint64_t blocks = 2 * plan.log_bytes / kBlockBytes;
-  create("busy", blocks);
-  const auto busy = open(1, "busy");
-  busy->write(0, 1);
   wires.cut(host(1), manager());
-  uint64_t block = 0;
-  while (block < blocks && busy->succeeds(busy->send_write(block, 1, kWriteBlocks))) {
-    block += kWriteBlocks;
+  expect_only_the_busy_disk_stops();
+}
+
+TEST_P(QuicklyFilledLogs, TakeTrimsFromAHostThatHasHadItsPart) {
+  create("idle");
+  const auto idle = open(1, "idle");
+  wires.cut(host(1), manager());
+  while (busy->succeeds(busy->send_write(0, 1, kWriteBlocks), 1s)) {
   }
-  ASSERT_LT(block, blocks);
-  bool goes_on = true;
-  for (block = 0; goes_on && block < kDiskBlocks; block += kWriteBlocks) {
-    goes_on = client->succeeds(client->send_write(block, 1, kWriteBlocks));
-  }
-  EXPECT_TRUE(goes_on);
-  wires.heal_all();
-  busy->write(0, 2);
+  ASSERT_GT(held(), 0);
+  EXPECT_TRUE(idle->succeeds(idle->send_trim(0, kMiB), 1s));
+}
+
+TEST_P(QuicklyFilledLogs, AFastHostThatLosesThePoolsStopsNoOthersWrites) {
+  cut_from_pools(cluster, wires, host(1));
+  busy = open(1, "busy");
+  expect_only_the_busy_disk_stops();
 }
 
 }  // namespace

@@ -26,9 +26,11 @@ class FullPool : public Site {
     while (filled < most && full->succeeds(full->send_write(filled, 1, kStep))) filled += kStep;
   }
   void fill_up() {
+    // The cleaner may make a little room in any pause, so a refusal comes last.
+    fill();
     for (uint64_t before = UINT64_MAX; std::exchange(before, filled) != filled;) {
-      fill();
       world.run_for(20s);
+      fill();
     }
     ASSERT_EQ(command(admin::kStatus, {}).writable_bytes(), 0);
   }

@@ -1,6 +1,5 @@
-// Open bugs. The last expectation of each test states what should hold, and is expected to fail.
+// Logs that can hold more than the pool has room for.
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -32,7 +31,27 @@ TEST_P(KnownRoomFaults, WritesGoOnWithoutAManagerWhileLogsAndPoolsHaveRoom) {
   manager().kill();
   const bool written = fill(20 * kMiB);
   EXPECT_GT(filled * kBlockBytes, 8 * kMiB);
-  expect_to_fail("all is written", written);
+  EXPECT_TRUE(written);
+}
+
+TEST_P(KnownRoomFaults, HostsThatTakeTheRoomInTurnWithoutAManagerTakeNoMoreThanThereIs) {
+  std::vector<std::unique_ptr<Client>> disks;
+  for (const size_t index : {1, 2}) {
+    create(fmt::format("e{}", index), 1 << 20);
+    disks.push_back(open(index, fmt::format("e{}", index)));
+  }
+  const uint64_t room = command(admin::kStatus, {}).writable_bytes();
+  manager().kill();
+  EXPECT_FALSE(fill());
+  for (auto& disk : disks) {
+    big.swap(disk);
+    EXPECT_FALSE(fill());
+  }
+  EXPECT_GT(filled * kBlockBytes, room * 9 / 10);
+  EXPECT_LE(filled * kBlockBytes, room);
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(3min);
+  EXPECT_EQ(command(admin::kStatus, {}).log().used_bytes(), 0);
 }
 
 class OwingLogs : public KnownRoomFaults {

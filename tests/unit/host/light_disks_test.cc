@@ -33,8 +33,11 @@ TEST_P(LightDisksOnFullLinks, ShouldPassTheQueueInTheNetwork) {
   for (uint64_t i = 0; i < 4000; ++i, world.run_for(2ms))
     last = hog->send_write(i % kDiskBlocks, 1);
   const Client::Ticket light = client->send_write(0, 2);
-  const bool was_prompt = client->succeeds(light, 20ms);
+  bool was_prompt = client->succeeds(light, 20ms);
   EXPECT_TRUE(client->succeeds(light, 200ms));
+  // The queue comes and goes.
+  for (int i = 0; i < 20 && was_prompt; ++i, world.run_for(50ms))
+    was_prompt = client->succeeds(client->send_write(0, 2), 20ms);
   ASSERT_FALSE(hog->has_succeeded(last));
   expect_to_fail("a light disk's write takes under 20 ms", was_prompt);
 }

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -101,10 +100,10 @@ TEST_P(TrueRoom, StatusSaysThatWritesAreRefusedOnlyOnceTheyAre) {
 }
 
 // The logs fill with what was admitted before the node was known to be down.
-TEST_P(TrueRoom, AWriteShouldBeAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
+TEST_P(TrueRoom, AWriteIsAnsweredThoughTheLogsOweMoreThanTheOtherNodesHold) {
   leave_room(*spare, 20 * kMiB);
   first->process.kill();
-  expect_to_fail("it is written or refused", is_answered_while_first_is_away(fill()));
+  EXPECT_TRUE(is_answered_while_first_is_away(fill()));
 }
 
 // Many disks' first writes fill the logs, as the pools' file systems fill.
@@ -122,9 +121,9 @@ class CrowdedLogs : public TrueRoom {
   std::vector<std::unique_ptr<Client>> disks;
   std::vector<Client::Ticket> writes;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, CrowdedLogs, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, CrowdedLogs, kSeeds);
 
-// Takeovers append the unacknowledged records again, beyond the room that is kept for trims.
+// Takeovers append the unacknowledged records again, in room that writes may not use.
 TEST_P(CrowdedLogs, TakeATrimAfterAHostsRestart) {
   create("other");
   const auto other = open(1, "other");
@@ -132,6 +131,22 @@ TEST_P(CrowdedLogs, TakeATrimAfterAHostsRestart) {
   restart(*cluster.members(sim::Role::kHost)[0]);
   world.run_for(20s);
   EXPECT_TRUE(other->succeeds(other->send_trim(0, kMiB), 1min));
+}
+
+TEST_P(CrowdedLogs, AnswerEveryWriteAndThenEveryDisksTrims) {
+  world.run_for(1min);
+  size_t written = 0;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    const bool is_written = disks[i]->has_succeeded(writes[i]);
+    written += is_written ? 1 : 0;
+    EXPECT_EQ(disks[i]->read(0), is_written ? 1 : 0);
+  }
+  ASSERT_GT(refused(), 0);
+  EXPECT_EQ(written + refused(), disks.size());
+  for (const auto& disk : disks) {
+    for (uint64_t at = 0; at < 4 * kMiB; at += kMiB)
+      ASSERT_TRUE(disk->succeeds(disk->send_trim(at, kMiB)));
+  }
 }
 
 // A deep queue of writes fills the logs, and then their records have no place in the pool.
@@ -156,14 +171,14 @@ class FullLogsOfAFullPool : public TrueRoom {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullLogsOfAFullPool, kSeeds);
 
-TEST_P(FullLogsOfAFullPool, ShouldAnswerEveryWrite) {
+TEST_P(FullLogsOfAFullPool, AnswerEveryWrite) {
   const auto is_written = [&](const auto& write) { return big->has_succeeded(write.second); };
   const size_t written = std::ranges::count_if(writes, is_written);
-  expect_to_fail("each is written or refused", written + refused() == writes.size());
+  EXPECT_EQ(written + refused(), writes.size());
 }
 
-TEST_P(FullLogsOfAFullPool, ShouldTakeATrim) {
-  expect_to_fail("it succeeds", big->succeeds(big->send_trim(0, filled * kBlockBytes)));
+TEST_P(FullLogsOfAFullPool, TakeATrim) {
+  EXPECT_TRUE(big->succeeds(big->send_trim(0, filled * kBlockBytes)));
 }
 
 TEST_P(TrueRoom, AWriteIsAnsweredThoughOneOfTheOtherPoolsHasNoRoomAtAll) {
