@@ -14,6 +14,9 @@ members when guests have a fortieth of the pool left, and no write is refused wh
 **Still open.** What would leave guests under a twentieth is not rebuilt: `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt`, where they would have nothing. With the fix, 23 MiB still lacked a copy there.
 Managers see guests' need only as room that shrinks, and in a full pool nothing does. Groups for images get no provisional copies.
 
+**After a restore.** An independent test, by a model, found two faults in this fix. Copies were made while deletion was stopped, so their room never came back: a cluster whose metadata has ever gone back now makes none.
+And a restore brings back members that were given up. They fill the pools, and `check` fails, until `resume-deletion`. That one is open.
+
 **Rejected.** Lifting the limit after a day gives guests ENOSPC for a rack that may come back.
 
 **Tests.** `ATightFit.*`.

@@ -104,7 +104,7 @@ uint64_t GroupState::copied_for(NodeId member) const {
 
 Picture::Picture(const pb::ClusterView& view, const Reports& reports,
                  const std::set<NodeId>& overdue)
-    : copies(view.copies()) {
+    : copies(view.copies()), was_restored(view.leap() != 0) {
   for (const pb::NodeView& node : view.nodes()) {
     nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
   }

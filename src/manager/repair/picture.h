@@ -130,6 +130,7 @@ class Picture {
   // Likewise, for third copies. They make way for a rebuild, so they may use the room kept for one.
   uint64_t ample_room = 0;
   bool wants_third_copies = false;
+  bool was_restored = false;  // the metadata, so deletion may be stopped
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;
   FailedLinks failed_links;

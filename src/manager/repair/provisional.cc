@@ -38,9 +38,9 @@ NodeId member_too_many(const Picture& picture, const GroupState& group) {
 }  // namespace
 
 void plan_provisional_copies(Picture& picture, Plan& plan) {
-  // The guests' room is known only while nothing moves.
-  const bool may_add =
-      plan.changes.empty() && std::ranges::none_of(picture.groups, &GroupState::is_moving);
+  // The guests' room is known only while nothing moves, and comes back only if nodes may delete.
+  const bool may_add = !picture.was_restored && plan.changes.empty() &&
+                       std::ranges::none_of(picture.groups, &GroupState::is_moving);
   uint64_t kept = picture.guest_capacity / kPartForGuests;
   for (GroupState& group : picture.groups) {
     if (group.is_moving() || group.record.for_images()) continue;

@@ -36,7 +36,9 @@ Task<bool> is_still_in_place(const Surroundings& surroundings, pb::Node former) 
 bool may_have_last_records(const pb::Disk& disk, NodeId node, const std::set<NodeId>& left,
                            uint32_t copies) {
   return std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
-    const auto is_lost = [&](const pb::Member& member) { return !left.contains(member.node()); };
+    const auto is_lost = [&](const pb::Member& member) {
+      return !member.needless() && !left.contains(member.node());
+    };
     return std::ranges::count(epoch.members(), node, &pb::Member::node) > 0 &&
            std::ranges::count_if(epoch.members(), is_lost) >= copies;
   });
