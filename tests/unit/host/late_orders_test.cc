@@ -149,7 +149,6 @@ TEST_P(LateOrders, ADetachLeavesTheDiskAttached) {
 TEST_P(LateOrders, ATakeoverFromASilentOwnerSparesItOnceItIsBack) {
   attach(2);
   attach(0);
-  client = open(0);
   const pb::Disk before = record();
   // Failover waits longer for a host that no node has heard, so the only order is the command's.
   host(0).pause();
@@ -160,6 +159,8 @@ TEST_P(LateOrders, ATakeoverFromASilentOwnerSparesItOnceItIsBack) {
   const ProbeCount dropped("host.late_order_dropped");
   host(0).resume();
   world.run_for(5s);
+  // Not sooner, since a detach is refused while a client waits for its host.
+  client = open(0);
   thaw_hosts();
   EXPECT_GT(dropped(), 0);
   expect_undisturbed(before);
