@@ -398,6 +398,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
       co_await Device::open(env, options.path, options.size_if_new, options.node), options.pins);
+  co_await storage->device.pair_with(options.pool_salt);
   storage->lender.keep_through(storage->device.kept_through());
   Recovered start =
       co_await recover(env, storage->device, storage->space, storage->index, storage->lender);

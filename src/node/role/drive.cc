@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/log/device.h"
 #include "node/log/service.h"
 #include "node/pool/service.h"
 #include "node/role/blank_log.h"
@@ -142,18 +141,13 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
 Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
   Env& env = place.network.env();
   ClearedStore store(place.meta.store, plan.cleared);
-  {
-    logstore::Device device =
-        co_await logstore::Device::open(env, plan.options.log_path, plan.options.log_bytes, id);
-    co_await device.pair_with(plan.pool_salt);
-  }
   const auto service =
       co_await logstore::Service::open(place.network, {.path = plan.options.log_path,
                                                        .size_if_new = plan.options.log_bytes,
                                                        .node = id,
                                                        .boot = plan.boot,
                                                        .small_records = plan.small_records,
-                                                       .pins = plan.pins,
+                                                       .pins = plan.pins, .pool_salt = plan.pool_salt,
                                                        .lender = plan.lender});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), {env, store}};
