@@ -9,6 +9,7 @@
 #include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/cuts.h"
+#include "protocol/pool/absent_keepers.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -145,6 +146,16 @@ bool Destager::tail_is_full(log::Kind next) const {
   return next != log::Kind::kZero || !lacks_room() ||
          tail_.has_too_many_records(/*spare=*/kBatchRecords) ||
          tail_.size() >= kMostRecordsWithoutMetadata + kBatchRecords;
+}
+
+void Destager::check_map() const {
+  constexpr Duration kLostAfter = 30s;
+  if (missed_page_ && failure_ && context_.env.now() - failing_since_ > kLostAfter &&
+      means_lost(*failure_, Missing::kLost) && !pool::may_come_back(failure_->what())) {
+    throw Error(Code::kDamaged,
+                "disk {} has lost a page of its map: roll it back, reset it or remove it",
+                tenure_.record().name());
+  }
 }
 
 bool Destager::lacks_room() const {

@@ -51,6 +51,9 @@ class Destager {
   // Why destage has failed or waited for seconds, if that is for want of room or of a readable
   // block.
   std::optional<Error> obstacle() const;
+  // Throws kDamaged once a page of the map has long been lost, and no node that may have it is
+  // awaited. Reads there fail by the same rule.
+  void check_map() const;
   bool is_failing() const { return failure_.has_value(); }
 
   // Keeps batches out while somebody else writes segments for the filling layer.

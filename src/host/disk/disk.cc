@@ -178,6 +178,7 @@ Task<> Disk::await_number(Meter::Request& request, log::RecordHeader header) {
       request.note_admitted();
       continue;
     }
+    destager_.check_map();
     if (tail_.has_too_many_records()) destager_.hurry();
     const bool backpressure = destager_.tail_is_full(kind);
     // The tail may grow once the metadata is found to be away, or the pool to lack room.

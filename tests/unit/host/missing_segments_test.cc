@@ -233,6 +233,17 @@ TEST_P(MissingSegments, ADiskThatHasLostItsMapLeavesTheLogsToOthers) {
   }
 }
 
+TEST_P(MissingSegments, ADiskThatHasLostItsMapAnswersEveryWrite) {
+  erase(/*with_map=*/true);
+  client = open(1);
+  client->write(0, 2);
+  world.run_for(5s);
+  const Duration began = world.now();
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 3), 5min));
+  EXPECT_LT(world.now() - began, 1min);
+  EXPECT_EQ(client->read(0), 2);
+}
+
 TEST_P(MissingSegments, ADiskThatIsWrittenAgainOverALostMapIsWhole) {
   const LayerId lost = record().layer();
   snapshot("d@lost");
