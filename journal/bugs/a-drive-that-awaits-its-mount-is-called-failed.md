@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_failed_drive_can_be_unmounted_and_then_waits_for_its_mount`.
+
+**What went wrong.** The fix split the check of mounts from the writing of their note. A member of etcd then only checked, and so never waited. An independent test found that, and it calls `note_mounts` now. `test_a_member_waits_for_the_mount_that_it_last_ran_on` covers it.

@@ -192,8 +192,8 @@ void follow_restore(const etcd::FetchedBackup& backup, etcd::MemberOptions& memb
 void await_mount(const etcd::MemberOptions& member) {
   for (bool has_said = false;; std::this_thread::sleep_for(200ms)) {
     try {
-      return config::require_mounted({fs::path(member.directory) / "member"},
-                                     founded_mark(member).replace_extension(".mounts"));
+      return config::note_mounts({fs::path(member.directory) / "member"},
+                                 founded_mark(member).replace_extension(".mounts"));
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) {
         return spdlog::warn("{} cannot note its mounts: {}", member.name, error.what());
