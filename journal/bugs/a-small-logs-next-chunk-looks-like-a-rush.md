@@ -10,6 +10,9 @@ Promise 10.
 
 **Fix.** It sees the fill in bytes, with that chunk. None of the 200 seeds fails.
 
+**Not wholly fixed.** The test below failed on two seeds when the timing of a node's start changed. A log that was half pinned, and had lately released nothing, spread its last 0.35 MiB over 30 s.
+Spreading it over 2 s was built, mended one of the two, and was not kept.
+
 **What remains.** No log can outlast a stall that is longer than it holds. The misses [on real processes](../failures-on-one-machine.md) were not looked at again.
 
 **Tests.** `LightDisks.DoNotWaitForASmallLogThatOutlastsAStall`, which failed before. The simulator now drills nodes and racks on small logs too.
