@@ -219,7 +219,9 @@ def test_a_failed_drive_can_be_unmounted_and_then_waits_for_its_mount(
         wait_for_problem("it waits for its file system")
         assert "replace the drive" not in str(cluster.status()["problems"])
         assert not list(volume.iterdir())
-        run("mkfs.ext4", "-qF", "-b4096", "-m0", volume.with_suffix(".img"))
+        # A new file, since another mount namespace may keep the failed file system alive.
+        volume.with_suffix(".img").unlink()
+        run("mkfs.ext4", "-qF", "-b4096", "-m0", volume.with_suffix(".img"), "128M")
     finally:
         run("mount", "-o", "loop", volume.with_suffix(".img"), volume)
     cluster.wait_for_member("node0.1", up=True)
