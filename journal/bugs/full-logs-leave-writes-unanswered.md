@@ -17,7 +17,7 @@ In a log of under 4 MiB, or once that chunk is gone, writes and takeovers leave 
 
 **Met on the way.** `LightDisks.DoNotWaitForASmallLogThatOutlastsAStall` failed on 11 seeds of 20, against 5 without promises. I blamed the reserve for front records, half of which small writes may now be promised.
 The wait was for credits: the new calls made the governor sample just after each burst. They no longer do. It also does not look ahead for a tiny log's only writer, and counts the lent chunks of a log of about 4 MiB as room.
-That test still fails on 3 seeds of 20, none of them its own. Letting the log settle before each stall made it worse.
+That test still failed on 3 seeds of 20, and which ones changes with any timing. Letting the log settle before each stall made it worse.
 
 **What remains.** From reading: a promise can fail. A log that gave one stops and its spare is full, or a log's own file system fills. If the reserve for front records does not
 take those writes either, they wait for room as before. So do those of an earlier release's host.
