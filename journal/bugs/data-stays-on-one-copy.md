@@ -1,22 +1,24 @@
-# After a rack's loss, data stayed on one copy though it would have fitted
+# After a rack's loss, data stays on one copy though it would fit
+
+Open. One cure was built, and undone.
 
 **Found by.** A model's reading of the project's own notes.
 
-**How it showed.** What did not fit with a fifth of the pool to spare was never rebuilt, even if guests wrote nothing.
+**How it shows.** What does not fit with a fifth of the pool to spare is never rebuilt, even if guests write nothing. `status` says so, and `node remove` rebuilds it.
 
-**Cause.** The same room cannot go both to those copies and to guests, and [guests were promised it](../lost-racks.md). A rebuild could not be taken back.
+**Cause.** The same room cannot go both to those copies and to guests, and [guests were promised it](../lost-racks.md). A rebuild cannot be taken back.
 
-**Fix.** Beyond that line a group gains a member, and keeps the absent one. So it takes no new data, and dropping the new member brings back exactly the state before. Managers drop all such
-members when guests have a fortieth of the pool left, and no write is refused while any remains. Health stays `degraded`, since an operator must not count on them.
+**The cure that was undone** is commit a752cb56. Beyond that line a group gained a provisional member, and kept the absent one. So it took no new data, and dropping the new member was to bring back the state before.
+Managers dropped them all when guests had a fortieth of the pool left. It passed its simulated tests, and nine runs of an independent test on real processes, by a model. But:
 
-**Cost.** As guests fill the pool, the copies that still fit are made again several times. Programs before 0.8.3 do not know of them: while such a manager leads the repair, none is given up.
+| Fault | Seen |
+|---|---|
+| While deletion is stopped after a restore, dropping a member frees nothing | Guests got ENOSPC after 10 and 17 MiB, against 57 |
+| A restore brings back members that were dropped. They fill the pools, their groups stay unverified, and `check` fails | 3 of 3 |
+| With no restore, guests got ENOSPC after the copies were dropped, once an unrelated change moved the test's timing | Simulated. The cause was not found. Two guesses: writes are refused before nodes have freed the room, or the ordinary rebuild had already left under a fifth |
 
-**Still open.** What would leave guests under a twentieth is not rebuilt: `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt`, where they would have nothing. With the fix, 23 MiB still lacked a copy there.
-Managers see guests' need only as room that shrinks, and in a full pool nothing does. Groups for images get no provisional copies.
-
-**After a restore.** An independent test, by a model, found two faults in this fix. Copies were made while deletion was stopped, so their room never came back: a cluster whose metadata has ever gone back now makes none.
-And a restore brings back members that were given up. They fill the pools, and `check` fails, until `resume-deletion`. That one is open.
+It also left the last twentieth on one copy. So it traded a state that is reported, and has a remedy, for errors in guests and a restore that cannot be checked.
 
 **Rejected.** Lifting the limit after a day gives guests ENOSPC for a rack that may come back.
 
-**Tests.** `ATightFit.*`.
+**Test.** `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt` is expected to fail.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <functional>

@@ -66,8 +66,8 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
   if (node.down_with_others && picture.find_successor(group, id) == nullptr &&
       picture.find_home(partners, 0) != nullptr) {
     return fmt::format(
-        "in {} are out of reach, and are not rebuilt, since that would leave guests too little "
-        "room: bring its machines back, add nodes, or `millpond node remove` those that are "
+        "in {} are out of reach, and are not rebuilt, since that would leave guests under a fifth "
+        "of the pool: bring its machines back, add nodes, or `millpond node remove` those that are "
         "gone for good",
         node.domain);
   }
@@ -114,7 +114,6 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   const std::set<GroupId> in_parts = moved_in_parts(picture);
   Assessment assessment;
   std::map<std::string, uint64_t> bytes_by_trouble;
-  std::map<std::string, uint64_t> provisional_by_domain;
   for (const GroupState& group : picture.groups) {
     const auto& members = group.record.nodes();
     if (std::ranges::none_of(members, [&](NodeId id) { return picture.node(id).readable; }) &&
@@ -137,10 +136,6 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
       const std::string trouble =
           trouble_with(picture, group, id, in_parts.contains(group.record.id()));
       if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
-      if (trouble.empty() && picture.has_member_too_many(group) &&
-          picture.node(id).down_with_others) {
-        provisional_by_domain[picture.node(id).domain] += group.bytes;
-      }
       if (const uint64_t bytes = trouble.empty() ? flawed_bytes(reports, id, group) : 0) {
         bytes_by_trouble[fmt::format(
             "on {} have bad blocks, and are mended once a good copy can be read: see to the nodes "
@@ -153,13 +148,6 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
     assessment.degraded_bytes += bytes;
     assessment.problems.push_back(
         (bytes == 0 ? "groups with no known data " : human_size(bytes) + " of copies ") + trouble);
-  }
-  for (const auto& [domain, bytes] : provisional_by_domain) {
-    assessment.problems.push_back(fmt::format(
-        "{} of copies in {} are out of reach, and are rebuilt only until guests need that room: "
-        "bring its machines back, add nodes, or `millpond node remove` those that are gone for "
-        "good",
-        human_size(bytes), domain));
   }
   if (picture.groups.empty()) {
     assessment.problems.push_back(

@@ -104,7 +104,7 @@ uint64_t GroupState::copied_for(NodeId member) const {
 
 Picture::Picture(const pb::ClusterView& view, const Reports& reports,
                  const std::set<NodeId>& overdue)
-    : copies(view.copies()), was_restored(view.leap() != 0) {
+    : copies(view.copies()) {
   for (const pb::NodeView& node : view.nodes()) {
     nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
   }
@@ -204,18 +204,8 @@ bool Picture::is_missing(const GroupState& group, NodeId member) const {
 
 bool Picture::is_extra(const GroupState& group, NodeId member) const {
   const auto is_other_copy = [&](NodeId id) { return id != member && !is_missing(group, id); };
-  return (group.record.for_images() || has_member_too_many(group)) &&
+  return group.record.for_images() &&
          std::ranges::count_if(group.final_nodes(), is_other_copy) >= copies;
-}
-
-bool Picture::can_spare(const GroupState& group, NodeId member) const {
-  std::set<std::string_view> domains;
-  for (const NodeId id : group.record.nodes()) {
-    if (id != member && node(id).presence == Presence::kServing && is_verified(group, id)) {
-      domains.insert(node(id).domain);
-    }
-  }
-  return domains.size() >= copies;
 }
 
 std::vector<NodeId> Picture::returned(const GroupState& group) const {
@@ -291,18 +281,6 @@ void Picture::add_move(GroupState& group, NodeId from, NodeId to) {
     if (!group.record.for_images()) --old->second.groups;
   }
   add_member(group, to);
-}
-
-void Picture::drop_member(GroupState& group, NodeId member) {
-  pb::Group& record = group.record;
-  if (const auto found = nodes.find(member); found != nodes.end()) {
-    found->second.load -= group.bytes;
-    found->second.room += group.bytes;
-  }
-  const auto place =
-      static_cast<int>(std::ranges::find(record.nodes(), member) - record.nodes().begin());
-  record.mutable_nodes()->erase(record.nodes().begin() + place);
-  if (place < record.boots_size()) record.mutable_boots()->DeleteSubrange(place, 1);
 }
 
 void Picture::add_member(GroupState& group, NodeId to) {

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "manager/repair/assessment.h"
@@ -93,12 +92,6 @@ class Picture {
   bool is_missing(const GroupState& group, NodeId member) const;
   // Whether it is a third member, and no other is missing.
   bool is_extra(const GroupState& group, NodeId member) const;
-  // Whether the other members are all the copies that any data must have.
-  bool can_spare(const GroupState& group, NodeId member) const;
-  // See provisional.h.
-  bool has_member_too_many(const GroupState& group) const {
-    return !group.record.for_images() && std::cmp_greater(group.record.nodes_size(), copies);
-  }
   // The unheard nodes that serve again, with which the members are yet to be compared.
   std::vector<NodeId> returned(const GroupState& group) const;
 
@@ -120,7 +113,6 @@ class Picture {
   // A group with a member more than `copies` is for images.
   void add_group(const std::vector<NodeId>& members);
   void add_member(GroupState& group, NodeId to);
-  void drop_member(GroupState& group, NodeId member);
   void add_move(GroupState& group, NodeId from, NodeId to);
 
   uint32_t copies = 0;
@@ -130,7 +122,6 @@ class Picture {
   // Likewise, for third copies. They make way for a rebuild, so they may use the room kept for one.
   uint64_t ample_room = 0;
   bool wants_third_copies = false;
-  bool was_restored = false;  // the metadata, so deletion may be stopped
   std::map<NodeId, NodeState> nodes;
   std::vector<GroupState> groups;
   FailedLinks failed_links;

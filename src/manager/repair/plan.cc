@@ -6,7 +6,6 @@
 
 #include "manager/repair/group_size.h"
 #include "manager/repair/new_groups.h"
-#include "manager/repair/provisional.h"
 #include "manager/repair/third_copies.h"
 #include "protocol/pool/space.h"
 
@@ -234,7 +233,6 @@ Plan make_plan(Picture picture, bool rebalance) {
   replace_lost(picture, plan, kMaxIncoming);
   replace_unwanted(picture, plan, kMaxIncoming);
   plan_third_copies(picture, plan);
-  plan_provisional_copies(picture, plan);
   reuse_spare_group(picture, plan);
   plan.new_groups = plan_new_groups(picture);
   plan_rebalancing(picture, plan, rebalance);

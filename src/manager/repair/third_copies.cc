@@ -38,6 +38,18 @@ Trouble trouble_in(const Picture& picture) {
   return worst;
 }
 
+// Whether the other members are all the copies that any data must have.
+bool can_spare(const Picture& picture, const GroupState& group, NodeId member) {
+  std::set<std::string_view> domains;
+  for (const NodeId id : group.record.nodes()) {
+    const NodeState& node = picture.node(id);
+    if (id != member && node.presence == Presence::kServing && picture.is_verified(group, id)) {
+      domains.insert(node.domain);
+    }
+  }
+  return domains.size() >= picture.copies;
+}
+
 bool is_in_the_way(const Picture& picture, const GroupState& group, NodeId id) {
   const bool must_leave =
       picture.node(id).draining || picture.shares_domain(id, without(group.final_nodes(), id));
@@ -51,11 +63,21 @@ std::optional<int> choose_leaver(const Picture& picture, const GroupState& group
   const auto room_of = [&](int place) { return picture.node(group.record.nodes(place)).room; };
   std::optional<int> fullest;
   for (int place = 0; place < group.record.nodes_size(); ++place) {
-    if (!picture.can_spare(group, group.record.nodes(place))) continue;
+    if (!can_spare(picture, group, group.record.nodes(place))) continue;
     if (is_in_the_way(picture, group, group.record.nodes(place))) return place;
     if (is_short && (!fullest || room_of(place) < room_of(*fullest))) fullest = place;
   }
   return fullest;
+}
+
+void drop_member(Picture& picture, GroupState& group, int place) {
+  pb::Group& record = group.record;
+  if (const auto node = picture.nodes.find(record.nodes(place)); node != picture.nodes.end()) {
+    node->second.load -= group.bytes;
+    node->second.room += group.bytes;
+  }
+  record.mutable_nodes()->erase(record.nodes().begin() + place);
+  if (place < record.boots_size()) record.mutable_boots()->DeleteSubrange(place, 1);
 }
 
 bool lacks_third_member(const GroupState& group) {
@@ -111,12 +133,11 @@ void plan_third_copies(Picture& picture, Plan& plan) {
   const bool may_grow =
       picture.wants_third_copies && trouble == Trouble::kNone && room_left(picture);
   for (GroupState& group : picture.groups) {
-    if (!group.record.for_images()) continue;
     if (group.is_growing() && trouble >= Trouble::kRebuild) {
       plan.changes.push_back(give_up_move(group.record, group.revision, "its third copy can wait"));
     } else if (const auto place = choose_leaver(picture, group, trouble == Trouble::kRoom)) {
       const std::string name = picture.node(group.record.nodes(*place)).name;
-      picture.drop_member(group, group.record.nodes(*place));
+      drop_member(picture, group, *place);
       plan.changes.push_back(
           {group.record, group.revision, fmt::format("it gives up the third copy on {}", name)});
     } else if (may_grow) {
@@ -175,9 +196,7 @@ cleaner::RoomForImages room_for_images(const Picture& picture) {
 
 Picture without_third_copies(Picture picture) {
   for (GroupState& group : picture.groups) {
-    if (const auto place = choose_leaver(picture, group, true)) {
-      picture.drop_member(group, group.record.nodes(*place));
-    }
+    if (const auto place = choose_leaver(picture, group, true)) drop_member(picture, group, *place);
   }
   return picture;
 }

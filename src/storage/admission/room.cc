@@ -138,24 +138,6 @@ bool keeps_most_back(const std::optional<Room>& room) {
   return room && room->kept_back > 2 * room->capacity;
 }
 
-// Of those that managers can give up: see manager/repair/provisional.h.
-bool has_provisional_copies(const pb::ClusterView& view) {
-  const std::set<NodeId> lost = down_together(view);
-  if (lost.empty()) return false;
-  std::set<BootId> serving;
-  for (const pb::NodeView& node : view.nodes()) {
-    if (node.up()) serving.insert(node.node().boot());
-  }
-  return std::ranges::any_of(view.groups(), [&](const pb::GroupView& each) {
-    const pb::Group& group = each.group();
-    return !group.for_images() &&
-           std::ranges::any_of(group.nodes(), [&](NodeId id) { return lost.contains(id); }) &&
-           std::ranges::count_if(group.boots(), [&](const BootId& boot) {
-             return serving.contains(boot);
-           }) >= view.copies();
-  });
-}
-
 bool is_lower(uint64_t limit, const pb::ClusterView& view) {
   return view.pool_limit_bytes() == 0 || limit < view.pool_limit_bytes();
 }
@@ -223,8 +205,7 @@ bool is_awaited(const pb::NodeView& node) {
 bool is_full(const pb::ClusterView& view, Need need) {
   const std::optional<Room> room = Room::of(view);
   return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited) &&
-         std::ranges::none_of(view.groups(), pool::has_third_copy, &pb::GroupView::group) &&
-         !has_provisional_copies(view);
+         std::ranges::none_of(view.groups(), pool::has_third_copy, &pb::GroupView::group);
 }
 
 bool is_full_but_for_margins(const pb::ClusterView& view) {

@@ -75,8 +75,8 @@ bool is_full_but_for_margins(const pb::ClusterView& view);
 // The drives of one process stop together, and have the same shards.
 std::string_view process_of(const pb::Node& node);
 // The nodes of the machines that are down together with another of their failure domain. Operators
-// keep room to rebuild one machine, so these keep none that guests need. Empty while the room that
-// is kept back covers them all.
+// keep room to rebuild one machine, so these get none that guests may need. Empty while the room
+// that is kept back covers them all.
 std::set<NodeId> down_together(const pb::ClusterView& view);
 // The least slack that the stop of one node would leave, whatever the logs owe at the moment.
 // Nothing if any such stop leaves too few nodes.

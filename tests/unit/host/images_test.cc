@@ -377,7 +377,7 @@ TEST_F(Images, ASquadWaitsOnlyOnceForAMemberThatIsSilent) {
     co_return Rope{};
   };
   rpc::Router router;
-  router.on(images::kShare, [&](pb::ShareRequest request) {
+  router.on(images::kShare, [&](const pb::ShareRequest& request) {
     if (!request.steps().empty()) asked.push_back(world.now());
     return answer_late(stage.env);
   });

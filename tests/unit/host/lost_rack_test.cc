@@ -72,45 +72,6 @@ TEST_F(ThreeRacks, ARebuildLeavesGuestsRoom) {
   expect_contents();
 }
 
-// With all its copies, guests have under a fifth of the pool.
-class ATightFit : public ThreeRacks {
- protected:
-  void SetUp() override {
-    write(76 * kMiB);
-    stop(0);
-    world.run_for(2min);
-    ASSERT_TRUE(becomes_whole()) << problems();
-  }
-
-  bool groups_are_pairs() {
-    return std::ranges::all_of(stage.cluster.store().records(meta::groups()),
-                               [](const pb::Group& group) { return group.nodes_size() == 2; });
-  }
-};
-
-TEST_F(ATightFit, IsRebuiltUnaidedAndOutlastsAnotherNode) {
-  EXPECT_EQ(status().health(), "degraded");
-  EXPECT_THAT(problems(), testing::HasSubstr("only until guests need that room"));
-  world.process("node1").cut_power();
-  world.run_for(1min);
-  expect_contents();
-}
-
-TEST_F(ATightFit, MakesWayForGuests) {
-  const auto client = open(0);
-  for (uint64_t piece = 0; piece < 20 * kMiB / kPieceBytes; ++piece) {
-    ASSERT_TRUE(writes_piece(*client, 1000 + piece)) << piece;
-  }
-  expect_contents();
-}
-
-TEST_F(ATightFit, LeavesNoThirdCopyOnceTheRackIsBack) {
-  ASSERT_FALSE(groups_are_pairs());
-  start(0);
-  EXPECT_TRUE(eventually([&] { return groups_are_pairs() && status().health() == "ok"; }));
-  expect_contents();
-}
-
 TEST(TwoMachinesOfARack, AreBothRebuiltIfRoomWasKeptBackAfterTheFirst) {
   ClonePool pool({.nodes = 6, .hosts = 3, .pool_bytes = 64 * kMiB, .racks = 3});
   pool.world.process("node0").cut_power();
