@@ -12,6 +12,8 @@ A process adds those addresses if fewer of its own answer. Otherwise they are on
 What a process had learnt ended with it, so one that restarted waited for good. Managers now call each registered node and host that they do not hear, every 2 s, and state their address (`outreach.cc`).
 A node answers on its first shard's port, and a host on its own, where all other calls wait until it has registered.
 
+At first that left out a manager which waits for the nodes' word after a power cut, and so has no roster. An independent test, by a model, found that.
+
 **Not chosen.** Storing the addresses. A host has no lasting place, and a machine that was off while managers were added would have none.
 
 **What is left.** A process that has never registered at its address cannot be called. Commands use only their file.

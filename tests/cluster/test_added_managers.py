@@ -40,22 +40,25 @@ def test_a_node_and_a_host_start_though_they_list_only_a_lost_manager(
     make_cluster: Callable[..., Cluster]
 ) -> None:
     cluster = make_cluster(managers=2, hosts=1, log_size="8M")
-    # As on a real machine, its shards have the same port at each start.
-    address = f'address = "127.0.0.1:{free_ports(1)}"\nshards = 1\n'
+    nodes = list(cluster.processes("node"))
+    # As on real machines, their shards have the same port at each start.
     text = re.sub(r"(?m)^shards = .*\n", "", cluster.config.read_text())
-    cluster.config.write_text(text.replace("[node.node0]\n", "[node.node0]\n" + address))
-    cluster.kill("node0")
-    cluster.start("node0")
+    for name in nodes:
+        table = f"[node.{name}]\n"
+        text = text.replace(table, f'{table}address = "127.0.0.1:{free_ports(1)}"\nshards = 1\n')
+    cluster.config.write_text(text)
+    cluster.kill(*nodes)
+    cluster.start(*nodes)
     cluster.wait_for_health("ok")
 
     earlier = cluster.dir / "earlier.toml"
-    earlier.write_text(re.sub(r"\[manager\.manager1\][^[]*", "", cluster.config.read_text()))
-    cluster.kill("manager0", "node0", "host0")
+    earlier.write_text(re.sub(r"\[manager\.manager1\][^[]*", "", text))
+    cluster.kill("manager0", "manager1", "host0", *nodes)
     with Clients(cluster) as started:
-        for name in ("node0", "host0"):
-            cluster.wait_for_member(name, up=False)
-            started.keep(Process(MILLPOND, "--config", earlier, name[:-1], "--name", name))
-        for name in ("node0", "host0"):
-            cluster.wait_for_member(name, up=True)
+        for name in ("manager1", "host0", *nodes):
+            config = cluster.config if name == "manager1" else earlier
+            started.keep(Process(MILLPOND, "--config", config, name[:-1], "--name", name))
+        wait_until(lambda: cluster.cli("disk", "ls", status=None).returncode == 0, "the metadata")
+        cluster.wait_for_health("ok")
         cluster.create("d", "1M")
         cluster.write("d", 0, b"d" * MIB)

@@ -45,7 +45,8 @@ Task<> Outreach::keep_introducing() {
   for (;; co_await network_.env().sleep(kSearchInterval)) {
     if (!liveness_.settled()) continue;
     std::set<std::string> addresses;
-    for (const pb::Node& node : roster_.records().nodes) {
+    const bool has_roster = roster_.records().revision != 0;
+    for (const pb::Node& node : has_roster ? roster_.records().nodes : expected_) {
       // Only its shards listen before it has found a manager.
       if (!liveness_.node_up(node.boot()) && !node.shard_addresses().empty()) {
         addresses.insert(node.shard_addresses(0));

@@ -16,6 +16,8 @@ class Outreach {
   // Whether its copies should stay where they are, since it is sound, and every other node is too.
   // Nothing there is mended or cleaned meanwhile, so that ends after an hour.
   bool spares(NodeId node) const;
+  // For while it has no roster, since the metadata waits for these to confirm it.
+  void expect(std::vector<pb::Node> nodes) { expected_ = std::move(nodes); }
 
  private:
   Task<> keep_introducing();
@@ -32,6 +34,7 @@ class Outreach {
     Time found_sound = Time::min();
   };
   std::map<NodeId, Absence> absences_;
+  std::vector<pb::Node> expected_;
   TaskGroup tasks_;
 };
 

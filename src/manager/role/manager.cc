@@ -223,7 +223,10 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     peers_.announce(revision);
   };
   store_.have_nodes_remember = std::bind_front(&Notaries::remember, &notaries_);
-  store_.ask_what_nodes_remember = std::bind_front(&Notaries::recall, &notaries_);
+  store_.ask_what_nodes_remember = [this](std::vector<pb::Node> nodes) {
+    outreach_.expect(nodes);
+    return notaries_.recall(std::move(nodes));
+  };
   store_.another_manager_serves = [this] {
     return std::ranges::any_of(peers_.all(), &Peers::Peer::trusts_store);
   };
