@@ -69,11 +69,14 @@ Task<> report_lack_of_room(rpc::Network& network, std::vector<std::string> manag
 
 // etcd would go on in its open files, where its next start does not find them.
 Task<> end_if_covered(Env& env, etcd::MemberOptions member, int process) {
-  for (std::optional<std::pair<dev_t, ino_t>> first;; co_await env.sleep(250ms)) {
+  std::optional<std::pair<dev_t, ino_t>> first;
+  // Twice, since a folder that is moved and linked is missing for a moment.
+  for (int misses = 0; misses < 2; co_await env.sleep(250ms)) {
     struct stat now{};
-    if (stat(member.directory.c_str(), &now) != 0) continue;
+    const bool has_data = stat((member.directory + "/member").c_str(), &now) == 0;
+    if (!has_data && (!first || errno != ENOENT)) continue;
     if (!first) first = {now.st_dev, now.st_ino};
-    if (first != std::pair(now.st_dev, now.st_ino)) break;
+    misses = first == std::pair(now.st_dev, now.st_ino) ? 0 : misses + 1;
   }
   spdlog::error("{} stops, since a mount has covered {}: its newest data lies beneath", member.name,
                 member.directory);
