@@ -129,7 +129,8 @@ Task<> recopy_some(Context& context, const pb::Disk& disk, Whereabouts& lacking)
   const pb::Epoch& epoch = *disk.epochs().rbegin();
   // A log that is full is not chosen every time.
   std::vector<pb::Member> members(epoch.members().begin(), epoch.members().end());
-  std::rotate(members.begin(), members.begin() + static_cast<int>(context.env.random() % members.size()),
+  std::rotate(members.begin(),
+              members.begin() + static_cast<int>(context.env.random() % members.size()),
               members.end());
   std::map<NodeId, log::RecordHeader> last_sent;
   for (auto& [header, domains] : records) {

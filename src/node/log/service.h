@@ -22,7 +22,7 @@ struct Options {
   BootId boot;
   admission::ByteCount small_records = {};  // of the bytes of those that it stores
   Pins pins = {};                           // of the pool's scattered segments
-  uint64_t pool_salt = 0;  // see Device::pair_with
+  uint64_t pool_salt = 0;                   // see Device::pair_with
   Remote<Lender> lender = {};               // which it serves
 };
 

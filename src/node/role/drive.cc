@@ -147,7 +147,8 @@ Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
                                                        .node = id,
                                                        .boot = plan.boot,
                                                        .small_records = plan.small_records,
-                                                       .pins = plan.pins, .pool_salt = plan.pool_salt,
+                                                       .pins = plan.pins,
+                                                       .pool_salt = plan.pool_salt,
                                                        .lender = plan.lender});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), {env, store}};
