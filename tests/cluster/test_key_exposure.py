@@ -58,7 +58,7 @@ def test_a_disks_key_never_crosses_the_network_in_the_clear(
 
 
 def test_a_host_answers_nobody_in_the_clear(strict: Cluster, clients: Clients) -> None:
-    """Its answers include what a migrating VM reads. A node's show that the relay would see them."""
+    """Its answers include what a migrating VM reads. A node's show that the relay sees answers."""
     strict.kill("host0", "node0")
     turn_encryption_off(strict)
     strict.start("host0", "node0")
