@@ -15,5 +15,6 @@ which raises the term that the command's commit expects.
 **Cost.** One commit every 5 s for each such disk.
 
 **What remains.** A rollback that keeps a snapshot taken after the reset succeeds, but the disk opens only once the other log has room. The refusal names that disk.
+Nor does the disk open after the reset itself: `Wedged.AnotherDiskOpensAfterAResetToASnapshotThatIsStillInTheLog` is expected to fail.
 
 **Tests.** `WedgedBehindAnother.*`. All four failed before the fix.

@@ -19,6 +19,8 @@ Managers dropped them all when guests had a fortieth of the pool left. It passed
 
 It also left the last twentieth on one copy. So it traded a state that is reported, and has a remedy, for errors in guests and a restore that cannot be checked.
 
+Without the cure, the second guess did not show. Over 30 fillings from 55 to 93 MiB, on one seed, guests could still write 21.4 MiB or more, where a fifth is 24.8.
+
 **Rejected.** Lifting the limit after a day gives guests ENOSPC for a rack that may come back.
 
 **Test.** `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt` is expected to fail.

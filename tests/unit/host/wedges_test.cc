@@ -280,6 +280,18 @@ TEST_P(Wedged, ACloneThatCannotBeOpenedYetCanBeRemoved) {
   remove("e");
 }
 
+TEST_P(Wedged, AnotherDiskOpensAfterAResetToASnapshotThatIsStillInTheLog) {
+  take_stuck_snapshot();
+  clone("d@old", "e");
+  pb::ResetRequest request;
+  request.set_snapshot("d@new");
+  ASSERT_EQ(run(admin::kReset, "e", request).error(), "");
+  expect_to_fail("the disk opens while the pool is full", try_open(1, "e") != nullptr);
+  set_room(true);
+  ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }, 1min));
+  EXPECT_EQ(open(1, "e")->read(0), 2);
+}
+
 // The detour of "d" has ended, and the snapshot that it was reset to is still in the log of "e".
 class WedgedBehindAnother : public Wedged {
  protected:
