@@ -48,3 +48,5 @@ None of these was seen to hide lost data.
 - `FailoverOfMany` has one taker again, and `Space.EachClaimLeavesAChunkForTheNext` lets trims take their chunk first.
 - Every deleted test has a successor.
 - The rest add cases or assertions, share their staging, or make an expected failure an ordinary test.
+
+After this review, `ReplacedKey.TheFormerOneOpensNothing...` was changed to wipe its nodes with no operator again.

@@ -131,3 +131,17 @@ The method is that of 0.8.1. `dev up` now has three members of etcd, and hosts s
 
 Every byte was right in all twelve storms. **The later commit's p99 is better in no pair, and worse by half at the median of the synthetic storm.** Part of that is noise: the virtual machine waited longer for its cores in those runs,
 and the slowest run waited longest. In the two runs with nearly equal waits, 19 and 17 s, the commits are level. Three runs cannot say how much is real. etcd's extra core is.
+
+## 0.8.3
+
+The storms are those of 0.8.1, but a filter cut off their summaries by mistake. So each figure is the median of the p99s of the first eight seconds, which cannot be compared with those above.
+Whether every byte was right was not kept either. The changes were not timed apart.
+
+| | Before, 7d5a2afa | After, 611b1079 |
+|---|---|---|
+| 1,200 desktops: writes, ms | 12.3, 17.7, 8.8 | 11.0, 16.1, 16.1 |
+| 120 recorded boots: reads, ms | 2.6, 3.3, 3.2 | 3.4, 2.9, 4.1 |
+| The machine's CPU time, over both storms, s | 1,392, 1,102, 1,101 | 1,160, 1,087, 1,115 |
+| Its own wait for cores, s | 11, 68, 19 | 41, 27, 106 |
+
+The ranges overlap. The later commit's third run is its worst, and waited longest for cores. Long writes at depth, whose window changed, were not timed.
