@@ -342,3 +342,8 @@ def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None
     old.wait_for_member("host0", up=True)
     old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
     assert "has no attachment" in run("qemu-img", "info", old.uri("private"), status=1).stderr
+
+
+def test_status_warns_of_plain_names_while_the_release_runs(old: Cluster) -> None:
+    upgrade(old, *old.processes("manager"))
+    wait_until(lambda: "open by their plain names" in str(old.status()["problems"]), "the warning")

@@ -362,7 +362,7 @@ TEST_P(LateOrders, ALossIsNotAcceptedOnceTheCommandHasFailed) {
   client->write(0, 2);
   host(0).kill();
   for (sim::Member* node : nodes()) {
-    if (node != spare) wipe(*node);
+    if (node != spare) wipe_and_give_up(*node);
   }
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
   world.run_for(10s);

@@ -278,8 +278,8 @@ TEST_P(LostNodes, GroupsThatLostEveryNodeAreReusedOnceNoMapNamesThem) {
     write_and_detach();
     snapshot(fmt::format("d@s{}", block));
   }
-  wipe(*first);
-  wipe(*second);
+  wipe_and_give_up(*first);
+  wipe_and_give_up(*second);
   world.run_for(1min);
   EXPECT_EQ(command(admin::kStatus, {}).health(), "unavailable");
   pb::RemoveRequest snapshots;
@@ -292,8 +292,8 @@ TEST_P(LostNodes, GroupsThatLostEveryNodeAreReusedOnceNoMapNamesThem) {
 }
 
 TEST_P(LostNodes, AnAttachedDiskDoesNotKeepEmptyGroupsFromReuse) {
-  wipe(*first);
-  wipe(*second);
+  wipe_and_give_up(*first);
+  wipe_and_give_up(*second);
   client->write(0, 1);
   world.run_for(1min);
   await_health();

@@ -60,7 +60,7 @@ TEST_P(OlderContents, AreKeptFromAVmThatWaitedUntilItsLossWasAccepted) {
   client->write(0, 3);
   world.run_for(2s);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
-    for (sim::Member* node : nodes()) wipe(*node);
+    for (sim::Member* node : nodes()) wipe_and_give_up(*node);
   });
   delay_destage(0s);
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 2min));

@@ -19,7 +19,6 @@ class LogsLostInTurn : public Site {
     for (sim::Member* node : {first, second}) {
       world.run_for(1min);
       wipe(*node);
-      stage.log_replacer.given_up.clear();
       world.run_for(2min);
     }
     keeper.master_key = sim::true_master_key();

@@ -119,8 +119,8 @@ TEST_P(Refusals, OfAnAttachThatFoundALossAreLeftOpen) {
   wires.isolate(host(0));
   wires.isolate(host(2));
   manager().pause();
-  wipe(*first);
-  wipe(*second);
+  wipe_and_give_up(*first);
+  wipe_and_give_up(*second);
   manager().resume();
   world.run_for(10s);
   ASSERT_NE(record().loss(), "");

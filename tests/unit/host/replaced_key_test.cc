@@ -112,7 +112,6 @@ TEST_P(ReplacedKey, TheFormerOneOpensNothingOnDrivesThatAreFilledAfterwards) {
   world.run_for(30s);
   for (sim::Member* node : nodes()) {
     wipe(*node);
-    stage.log_replacer.given_up.clear();  // one at a time needs no operator
     world.run_for(5s);
     world.run(stage.process, sim::await_health(stage));
   }

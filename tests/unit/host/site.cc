@@ -228,16 +228,17 @@ void Site::restart(sim::Member& node, const std::function<void()>& meanwhile) {
 }
 
 void Site::wipe(sim::Member& node) {
-  // One must join unaided. Of several, any may have had the last copies.
-  for (const sim::Member* other : cluster.members(sim::Role::kNode)) {
-    if (other != &node && other->damaged) stage.log_replacer.given_up.insert({other, &node});
-  }
   // Its name is refused for as long as its old self seems to be up.
   node.damaged = true;
   restart(node, [&] {
     node.log().wipe();
     node.pool().wipe();
   });
+}
+
+void Site::wipe_and_give_up(sim::Member& node) {
+  stage.log_replacer.given_up.insert(&node);
+  wipe(node);
 }
 
 void Site::delay_destage(Duration delay) {

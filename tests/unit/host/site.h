@@ -114,6 +114,8 @@ class Site : public testing::TestWithParam<int> {
   // Kills the node if it runs, calls `meanwhile`, and starts it again.
   void restart(sim::Member& node, const std::function<void()>& meanwhile = [] {});
   void wipe(sim::Member& node);
+  // With `node replace-log`, which only nodes that are lost together may need.
+  void wipe_and_give_up(sim::Member& node);
   static void delay_writes(sim::Drive& drive, Duration delay) {
     drive.write_latency = {delay, delay};
   }

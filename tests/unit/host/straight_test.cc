@@ -116,7 +116,7 @@ TEST_P(StraightWrites, OneOutlastsDrivesThatAreMountedLate) {
     node->process.kill();
     hidden.push_back({node->log().save(), node->pool().save()});
   }
-  for (sim::Member* node : nodes()) wipe(*node);
+  for (sim::Member* node : nodes()) wipe_and_give_up(*node);
   world.run_for(1min);
   ASSERT_TRUE(try_command(admin::kCheck, {}));
   for (size_t i = 0; i < hidden.size(); ++i) {

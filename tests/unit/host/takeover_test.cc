@@ -180,8 +180,8 @@ TEST_P(Takeover, AMigrationsDestinationWaitsWhileTheDiskIsDown) {
   const auto destination = open(1);
   client->write(0, 1);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
-    wipe(*first);
-    wipe(*second);
+    wipe_and_give_up(*first);
+    wipe_and_give_up(*second);
   });
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
   const Client::Ticket read = destination->send_read(0);
@@ -195,8 +195,8 @@ TEST_P(Takeover, AMigrationsDestinationWaitsWhileTheDiskIsDown) {
 TEST_P(Takeover, AWipedPairKeepsTheDiskDownUntilItIsAccepted) {
   client->write(0, 1);
   host(0).kill();
-  wipe(*first);
-  wipe(*second);
+  wipe_and_give_up(*first);
+  wipe_and_give_up(*second);
   expect_down_until_accepted();
 }
 

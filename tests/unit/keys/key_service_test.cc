@@ -174,6 +174,16 @@ TEST_P(KeyServiceTest, NodesThatAreWipedOrAddedGetIt) {
   EXPECT_TRUE(holds(added, keystore));
 }
 
+TEST_P(KeyServiceTest, OneWipedNodeGetsItUnaided) {
+  world.run_for(5s);
+  nodes[0]->process.kill();
+  nodes[0]->damaged = true;
+  for (sim::Drive* file : nodes[0]->files()) file->wipe();
+  start({nodes[0]});
+  world.run_for(5s);
+  EXPECT_TRUE(holds(*nodes[0], keystore));
+}
+
 TEST_P(KeyServiceTest, ANodeMendsItsCopyFromItsOtherSuperblock) {
   world.run_for(5s);
   cut_power();
