@@ -13,8 +13,9 @@ constexpr Duration kWaitingRemembered = 2s;
 
 // A smaller log has no room to lend further: two segments would take all its headroom.
 constexpr uint64_t kLeastLogBytes = 32 * kMiB;
-// A few writes fill a smaller one, so it always seems to need its room.
+// A few writes fill a smaller one, so it always seems to need its room. It does once it stays full.
 constexpr uint64_t kLeastUrgentLogBytes = 8 * kMiB;
+constexpr Duration kLongestWithoutHeadroom = 500ms;
 // Settling may add this to a write's wait for the drive, or half of that wait if that is more.
 constexpr Duration kTolerableBurden = 2ms;
 // A segment's read and its syncs may take this long in a pool that keeps up.
@@ -85,7 +86,9 @@ SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender:
 
 void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const Progress& pool) {
   follow_progress(now, log, pool);
-  is_urgent_ = log.needs_room && log.whole_bytes >= kLeastUrgentLogBytes;
+  full_since_ = log.headroom_bytes == 0 ? std::min(full_since_, now) : kNever;
+  is_urgent_ = log.needs_room && (log.whole_bytes >= kLeastUrgentLogBytes ||
+                                  full_since_ <= now - kLongestWithoutHeadroom);
   // A start opens every chunk that it finds.
   filled_at_first_ = std::min(filled_at_first_, log.filled_bytes);
   const double filling =

@@ -49,6 +49,7 @@ class SettlingPolicy {
   admission::Flow filling_;
   uint64_t filled_at_first_ = UINT64_MAX;
   Time updated_at_;
+  Time full_since_ = kNever;  // the log has had no headroom
   uint64_t last_stored_ = 0;  // by the log
   Time last_stored_at_{};
   Duration unpressed_wait_{};  // for the log's drive

@@ -140,14 +140,18 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
   return live + dead_part_;
 }
 
+// One modest disk takes much of a tiny log in a second. Room that was kept from it would be kept
+// for nobody.
+bool Governor::is_one_disks(const LogState& log) const {
+  return writers_ <= 1 && tally_.size() <= 1 && static_cast<double>(log.room_bytes) < kTinyBelow;
+}
+
 // A release frees no room while its chunks are pinned or shared, so a log can fill at a speed that
 // its releases seem to allow. Light disks need some room to be left until chunks do come free.
 double Governor::coming_fill(const LogState& log, double elapsed) {
   past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
   const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
-  // One modest disk takes much of a tiny log in that time, and would be stopped for nobody's sake.
-  const bool is_one_disks = writers_ <= 1 && static_cast<double>(log.room_bytes) < kTinyBelow;
-  return log.fill < kOnset || is_one_disks ? log.fill : log.fill + rise * kLookAheadSeconds;
+  return log.fill < kOnset || is_one_disks(log) ? log.fill : log.fill + rise * kLookAheadSeconds;
 }
 
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
@@ -205,7 +209,8 @@ void Governor::update(Time now, const LogState& log) {
   const double corrected =
       released *
       correction(steady_fill(log, elapsed), coming_fill(log, elapsed), turn_seconds(log, released));
-  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
+  const double onset = is_one_disks(log) ? kBrakeFrom : kOnset;
+  const double wanted = std::max({corrected, (onset - log.fill) * room / kShortestRushSeconds,
                                   (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
   const double target = steady_target(wanted, released, log, elapsed);
 

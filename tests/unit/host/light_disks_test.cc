@@ -16,12 +16,7 @@ TEST_P(LightDisks, DoNotWaitForASmallLogThatOutlastsAStall) {
     if (i % 500 == 480) manager().resume();
     was_prompt = client->succeeds(client->send_write(i % kDiskBlocks, 1), 100ms);
   }
-  // The open bug shows on these seeds. Any change of timing can move it to others.
-  if (std::set<uint64_t>{9, 10, 13}.contains(GetParam())) {
-    expect_to_fail("each write takes under 100 ms", was_prompt);
-  } else {
-    EXPECT_TRUE(was_prompt);
-  }
+  EXPECT_TRUE(was_prompt);
 }
 
 class LightDisksOnFullLinks : public Site {
