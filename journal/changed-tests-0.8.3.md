@@ -49,4 +49,12 @@ None of these was seen to hide lost data.
 - Every deleted test has a successor.
 - The rest add cases or assertions, share their staging, or make an expected failure an ordinary test.
 
-After this review, `ReplacedKey.TheFormerOneOpensNothing...` was changed to wipe its nodes with no operator again.
+## Mended since
+
+Another model did this, which had written none of these tests.
+
+- `Site::wipe` gives no `replace-log`. Eight tests that lose several nodes at once ask for it, with `wipe_and_give_up`. The earlier change to `ReplacedKey.TheFormerOneOpensNothing...` was sound, since it took the leave back before the world ran. It is now needless.
+- `test_status_warns_of_plain_names_while_the_release_runs` has that warning, beside programs of 0.6.0.
+- `KeyServiceTest.OneWipedNodeGetsItUnaided` shows what `NodesThatAreWipedOrAddedGetIt` no longer does.
+
+The new tests were then [tried without their fixes](tests-without-their-fixes.md).

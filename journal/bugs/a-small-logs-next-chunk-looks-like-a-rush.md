@@ -10,9 +10,14 @@ Promise 10.
 
 **Fix.** It sees the fill in bytes, with that chunk. None of the 200 seeds fails.
 
-**Not wholly fixed.** The test below failed on two seeds when the timing of a node's start changed. A log that was half pinned, and had lately released nothing, spread its last 0.35 MiB over 30 s.
-Spreading it over 2 s was built, mended one of the two, and was not kept.
+**Two more causes.** The test below still failed on 9 seeds of 100. A model traced five runs. In each, three of the log's seven chunks had just been pinned when the managers stalled.
+
+- The governor slowed the log's only writer from half full, to keep room that no other disk wanted. On a log of under 16 MiB such a writer may now go on towards 92%. That left 1 seed of 100.
+- The log was then really full, since its pinned chunks waited 3 s to be settled. A log of under 8 MiB was never urgent. A quiet one now is, once it has had no headroom for 0.5 s. None of 200 seeds fails.
+
+**What failed.** Spreading the last of the room over 2 s, and not 30, mended one seed of two. Settling as soon as the headroom is gone broke `Scattered.TheirChunksOutlastWrapsAndRestarts`.
+I also suspected the limit on a host that hears no manager. Taking it out changed nothing.
 
 **What remains.** No log can outlast a stall that is longer than it holds. The misses [on real processes](../failures-on-one-machine.md) were not looked at again.
 
-**Tests.** `LightDisks.DoNotWaitForASmallLogThatOutlastsAStall`, which failed before. The simulator now drills nodes and racks on small logs too.
+**Tests.** `LightDisks.DoNotWaitForASmallLogThatOutlastsAStall`, on twenty seeds, three of which failed before. The simulator now drills nodes and racks on small logs too.
