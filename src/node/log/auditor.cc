@@ -72,6 +72,29 @@ Task<bool> Auditor::mend_head() {
   throw Error(Code::kDamaged, "a table in its log is bad, and the log cannot take another");
 }
 
+Task<bool> Auditor::has_legible_end(ChunkId chunk) {
+  const uint64_t start = device_.layout().start_of(chunk);
+  const Result<Window> first = co_await attempt(device_.read(start, start + kBlockBytes));
+  if (first && first->batch_header(start)) co_return true;
+  const uint64_t end = device_.layout().end_of(chunk);
+  const Result<Window> last = co_await attempt(device_.read(end - kBlockBytes, end));
+  co_return last.has_value() && last->summary_header().has_value();
+}
+
+// A start takes a chunk with no header for lost records. While the log counts as damaged, such a
+// chunk may be the only evidence of that.
+Task<uint64_t> Auditor::mend_free_chunks() {
+  uint64_t mended = 0;
+  for (ChunkId chunk = 0; chunk < space_.prepared(); ++chunk) {
+    if (!space_.is_forgotten(chunk) || co_await has_legible_end(chunk)) continue;
+    if (!space_.is_forgotten(chunk) || writer_.damaged()) continue;
+    probe("log.audit_prepared_chunk");
+    co_await writer_.prepare_again(chunk);
+    ++mended;
+  }
+  co_return mended;
+}
+
 bool Auditor::is_needed(ChunkId chunk, Generation generation) const {
   const Space::Chunk& now = space_.chunk(chunk);
   return now.generation == generation && (now.live_bytes > 0 || now.pins > 0);
@@ -117,7 +140,7 @@ Task<uint64_t> Auditor::audit() {
   const uint64_t bad = records.size() + chunks.size() + (head_was_bad ? 1 : 0);
   if (bad > 0) probe("log.audit_found_damage");
   co_await outlast(std::move(records), std::move(chunks));
-  co_return bad;
+  co_return bad + co_await mend_free_chunks();
 }
 
 }  // namespace millpond::logstore

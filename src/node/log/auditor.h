@@ -31,6 +31,8 @@ class Auditor {
   Task<> read_disk(DiskId disk, std::vector<Listing>& bad);
   Task<bool> batches_are_intact(ChunkId chunk, Generation generation, uint64_t end);
   Task<bool> mend_head();
+  Task<bool> has_legible_end(ChunkId chunk);
+  Task<uint64_t> mend_free_chunks();
   Task<> outlast(std::vector<Listing> records, std::map<ChunkId, Generation> chunks);
   bool is_needed(ChunkId chunk, Generation generation) const;
 

@@ -148,6 +148,12 @@ void Space::add_prepared() {
   set_can_grow(true);
 }
 
+void Space::set_aside(ChunkId id) {
+  CHECK(is_forgotten(id));
+  free_.erase(id);
+  chunks_[id] = {.held = true};
+}
+
 void Space::set_can_grow(bool can_grow) {
   obtainable_ = can_grow ? layout_.chunks : prepared_;
   changed_.notify_all();

@@ -108,6 +108,12 @@ class Space {
 
   uint32_t prepared() const { return prepared_; }
   void add_prepared();
+  // Whether it is free, and a start would know that.
+  bool is_forgotten(ChunkId id) const {
+    return free_.contains(id) && chunks_[id].generation < std::max<Generation>(stored_floor_, 1);
+  }
+  // Keeps a forgotten chunk from the writer until it is closed.
+  void set_aside(ChunkId id);
   bool has_spares() const { return free_.size() > 4 + layout_.chunks / 32; }
   // While the file system is full, chunks that have not been pre-written do not count.
   void set_can_grow(bool can_grow);

@@ -344,6 +344,22 @@ Task<> Writer::prepare_chunks() {
   }
 }
 
+Task<> Writer::prepare_and_free(ChunkId chunk) {
+  const Result<> prepared = co_await attempt(device_.prepare(chunk));
+  if (!prepared && prepared.error().code() != Code::kNoSpace) fail(prepared.error());
+  space_.close(chunk);
+}
+
+// The caller may be cancelled, but the chunk must stay aside while its zeros are in flight.
+Task<> Writer::prepare_again(ChunkId chunk) {
+  if (!failure_.empty()) co_return;
+  space_.set_aside(chunk);
+  tasks_.spawn(prepare_and_free(chunk));
+  while (space_.chunk(chunk).held && space_.chunk(chunk).generation == 0) {
+    co_await space_.changed().wait();
+  }
+}
+
 void Writer::fail(const Error& error) {
   if (!failure_.empty()) return;
   probe("log.failed");

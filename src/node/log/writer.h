@@ -61,6 +61,8 @@ class Writer {
   }
   // Goes on in another chunk if it can, so that a start will read this one by its summary.
   Task<> close_head();
+  // Pre-writes a chunk that Space has forgotten.
+  Task<> prepare_again(ChunkId chunk);
   // The chunks that may hold plain records, be they released. Those that are free are used first,
   // and a chunk that is closed has been written over from end to end.
   const absl::btree_set<ChunkId>& plain_chunks() const { return plain_chunks_; }
@@ -105,6 +107,7 @@ class Writer {
   Task<> vouch_when_quiet();
   Task<> want_batch();
   Task<> prepare_chunks();
+  Task<> prepare_and_free(ChunkId chunk);
   Batch take_batch();
   void take_from(LaneId lane, Batch& batch);
   bool has_marks_to_write();

@@ -137,6 +137,23 @@ TEST_P(Checking, NorIsAClosedChunkWithABadTableAndABadSummary) {
   EXPECT_GT(record().destaged(), 0);
 }
 
+TEST_P(Checking, AfterItAFreeChunkWithTwoBadEndsCastsNoDoubtOnItsLog) {
+  constexpr uint64_t kChunkBytes = 320 * kKiB;
+  constexpr uint64_t kUnused = 4 * kBlockBytes + 5 * kChunkBytes;
+  log_noise();
+  first->log().flip_bit(kUnused + 8);
+  first->log().flip_bit(kUnused + kChunkBytes - 8);
+  EXPECT_THAT(faults(), IsEmpty());
+  const ProbeCount damage("log.damage");
+  manager().pause();
+  host(0).kill();
+  wipe(*second);
+  restart(*first);
+  manager().resume();
+  EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+  EXPECT_EQ(damage(), 0);
+}
+
 TEST_P(Checking, ItFailsWhileABadRecordCannotBeDestaged) {
   log_noise();
   first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);
