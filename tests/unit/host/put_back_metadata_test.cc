@@ -1,6 +1,7 @@
 // The metadata comes back old with no restore, as when etcd's volume is rolled back.
 #include <gmock/gmock.h>
 
+#include "node/drive/watched_file.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/outcome.h"
@@ -188,6 +189,26 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   command(admin::kTrustMetadata, {});
   create("new");
   open(0, "new")->write(0, 1);
+}
+
+TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutLeavesTwoOfFiveNodesDown) {
+  const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
+  world.run_for(10s);
+  restart_all_with(cluster.store().save());
+  for (sim::Member* node : others) node->process.cut_power();
+  world.run_for(30s);
+  expect_to_fail("the metadata is served", !problems().contains("metadata trust"));
+}
+
+TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutKillsANodeAndTearsAnothersNote) {
+  world.run_for(10s);
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  second->pool().flip_bit(drive::kNoteBlock * kBlockBytes);
+  for (sim::Member* member : cluster.members()) {
+    if (member != first) cluster.start(*member);
+  }
+  world.run_for(30s);
+  expect_to_fail("the metadata is served", !problems().contains("metadata trust"));
 }
 
 TEST_P(PutBackMetadata, IsNotSuspectedForNodesThatWereRebuiltOrForOneMore) {
