@@ -3,7 +3,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   # g++ 12 destroys temporaries twice inside co_await.
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(millpond VERSION 0.8.3 LANGUAGES CXX)
+project(millpond VERSION 0.8.4 LANGUAGES CXX)
 
 option(MILLPOND_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(MILLPOND_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)

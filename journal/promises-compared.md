@@ -56,3 +56,13 @@ The stronger text wins. Where the product does not keep it, that is a known issu
 | Keys and encryption, against `encrypt = false`, the socket and the page; trials in /tmp; a temporary that was given a client or a snapshot; `disk attach` by the client itself; `detach --force`, which only suspends a hold | No contradiction: each is an operator's own choice, and its page says so |
 | Two copies put back to old disks; a restore of the metadata; a part of an unanswered write in a snapshot | Beyond the brief, which speaks of one node and of acknowledged writes. The first two are known issues all the same |
 | A takeover "without a full scan" | architecture.md describes it. No numbered promise or test measures what it reads |
+
+## 0.8.4 against 0.8.0
+
+Three fixes had written their price into guarantees.md. Each row has its old words again.
+
+| Row | Had gained | Now |
+|---|---|---|
+| Progress | A starting manager needs the nodes of all but one failure domain | A known issue, with two tests that are expected to fail |
+| 3c | A client loses its disk when the metadata goes back or a loss is accepted | Both lie outside the assumptions, and are told there and among the known issues |
+| Lost storage | Wiped nodes may wait for `node replace-log` | 0.8.0 said so of a blank log already, under "Your data" |
