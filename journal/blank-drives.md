@@ -27,7 +27,7 @@ An independent test, by a model, found the first two, and seed 287 of the simula
 | Kept the log's chunks only when a pool was formatted | The pool that one late mount left behind passed at the next, and data was lost | The log notes its pool's salt. Any other pool makes it keep its chunks, and has the managers read all maps: `ALogKeepsItsBlocksBesideThePool...` |
 | Also waited while the maps were being read | After a power cut, one wiped node waited for that, that for the disks to open, and they for the node | Only a known lack counts: `OneWipedNodeJoinsUnaidedLongAfterAPowerCut` |
 
-Still open: two blank pools that have their logs wait for each other, and only their own logs say why. `PoolsThatWaitForEachOtherShouldBeNamed` is expected to fail.
+Two blank pools that have their logs wait for each other, and [`status` says so](bugs/waiting-pools-are-said-to-send-no-heartbeats.md).
 
 ## What cannot be had
 

@@ -14,3 +14,7 @@ A pool whose partner is already known to lack blocks [waits](../blank-drives.md)
 **Cost.** A reading of all maps. The log is smaller by those chunks while the pool is filled, and while any disk is known to have lost data. If it was full, hosts use their spare meanwhile. Managers before 0.8.3 never give the word, so the chunks stay until they are upgraded.
 
 **Tests.** `BlankDrives.ALogKeeps...`, `AReadWaitsForThePoolThatHasTheLastGoodCopy`, and `PowerCutWithAnOldPool.TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted`.
+
+**After an upgrade.** A log from before 0.8.3 has noted no pool. If its pool was replaced under 0.8.2, its first start keeps the chunks that it finds in use, until no disk is known to have lost data.
+`AnUpgradedLogBesideAReplacedPoolTakesWritesThoughADiskHasLostData` shows that, and that writes go on. Logs that are full at that start were not staged.
+Taking a noted salt of zero for "any pool" is unsafe. A log of 0.8.3 beside its first pool notes zero too, and would then give up its blocks to the pool that an earlier late mount left.

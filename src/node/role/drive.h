@@ -13,6 +13,7 @@ namespace millpond::node {
 // What the drives of a process share.
 struct Surroundings {
   Env& env;
+  rpc::Network& network;
   const Options& options;
   cluster::Uplink& uplink;
   const shard::Shards& shards;

@@ -37,7 +37,8 @@ Task<> note_if_serving(rpc::Network& network, pb::Node node, std::set<NodeId>& s
   }
 }
 
-Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id) {
+Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string name, NodeId id,
+                           bool owns_up) {
   meta::Reader reader(meta);
   // What is recorded in such a store is gone when the newest is put back.
   const auto lineage = co_await reader.get(meta::lineage_key());
@@ -73,7 +74,7 @@ Task<Verdict> ask_partners(rpc::Network& network, meta::Client meta, std::string
     if (!has_one_of(others)) co_return Verdict::kIsAlone;
     verdict = Verdict::kWaitsForPartners;
   }
-  if (verdict == Verdict::kInherits &&
+  if (verdict == Verdict::kInherits && owns_up &&
       !co_await own_up(meta, groups, id, std::string(pool::kBlankBoot))) {
     co_return Verdict::kAsksAgain;
   }
@@ -113,6 +114,14 @@ Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> gro
   co_return true;
 }
 
+Task<std::string> lack_of_partners(rpc::Network& network, meta::Client meta, DriveOptions options,
+                                   NodeId id) {
+  const Verdict verdict = co_await ask_partners(network, meta, options.name, id, /*owns_up=*/false);
+  if (verdict != Verdict::kWaitsForPartners && verdict != Verdict::kIsAlone) co_return "";
+  probe("node.waited_for_partners");
+  co_return obstacle(verdict, options.log_path);
+}
+
 Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions options) {
   Env& env = network.env();
   const NodeId id = co_await logstore::Device::owner(env, options.log_path, options.log_bytes);
@@ -123,8 +132,9 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
           .value_or(Use::kUsed);
   Time undisputed_since = kNever;
   for (Verdict told = Verdict::kInherits;; co_await env.sleep(kRetryPause)) {
-    const Verdict verdict = (co_await attempt(ask_partners(network, meta, options.name, id)))
-                                .value_or(Verdict::kWaitsForMetadata);
+    const Verdict verdict =
+        (co_await attempt(ask_partners(network, meta, options.name, id, /*owns_up=*/true)))
+            .value_or(Verdict::kWaitsForMetadata);
     if (verdict == Verdict::kInherits) break;
     const bool is_unknown = verdict == Verdict::kIsUnknownToAll;
     if (use == Use::kUnused && (is_unknown || verdict == Verdict::kIsUnlisted)) co_return id;
@@ -134,7 +144,6 @@ Task<NodeId> inherit_id(rpc::Network& network, meta::Client meta, DriveOptions o
       continue;
     }
     if (verdict == Verdict::kAsksAgain || std::exchange(told, verdict) == verdict) continue;
-    if (verdict == Verdict::kWaitsForPartners) probe("node.waited_for_partners");
     spdlog::warn("{} is blank, and {}", options.pool_path, obstacle(verdict, options.log_path));
   }
   probe("node.pool_replaced");

@@ -14,6 +14,10 @@ namespace millpond::node {
 Task<bool> own_up(meta::Client meta, std::vector<meta::Versioned<pb::Group>> groups, NodeId id,
                   std::string mark);
 
+// Why no partner could fill a blank pool beside the log of node `id`, or empty. Changes nothing.
+Task<std::string> lack_of_partners(rpc::Network& network, meta::Client meta, DriveOptions options,
+                                   NodeId id);
+
 // The id for a blank pool, or zero if the log is blank too. Waits until each of the node's
 // groups has another member with a pool: two blank ones would agree that the group is empty, though
 // their devices might only have failed to mount. So it also records in each group that this one is

@@ -176,7 +176,8 @@ class Process final : public Controls {
   Remote<cluster::Uplink> remote_uplink_;
   Remote<cluster::Uplink>::Home uplink_home_;
   std::set<std::string> failed_pools_;
-  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_, failed_pools_};
+  Surroundings surroundings_{env_,    network_,         options_,     uplink_,
+                             shards_, shard_addresses_, failed_pools_};
   Promise<> failure_;
 
   std::deque<DataThread> threads_;

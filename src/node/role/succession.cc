@@ -148,9 +148,16 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
         co_await attempt(claim_of_former_pool(surroundings, self, parts, log_owner));
     if (!claim && claim.error().code() == Code::kDenied) throw Error(claim.error());
     if (!claim) continue;
-    if (claim->empty()) break;
-    co_return fmt::format("its pool {} {}, {}, or give it up with `millpond node replace-log {}`",
-                          self.drive(), cluster::kBlankPoolWords, *claim, self.name());
+    const std::string blank = fmt::format("its pool {} {}", self.drive(), cluster::kBlankPoolWords);
+    if (!claim->empty()) {
+      co_return fmt::format("{}, {}, or give it up with `millpond node replace-log {}`", blank,
+                            *claim, self.name());
+    }
+    if (log_owner == 0) break;
+    const Result<std::string> lack = co_await attempt(
+        lack_of_partners(surroundings.network, surroundings.uplink.meta(), parts, log_owner));
+    if (!lack || lack->empty()) break;
+    co_return fmt::format("{}, since {}", blank, *lack);
   }
   co_return "";
 }

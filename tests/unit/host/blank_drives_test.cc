@@ -1,6 +1,8 @@
 // Nodes start on blank drives, and cannot tell whether theirs are lost or only not mounted.
 #include <gmock/gmock.h>
 
+#include "node/log/format.h"
+#include "runtime/base/checksum.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
@@ -57,6 +59,25 @@ class BlankDrives : public Site {
                           .find(stored.text());
     ASSERT_NE(at, std::string::npos);
     drive.flip_bit(at);
+  }
+  // Releases before 0.8.3 noted no pool in a log's superblock.
+  static void forget_salt(sim::Drive& log) {
+    constexpr size_t kChecksumAt = 20;
+    constexpr size_t kSaltAt = 64;
+    for (const uint64_t at : {uint64_t{0}, logstore::Layout::kFirstChunkAt - kBlockBytes}) {
+      const Bytes before = Bytes::copy(log.peek(at, kBlockBytes));
+      Bytes after = Bytes::copy(before);
+      std::fill_n(after.mutable_data() + kChecksumAt, sizeof(uint32_t), 0);
+      std::fill_n(after.mutable_data() + kSaltAt, sizeof(uint64_t), 0);
+      const uint32_t sum = checksum(after);
+      std::ranges::copy(bytes_of(sum), after.mutable_data() + kChecksumAt);
+      for (size_t byte = 0; byte < kBlockBytes; ++byte) {
+        for (int bit = 0; bit < 8; ++bit) {
+          if (((before.data()[byte] ^ after.data()[byte]) >> bit & 1) != 0)
+            log.flip_bit(at + byte, bit);
+        }
+      }
+    }
   }
   void wrap_the_logs() {
     const std::string name = fmt::format("other{}", ++others);
@@ -159,12 +180,42 @@ TEST_P(BlankDrives, OneThatIsBackCountsAsTheCopyThatItIs) {
   expect_stored();
 }
 
-TEST_P(BlankDrives, PoolsThatWaitForEachOtherShouldBeNamed) {
+TEST_P(BlankDrives, PoolsThatWaitForEachOtherAreNamed) {
   store();
   cut_power([&] {
     for (sim::Member* node : {first, second}) unmount(node->pool());
   });
-  expect_to_fail("status says why", problems().contains("waits for its pool"));
+  for (sim::Member* node : {first, second}) {
+    EXPECT_THAT(problems(), testing::HasSubstr(node->name() + " is down: it waits for its pool"));
+  }
+  for (sim::Member* node : {first, second}) mount(*node);
+  expect_stored();
+}
+
+TEST_P(BlankDrives, AnUpgradedLogBesideAReplacedPoolTakesWritesThoughADiskHasLostData) {
+  const ProbeCount freed("node.former_pool_outlasted");
+  store();
+  for (sim::Member* node : {first, second}) {
+    restart(*node, [&] { node->pool().wipe(); });
+    world.run_for(1min);
+  }
+  ASSERT_EQ(freed(), 2);
+  for (sim::Member* node : {first, second}) node->process.kill();
+  for (sim::Member* node : {first, second}) {
+    restart(*node, [&] { spoil_stored_block(node->pool()); });
+  }
+  world.run_for(kPatience);
+  std::ignore = try_command(admin::kCheck, {});
+  for (sim::Member* node : {first, second}) {
+    wrap_the_logs();
+    restart(*node, [&] { forget_salt(node->log()); });
+    world.run_for(2min);
+  }
+  ASSERT_THAT(problems(), testing::HasSubstr("disk d has lost data"));
+  wrap_the_logs();
+  EXPECT_EQ(freed(), 2);
+  open(1)->write(0, 1);
+  EXPECT_TRUE(eventually([&] { return freed() == 4; }, 10min));
 }
 
 TEST_P(BlankDrives, ALogKeepsNothingOnceItsNewPoolIsWhole) {
