@@ -14,4 +14,4 @@
 
 **Tried.** Patching over any frozen layer whenever half the reserve is gone. It needs no state, but did not pass the old test either, and changes every small trim.
 
-**Tests.** `LongTrims.StoreNoWholeBlocksForTheirEnds`. `LongUnalignedTrimsTakeNoRoomPastTheReserve` is still expected to fail.
+**Tests.** `LongTrims.StoreNoWholeBlocksForTheirEnds`. Its last line, that they free as much as they take, is still expected to fail.

@@ -15,6 +15,8 @@ are late. It bounds a round's plan, and is asked again before each order.
 
 **Tried.** On paper: ending the round when the view changes, which comes too late. And holding the cleaner to the guests' limit: once destage has borrowed on both nodes, no victim could move.
 
-**What remains.** From reading only: if survivors go one way and no view ever shows why, as when only the host is cut from a node, about one order in 2 s still passes. Managers do not count each other's orders.
+**What remains.** If survivors go one way and no view ever shows why, as when only the host is cut from a node, about one order in 2 s still passes. Managers do not count each other's orders.
+`LeewayTest.SurvivorsThatKeepGoingOneWayLeaveWhatDestageMayBorrow` is expected to fail. No cure has been tried. One run of a whole simulated cluster did not show it: with pools 77% full and the
+host cut from one node, the fullest was seen at 84%, short of the reserve.
 
 **Tests.** `LeewayTest`, and `CleaningRoom.ALossInTheMiddleOfARoundLeavesWhatDestageMayBorrow`, which failed on 13 seeds of 20 without the fix and on none of 100 with it.

@@ -4,6 +4,7 @@
 
 #include "protocol/pool/space.h"
 #include "sim/world/world.h"
+#include "unit/known_bug.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -76,6 +77,18 @@ TEST_F(LeewayTest, SurvivorsThatAllGoOneWayAreStoppedBeforeAViewShowsThem) {
   EXPECT_TRUE(move(3, 3));
   world.run_for(3s);
   EXPECT_TRUE(move(1, 3));
+}
+
+// As when only the host is cut from node 3, which no view shows.
+TEST_F(LeewayTest, SurvivorsThatKeepGoingOneWayLeaveWhatDestageMayBorrow) {
+  const uint64_t limit = pool::overfill_limit(kCapacity, pool::Purpose::kPage);
+  pb::NodeView& node = *view.mutable_nodes(0);
+  while (node.pool_used_bytes() <= limit && move(1, 3)) {
+    node.set_pool_used_bytes(node.pool_used_bytes() + kBlocks * kBlockBytes);
+    directory.update(view);
+    world.run_for(3s);
+  }
+  expect_to_fail("there is room for pages", node.pool_used_bytes() <= limit);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
-// Open bugs that take two troubles at once. The last line of each test states what should hold.
+// Two troubles at once.
 #include "protocol/control/host_methods.h"
 #include "unit/host/clients_site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -53,45 +52,6 @@ TEST_P(KnownAbsenceFaults, ADetachIsRefusedWhileAToolWaitsForItsHost) {
   world.run_for(10s);
   ASSERT_TRUE(tool->is_open());
   EXPECT_THAT(run(admin::kDetach), HasSubstr("--force"));
-}
-
-class KnownTrimFaults : public Site {
- protected:
-  KnownTrimFaults() : Site(32 * kMiB) {}
-
-  uint64_t used_at_rest() {
-    world.run_for(3min);
-    return command(admin::kStatus, {}).pool().used_bytes();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownTrimFaults, testing::Values(1));
-
-// Each trim frees two blocks that compress to almost nothing, and stores its two ends anew.
-TEST_P(KnownTrimFaults, LongUnalignedTrimsTakeNoRoomPastTheReserve) {
-  constexpr uint32_t kStep = 128;
-  constexpr uint64_t kTrimmed = 1024;
-  create("big", 1 << 20);
-  const auto big = open(0, "big");
-  uint64_t end = 0;
-  for (; end < 4096; end += kStep) ASSERT_TRUE(big->succeeds(big->send_write(end, 1, kStep)));
-  snapshot("big@s");
-  for (uint64_t at = 0; at < kTrimmed; at += kStep) {
-    big->write_bytes((at + 1) * kBlockBytes, Bytes::copy(std::string(2 * kBlockBytes, 'x')));
-  }
-  for (uint64_t last = 0; std::exchange(last, end) != end; world.run_for(20s)) {
-    while (big->succeeds(big->send_write(end, 1, 64))) end += 64;
-  }
-  for (uint64_t at = kTrimmed; big->succeeds(big->send_trim(at * kBlockBytes + 512, 512));) {
-    ASSERT_LT(++at, 4096) << "the reserve should run out";
-  }
-
-  const uint64_t before = used_at_rest();
-  for (uint64_t at = 0; at < kTrimmed; at += kStep) {
-    const auto trim = big->send_trim(at * kBlockBytes + 512, (kStep - 1) * kBlockBytes);
-    std::ignore = big->succeeds(trim, 10min);
-  }
-  const uint64_t used = used_at_rest();
-  expect_to_fail("they free as much as they take", used <= before);
 }
 
 }  // namespace

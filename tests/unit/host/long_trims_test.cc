@@ -1,6 +1,7 @@
 // Trims of over 256 KiB, which a full pool never refuses if they free a block for each of their
 // ends.
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -43,6 +44,7 @@ TEST_P(LongTrims, StoreNoWholeBlocksForTheirEnds) {
   const uint64_t used = used_at_rest();
   const uint64_t whole_ends = 2 * (kTrimmed / kStep) * kBlockBytes * plan.copies;
   EXPECT_LT(used, before + whole_ends / 4);
+  expect_to_fail("they free as much as they take", used <= before);
 }
 
 }  // namespace
