@@ -16,5 +16,6 @@ A pool whose partner is already known to lack blocks [waits](../blank-drives.md)
 **Tests.** `BlankDrives.ALogKeeps...`, `AReadWaitsForThePoolThatHasTheLastGoodCopy`, and `PowerCutWithAnOldPool.TheOtherNodeLeavesItsLogAloneUntilItsPoolIsMounted`.
 
 **After an upgrade.** A log from before 0.8.3 has noted no pool. If its pool was replaced under 0.8.2, its first start keeps the chunks that it finds in use, until no disk is known to have lost data.
-`AnUpgradedLogBesideAReplacedPoolTakesWritesThoughADiskHasLostData` shows that, and that writes go on. Logs that are full at that start were not staged.
+If those are nearly all of two logs out of three, writes wait until the disk that lost data is removed. That is still open. With logs of 8 MiB, whose nodes were killed just after many writes,
+`AnUpgradedLogBesideAReplacedPoolShouldTakeWritesDespiteALoss` waited on 6 seeds of 30, and on 0 where the logs had noted their pools. A stop in good order was not staged.
 Taking a noted salt of zero for "any pool" is unsafe. A log of 0.8.3 beside its first pool notes zero too, and would then give up its blocks to the pool that an earlier late mount left.
