@@ -64,7 +64,7 @@ void restore_key(Context& context, const std::string& file) {
       tls::Key::from_hex(file == "-" ? os::read_standard_input() : os::read_file(file));
   check_master_key(context, key);
   const std::filesystem::path former = config::restore_master_key(config.master_key, key.bytes);
-  setup::give_tree_to_owner_of(config.file.parent_path(), config.master_key.file);
+  setup::give_tree_to_owner_of(config.file.parent_path(), config.master_key.target());
   if (!former.empty()) fmt::print(stderr, "The former file is kept as {}.\n", former.string());
   fmt::print(stderr, "{} holds the master key. A running manager takes it within seconds.\n",
              config.master_key.file.string());
@@ -91,7 +91,7 @@ void replace_key(Context& context, const std::string& file) {
   }
   if (!found.is_second()) config::replace_master_key(config.master_key, present.bytes, key.bytes);
   for (const std::filesystem::path& each :
-       {config.master_key.former(key.bytes), config.master_key.file}) {
+       {config.master_key.former(key.bytes), config.master_key.target()}) {
     setup::give_tree_to_owner_of(config.key_file, each);
   }
   fmt::print(stderr,

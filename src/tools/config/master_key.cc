@@ -53,10 +53,26 @@ void save_over(const std::filesystem::path& file, const packing::Secret& key) {
   os::sync_parent(file);
 }
 
+std::filesystem::path former_beside(const std::filesystem::path& file, const packing::Secret& key) {
+  return fmt::format("{}.former-{:016x}", file.string(), keys::fingerprint_of(key));
+}
+
+// The link may have been made after the replacement.
+std::optional<packing::Secret> former_key(const MasterKeyFiles& files, const packing::Secret& key) {
+  return key_in(files.former(key)).or_else([&] { return key_in(former_beside(files.file, key)); });
+}
+
 }  // namespace
 
+std::filesystem::path MasterKeyFiles::target() const {
+  std::error_code error;
+  if (!is_symlink(file, error)) return file;
+  const std::filesystem::path found = canonical(file, error);
+  return error ? file : found;
+}
+
 std::filesystem::path MasterKeyFiles::former(const packing::Secret& key) const {
-  return fmt::format("{}.former-{:016x}", file.string(), keys::fingerprint_of(key));
+  return former_beside(target(), key);
 }
 
 void create_master_key(const MasterKeyFiles& files) {
@@ -69,7 +85,7 @@ manager::MasterKey load_master_key(const MasterKeyFiles& files) {
   return {.secret = secret,
           .is_derived = !files.fallback.empty(),
           .is_on_every_machine = gives_key(files.cluster_key, secret),
-          .former = key_in(files.former(secret))};
+          .former = former_key(files, secret)};
 }
 
 void pin_master_key(const MasterKeyFiles& files) {
@@ -89,10 +105,17 @@ std::filesystem::path restore_master_key(const MasterKeyFiles& files, const pack
     tls::Key{key}.save(files.file);
     return {};
   }
+  const std::filesystem::path target = files.target();
+  if (is_symlink(target)) {
+    throw Error(Code::kNotFound,
+                "{0} is a link to {1}, which cannot be reached: mount its drive. If the file is "
+                "lost, run `touch {0}` and repeat this",
+                target.string(), read_symlink(target).string());
+  }
   std::filesystem::path former =
-      fmt::format("{}.before-restore-{}", files.file.string(), random_word());
-  std::filesystem::create_hard_link(files.file, former);
-  save_over(files.file, key);
+      fmt::format("{}.before-restore-{}", target.string(), random_word());
+  std::filesystem::create_hard_link(target, former);
+  save_over(target, key);
   return former;
 }
 
@@ -105,7 +128,7 @@ void replace_master_key(const MasterKeyFiles& files, const packing::Secret& form
   if (key_in(files.file) != former) {
     restore_master_key(files, key);
   } else {
-    save_over(files.file, key);
+    save_over(files.target(), key);
   }
 }
 
