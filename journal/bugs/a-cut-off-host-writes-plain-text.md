@@ -14,3 +14,9 @@ and open disks are promised to go on without managers. What it wrote is converte
 **Cost.** One commit for each open disk, as the upgrade ends.
 
 **Test.** `ClusterLevel.TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey`, which failed on three seeds before.
+
+**A disk that was opened afterwards.** A host went by its last view of the cluster, so it took a disk without a key though the keystore had been made. A model found that by reading, and staged it.
+Until its view says that encryption has begun, a host now reads the cluster's record with each claim. `ClusterLevel.EncryptsADiskThatAHostTakesBeforeItHasHeardOfTheUpgrade` failed on three seeds before.
+
+**Why the rest cannot be cured.** Take a host with an open disk, cut from the managers before any key exists. Only managers can give it one: nodes must hold none, and a key of its own would die with it, and take acknowledged writes along.
+So it can only write plain, or stop the guest for as long as the cut lasts. `ADiskThatIsCutOffBeforeTheUpgradeEndsGetsItsKey` is expected to fail.

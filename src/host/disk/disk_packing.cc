@@ -21,7 +21,7 @@ constexpr Duration kBetweenLooksAtTenant = 2s;
 
 }  // namespace
 
-// A host's view of the level may be older than what an earlier owner has logged.
+// A host's view of the level may be older than its claim, or what an earlier owner has logged.
 Task<> Disk::obtain_key(const Recovered& recovered) {
   const auto is_packed = [](const log::Record& record) {
     return record.header.kind == log::Kind::kPieces;
@@ -29,7 +29,8 @@ Task<> Disk::obtain_key(const Recovered& recovered) {
   if (context_.directory.view().tenant() != packing::kDefaultTenant) {
     co_await obtain_keys(context_, {keys::name_of(record()), tenure_.second_key_name()});
     tenure_.use_second_key();
-  } else if (context_.directory.view().level() >= cluster::kRacksLevel ||
+  } else if (record().plain_term() == 0 ||
+             context_.directory.view().level() >= cluster::kRacksLevel ||
              std::ranges::any_of(recovered.records, is_packed)) {
     co_await obtain_keys(context_, {keys::name_of(record())});
   }

@@ -8,6 +8,7 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/keys/plan.h"
+#include "unit/known_bug.h"
 
 namespace millpond::keys {
 namespace {
@@ -36,6 +37,17 @@ class ClusterLevel : public testing::TestWithParam<int> {
     for (const pb::Problem& each : status.problems())
       text += each.what() + ": " + each.why() + "\n";
     return text;
+  }
+  void create_disk() {
+    pb::CreateDiskRequest request;
+    request.set_name("d");
+    request.set_size(kMiB);
+    world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
+  }
+  void attach_disk() {
+    pb::AttachRequest request;
+    request.add_names("d");
+    admin::require_success(world.run(stage.process, stage.admin.call(admin::kAttach, request)));
   }
   void remove_old_host() {
     pb::MemberRequest request;
@@ -120,13 +132,8 @@ TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
 }
 
 TEST_P(ClusterLevel, TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey) {
-  pb::CreateDiskRequest disk;
-  disk.set_name("d");
-  disk.set_size(kMiB);
-  world.run(stage.process, stage.admin.call(admin::kCreateDisk, disk));
-  pb::AttachRequest attach;
-  attach.add_names("d");
-  admin::require_success(world.run(stage.process, stage.admin.call(admin::kAttach, attach)));
+  create_disk();
+  attach_disk();
   world.run_for(5s);
   EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("needs its key")));
   sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
@@ -137,6 +144,34 @@ TEST_P(ClusterLevel, TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey) {
   for (sim::Member* manager : managers) world.wires().heal(host, manager->process);
   world.run_for(20s);
   EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("upgrade")));
+}
+
+TEST_P(ClusterLevel, EncryptsADiskThatAHostTakesBeforeItHasHeardOfTheUpgrade) {
+  create_disk();
+  pb::MemberRequest old;
+  old.set_name("old");
+  world.run(stage.process, stage.admin.call(admin::kRemoveHost, old));
+  const meta::Prefix<pb::Cluster> record{meta::cluster_key().text};
+  while (!cluster.store().records(record).front().has_keystore() && world.now() < 1min)
+    world.run_for(100us);
+  bool was_plain = false;
+  cluster.store().on_commit = [&](const pb::CommitRequest&) {
+    was_plain |= cluster.store().records(meta::disks()).front().plain_term() != 0;
+  };
+  attach_disk();
+  world.run_for(10s);
+  cluster.store().on_commit = nullptr;
+  EXPECT_FALSE(was_plain);
+}
+
+TEST_P(ClusterLevel, ADiskThatIsCutOffBeforeTheUpgradeEndsGetsItsKey) {
+  create_disk();
+  attach_disk();
+  sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
+  for (sim::Member* manager : managers) world.wires().cut(host, manager->process);
+  remove_old_host();
+  ASSERT_EQ(level(), cluster::kOwnLevel);
+  expect_to_fail("it has its key", cluster.store().records(meta::disks())[0].plain_term() == 0);
 }
 
 class ClusterLevelOfThreeManagers : public ClusterLevel {
