@@ -14,3 +14,9 @@
 **What is left.** A backup still restores only what the cleaner has left in place. The note does not know whether the backup named what was freed, or whether its file still exists.
 
 **Tests.** `test_status_says_that_the_conversion_has_outdated_the_backup` and `test_status_says_when_data_has_been_freed_since_the_backup`.
+
+**A fault of the fix.** The note went back with a restore, so `status` called the backup before the restored one whole, though all its data had been freed. A model found that by reading, and staged it.
+Metadata that goes back now marks the note: `test_a_restore_does_not_make_an_earlier_backup_look_whole`.
+
+**Why no backup can outlast a conversion.** It names the plain blocks, or those under the former key, by their places, and a conversion ends only when those are gone. Either it ends, or the backup still reads.
+For ordinary cleaning there is no such proof. The last backup's segments could be held while the pool has room, and that has not been built.

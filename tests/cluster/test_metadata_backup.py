@@ -57,3 +57,17 @@ def test_status_says_that_the_conversion_has_outdated_the_backup(
     assert "metadata backup" in str(old.status()["problems"])
     old.cli("metadata", "backup", old.dir / "new-db")
     assert "metadata backup" not in str(old.status()["problems"])
+
+
+def test_a_restore_does_not_make_an_earlier_backup_look_whole(cluster: Cluster) -> None:
+    cluster.create("d", "1M")
+    cluster.write("d", 0, os.urandom(MIB))
+    cluster.cli("disk", "detach", "d")
+    for name in ("earlier", "later"):
+        cluster.cli("metadata", "backup", cluster.dir / name)
+    cluster.cli("disk", "rm", "d")
+    wait_until(lambda: cluster.status()["pool"]["used_bytes"] == 0, "the cleaner")
+    cluster.kill_all()
+    cluster.cli("metadata", "restore", cluster.dir / "later")
+    cluster.up()
+    assert cluster.status()["metadata_backup"]["outdated"]

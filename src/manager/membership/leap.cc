@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/last_backup.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/io/task_group.h"
 
@@ -95,6 +96,8 @@ Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
   co_await leap_all(meta, meta::disks(), plan);
   co_await leap_all(meta, meta::layers(), plan);
   co_await leap_all(meta, meta::groups(), plan);
+  // The note has gone back too, and knows nothing of what was freed later.
+  co_await attempt(meta::wear_backup(meta, pb::LastBackup::FREED));
 }
 
 }  // namespace millpond::manager

@@ -18,7 +18,7 @@ std::string backup_text(const pb::ClusterStatus& status) {
   if (taken == 0) return "no backup is on record";
   return fmt::format("backed up at {}{}", date_text(taken),
                      status.metadata_backup_outdated()
-                         ? "; data has been freed since, so that may not restore every block"
+                         ? "; data may have been freed since, and would not be restored"
                          : "");
 }
 
