@@ -1,13 +1,14 @@
-# A VM that migrates from a stopped host stays paused
-
-Open. No cure was tried.
+# A VM that migrated from a stopped host stayed paused
 
 **Found by.** An independent test of VMs under libvirt, by a model.
 
-**How it shows.** A host gets SIGTERM, and 6 s later its VM is migrated. That succeeds, but the VM stays `paused (I/O error)`: "the VM may still run on host0". It runs once that host is back.
-It showed in 4 runs of 4. After SIGKILL, 10 of 10 passed.
+**How it showed.** A host got SIGTERM, and its VM was migrated. That succeeded, but the VM stayed `paused (I/O error)` until that host was back. After SIGKILL it ran.
 
-**Cause.** Not found in full. The disks keep the source's attachment, so the hook's `VmDisks::leave` has not taken effect. That is tried once, its errors are dropped, and the service does not repeat it.
-Why the signal matters is unknown: libvirt's status at the hook is the same after both.
+**Cause.** The XML named a symbolic link to the host's socket. A host that stops removes its socket, and `weakly_canonical` does not follow a link that dangles. So the hook and the service
+took the VM's disks for another server's, and did nothing: they would not have vouched for a save either. It was no race.
 
-**Test.** `test_a_vm_migrates_away_from_a_host_that_was_stopped_in_good_order` is expected to fail.
+**Fix.** Links are followed whether or not the socket is there.
+
+**Wrong guesses.** That `VmDisks::leave` failed and dropped its error, and that it was sent to the stopped host. A trace showed that it was never called.
+
+**Test.** `test_a_vm_migrates_away_from_a_host_that_is_down[stopped]`.

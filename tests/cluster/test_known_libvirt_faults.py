@@ -1,7 +1,5 @@
 """Open bugs under libvirt. Each test ends with what should hold."""
 
-import contextlib
-import signal
 import uuid
 from pathlib import Path
 from typing import Iterator
@@ -104,20 +102,3 @@ def test_no_xml_migrates_a_vm_of_printed_snapshots_onto_another(
     a.virsh("create", file, "--paused")
     file.write_text(a.virsh("dumpxml", "vm", "--migratable").replace(one, two))
     require(refusal(a, *a.migration(b, f"--xml={file}")) != "", "its drive has another snapshot")
-
-
-def test_a_vm_migrates_away_from_a_host_that_was_stopped_in_good_order(
-    shared_site: Site, disk: str, tmp_path: Path
-) -> None:
-    cluster, (a, b) = shared_site
-    boot((a, b), domain_xml(device_xml(cluster, disk)), tmp_path)
-    cluster.kill("host0", number=signal.SIGTERM)
-    try:
-        a.wait_for_state("paused (I/O error)")
-        a.migrate(b)
-        before = len(b.console())
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: len(b.console()) > before + 3, "the guest's next writes", 8)
-        require(len(b.console()) > before + 3, "the VM waits for the host that it has left")
-    finally:
-        cluster.start("host0")

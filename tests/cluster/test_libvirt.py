@@ -138,11 +138,13 @@ def test_an_idle_vm_migrates_after_its_hosts_restart(
     assert b.virsh("domstate", "vm") == "running"
 
 
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
 def test_a_vm_migrates_away_from_a_host_that_is_down(
-    shared_cluster: Cluster, machines: Machines, vm: str
+    shared_cluster: Cluster, machines: Machines, vm: str, number: int
 ) -> None:
+    """A host that is stopped removes its socket, to which the XML names a link."""
     a, b = machines
-    shared_cluster.kill("host0")
+    shared_cluster.kill("host0", number=number)
     try:
         a.wait_for_state("paused (I/O error)")
         a.migrate(b)

@@ -103,6 +103,17 @@ bool shows_a_handover(pugi::xml_node status) {
          phase != "confirm3_cancelled";
 }
 
+// A host that stops removes its socket, and weakly_canonical() follows no link that dangles.
+std::filesystem::path real_path(std::filesystem::path path) {
+  constexpr int kMostLinks = 40;
+  std::error_code unreadable;
+  for (int links = 0; links < kMostLinks && std::filesystem::is_symlink(path, unreadable);
+       ++links) {
+    path = path.parent_path() / std::filesystem::read_symlink(path, unreadable);
+  }
+  return std::filesystem::weakly_canonical(path, unreadable);
+}
+
 std::filesystem::path run_file(const std::string& name, const char* extension) {
   return std::filesystem::weakly_canonical(kRunDirectory) / (name + extension);
 }
@@ -116,10 +127,8 @@ bool NbdDisk::has_printed_name() const try {
 }
 
 bool NbdDisk::is_served_at(const std::string& path) const {
-  std::error_code unreadable;
-  const auto real = std::filesystem::weakly_canonical(socket, unreadable);
-  return !socket.empty() && !real.empty() &&
-         real == std::filesystem::weakly_canonical(path, unreadable);
+  const std::filesystem::path real = real_path(socket);
+  return !socket.empty() && !real.empty() && real == real_path(path);
 }
 
 Domain parse_domain(const std::string& xml) {
