@@ -12,9 +12,13 @@ the connection has ended, or the writes have. Other connections get theirs at th
 
 **A fault of that fix,** found by an independent test, by a model: a ping amid a write that is served in pieces hung libnbd, which then waits for a reply before it sends more.
 Such a write now gets its ping after its last piece, and the opening waits while pieces keep coming (`test_a_write_in_pieces_goes_on_after_a_reader_has_come`).
-So if the network or a wait for memory holds such a write up, all but its last piece can still land late.
+So if the network or a wait for memory held such a write up, all but its last piece still landed late.
+
+**Pieces.** Once another client has been served, and until the writer's next sign of life, its pieces are held in memory. They are written after the last has come and the ping is acknowledged
+(`test_no_piece_of_a_write_lands_behind_a_reader_once_its_client_has_hung_up`). Closing such a connection instead would give a living client an error.
 
 **Cost.** A remote writer waits for a round trip, and a delayed acknowledgement, after each opening of its disk.
+Held pieces take up to 32 MiB a loop beyond the host's budget. If a stalled client has that room, another write that must be held waits for it.
 
 **What remains.** A proxy acknowledges for a client that has gone, so nothing shows that to the host. The judge excuses that, and hosts of earlier releases.
 

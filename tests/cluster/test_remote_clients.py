@@ -128,6 +128,32 @@ def test_a_write_in_pieces_goes_on_after_a_reader_has_come(cluster: Cluster, por
     assert_same(reader.pread(len(data), 0), data)
 
 
+def test_no_piece_of_a_write_lands_behind_a_reader_once_its_client_has_hung_up(
+    cluster: Cluster, port: Port
+) -> None:
+    """To the host, a client that pauses and then hangs up is like a link that holds both up."""
+    cluster.create("other", "40M")
+    hog = cluster.open("other")
+    hog.aio_pwrite(bytes(32 * MIB), 0)  # It sends only the start, and so keeps the shared memory.
+    writer = port.open(port.uri(port.named("d")))
+    reader = cluster.open(cluster.attach("d", "host0", "--token"))
+    with socket.socket(fileno=os.dup(writer.aio_get_fd())) as wire:
+        cluster.freeze("host0")
+        try:
+            writer.aio_pwrite(b"1" * 32 * MIB, 0)
+            while writer.poll(100):
+                pass
+            queued = struct.unpack("i", fcntl.ioctl(wire, termios.TIOCOUTQ, bytes(4)))[0]
+        finally:
+            cluster.thaw("host0")
+        assert queued > MIB // 2, "no whole piece was sent"
+        wait_until(lambda: not any(fcntl.ioctl(wire, termios.TIOCOUTQ, bytes(4)))
+                   and not port.has_unread_request(), "the host's reading of those pieces")
+        wire.shutdown(socket.SHUT_RDWR)
+    assert_same(port.open(port.uri(port.named("d"))).pread(32 * MIB, 0), bytes(32 * MIB))
+    assert_same(reader.pread(32 * MIB, 0), bytes(32 * MIB))
+
+
 def test_a_remote_qemu_writes_on_through_any_number_of_readers(
     strict: Cluster, clients: Clients
 ) -> None:

@@ -87,6 +87,7 @@ Task<> Connection::fence_if_gone() {
   while (is_writing() && (phase_ == Phase::kClosed || !has_sign_of_life())) {
     co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
   }
+  terms_.is_overtaken = doubt_ != Doubt::kNone && !terms_.peer.address.empty();
 }
 
 // After a ping libnbd sends nothing until it has a reply, so that must need no more of a payload.
@@ -98,6 +99,7 @@ bool Connection::has_sign_of_life() {
     watch_for_hang_up();
     if (stream_->is_all_delivered()) doubt_ = Doubt::kNone;
   }
+  if (doubt_ == Doubt::kNone) terms_.is_overtaken = false;
   return doubt_ == Doubt::kNone;
 }
 

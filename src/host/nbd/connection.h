@@ -12,6 +12,7 @@
 #include "host/nbd/handshake.h"
 #include "host/nbd/protocol.h"
 #include "runtime/io/serial_writer.h"
+#include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::nbd {
@@ -29,6 +30,7 @@ struct Commons {
   const Limits limits;
   const std::shared_ptr<RequestMemory> memory;
   SerialWriter serial_writer{};
+  Semaphore held_pieces{kMaxPayloadBytes};  // in bytes: see write_in_pieces
   std::map<ClientKey, std::weak_ptr<Client>> clients{};
 };
 

@@ -2,6 +2,8 @@
 // at a time, and nothing more is read from the client meanwhile.
 #include <absl/cleanup/cleanup.h>
 
+#include <deque>
+
 #include "host/nbd/connection.h"
 #include "host/nbd/request.h"
 #include "runtime/base/probe.h"
@@ -34,23 +36,33 @@ Task<> Connection::serve_in_pieces(Request request, Allowance& allowance) {
   co_await inspections_.join();
 }
 
+// No ping may be sent amid a payload. So if the client may have hung up before another came, its
+// pieces are held until the last is here.
 Task<> Connection::write_in_pieces(Request request) {
   const absl::Cleanup ended = [this] { piece_awaited_since_.reset(); };
+  Semaphore::Permit room;
+  std::deque<Bytes> held;
+  uint32_t unread = request.length;
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
-    const uint32_t length = std::min<uint32_t>(kPieceBytes, request.length - done);
-    piece_awaited_since_ = commons_.scheduler.now();
-    Bytes piece = co_await stream_->read(length);
-    if (done + length == request.length) {
+    while (unread > 0 && (held.empty() || terms_.is_overtaken)) {
+      if (held.size() == 1) room = co_await commons_.held_pieces.acquire(unread);
+      const uint32_t length = std::min(kPieceBytes, unread);
+      piece_awaited_since_ = commons_.scheduler.now();
+      held.push_back(co_await stream_->read(length));
+      unread -= length;
+      if (unread > 0) continue;
       piece_awaited_since_.reset();
       co_await await_sign_of_life();
     }
+    const Bytes piece = std::move(held.front());
+    held.pop_front();
     ++unanswered_mutations_;
     const Result<> written = co_await attempt(write_piece(*export_, request, done, piece));
     --unanswered_mutations_;
     if (written) continue;
     // EPERM would say that nothing has changed.
     if (done > 0 && written.error().code() == Code::kDenied) co_return cut_off();
-    co_await skip(*stream_, request.length - done - length);
+    co_await skip(*stream_, unread);
     co_return fail(request, written.error());
   }
   stream_->write(success_reply(request));

@@ -14,6 +14,8 @@ struct Terms {
   // The contexts of block status.
   bool allocation = false;
   std::shared_ptr<Bitmap> bitmap;
+  // It is remote, and another client has been served since its last sign of life.
+  bool is_overtaken = false;
 };
 
 // A connection on its way to another thread's server, between two requests.
