@@ -140,14 +140,18 @@ def slow_saves(machine: Machine) -> Iterator[None]:
         configure(usual)
 
 
+@pytest.mark.parametrize("owner", [0, 1], ids=["roots", "unreadable"])
 def test_an_old_save_does_not_pass_with_a_later_saves_stamp_written_into_it(
-    machines: Machines, vm: str, tmp_path: Path
+    machines: Machines, vm: str, tmp_path: Path, owner: int
 ) -> None:
-    a, xml, later = machines[0], tmp_path / "later.xml", tmp_path / "later"
+    a, xml = machines[0], tmp_path / "later.xml"
+    later = f"/var/lib/{vm}"  # in the machine's own folder, which any user may enter
     a.virsh("save", "vm", tmp_path / "old")
     a.virsh("restore", tmp_path / "old")
     a.wait_for_work()
-    with slow_saves(a):
+    squashed = f"chown {owner} {later}; exec setpriv --bounding-set=-dac_override,-dac_read_search"
+    hook = a.hook.read_text().replace("exec millpond", f"{squashed} millpond")
+    with slow_saves(a), a.replaced_hook(hook):
         a.virsh("save", "vm", later)
     xml.write_text(a.virsh("save-image-dumpxml", later).replace("<os>", "<title>t</title><os>"))
     for save in (tmp_path / "old", later):

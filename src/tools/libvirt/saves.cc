@@ -1,6 +1,7 @@
 #include "tools/libvirt/saves.h"
 
 #include <fcntl.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -82,6 +83,17 @@ std::optional<Save> read_save(int file) {
   return Save{parse_domain(&head.at(kSaveHeaderBytes)), sum};
 }
 
+// Where root may not, as on NFS, its owner may.
+os::Descriptor open_save(const std::string& name) {
+  os::Descriptor file(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (file || stat(name.c_str(), &status) != 0) return file;
+  const int own = setfsuid(status.st_uid);
+  file = os::Descriptor(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+  setfsuid(own);
+  return file;
+}
+
 Note files_note(const Status& vm) { return {"files", vm.domain.name}; }
 std::string name_of_job(const Status& vm) {
   return fmt::format("{} {}", vm.process.pid(), vm.job_began);
@@ -151,7 +163,7 @@ uint64_t memory_of_save(const Status& vm) {
   if (!std::getline(files, name, '\0') || name != name_of_job(vm)) return 0;
   for (std::error_code absent; std::getline(files, name, '\0');) {
     if (!std::filesystem::is_regular_file(name, absent)) continue;
-    const os::Descriptor file(open(name.c_str(), O_RDONLY | O_CLOEXEC));
+    const os::Descriptor file = open_save(name);
     const std::optional<Save> save = read_save(file.get());
     if (save && save->domain.uuid == vm.domain.uuid) return save->memory;
   }

@@ -18,7 +18,7 @@ std::vector<Save> read_open_saves(const std::string& uuid);
 
 // For the service: notes the files that the libvirtd `daemon` writes, until the VM's save is over.
 void follow_save(const Status& vm, int daemon);
-// For the hook, as that save stops the VM. Zero if the service missed it, or root cannot read it.
+// For the hook, as that save stops the VM. Zero if the service missed it, or root cannot find it.
 uint64_t memory_of_save(const Status& vm);
 
 }  // namespace millpond::libvirt
