@@ -17,7 +17,15 @@ A VM of snapshots alone has no voucher, so its stamp decides. A plain name count
 
 **A disk that was never plugged.** Its idle attachment passed for a migration's source, so edited XML could put it in another disk's place. Now only one that the VM has opened, and not unplugged, does (`VmOrders.NoVmMigratesOntoADiskThatItHasNotPlugged`).
 
-**What remains.** The note takes a moment, and needs the service and the host. A VM with no Millpond drive but printed snapshots has no attachment to note it in, and libvirt runs no hook on a migration's source.
+**Before the note.** The note takes a moment, and needs the service. So the stamp names the VM's host, and the destination's hook asks that which snapshots the source's QEMU has open.
+If it has one that the XML lacks, and lacks one that the XML has, the migration is refused. Either alone is ordinary: an idle drive has no connection after a restart of the host.
+The question can add 5 s to a migration.
 
-**Tests.** `test_no_xml_gives_a_vms_drives_other_contents`, `test_no_xml_restores_a_vm_of_printed_snapshots_on_another` and `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium`.
-`test_no_xml_migrates_a_vm_of_printed_snapshots_onto_another` is expected to fail.
+**A VM of printed snapshots alone** had no stamp. It now gets one, and the same checks. It still needs no service: with no stamp it passes, as the saves of earlier releases must.
+It has no voucher, so if its stamp is behind at a save, the hook notes its true drives, on that machine and until a reboot. Elsewhere such a save needs `allow-resume`.
+
+**What remains.** libvirt runs no hook on a migration's source, and tells the destination's nothing of `--xml`. Take a service that is behind, and a host that is down, or has restarted since the change, or a change that was a bare eject.
+The destination then hears the same from a plain migration of a VM whose drive is idle and unchanged. Refusing both would keep VMs from leaving a failed host.
+
+**Tests.** `test_no_xml_gives_a_vms_drives_other_contents`, `test_no_xml_restores_a_vm_of_printed_snapshots_on_another`, and `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium` with the three after it.
+`test_no_stale_xml_migrates_a_vm_whose_service_and_host_are_down` is expected to fail.

@@ -1,5 +1,6 @@
 """Open bugs under libvirt. Each test ends with what should hold."""
 
+import signal
 import uuid
 from pathlib import Path
 from typing import Iterator
@@ -91,14 +92,41 @@ def test_two_vms_that_share_a_read_only_disk_both_migrate(
     require(not said, said)
 
 
-def test_no_xml_migrates_a_vm_of_printed_snapshots_onto_another(
+def test_a_save_that_the_service_missed_lends_no_older_one_its_stamp(
+    shared_site: Site, disk: str, tmp_path: Path
+) -> None:
+    (cluster, (a, b)), old, xml = shared_site, tmp_path / "old", tmp_path / "later.xml"
+    boot((a, b), domain_xml(device_xml(cluster, disk)), tmp_path)
+    a.virsh("save", "vm", old)
+    a.virsh("restore", old)
+    a.wait_for_work()
+    a.service.send_signal(signal.SIGSTOP)
+    try:
+        a.virsh("save", "vm", tmp_path / "later")
+    finally:
+        a.service.send_signal(signal.SIGCONT)
+    xml.write_text(a.virsh("save-image-dumpxml", tmp_path / "later"))
+    a.virsh("save-image-define", old, xml)
+    require(refusal(a, "restore", old, "--paused") != "", "old memory is on the later disk")
+
+
+def test_no_stale_xml_migrates_a_vm_whose_service_and_host_are_down(
     shared_site: Site, disk: str, tmp_path: Path
 ) -> None:
     (cluster, (a, b)), file = shared_site, tmp_path / "vm.xml"
-    cluster.cli("snapshot", "create", f"{disk}@one")
-    cluster.cli("snapshot", "create", f"{disk}@two")
-    one, two = (cluster.attach(f"{disk}@{name}") for name in ("one", "two"))
-    file.write_text(domain_xml(plain_device(one, "vda")))
+    for name in ("one", "two"):
+        cluster.cli("snapshot", "create", f"{disk}@{name}")
+        source = SOURCE.format(cluster.attach(f"{disk}@{name}"))
+        (tmp_path / name).write_text(
+            f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
+    file.write_text(domain_xml((tmp_path / "one").read_text()))
     a.virsh("create", file, "--paused")
-    file.write_text(a.virsh("dumpxml", "vm", "--migratable").replace(one, two))
-    require(refusal(a, *a.migration(b, f"--xml={file}")) != "", "its drive has another snapshot")
+    a.wait_for_stamp()
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
+    with a.frozen_service():
+        a.virsh("update-device", "vm", tmp_path / "two", "--live", "--force")
+        cluster.kill("host0")
+        said = refusal(a, *a.migration(b, f"--xml={file}"))
+    cluster.start("host0")
+    cluster.wait_for_member("host0", up=True)
+    require(said != "", "its drive has the earlier medium")

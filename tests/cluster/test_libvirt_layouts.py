@@ -13,7 +13,7 @@ import pytest
 import test_libvirt
 import test_libvirt_memory
 from cluster import MILLPOND, Cluster, wait_until
-from libvirt_machine import create_guest, device_xml, domain_xml, export_of
+from libvirt_machine import Machine, create_guest, device_xml, domain_xml, export_of
 from test_libvirt import SOURCE, Machines, boot, plain_device, site
 from test_libvirt_memory import PROXY
 from test_upgrade_from_last import LAST
@@ -124,6 +124,58 @@ def test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium(
     file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
     a.migrate(b, f"--xml={file}")
     b.wait_for_work()
+
+
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_nor_does_stale_xml_before_the_service_has_seen_the_change(
+    machines: Machines, next_medium: Path, tmp_path: Path, has_disk: bool
+) -> None:
+    (a, b), file = machines, tmp_path / "dumped.xml"
+    if not has_disk:
+        start_with_the_medium_alone(a, tmp_path)
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable"))
+    with a.frozen_service():
+        a.virsh("update-device", "vm", next_medium, "--live", "--force")
+        assert "this XML is from before" in a.migrate(b, f"--xml={file}", status=1)
+    a.wait_for_stamp(serial=1)
+    a.migrate(b)
+
+
+def start_with_the_medium_alone(machine: Machine, folder: Path) -> None:
+    file = folder / "vm.xml"
+    file.write_text(re.sub("(?s)<disk .*?</disk>", "", file.read_text(), count=1))
+    machine.virsh("destroy", "vm")
+    machine.virsh("create", file, "--paused")
+    machine.wait_for_stamp()
+
+
+def test_no_edit_gives_a_vm_of_printed_snapshots_another(
+    shared_cluster: Cluster, machines: Machines, vm: str, next_medium: Path, tmp_path: Path
+) -> None:
+    (a, b), file, save = machines, tmp_path / "edited.xml", tmp_path / "save"
+    start_with_the_medium_alone(a, tmp_path)
+    one, two = (shared_cluster.attach(f"{vm}@{name}") for name in ("one", "two"))
+    file.write_text(a.virsh("dumpxml", "vm", "--migratable").replace(f"'{one}'", f"'{two}'"))
+    assert "but this XML has" in a.migrate(b, f"--xml={file}", status=1)
+    file.write_text(file.read_text().replace(one, two))  # in the stamp too
+    assert "another snapshot in place of" in a.migrate(b, f"--xml={file}", status=1)
+    a.virsh("save", "vm", save)
+    file.write_text(a.virsh("save-image-dumpxml", save).replace(f"'{one}'", f"'{two}'"))
+    a.virsh("save-image-define", edited := shutil.copy(save, tmp_path / "edited"), file)
+    assert "but this XML has" in a.virsh("restore", edited, status=1)
+    a.virsh("restore", save)
+
+
+def test_a_vm_of_printed_snapshots_needs_no_service(
+    machines: Machines, next_medium: Path, tmp_path: Path
+) -> None:
+    a, b = machines
+    start_with_the_medium_alone(a, tmp_path)
+    with a.frozen_service(), b.frozen_service():
+        a.migrate(b)
+        b.virsh("update-device", "vm", next_medium, "--live", "--force")
+        b.virsh("save", "vm", tmp_path / "save")
+        b.virsh("restore", tmp_path / "save")
 
 
 def test_a_save_that_root_cannot_open_is_checked_against_its_xml(

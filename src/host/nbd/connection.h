@@ -51,6 +51,7 @@ class Connection {
 
   // Null unless it is taking requests.
   Export* served() const { return phase_ == Phase::kServing ? export_ : nullptr; }
+  const Peer& peer() const { return terms_.peer; }
   // Takes no further request until resume(), even if it is cancelled. Returns once the earlier ones
   // are answered.
   Task<> pause();

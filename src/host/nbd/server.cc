@@ -41,6 +41,18 @@ Task<> Server::fence_gone_clients(uint64_t id) const {
   for (const auto& connection : connections_to(id)) co_await connection->fence_if_gone();
 }
 
+std::vector<const Export*> Server::exports_of(const ProcessName& client) const {
+  std::vector<const Export*> found;
+  for (const std::shared_ptr<Connection>& connection : connections_) {
+    const ProcessName& process = connection->peer().process;
+    if (connection->served() != nullptr && process.pid == client.pid &&
+        process.boot == client.boot) {
+      found.push_back(connection->served());
+    }
+  }
+  return found;
+}
+
 void Server::serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls) {
   start_tls_ = std::move(start_tls);
   accepting_.spawn(accept_strangers(std::move(listener)));

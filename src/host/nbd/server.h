@@ -26,6 +26,7 @@ class Server {
   std::vector<std::shared_ptr<Connection>> connections_to(uint64_t id) const;
   // Connection::fence_if_gone, for each of those.
   Task<> fence_gone_clients(uint64_t id) const;
+  std::vector<const Export*> exports_of(const ProcessName& client) const;
 
   // Its clients must start TLS before anything else.
   void serve_remote(std::unique_ptr<Listener> listener, StartTls start_tls);

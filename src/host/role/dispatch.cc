@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "host/role/snapshot_export.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/migration.h"
 #include "storage/cleaner/rewrite.h"
@@ -67,6 +68,10 @@ Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
   pb::Whereabouts found;
   found.set_unix_seconds(env.unix_seconds());
   for (const auto answer : co_await gather(env, std::move(searches))) found.add_answers(answer);
+  if (query.reader().pid() == 0 || !first_.server) co_return found;
+  for (const nbd::Export* each : first_.server->exports_of(meta::from_record(query.reader()))) {
+    if (dynamic_cast<const SnapshotExport*>(each) != nullptr) found.add_snapshots(each->info().id);
+  }
   co_return found;
 }
 

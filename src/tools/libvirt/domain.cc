@@ -48,6 +48,7 @@ std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
     stamp.process.set_serial(element.attribute("serial").as_uint());
     stamp.process.set_memory(element.attribute("memory").as_ullong());
     stamp.changes = element.attribute("changes").as_uint();
+    stamp.host = element.attribute("host").value();
     const std::string drives = element.attribute("drives").value();
     for (const auto drive : absl::StrSplit(drives, ' ', absl::SkipEmpty())) {
       const std::pair<std::string, std::string> parts = absl::StrSplit(drive, '=');
@@ -144,9 +145,10 @@ Domain parse_domain(const std::string& xml) {
 
 std::string Stamp::xml() const {
   std::string text = fmt::format(
-      "<process boot='{}' pid='{}' started='{}' serial='{}' memory='{}' changes='{}' drives='{}'>",
+      "<process boot='{}' pid='{}' started='{}' serial='{}' memory='{}' changes='{}' drives='{}'",
       process.boot(), process.pid(), process.started(), process.serial(), process.memory(), changes,
       absl::StrJoin(drives, " ", absl::PairFormatter("=")));
+  text += host.empty() ? ">" : fmt::format(" host='{}'>", host);
   for (const auto& [name, layer] : snapshots) {
     text += fmt::format("<snapshot name='{}' layer='{}'/>", name, layer);
   }

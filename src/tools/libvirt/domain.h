@@ -43,6 +43,7 @@ struct Stamp {
   Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
   Drives drives{};        // which may be a moment behind a plug
   uint32_t changes = 0;   // of those, in this run
+  std::string host{};     // that serves them, if one of its machine does
 
   // The element of kStampNamespace that parse_domain() reads.
   std::string xml() const;

@@ -28,6 +28,7 @@ struct Verdict {
 
 Note way_note(const std::string& vm) { return {"way", vm, 10min}; }
 Note verdict_note(const std::string& vm) { return {"verdict", vm}; }
+Note saved_drives_note(const std::string& vm) { return {"drives", vm}; }
 Note allowance_note(const std::string& vm) { return {"allowed", vm, 10min}; }
 
 // With the stamp in it, few notes that are left over match a later start.
@@ -102,6 +103,7 @@ Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool ch
   if (checks) {
     memory.resumes = domain.stamp.value_or(Stamp());
     disks.check_drives(memory.resumes->drives);
+    disks.check_source_reads_the_same();
   }
   const std::string in_use = attach(disks, domain, memory);
   if (in_use.empty())
@@ -198,13 +200,40 @@ void note_stopped(const VmDisks& disks, Domain domain) {
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 
-// For a VM that has only snapshots' printed names, and so no stamp.
+std::string drives_text(const VmDisks& disks, const Stamp& stamp) {
+  return Stamp{stamp.process, {}, disks.drives()}.xml();
+}
+
+// Earlier releases gave such a VM no stamp.
+void start_without_orders(const config::Config& config, const VmDisks& disks,
+                          const Domain& domain) try {
+  const std::optional<std::string> note = way_note(domain.name).take();
+  const bool migrating = note == way_text(kMigrate, domain);
+  if (!migrating && note != way_text(kRestore, domain)) return;
+  if (allowance_note(domain.name).take()) return;
+  if (!migrating) check_xml_is_the_saves(config, disks, domain);
+  if (!domain.stamp || saved_drives_note(domain.name).read() == drives_text(disks, *domain.stamp))
+    return;
+  // One with no host may be left from a disk that the VM once had: no service kept it current.
+  if (!domain.stamp->host.empty()) disks.check_drives(domain.stamp->drives);
+  if (migrating) disks.check_source_reads_the_same();
+} catch (const Error& error) {
+  if (error.code() != Code::kExists) throw;
+  throw Error(Code::kExists, "{}", with_advice(error.what(), "Or start the VM afresh", domain));
+}
+
+// For a VM that has only snapshots' printed names, and so nothing to keep a voucher in.
 void run_without_orders(const config::Config& config, const std::string& operation,
                         const VmDisks& disks, const Domain& domain) {
-  if (operation == kRestore) way_note(domain.name).leave(kRestore);
-  if (operation == "start" && way_note(domain.name).take() == kRestore &&
-      !allowance_note(domain.name).take()) {
-    check_xml_is_the_saves(config, disks, domain);
+  if (operation == kRestore || operation == kMigrate) {
+    way_note(domain.name).leave(way_text(operation, domain));
+  } else if (operation == "start") {
+    start_without_orders(config, disks, domain);
+  } else if (operation == "stopped" && domain.stamp && domain.stamp->drives != disks.drives()) {
+    const std::optional<Status> last = read_status(status_file_of(domain.name));
+    if (last && last->job == Job::kSave) {
+      saved_drives_note(domain.name).leave(drives_text(disks, *domain.stamp));
+    }
   }
 }
 

@@ -18,6 +18,7 @@ namespace {
 constexpr Duration kRestartWait = 10s;
 constexpr Duration kOrderTimeout = 60s;  // it may have to take a disk from a dead host
 constexpr Duration kReleaseTimeout = 2s;
+constexpr Duration kQuestionWait = 5s;
 
 // A file that several machines share may give all their hosts one socket.
 const host::Options* host_of(const config::Config& config, const NbdDisk& disk) {
@@ -36,19 +37,36 @@ const host::Options* any_host(const config::Config& config) {
   return config.hosts.empty() ? nullptr : &config.hosts.front();
 }
 
-bool is_printed_snapshot(const std::string& name) try {
+// Zero unless it is a snapshot's printed name.
+uint64_t printed_snapshot(const std::string& name) try {
   const meta::ExportName parsed = meta::parse_export_name(name);
-  return !parsed.path.snapshot.empty() && parsed.token != 0;
+  return parsed.path.snapshot.empty() ? 0 : parsed.token;
 } catch (const Error&) {
-  return false;
+  return 0;
+}
+
+Task<pb::ClusterStatus> list_hosts(rpc::Network& network, const host::Options& host) {
+  admin::Client client(network, host.managers);
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  co_return co_await client.call(admin::kStatus, request);
+}
+
+Task<> find_open_snapshots(rpc::Network& network, const host::Options& any, Stamp vm,
+                           std::set<uint64_t>& open) {
+  const pb::ClusterStatus status = co_await list_hosts(network, any);
+  const auto host = std::ranges::find(status.hosts(), vm.host, &pb::HostStatus::name);
+  if (host == status.hosts().end() || !host->up()) co_return;
+  pb::ClientsQuery query;
+  *query.mutable_reader() = vm.process;
+  const pb::Whereabouts found =
+      co_await network.peer(host->address()).call(control::kFindClients, query, kQuestionWait);
+  open.insert(found.snapshots().begin(), found.snapshots().end());
 }
 
 Task<std::string> address_for_orders(rpc::Network& network, const host::Options& host) {
   if (!host.address.empty()) co_return host.address;
-  admin::Client client(network, host.managers);
-  pb::StatusRequest request;
-  request.set_hosts_only(true);
-  const pb::ClusterStatus status = co_await client.call(admin::kStatus, request);
+  const pb::ClusterStatus status = co_await list_hosts(network, host);
   const auto up = std::ranges::find_if(status.hosts(), &pb::HostStatus::up);
   if (up == status.hosts().end()) throw Error(Code::kUnavailable, "no host is up");
   co_return up->address();
@@ -169,7 +187,8 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
     const std::string id = disk.has_printed_name() ? meta::parse_export_name(disk.name).id : "";
     const std::string name = id.empty() ? disk.name : disk.name.substr(0, disk.name.find('~'));
     if (host == nullptr && !id.empty()) remote_ = name;
-    if (is_printed_snapshot(name)) drives_.emplace(disk.target, name);
+    if (host != nullptr) host_ = host->name;
+    if (printed_snapshot(name) != 0) drives_.emplace(disk.target, name);
     if ((host == nullptr && id.empty()) || name.contains('~')) continue;
     drives_.emplace(disk.target, name);
     if (disk.target.empty() && !disk.reconnects) impatient_firmware_ = name;
@@ -214,6 +233,33 @@ std::string VmDisks::find_moved_drive(const Drives& before) const {
 void VmDisks::check_drives(const Drives& before) const {
   const std::string moved = find_moved_drive(before);
   if (!moved.empty()) throw Error(Code::kExists, "{}", moved);
+}
+
+// One that is not open proves nothing alone: an idle drive has no connection after a restart. Nor
+// does silence, since a VM must be able to leave a host that is down.
+void VmDisks::check_source_reads_the_same() const {
+  if (!stamp_ || stamp_->host.empty()) return;
+  std::map<uint64_t, std::string> named;
+  for (const auto& [target, name] : drives_) {
+    if (const uint64_t id = printed_snapshot(name); id != 0) named[id] = name;
+    if (stamp_->snapshots.contains(name)) named[stamp_->snapshots.at(name)] = name;
+  }
+  if (named.empty()) return;
+  std::set<uint64_t> open;
+  const tls::Handshake handshake = config::handshake(config_);
+  const std::function ask = [&](rpc::Network& network) {
+    std::vector<Task<Result<>>> question;
+    question.push_back(attempt(with_timeout(
+        network.env(), kQuestionWait, find_open_snapshots(network, *elsewhere_, *stamp_, open))));
+    return question;
+  };
+  os::run([&](Env& env) { return without_reply(attempt(with_network(env, handshake, ask))); });
+  std::erase_if(named, [&](const auto& each) { return open.erase(each.first) != 0; });
+  if (named.empty() || open.empty()) return;
+  throw Error(Code::kExists,
+              "this XML is from before this VM was given another snapshot in place of {}: begin "
+              "with what `virsh dumpxml --migratable` prints now",
+              named.begin()->second);
 }
 
 // QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.

@@ -36,10 +36,14 @@ class VmDisks {
   bool empty() const { return disks_.empty() && remote_.empty(); }
   bool are_all_snapshots() const;
   const Drives& drives() const { return drives_; }
+  const std::string& host() const { return host_; }
   // Says how memory that had the drives `before` would find other contents in one, if it would.
   // Each disk can tell only whether the VM had it at all. The second throws that, as kExists.
   std::string find_moved_drive(const Drives& before) const;
   void check_drives(const Drives& before) const;
+  // For a migration, whose XML and stamp may both be from before a change of medium. Throws kExists
+  // if the source's host sees the VM read another snapshot in place of one of these.
+  void check_source_reads_the_same() const;
   // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
   void check_firmware() const;
 
@@ -79,6 +83,7 @@ class VmDisks {
   std::shared_ptr<host::Options> elsewhere_;  // with no address, if this machine has no host
   std::vector<Disk> disks_;
   Drives drives_;
+  std::string host_;
   std::string remote_;  // the name of such a disk
   std::string impatient_firmware_;
 };

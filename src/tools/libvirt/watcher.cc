@@ -212,7 +212,7 @@ class Watcher {
     const std::optional<Status> vm = find_running(name);
     const auto run = vm ? runs_.find({name, vm->process.pid()}) : runs_.end();
     const bool unplugged = !vm || run == runs_.end() || unplug(duties.unplug, *vm, run->second);
-    if (!vm || VmDisks(config_, vm->domain).empty()) {
+    if (!vm || VmDisks(config_, vm->domain).drives().empty()) {
       unlink(meta::handover_file(pid_file_of(name)).c_str());
       if (!unplugged || duties.is_busy()) return false;
       duties_.erase(name);
@@ -220,7 +220,8 @@ class Watcher {
     }
     if (vm->has_handed_over) show_handover(name);
     if (run == runs_.end()) return false;
-    Stamp fresh{vm->process, noted_snapshots(name), VmDisks(config_, vm->domain).drives()};
+    const VmDisks disks(config_, vm->domain);
+    Stamp fresh{vm->process, noted_snapshots(name), disks.drives(), 0, disks.host()};
     fresh.process.set_serial(run->second.copies.fresh_serial());
     if (vm->domain.stamp && vm->serial()) {
       fresh.changes =
