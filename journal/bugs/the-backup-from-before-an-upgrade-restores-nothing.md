@@ -20,3 +20,6 @@ Metadata that goes back now marks the note: `test_a_restore_does_not_make_an_ear
 
 **Why no backup can outlast a conversion.** It names the plain blocks, or those under the former key, by their places, and a conversion ends only when those are gone. Either it ends, or the backup still reads.
 For ordinary cleaning there is no such proof. The last backup's segments could be held while the pool has room, and that has not been built.
+
+**The note knows nothing of the logs.** A model took a backup while a write was only in the logs, and then filled those from another disk. `status` found no fault with the backup, but the restored disk stayed down for its lost write.
+No fix has been tried. `test_status_says_when_the_logs_have_let_go_of_a_backups_writes` is expected to fail.

@@ -3,6 +3,7 @@
 import os
 import ssl
 import time
+from typing import Callable
 
 import nbd
 import pytest
@@ -39,3 +40,14 @@ def test_an_older_releases_certificates_hold_on_a_clock_that_is_behind(
     trusted = ssl.create_default_context(cafile=old.dir / "certs/ca.crt")
     since = ssl.cert_time_to_seconds(trusted.get_ca_certs()[0]["notBefore"])
     require(since < time.time() - 365 * 86400, "a manager that is a year behind cannot reach etcd")
+
+
+def test_status_says_when_the_logs_have_let_go_of_a_backups_writes(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1, log_size="16M")
+    cluster.create("d", "1M")
+    cluster.write("d", 0, os.urandom(8192))
+    cluster.cli("metadata", "backup", cluster.dir / "db")
+    cluster.cli("disk", "detach", "d")
+    require(cluster.status()["metadata_backup"]["outdated"], "the backup is called whole")
