@@ -12,5 +12,7 @@ a second migration [cut the VM off](a-reader-passes-for-a-migrations-source.md).
 **Cost.** Scripts for a new cluster use what `disk attach` prints, or pass `--open-by-name true`. A destination must use what `disk migrate` prints, and has one connection.
 
 **What remains.** With the setting on, a reader that reconnects and one that opens the name anew send the same bytes, as do two VMs behind one proxy. No rule serves both.
+Two VMs behind an unknown proxy are one process with two connections that write in turn. So is a script with two connections, which is what the setting is for.
+`test_of_two_vms_behind_an_unknown_proxy_only_one_writes_with_open_by_name` is expected to fail.
 
 **Tests.** `test_a_new_cluster_opens_no_plain_name_until_it_is_told_to`, `Migrating.AStrangerDoesNotPassForTheDestination` and `MigratingBesideAReader`.

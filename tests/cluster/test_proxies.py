@@ -86,6 +86,21 @@ def test_of_two_vms_behind_an_unknown_proxy_only_one_writes(
     assert first.does("read -P 1") and first.does("write -P 3")
 
 
+@pytest.mark.xfail(strict=True, raises=Unmet, reason="they look like one script's connections")
+def test_of_two_vms_behind_an_unknown_proxy_only_one_writes_with_open_by_name(
+    strict: Cluster, clients: Clients
+) -> None:
+    lines = strict.config.read_text().splitlines(keepends=True)
+    text, title = "".join(line for line in lines if "open_by_name" not in line), "[host.host0]\n"
+    strict.config.write_text(text.replace(title, title + "open_by_name = true\n"))
+    strict.restart_host()
+    relay = clients.relay()
+    first, second = clients.vm("d", relay), clients.vm("d", relay)
+    assert first.does("write -P 1")
+    if second.does("write -P 2") and first.does("write -P 3"):
+        raise Unmet
+
+
 def test_a_vm_whose_unknown_proxy_restarted_stays_out_of_the_next_disk_of_its_name(
     strict: Cluster, clients: Clients
 ) -> None:
