@@ -167,14 +167,24 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   co_return attached;
 }
 
+std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOrder& order) {
+  std::erase_if(arrivals_, [](const auto& each) { return each.expired(); });
+  auto arrival = std::make_shared<Arrival>(
+      Arrival{order.name(), order.pid_file(), context_.env.read_pid_file(order.pid_file())});
+  arrivals_.push_back(arrival);
+  return arrival;
+}
+
 // libvirt starts a VM only once its hook has the answer. If one has started meanwhile, this order
 // is an earlier hook's, and could give that VM back a disk that has been taken from it since.
-void Attaching::check_in_time(const pb::VmOrder& order, uint32_t pid) const {
-  if (const uint32_t now = pid_of(order); now == 0 || now == pid) return;
+void Attaching::check_in_time(const Arrival& arrival) const {
+  if (arrival.is_released) throw Error(Code::kBusy, "this start of the VM has been given up");
+  const uint32_t pid = context_.env.read_pid_file(arrival.pid_file);
+  if (pid == 0 || pid == arrival.pid) return;
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
 }
 
-Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
@@ -182,7 +192,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
     const uint64_t id =
         meta::id_of((co_await meta::find_snapshot(reader, disk, path.snapshot)).record);
-    check_in_time(order, pid);
+    check_in_time(arrival);
     co_await pin_for_vm(context_.meta, context_.host, path, order.pid_file(), id);
     pb::VmAttached attached;
     attached.set_snapshot_id(id);
@@ -194,7 +204,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
   if (order.read_only()) attachment.set_role(pb::Attachment::READER);
   attachment.set_is_backing(order.is_backing());
   note_stamp(attachment, order);
-  Result<pb::VmAttached> attached = co_await attempt(try_attach_vm(order, attachment, pid));
+  Result<pb::VmAttached> attached = co_await attempt(try_attach_vm(order, attachment, arrival));
   if (!attached && attached.error().code() == Code::kBusy && order.migrating()) {
     // The source may have been between two connections, so that the disk seemed free.
     const pb::Disk disk = co_await read_disk(context_.meta, order.name());
@@ -206,7 +216,8 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
 }
 
 Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
-                                              const pb::Attachment& attachment, uint32_t pid) {
+                                              const pb::Attachment& attachment,
+                                              const Arrival& arrival) {
   const std::string host = context_.host;
   pb::Disk disk = co_await read_disk(context_.meta, order.name());
   const Places::Hold hold = disks_.hold(disk.id());
@@ -222,7 +233,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
   if (const auto sources = hosts_in_the_way(disk, host, true);
       order.migrating() && !sources.empty()) {
     attached.set_source(*sources.begin());
-    co_await make_next(std::move(disk), order, attachment, pid);
+    co_await make_next(std::move(disk), order, attachment, arrival);
     attached.set_is_next(true);
     co_return attached;
   }
@@ -238,7 +249,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
     if (meta::find_attachment(record, attachment.client()) != nullptr) return;
     const meta::LastRecord last = disks_.last_record(record);
     check_still_named(record, order);
-    check_in_time(order, pid);
+    check_in_time(arrival);
     // Another disk may refuse the VM, so this one is taken from nobody until QEMU opens it.
     pb::Disk cleared = record;
     clear_the_way(cleared, host, false, silent, last);
@@ -257,7 +268,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
 
 // An earlier destination that is still there may be running already.
 Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
-                            uint32_t pid) {
+                            const Arrival& arrival) {
   const std::string host = context_.host;
   Silent silent;
   if (const pb::Attachment* next = meta::find_next(disk)) {
@@ -273,7 +284,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
       throw Error(Code::kStale, "the disk's attachments have changed");
     }
     check_still_named(record, order);
-    check_in_time(order, pid);
+    check_in_time(arrival);
     check_has_source(record, order);
     erase_unused(record, host, order);
     meta::begin_migration(record, id, attachment);
@@ -283,13 +294,13 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
   co_await nudge_owner(network_, context_.meta, *record);
 }
 
-Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, uint32_t pid) {
+Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
   const Places::Hold hold = disks_.hold(disk.id());
   co_await clients_.await_departures(disk.id());
   const auto expect = [=, this](pb::Disk& record) {
-    check_in_time(order, pid);
+    check_in_time(arrival);
     if (order.migrating()) check_has_source(record, order);
     for (pb::Attachment& own : *record.mutable_attachments()) {
       if (!is_for_vm(own, context_.host, order)) continue;
@@ -392,6 +403,12 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
   check_order(order);
+  for (const auto& each : arrivals_) {
+    const std::shared_ptr<Arrival> arrival = each.lock();
+    if (arrival && arrival->name == order.name() && arrival->pid_file == order.pid_file()) {
+      arrival->is_released = true;
+    }
+  }
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
     co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());

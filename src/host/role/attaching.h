@@ -14,12 +14,16 @@ class Attaching {
 
   // See protocol/control/host_methods.h. The first is for an order that has a `seen_term`.
   Task<pb::Attached> attach(pb::AttachOrder order);
-  // `pid` is what pid_of() gave as the order came.
-  Task<pb::VmAttached> attach_vm(pb::VmOrder order, uint32_t pid);
-  uint32_t pid_of(const pb::VmOrder& order) const {
-    return context_.env.read_pid_file(order.pid_file());
-  }
-  Task<pb::VmAttached> expect_vm(pb::VmOrder order, uint32_t pid);
+  // What makes an order late. It is noted as the order comes, and kept until that is answered.
+  struct Arrival {
+    std::string name;
+    std::string pid_file;
+    uint32_t pid = 0;
+    bool is_released = false;
+  };
+  std::shared_ptr<const Arrival> note_arrival(const pb::VmOrder& order);
+  Task<pb::VmAttached> attach_vm(pb::VmOrder order, const Arrival& arrival);
+  Task<pb::VmAttached> expect_vm(pb::VmOrder order, const Arrival& arrival);
   Task<> confirm_vm(pb::VmOrder order);
   Task<pb::PendingMigration> keep_vm(pb::VmOrder order);
   Task<> vouch_for_vm(pb::VmOrder order);
@@ -29,16 +33,17 @@ class Attaching {
  private:
   Task<pb::Disk> bring(pb::AttachOrder order, OwnedDisks::Edit edit);
   Task<pb::VmAttached> try_attach_vm(const pb::VmOrder& order, const pb::Attachment& attachment,
-                                     uint32_t pid);
+                                     const Arrival& arrival);
   Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
-                   uint32_t pid);
-  void check_in_time(const pb::VmOrder& order, uint32_t pid) const;
+                   const Arrival& arrival);
+  void check_in_time(const Arrival& arrival) const;
 
   rpc::Network& network_;
   cluster::Uplink& uplink_;
   disk::Context& context_;
   OwnedDisks& disks_;
   Clients& clients_;
+  std::vector<std::weak_ptr<Arrival>> arrivals_;
 };
 
 }  // namespace millpond::host

@@ -49,12 +49,14 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kVouchForVm, &Orders::vouch_for_vm);
   handle(control::kReleaseVm, &Orders::release_vm);
   router_.on(control::kAttachVm, [this](const pb::VmOrder& order) {
-    const uint32_t pid = attaching_.pid_of(order);
-    return despite_lost_races([this, order, pid] { return attaching_.attach_vm(order, pid); });
+    const auto arrival = attaching_.note_arrival(order);
+    return despite_lost_races(
+        [this, order, arrival] { return attaching_.attach_vm(order, *arrival); });
   });
   router_.on(control::kExpectVm, [this](const pb::VmOrder& order) {
-    const uint32_t pid = attaching_.pid_of(order);
-    return despite_lost_races([this, order, pid] { return attaching_.expect_vm(order, pid); });
+    const auto arrival = attaching_.note_arrival(order);
+    return despite_lost_races(
+        [this, order, arrival] { return attaching_.expect_vm(order, *arrival); });
   });
   router_.on(control::kUnplugFromVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.unplug_from_vm(order); });

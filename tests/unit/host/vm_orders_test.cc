@@ -32,6 +32,11 @@ class VmOrders : public ClientsSite {
     return done.has_value();
   }
 
+  Task<> attach_unawaited(size_t index, pb::VmOrder order) {
+    rpc::Caller& peer = stage.network.peer(host(index).name() + ":1");
+    co_await attempt(peer.call(control::kAttachVm, order, kPatience));
+  }
+
   // It has no disk if it is refused.
   Vm launch(size_t index, const pb::VmOrder& order) {
     if (!tell(index, control::kAttachVm, order)) return {};
@@ -144,6 +149,21 @@ TEST_P(VmOrders, AnOrderThatOutlivesItsHookLetsNoLaterRunIn) {
     EXPECT_FALSE(tell(0, control::kAttachVm, order));
     EXPECT_FALSE(try_open(0, name, later));
   }
+}
+
+TEST_P(VmOrders, NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess) {
+  const auto usual = std::exchange(cluster.store().latency, {400ms, 400ms});
+  const pb::VmOrder order = order_for(1);
+  TaskGroup hook(stage.env);
+  hook.spawn(attach_unawaited(1, order));
+  world.run_for(10ms);
+  cluster.store().latency = usual;
+  ASSERT_TRUE(tell(1, control::kReleaseVm, order));
+  ASSERT_FALSE(hook.empty());
+  ASSERT_TRUE(eventually([&] { return hook.empty(); }));
+  const ProcessName& later = newcomer();
+  wires.pid_files[order.pid_file()] = later.pid;
+  EXPECT_FALSE(try_open(1, "d", later));
 }
 
 TEST_P(VmOrders, VmsThatOnlyReadShareADisk) {
