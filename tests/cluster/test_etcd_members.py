@@ -40,6 +40,35 @@ def test_a_member_waits_for_the_mount_that_it_last_ran_on(
         start.result()
 
 
+def test_nothing_is_restored_beneath_a_missing_mount(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1, log_size="8M")
+    cluster.cli("metadata", "backup", tmp_path / "backup")
+    cluster.kill_all()
+    cluster.wipe("etcd0")
+    (cluster.dir / "certs/member-etcd0.mounts").write_text(f"{cluster.dir.resolve()}/etcd0\n")
+    assert "is not mounted" in cluster.refused("metadata", "restore", tmp_path / "backup")
+    assert not (cluster.dir / "etcd0/member").exists()
+    refusal = cluster.refused("metadata", "backup", tmp_path / "next", "--from-stopped", "etcd0")
+    assert "is not mounted" in refusal
+
+
+def test_start_without_also_tells_a_member_that_is_still_starting(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(etcd=3, hosts=1, log_size="8M")
+    cluster.kill("etcd0", "etcd1", "etcd2")
+    cluster.start("etcd0")
+    wait_until(lambda: "start-without" in cluster.log("etcd0"), "the first one's wait")
+    with ThreadPoolExecutor() as threads:
+        command = threads.submit(cluster.cli, "metadata", "start-without", "etcd2")
+        wait_until(lambda: "no longer waits" in cluster.log("etcd0"), "the first one's start")
+        cluster.start("etcd1")
+        command.result()
+    wait_until(lambda: "no longer waits" in cluster.log("etcd1"), "the second one's start", 20)
+
+
 def test_a_member_stops_once_its_folder_is_covered(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(hosts=1, log_size="8M")
     (cluster.dir / "etcd0").rename(cluster.dir / "beneath")

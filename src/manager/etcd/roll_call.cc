@@ -421,14 +421,17 @@ Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> mem
                            std::string absent) {
   pb::RollQuery query;
   query.set_excused(absent);
-  size_t told = 0;
+  std::erase_if(members, [&](const MemberAddress& member) { return member.name == absent; });
+  std::set<std::string> told;
   // One that has just started looks for a quorum for seconds, before it answers.
   for (const Time deadline = network.env().now() + 5s;; co_await network.env().sleep(200ms)) {
     for (const MemberAddress& member : members) {
-      if (member.name == absent) continue;
-      if (co_await attempt(network.peer(member.peer).call(kRoll, query, 2 * kRollTimeout))) ++told;
+      if (told.contains(member.name)) continue;
+      if (co_await attempt(network.peer(member.peer).call(kRoll, query, 2 * kRollTimeout))) {
+        told.insert(member.name);
+      }
     }
-    if (told != 0 || network.env().now() >= deadline) co_return told;
+    if (told.size() == members.size() || network.env().now() >= deadline) co_return told.size();
   }
 }
 

@@ -196,7 +196,7 @@ void await_mount(const etcd::MemberOptions& member) {
   for (bool has_said = false;; std::this_thread::sleep_for(200ms)) {
     try {
       return config::note_mounts({fs::path(member.directory) / "member"},
-                                 founded_mark(member).replace_extension(".mounts"));
+                                 setup::note_of_mounts(member));
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) {
         return spdlog::warn("{} cannot note its mounts: {}", member.name, error.what());

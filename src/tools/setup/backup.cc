@@ -19,6 +19,7 @@
 #include "runtime/os/files.h"
 #include "runtime/os/os.h"
 #include "runtime/process/spawn.h"
+#include "tools/config/lasting.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/ownership.h"
 
@@ -162,6 +163,10 @@ void note_release(const etcd::MemberOptions& member, etcd::Version version) {
 
 }  // namespace
 
+fs::path note_of_mounts(const etcd::MemberOptions& member) {
+  return fs::path(member.credentials.certificate).replace_extension(".mounts");
+}
+
 etcd::Version installed_etcd() {
   return etcd::supported_version(process::output_of({"etcd", "--version"}));
 }
@@ -208,6 +213,7 @@ void back_up_stopped(const etcd::MemberOptions& member, const fs::path& file) {
   etcdctl({"version"});
   os::run([&](Env& env) { return require_stopped(env, member.self()); });
   const fs::path directory = member.directory;
+  config::require_mounted(directory / "member", note_of_mounts(member));
   if (!etcd::Shelf(directory).has_own_log()) {
     throw Error(Code::kNotFound, "{} has no data, or was still catching up: name another member",
                 member.name);
@@ -235,6 +241,7 @@ fs::path restore(const etcd::MemberOptions& member, const fs::path& file, std::s
   const bool is_by_operator = id.empty();
   if (is_by_operator) id = etcd::restore_id(fingerprint(file), config::random_word());
   const fs::path directory = member.directory;
+  config::require_mounted(directory / "member", note_of_mounts(member));
   os::create_private_directories(directory);
   const fs::path unfinished = directory / ("restoring-" + config::random_word());
   const absl::Cleanup tidy = [&] {

@@ -28,4 +28,7 @@ void back_up_stopped(const etcd::MemberOptions& member, const std::filesystem::p
 std::filesystem::path restore(const etcd::MemberOptions& member, const std::filesystem::path& file,
                               std::string id = "");
 
+// For config::require_mounted.
+std::filesystem::path note_of_mounts(const etcd::MemberOptions& member);
+
 }  // namespace millpond::setup
