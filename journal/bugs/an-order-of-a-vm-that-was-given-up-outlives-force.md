@@ -14,4 +14,4 @@
 
 **What is left.** The same race, if the release never reaches the host.
 
-**Test.** `VmOrders.NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess`, seen to fail without the fix. Its first staging passed without it: with etcd evenly slow, the release did not overtake the order.
+**Test.** `VmOrders.NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess`, seen to fail without the fix. Its first staging passed without it: with etcd evenly slow, the release did not overtake the order. The seed passes at ae211bd6 with this fix alone.
