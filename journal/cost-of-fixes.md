@@ -145,3 +145,20 @@ Whether every byte was right was not kept either. The changes were not timed apa
 | Its own wait for cores, s | 11, 68, 19 | 41, 27, 106 |
 
 The ranges overlap. The later commit's third run is its worst, and waited longest for cores. Long writes at depth, whose window changed, were not timed.
+
+## 0.8.4, beside 0.8.0
+
+The method is that of 0.8.1. This is the cost of all four releases together.
+
+| | Before, 648e3e18 | After, 20ec8901 |
+|---|---|---|
+| 1,200 desktops: write p99, ms | 12.3, 6.3, 11.3 | 9.2, 11.9, 31.2 |
+| Write median | 1.1, 1.0, 1.5 | 2.2, 2.8, 5.4 |
+| Read p99 | 10.6, 4.8, 9.3 | 7.7, 10.9, 28.4 |
+| Read median | 0.6, 0.5, 0.7 | 1.5, 1.9, 3.9 |
+| 120 recorded boots: write p99, ms | 2.5, 2.9, 3.3 | 3.8, 4.5, 4.4 |
+| Read p99 | 1.5, 1.6, 2.0 | 2.0, 2.7, 3.0 |
+| The machine's CPU time, over both storms, s | 863, 813, 830 | 1,048, 1,058, 1,046 |
+| Its own wait for cores, s | 7, 5, 28 | 7, 34, 146 |
+
+Every byte was right in all twelve storms. The fixes cost a quarter more CPU, and about double the synthetic storm's medians even in the quietest pair. The worst run waited longest for cores.
