@@ -1,4 +1,4 @@
-# Each target installs the Debian 12 packages that it lacks. CMake and Ninja do the building.
+# Each target installs the Debian packages that it lacks. CMake and Ninja do the building.
 
 JOBS ?= $(shell nproc)
 # Each cluster test runs about ten processes, which mostly wait.
@@ -45,7 +45,7 @@ races: racing-host all ## a host with several loops under ThreadSanitizer
 	@scripts/install-packages run sanitize test
 	$(PYTEST) tests/races
 
-lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck and the tree's structure
+lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck, perlcritic and the tree's structure
 	@scripts/install-packages lint
 	ninja -C build-asan -j $(JOBS) protos
 	@scripts/lint $(JOBS)

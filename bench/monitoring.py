@@ -60,7 +60,7 @@ def main() -> None:
             cluster.cli("clone", f"gold{image}@v1", f"pc{image}", "--count", count)
         names = [disk["name"] for disk in cluster.json("disk", "ls") if disk["parent"]]
         cluster.cli("disk", "attach", *names[: options.attach])
-        print_cpu(cluster, "settling", options.seconds / 2)
+        print_cpu(cluster, "warming up", options.seconds / 2)
         print_cpu(cluster, "nobody looks", options.seconds)
 
         for role in ("manager", "node", "host"):

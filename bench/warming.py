@@ -2,7 +2,7 @@
 """Many cold hosts warm one image at once, beside a guest that reads from the nodes. The cluster
 runs in a network namespace of its own, in which tc limits what each node sends. Needs root.
 
-First each host fetches from the nodes, and then they warm another image in squads."""
+First each host fetches from the nodes, and then they warm another image in swarms."""
 
 import argparse
 import json
@@ -122,7 +122,7 @@ def main() -> None:
         )
         hosts = [f"--host=host{number}" for number in range(arguments.hosts)]
         spare = f"host{arguments.hosts}"
-        for name in ("alone", "squads"):
+        for name in ("alone", "swarms"):
             make_snapshot(cluster, name, IMAGE_BYTES, spare)
             make_snapshot(cluster, f"{name}-probed", PROBED_BYTES, spare)
             boot(cluster, name, arguments.set_mib * MIB, spare)
@@ -133,7 +133,7 @@ def main() -> None:
             assert all(host["warm"] for host in said), said
 
         measure(cluster, "alone", lambda: list(pool.map(lambda h: warm("alone@v1", [h]), hosts)))
-        measure(cluster, "squads", lambda: warm("squads@v1", hosts))
+        measure(cluster, "swarms", lambda: warm("swarms@v1", hosts))
 
 
 if __name__ == "__main__":

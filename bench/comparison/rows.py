@@ -105,10 +105,11 @@ def storm(
 
 
 def other_storm(workload: str, desktops: int, settings: Settings, store: Store) -> Metrics:
-    report = run_storm(store, [*storm_size(settings, desktops), "--workload", workload], [], None)
+    kind = ["--workload", "recorded", "--old"] if workload == "old" else ["--workload", workload]
+    report = run_storm(store, [*storm_size(settings, desktops), *kind], [], None)
     tally = report["tally"]
     metrics = percentiles(tally["latencies"])
-    if workload == "recorded":
+    if "recorded" in kind:
         metrics["time to desktop p50, s"] = tally["time_to_desktop"]["p50_ms"] / 1000
         metrics["wait to desktop p99, s"] = tally["wait_to_desktop"]["p99_ms"] / 1000
         metrics["whole wait p50, s"] = tally["wait"]["p50_ms"] / 1000
@@ -339,6 +340,7 @@ def all_rows(storm_sizes: Sequence[int]) -> list[Row]:
             Row(f"storm:{n}", partial(storm, n, False, []), partial(floor_storm, n)),
             Row(f"unordered:{n}", partial(other_storm, "unordered", n)),
             Row(f"recorded:{n // 5}", partial(other_storm, "recorded", max(1, n // 5))),
+            Row(f"old:{n // 5}", partial(other_storm, "old", max(1, n // 5))),
             Row(f"booted:{n}", partial(storm, n, False, ["--booted-before"])),
             Row(f"aged:{n}", partial(storm, n, True, [])),
             Row(f"faults:{n}", partial(storm_with_faults, n)),

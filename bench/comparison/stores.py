@@ -95,7 +95,8 @@ class Millpond(Store):
     def running(self, storm: Sequence[str] = ()) -> Iterator[None]:
         size = ["--hosts", str(self.FIO_HOSTS), "--pool-size", "64G"]
         if storm:
-            size = self.cli("bench", "size", *storm).split()
+            sizer = self.client if "--old" in storm else self.binary
+            size = run(sizer, "bench", "size", *storm).split()
             if "--open-by-name" in self.cli("dev", "up", "--help"):  # the earlier commits lack it
                 size += ["--open-by-name", "false"]
         flags = [*size, *self.layout]

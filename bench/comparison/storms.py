@@ -16,18 +16,20 @@ from .rows import DESKTOPS_PER_HOST, report_of_storm
 from .stores import Ceph, Millpond, Store
 from .tools import MIB, REPOSITORY, Failure, build_floor, run
 
-WORKLOADS = ["synthetic", "unordered", "recorded", "mornings"]
+WORKLOADS = ["synthetic", "unordered", "recorded", "mornings", "old"]
 HEADING = ["storm", "write", "read", "lag", "cpu", "net", "dev", "rest", "fetch", "desk", "wait"]
+HEADING.append("asked")
 LEGEND = """\
 write, read: p50/p99 ms. lag: the client's p99. cpu: us a request, host/node/client.
 net: bytes a guest byte/sent a written. dev: written a written, in the storm/in all. rest: s.
-fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s."""
+fetch: % of images' reads/times distinct. desk: s to desktop, p50/wait p99. wait: all, p50 s.
+asked: requests to nodes that a desktop waited for, if hosts count them."""
 # The hosts restart between them.
-MORNINGS: dict[str, list[str]] = {
-    "new": [],
-    "restarted": ["--morning=2"],
-    "patched": ["--morning=3", "--patched"],
+MORNINGS: dict[str, dict[str, list[str]]] = {
+    "mornings": {"": [], "restarted": ["--morning=2"], "patched": ["--morning=3", "--patched"]},
+    "old": {"": ["--old"], "fresh clones": ["--morning=2"]},
 }
+ONLY_FOR_OLD = ("--aged=", "--fill=", "--rewrites=")
 DAY_SECONDS = 10  # of quiet before a restart, in which hosts fill their cache files
 FLOOR_LOADS: dict[str, list[str]] = {
     "synthetic": [],
@@ -93,7 +95,10 @@ def row_of(name: str, report: Any) -> list[str]:
     ]
     if tally["wait"]["count"] > 0:
         up, waited = tally["time_to_desktop"]["p50_ms"], tally["wait_to_desktop"]["p99_ms"]
-        row += [cell(up / 1000, waited / 1000), cell(tally["wait"]["p50_ms"] / 1000)]
+        row += [cell(up / 1000, waited / 1000), f"{tally['wait']['p50_ms'] / 1000:.2f}"]
+        row.append(cell(report.get("node_reads", 0) / report["desktops"]))
+    if report.get("old"):
+        row.append(f"{report['pool_percent']}% full")
     if tally["never_issued"] > 0:
         row.append("overloaded")
     if tally["failures"]["count"] > 0:
@@ -123,22 +128,26 @@ def floor_row(floor: Path, seconds: int, report: Any) -> list[str]:
 
 
 def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, Any]]:
-    workload = "recorded" if storm.workload == "mornings" else storm.workload
+    workload = "recorded" if storm.workload in MORNINGS else storm.workload
     size = [f"--workload={workload}", f"--desktops={storm.desktops}", f"--seconds={seconds}"]
-    sizing = ("--aged=", "--images=", "--seconds=", "--log-wraps=")
+    sizing = ("--aged=", "--images=", "--seconds=", "--log-wraps=", "--old", "--desktops-per-host=")
     own = [flag for flag in storm.flags if not flag.startswith("--log-wraps=")]
     if any(flag.startswith("--seconds=") for flag in storm.flags):
         size.pop()
-    with store.running(size + [flag for flag in storm.flags if flag.startswith(sizing)]):
-        if storm.workload != "mornings":
+    sized = size + [flag for flag in storm.flags if flag.startswith(sizing)]
+    with store.running(sized + ["--old"] * (storm.workload == "old")):
+        if storm.workload not in MORNINGS:
             yield storm.name(), report_of_storm(store, [*size, *own, "--keep"])
             return
-        for name, morning in MORNINGS.items():
-            if morning:
+        for name, morning in MORNINGS[storm.workload].items():
+            if name and storm.workload == "old":
+                own = [flag for flag in own if not flag.startswith(ONLY_FOR_OLD)]
+            elif name:
                 time.sleep(DAY_SECONDS)
+            if name:
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
-            yield f" {name}" if morning else storm.name(), report_of_storm(store, flags)
+            yield f" {name}" if name else storm.name(), report_of_storm(store, flags)
 
 
 def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]:
@@ -164,7 +173,7 @@ def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]
 
 def table(rows: list[list[str]]) -> str:
     widths = [max(len(row[i]) for row in rows if i < len(row)) for i in range(len(HEADING))]
-    return "\n".join(" ".join(map(str.ljust, row, [*widths, 0])).rstrip() for row in rows)
+    return "\n".join(" ".join(map(str.ljust, row, [*widths, 0, 0, 0])).rstrip() for row in rows)
 
 
 def main() -> int:

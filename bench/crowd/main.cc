@@ -217,6 +217,8 @@ Task<pb::ChangesReply> no_changes(pb::ChangesRequest /*request*/) {
   co_return reply;
 }
 
+Task<pb::ListLayersReply> no_segments(pb::ListLayersRequest /*request*/) { co_return {}; }
+
 Task<> be_node(Crowd& crowd, uint64_t number) {
   rpc::Network network(crowd.env, crowd.handshake);
   std::unique_ptr<Listener> listener = crowd.env.listen("127.0.0.1:0");
@@ -235,6 +237,7 @@ Task<> be_node(Crowd& crowd, uint64_t number) {
     return empty_inventory(record.boot());
   });
   router.on(pool::kChanges, no_changes);
+  router.on(pool::kListLayers, no_segments);
   const rpc::Server server(network, std::move(listener), router);
   co_await uplink.register_node(record);
   co_await crowd.env.sleep_until(kNever);

@@ -1,4 +1,4 @@
-"""A storm, and one fault or one kind of background work that begins --settle seconds into it."""
+"""A storm, and one fault or one kind of background work that begins --warmup seconds into it."""
 
 from __future__ import annotations
 
@@ -51,14 +51,14 @@ def print_change(kind: str, before: list[Any], after: list[Any]) -> None:
 def storm(options: argparse.Namespace, cluster: Cluster, event: Callable[[], object],
           is_fault: bool = False) -> None:
     """Prints the median second's p99, the worst second's, and the longest request, in ms."""
-    begins, seconds = int(time.time()) + SET_UP_SECONDS, options.settle + options.seconds
+    begins, seconds = int(time.time()) + SET_UP_SECONDS, options.warmup + options.seconds
     command = [cluster.program, "bench", "storm", "--json", "--keep", "--images=3", "--clones=0",
                "--snapshots=0", f"--desktops={options.desktops}", f"--seconds={seconds}",
                f"--start-at={begins}"]
     with subprocess.Popen(command, env=cluster.env, stdout=subprocess.PIPE,
                           stderr=subprocess.DEVNULL) as client:
         try:
-            time.sleep(max(0, begins + options.settle - time.time()))
+            time.sleep(max(0, begins + options.warmup - time.time()))
             event()
             if is_fault:
                 wait_to_be_named(cluster, begins + seconds)
@@ -69,7 +69,7 @@ def storm(options: argparse.Namespace, cluster: Cluster, event: Callable[[], obj
             client.kill()
     for kind in ("writes", "reads"):
         timeline = [second[kind] for second in report["timeline"][:seconds]]
-        print_change(kind, timeline[LEFT_OUT_SECONDS:options.settle], timeline[options.settle:])
+        print_change(kind, timeline[LEFT_OUT_SECONDS:options.warmup], timeline[options.warmup:])
     print("writes' p99:", *(f"{each['writes']['p99_ms']:.0f}" for each in report["timeline"]))
     if not report["right"] or client.returncode != 0:
         raise SystemExit(f"the storm failed: {report['tally']['failures']}")
@@ -117,9 +117,9 @@ def slow_drive(options: argparse.Namespace, squeeze: Squeeze) -> None:
 
 
 def destage(options: argparse.Namespace, squeeze: Squeeze) -> None:
-    """The logs are sized so that destage begins after --settle seconds."""
+    """The logs are sized so that destage begins after --warmup seconds."""
     intake = options.desktops * DESKTOP_MIB / (options.nodes + 1)
-    options.log_mib = round(intake * options.settle / DESTAGE_BEGINS_AT)
+    options.log_mib = round(intake * options.warmup / DESTAGE_BEGINS_AT)
     storm(options, start(options, squeeze.cluster), lambda: None)
 
 

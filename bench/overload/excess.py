@@ -34,10 +34,10 @@ def seconds_to_recover(p99s: list[float]) -> int:
 
 def beside_storm(options: argparse.Namespace, cluster: Cluster, node_cores: int = 0,
                  capped: bool = False) -> None:
-    settle, seconds = options.settle, options.seconds
+    warmup, seconds = options.warmup, options.seconds
     options.hosts = math.ceil(options.desktops / DESKTOPS_A_HOST)
     trial = Trial(options, cluster, capped)
-    during = range(settle + seconds)
+    during = range(warmup + seconds)
     light = Group("light", options.hosts, depth=4, rate=5, active=during)
     readers = Group("reader", options.hosts, depth=4, rate=10, reads=True, active=during)
     later = Group("later", options.hosts, depth=4, rate=5, active=range(len(during), 10**6))

@@ -15,7 +15,7 @@ namespace {
 
 struct Plan {
   double start = 0;  // in seconds of CLOCK_BOOTTIME
-  uint32_t settle = 0;
+  uint32_t warmup = 0;
   uint32_t seconds = 0;
   uint32_t from = 0;  // both in seconds since the start: it asks only between them
   uint32_t until = UINT32_MAX;
@@ -32,10 +32,10 @@ class Guests {
       : env_(env),
         plan_(plan),
         start_(from_seconds(plan.start)),
-        measured_from_(start_ + plan.settle * 1s),
+        measured_from_(start_ + plan.warmup * 1s),
         end_(measured_from_ + plan.seconds * 1s),
         stop_(std::min(end_, start_ + plan.until * 1s)),
-        bytes_by_second_(plan.settle + plan.seconds),
+        bytes_by_second_(plan.warmup + plan.seconds),
         latency_by_second_(bytes_by_second_.size()) {}
 
   Task<> run(std::vector<std::string> uris) {
@@ -89,12 +89,12 @@ class Guests {
 
   Task<> issue(Disk& disk) {
     while (true) {
-      if (plan_.rate != 0) disk.due += from_seconds(dice_.exponential(1 / plan_.rate));
+      if (plan_.rate != 0) disk.due += from_seconds(rng_.exponential(1 / plan_.rate));
       const Time due = plan_.rate == 0 ? env_.now() : disk.due;
       if (std::max(due, env_.now()) >= stop_) co_return;
       if (due > env_.now()) co_await env_.sleep_until(due);
       if (plan_.read_span != 0) {
-        const uint64_t slot = dice_.below(plan_.read_span / plan_.request_bytes);
+        const uint64_t slot = rng_.below(plan_.read_span / plan_.request_bytes);
         co_await disk.link->read({slot * plan_.request_bytes, plan_.request_bytes});
       } else {
         const Range range = place_of(disk.writes++);
@@ -111,9 +111,9 @@ class Guests {
 
   Task<> read_beside(Disk& disk) {
     for (Time due = measured_from_; due < end_;
-         due += from_seconds(dice_.exponential(1 / plan_.side_reads))) {
+         due += from_seconds(rng_.exponential(1 / plan_.side_reads))) {
       co_await env_.sleep_until(due);
-      co_await disk.link->read({place_of(dice_.below(disk.writes + 1)).offset, kBlockBytes});
+      co_await disk.link->read({place_of(rng_.below(disk.writes + 1)).offset, kBlockBytes});
       side_latency_.record(env_.now() - due);
     }
   }
@@ -135,7 +135,7 @@ class Guests {
   Time measured_from_;
   Time end_;
   Time stop_;
-  Dice dice_{env_.random()};
+  Rng rng_{env_.random()};
   std::deque<Disk> disks_;
   std::vector<uint64_t> bytes_by_second_;
   std::vector<Histogram> latency_by_second_;
@@ -155,7 +155,7 @@ int run(int argc, char** argv) {
   Plan plan;
   CLI::App app("Guests for bench/overload/run");
   app.add_option("--start", plan.start)->required();
-  app.add_option("--settle", plan.settle);
+  app.add_option("--warmup", plan.warmup);
   app.add_option("--seconds", plan.seconds)->required();
   app.add_option("--from", plan.from);
   app.add_option("--until", plan.until);

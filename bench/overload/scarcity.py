@@ -17,7 +17,7 @@ SECONDS_AFTERWARDS = 5
 def overload(options: argparse.Namespace, squeeze: Squeeze, limit: Callable[[str], None]) -> None:
     """The best throughput is that of hogs with two writes in flight, or any later one if higher."""
     cluster = squeeze.cluster
-    ends = options.settle + options.seconds
+    ends = options.warmup + options.seconds
     options.seconds += SECONDS_AFTERWARDS
     trial = Trial(options, cluster, capped=False)
     hogs = Group("hog", 60, 16 * KIB, depth=2, active=range(ends))
@@ -31,8 +31,8 @@ def overload(options: argparse.Namespace, squeeze: Squeeze, limit: Callable[[str
         if load:
             hogs.depth, hogs.rate = 16, load * speeds[0] * MIB / hogs.count / hogs.request_bytes
         trial.run()
-        speeds.append(statistics.mean(hogs.mib_by_second()[options.settle:ends]))
-        writes, reads = (statistics.median(group.p99_by_second()[options.settle:ends])
+        speeds.append(statistics.mean(hogs.mib_by_second()[options.warmup:ends]))
+        writes, reads = (statistics.median(group.p99_by_second()[options.warmup:ends])
                          for group in (light, readers))
         print(f"{load or 'depth 2'}: {speeds[-1]:.1f} MiB/s, Jain {jain(hogs.bytes_by_disk()):.3f} "
               f"(0.98), light disks' p99 {writes:.0f} ms and reads' {reads:.1f} (20); afterwards",

@@ -67,10 +67,24 @@ def limits(trial: Trial) -> None:
             for disk in group.disks:
                 trial.cli("disk", "limit", disk, settings[group.name])
 
-    trial.run(settling=set_limits)
+    trial.run(warming=set_limits)
     trial.report()
     print(f"weight 3 got {sum(groups[1].bytes_by_disk()) / sum(groups[0].bytes_by_disk()):.2f} "
           "times weight 1; the limited disks should have 80 and 100 KiB/s")
+
+
+def tenants(trial: Trial) -> None:
+    """One customer's 100 hogs, beside another's 2 and a third's light disks."""
+    # A release without tenants has them all in one.
+    made = [trial.cluster.cli("tenant", "create", name, status=None).returncode for name in "abc"]
+    a, b, c = ("", "", "") if any(made) else ("a:", "b:", "c:")
+    many, two = Group(f"{a}many", 100, 64 * KIB, 4), Group(f"{b}two", 2, 64 * KIB, 4)
+    light = Group(f"{c}light", 20, depth=16, rate=39)
+    trial.add([many, two, light], lambda i: i % trial.hosts)
+    trial.run()
+    trial.report()
+    print(f"the 2 hogs wrote {sum(two.bytes_by_disk()) / sum(many.bytes_by_disk()):.2f} times as "
+          f"much as the 100 (target: 1); light disks' p99 {light.worst('p99_ms'):.1f} ms")
 
 
 def few(trial: Trial) -> None:
@@ -110,4 +124,4 @@ def dead_node(trial: Trial) -> None:
     hogs_beside(trial, lambda: trial.cluster.kill("node0"))
 
 
-SCENARIOS = [crowd, mixed, limits, few, slow_node, dead_node]
+SCENARIOS = [crowd, mixed, limits, tenants, few, slow_node, dead_node]

@@ -58,7 +58,7 @@ class Group:
 
 
 class Trial:
-    """One cluster, and one run of guests on it: first to settle, and then measured."""
+    """One cluster, and one run of guests on it: first to warm up, and then measured."""
 
     def __init__(self, options: argparse.Namespace, cluster: Cluster, capped: bool = True) -> None:
         self.options, self.cluster = options, cluster
@@ -67,7 +67,7 @@ class Trial:
         self.groups: list[Group] = []
         self.pool_written = 0
         self.memory: dict[str, list[int]] = {}
-        pool_mib = options.destage_mib * (options.settle + options.seconds + 60) * 3 // 2
+        pool_mib = options.destage_mib * (options.warmup + options.seconds + 60) * 3 // 2
         cluster.up(nodes=options.nodes, hosts=options.hosts, log_size=f"{options.log_mib}M",
                    pool_size=f"{max(pool_mib, 16384)}M", node_cache="64M",
                    destage_limit=f"{options.destage_mib * capped}M",
@@ -93,6 +93,8 @@ class Trial:
         if not self.groups:
             self.make_image()
         for group in groups:
+            if ":" in group.name:
+                self.cli("image", "offer", "image@gold", "--all")
             self.cli("clone", "image@gold", group.name, "--count", group.count)
             group.disks = [f"{group.name}-{i + 1:04}" for i in range(group.count)]
             uris: dict[str, str] = {}
@@ -105,7 +107,7 @@ class Trial:
 
     def launch(self, group: Group, uris: list[str], start: float) -> subprocess.Popen[str]:
         command = [str(BUILD / "overload-guests"), f"--start={start}",
-                   f"--settle={self.options.settle}", f"--seconds={self.options.seconds}",
+                   f"--warmup={self.options.warmup}", f"--seconds={self.options.seconds}",
                    f"--request-bytes={group.request_bytes}", f"--depth={group.depth}",
                    f"--side-reads={group.side_reads}", f"--from={group.active.start}",
                    f"--until={group.active.stop}",
@@ -126,7 +128,7 @@ class Trial:
         nodes = self.cluster.json("status")["nodes"]
         return sum(node["pool_device_written_bytes"] for node in nodes)
 
-    def run(self, settling: Callable[[], None] | None = None,
+    def run(self, warming: Callable[[], None] | None = None,
             measuring: Callable[[], None] | None = None, start: float = 0) -> None:
         start = start or now() + 2 + sum(group.count for group in self.groups) / 1000
         for group in self.groups:
@@ -134,10 +136,10 @@ class Trial:
         running = [(group, self.launch(group, group.uris[at:at + DISKS_PER_PROCESS], start))
                    for group in self.groups for at in range(0, group.count, DISKS_PER_PROCESS)]
         try:
-            for offset, action in ((1, settling), (self.options.settle, measuring),
-                                   (self.options.settle + self.options.seconds, None)):
+            for offset, action in ((1, warming), (self.options.warmup, measuring),
+                                   (self.options.warmup + self.options.seconds, None)):
                 time.sleep(max(0, start + offset - now()))
-                self.pool_written = self.sample() - (0 if offset <= self.options.settle
+                self.pool_written = self.sample() - (0 if offset <= self.options.warmup
                                                      else self.pool_written)
                 if action:
                     action()
@@ -163,7 +165,7 @@ class Trial:
         results = [result for group in self.groups if not group.reads for result in group.results]
         writers = [group.mib_by_second() for group in self.groups if not group.reads]
         seconds = [sum(parts) for parts in zip(*writers)]
-        measured = seconds[options.settle:]
+        measured = seconds[options.warmup:]
         mean = statistics.mean(measured)
         print("MiB written each second:", *(f"{mib:.0f}" for mib in seconds))
         print(f"mean {mean:.1f} MiB/s; seconds from {min(measured) / mean - 1:+.0%} to "
@@ -172,5 +174,5 @@ class Trial:
         laps = sum(seconds) * COPIES / options.nodes / options.log_mib
         print(f"pools written at {self.pool_written / cap:.0%} of their cap (target: 90%); "
               f"guests wrote {laps:.1f} times the logs")
-        print("largest process in MiB, at the start, once settled and at the end:", self.memory)
+        print("largest process in MiB, at the start, once warm and at the end:", self.memory)
         print(f"{sum(result['checked'] for result in results)} writes read back, all right")

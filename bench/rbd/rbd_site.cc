@@ -80,6 +80,22 @@ class RbdSite final : public Site, public DiskMaker {
     });
   }
 
+  Task<> remove_snapshot(std::string name) override {
+    return env_.offload([pool = pool_, name] {
+      const auto [image, snapshot] = split(name);
+      require(rbd_snap_remove(open_image(pool, image).get(), snapshot.c_str()), "removing " + name);
+    });
+  }
+
+  // The pools of the comparison have two copies.
+  Task<Space> space() override {
+    return compute(env_, [pool = pool_] {
+      rados_cluster_stat_t all{};
+      require(rados_cluster_stat(rados_ioctx_get_cluster(pool.get()), &all), "asking for space");
+      return Space{all.kb * kKiB, all.kb_used * kKiB, 2};
+    });
+  }
+
   Task<Names> clone(std::string snapshot, std::string stem, uint32_t count) override {
     Names names;
     std::vector<Task<>> cloning;

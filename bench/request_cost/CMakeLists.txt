@@ -4,6 +4,6 @@ set_target_properties(millpond_counted PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PRO
 target_link_libraries(millpond_counted PRIVATE tools_cli)
 foreach(symbol memcpy memmove _Znwm _ZN8millpond6spares4takeEm io_uring_submit io_uring_submit_and_wait
         io_uring_submit_and_get_events io_uring_submit_and_wait_timeout
-        _ZN8millpond3tls9HandshakeC1ERKNS0_3KeyENS0_10EncryptionE)
+        _ZN8millpond3tls9HandshakeC1ERKNS0_7KeyringENS0_10EncryptionE)
   target_link_options(millpond_counted PRIVATE -Wl,--wrap=${symbol})
 endforeach()

@@ -61,12 +61,12 @@ COUNTED(kRingCalls, 1, int, io_uring_submit_and_wait_timeout,
 
 // tls::Handshake's constructor.
 using millpond::tls::Encryption;
-extern "C" void __real__ZN8millpond3tls9HandshakeC1ERKNS0_3KeyENS0_10EncryptionE(void*, const void*,
-                                                                                 Encryption);
-extern "C" void __wrap__ZN8millpond3tls9HandshakeC1ERKNS0_3KeyENS0_10EncryptionE(void* self,
-                                                                                 const void* key,
-                                                                                 Encryption mode) {
+extern "C" void __real__ZN8millpond3tls9HandshakeC1ERKNS0_7KeyringENS0_10EncryptionE(void*,
+                                                                                     const void*,
+                                                                                     Encryption);
+extern "C" void __wrap__ZN8millpond3tls9HandshakeC1ERKNS0_7KeyringENS0_10EncryptionE(
+    void* self, const void* key, Encryption mode) {
   if (std::getenv("MILLPOND_ENCRYPT") != nullptr) mode = Encryption::kAlways;
-  __real__ZN8millpond3tls9HandshakeC1ERKNS0_3KeyENS0_10EncryptionE(self, key, mode);
+  __real__ZN8millpond3tls9HandshakeC1ERKNS0_7KeyringENS0_10EncryptionE(self, key, mode);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,bugprone-macro-parentheses)

@@ -58,8 +58,9 @@ class Machine:
 
     def _plan_node(self) -> None:
         options = self.options
-        name = f"node-{options.nodes.index(options.me)}"
-        table = {"domain": name, "log_size": options.log_size, "pool_size": options.pool_size}
+        number = options.nodes.index(options.me)
+        name, domain = f"node-{number}", f"rack-{number % (options.domains or len(options.nodes))}"
+        table = {"domain": domain, "log_size": options.log_size, "pool_size": options.pool_size}
         table |= {part: str(options.data / part) for part in ("log", "pool")}
         self._add("node", name, ["log_address", "pool_address"], table)
 
@@ -166,6 +167,12 @@ class Machine:
                 pass  # no manager is up yet
             time.sleep(1.5)
         raise TimeoutError(f"waited {seconds} s for {what}")
+
+    def save_state(self, second: int) -> None:
+        """It does not wait, since the cluster may be in trouble."""
+        for arguments in (["status"], ["slow", "--last", "20"]):
+            with open(self.options.out / f"{arguments[0]}-{second:04}.txt", "w") as report:
+                subprocess.Popen(self._command(arguments), stdout=report, stderr=report)
 
     def save_slow_requests(self) -> None:
         command = self._command(["slow", "--last", str(self.options.seconds), "--count", "30"])

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -30,6 +31,17 @@ def thread_seconds(pid: int) -> dict[str, float]:
     return seconds
 
 
+def queued_seconds(pid: int) -> dict[str, float]:
+    """How long its threads were ready to run and had no core, likewise."""
+    seconds: dict[str, float] = {}
+    for folder in Path(f"/proc/{pid}/task").glob("*"):
+        with contextlib.suppress(OSError):
+            name = (folder / "comm").read_text().rstrip("-0123456789\n")
+            waited = int((folder / "schedstat").read_text().split()[1])
+            seconds[name] = seconds.get(name, 0) + waited / 1e9
+    return seconds
+
+
 class Usage:
     def __init__(self, data: Path, processes: dict[str, subprocess.Popen[bytes]]) -> None:
         self.data = data
@@ -40,6 +52,7 @@ class Usage:
         user, nice, system, _, _, irq, softirq, stolen = map(int, rows("/proc/stat")[0][1:9])
         disk = device_under(self.data)
         links = [row for row in rows("/proc/net/dev")[2:] if row[0] != "lo"]
+        pids = {name: each.pid for name, each in self.processes.items() if each.poll() is None}
         self.samples.append(
             {
                 "second": second,
@@ -52,10 +65,7 @@ class Usage:
                 "disk_write_seconds": disk.write_seconds,
                 "received_bytes": {link[0]: int(link[1]) for link in links},
                 "sent_bytes": {link[0]: int(link[9]) for link in links},
-                "threads": {
-                    name: thread_seconds(process.pid)
-                    for name, process in self.processes.items()
-                    if process.poll() is None
-                },
+                "threads": {name: thread_seconds(pid) for name, pid in pids.items()},
+                "queued": {name: queued_seconds(pid) for name, pid in pids.items()},
             }
         )

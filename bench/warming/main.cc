@@ -20,7 +20,7 @@ struct Settings {
   uint64_t set_mib = 32;
   double node_gbit = 1;
   double host_gbit = 1;
-  size_t squad = images::kLargestSquad;
+  size_t swarm = images::kLargestSwarm;
   uint64_t seed = 1;
 };
 
@@ -115,7 +115,7 @@ void measure(const Settings& settings) {
   std::vector<std::string> hosts;
   hosts.reserve(settings.hosts);
   for (int i = 0; i < settings.hosts; ++i) hosts.push_back(Cluster::host_name(i) + ":1");
-  const std::vector<pb::WarmOrder> orders = images::warm_orders(layer, hosts, settings.squad);
+  const std::vector<pb::WarmOrder> orders = images::warm_orders(layer, hosts, settings.swarm);
   std::vector<Task<>> warmings;
   warmings.reserve(hosts.size());
   for (size_t i = 0; i < hosts.size(); ++i) warmings.push_back(warm(stage, hosts[i], orders[i]));
@@ -143,7 +143,7 @@ int main(int argc, char** argv) try {
   app.add_option("--set-mib", settings.set_mib, "Each host holds it, in this process's memory");
   app.add_option("--node-gbit", settings.node_gbit);
   app.add_option("--host-gbit", settings.host_gbit);
-  app.add_option("--squad", settings.squad, "With 1, every host fetches from the nodes");
+  app.add_option("--swarm", settings.swarm, "With 1, every host fetches from the nodes");
   app.add_option("--seed", settings.seed);
   for (CLI::Option* option : app.get_options()) {
     if (option != app.get_help_ptr()) option->check(CLI::PositiveNumber);

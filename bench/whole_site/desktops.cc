@@ -119,14 +119,14 @@ class Desktops {
       if (used) continue;
       errors_ += used.error().code() != Code::kUnavailable;
       trouble_ = used.error().what();
-      const Duration jitter(dice_.below(kReconnectPause.count()));
+      const Duration jitter(rng_.below(kReconnectPause.count()));
       co_await desktop.changed.wait_until(env_.now() + kReconnectPause + jitter);
     }
   }
 
   Task<> use_connection(Desktop& desktop) {
     desktop.link = co_await site_->connect(desktop.uri);
-    co_await write(desktop, desktop.unanswered.value_or(dice_.below(kSlots)));
+    co_await write(desktop, desktop.unanswered.value_or(rng_.below(kSlots)));
     desktop.is_served = true;
     last_served_ = env_.now();
     while (desktop.is_served) {
@@ -137,11 +137,11 @@ class Desktops {
       }
       const Time due = desktop.rate == 0
                            ? kNever
-                           : env_.now() + from_seconds(dice_.exponential(1 / desktop.rate));
+                           : env_.now() + from_seconds(rng_.exponential(1 / desktop.rate));
       if (co_await desktop.changed.wait_until(due)) continue;
       desktop.asked = env_.now();
-      const uint32_t slot = dice_.below(kSlots);
-      if (dice_.chance(kShareOfReads)) {
+      const uint32_t slot = rng_.below(kSlots);
+      if (rng_.chance(kShareOfReads)) {
         const auto own = desktop.versions.lower_bound(slot);
         co_await read(desktop, own == desktop.versions.end() ? slot % kImageSlots : own->first);
       } else {
@@ -189,7 +189,7 @@ class Desktops {
 
   Env& env_;
   std::unique_ptr<Site> site_;
-  Dice dice_{env_.random()};
+  Rng rng_{env_.random()};
   std::map<std::string, Desktop> desktops_;
   Time last_served_;
   Duration longest_wait_{};

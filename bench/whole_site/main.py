@@ -26,7 +26,7 @@ def run_site(options: argparse.Namespace, trials: list[str]) -> Rows:
     """Takes from `trials` those that it runs."""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        site = Site(os.path.abspath(options.program), folder)
+        site = Site(os.path.abspath(options.program), folder, not options.cluster_key)
         if options.logs:
             stack.callback(shutil.copytree, folder / "logs", options.logs, dirs_exist_ok=True)
         stack.callback(kill, site.servers)
@@ -57,6 +57,7 @@ def main() -> None:
     parser.add_argument("--program", default=BUILD / "millpond")
     parser.add_argument("--client", type=Path, default=BUILD / "site-desktops")
     parser.add_argument("--logs", type=Path, help="a folder in which to keep the servers' logs")
+    parser.add_argument("--cluster-key", action="store_true", help="give hosts no credentials")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

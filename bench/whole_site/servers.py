@@ -98,13 +98,14 @@ def kill(servers: list[Server]) -> None:
 
 
 class Site:
-    def __init__(self, program: str, folder: Path) -> None:
+    def __init__(self, program: str, folder: Path, credentials: bool) -> None:
         self.program, self.folder = program, folder
         self.config = folder / "etc" / "millpond.toml"
         self.network = Network()
         self.servers: list[Server] = []
         (folder / "logs").mkdir()
         self._host_machines = [Machine(self.network, rack) for rack in range(RACKS)]
+        self._issues_credentials = credentials and "--host-only" in self.cli("invite", "--help")
         self._found({f"m{rack}": Machine(self.network, rack) for rack in range(3)})
 
     def _found(self, founders: dict[str, Machine]) -> None:
@@ -150,7 +151,16 @@ class Site:
         machine = self._host_machines[number % RACKS]
         return self._add("host", name, machine, {
             "address": f"{machine.address}:{port}", "socket": f"{self.folder}/{name}.sock",
-            "memory": "96M", "cache": "off"}, port + 1)
+            "memory": "96M", "cache": "off", **self._credential_for(name)}, port + 1)
+
+    def _credential_for(self, host: str) -> dict[str, str]:
+        if not self._issues_credentials:
+            return {}
+        file = self.folder / f"{host}.credential"
+        file.touch(0o600)
+        invitation = json.loads(self.cli("invite", host, "--host-only"))
+        file.write_text(invitation["secrets"]["credential"])
+        return {"credential_file": str(file)}
 
     def all(self, *roles: str) -> list[Server]:
         return [server for server in self.servers if server.role in roles]

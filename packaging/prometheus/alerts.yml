@@ -110,6 +110,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the pool is left for writes.
+      - alert: MillpondBackupLate
+        expr: max by (job) (millpond_cluster_backup_late_disks and on (job, instance) millpond:informed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The scheduled backup of {{ $value }} disks is late.
+      - alert: MillpondStandbyLate
+        expr: max by (job) (millpond_cluster_standby_late_disks and on (job, instance) millpond:informed) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The bucket has not been read lately for {{ $value }} standby disks.
+      # A standby cannot know how often its source is backed up. This limit suits once a day.
+      - alert: MillpondStandbyLags
+        expr: >
+          max by (job) (millpond_cluster_standby_longest_lag_seconds
+          and on (job, instance) millpond:informed) > 30 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A standby disk is {{ $value | humanizeDuration }} behind.
       - alert: MillpondThrottling
         expr: millpond_log_share > 0
         for: 15m

@@ -8,8 +8,10 @@ import pytest
 
 pytest.register_assert_rewrite("clients", "cluster")
 
+import time_limit  # noqa: E402
 from clients import Clients  # noqa: E402
 from cluster import Cluster  # noqa: E402
+from s3 import bucket, s3_server  # noqa: E402, F401
 
 os.environ["MILLPOND_TEST_LOOPS"] = "1"
 
@@ -19,6 +21,10 @@ SMALL: dict[str, object] = {
     "node_cache": "32M",
     "host_memory": "128M",
 }
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(time_limit)
 
 
 def shares_a_fixture(item: pytest.Item) -> bool:

@@ -185,10 +185,23 @@ class Machine:
         self.wait_for_state("shut off (crashed)")
 
 
+def qemu_waits_for_hosts() -> bool:
+    """Under an earlier libvirt, a VM pauses instead."""
+    return tuple(map(int, run("virsh", "--version").stdout.split("."))) >= (9, 2)
+
+
 def device_xml(cluster: Cluster, *names: str) -> str:
     printed = cluster.cli("disk", "attach", *names, "--host", "host0", "--libvirt")
     assert printed.stderr == ""
     return printed.stdout.replace(cluster.socket("host0"), SOCKET)
+
+
+def made_to_pause(disks: str) -> str:
+    """What `device_xml` gives under a libvirt before 9.2."""
+    if not qemu_waits_for_hosts():
+        return disks
+    policies = "error_policy='stop' rerror_policy='stop'"
+    return disks.replace("<reconnect delay='300'/>", "").replace("<driver", f"<driver {policies}")
 
 
 def domain_xml(disks: str, firmware: str = "") -> str:
@@ -199,9 +212,13 @@ def export_of(cluster: Cluster, name: str) -> str:
     return str(cluster.json("disk", "attach", name, "--host", "host0")[0]["export"])
 
 
-def create_guest(cluster: Cluster, disk: str, folder: Path) -> None:
-    """A disk that boots counting_guest.s."""
+def counting_guest(folder: Path) -> bytes:
     run("as", "-o", folder / "guest.o", HERE / "counting_guest.s")
     run("objcopy", "-O", "binary", "-j", ".text", folder / "guest.o", folder / "guest")
+    return (folder / "guest").read_bytes()
+
+
+def create_guest(cluster: Cluster, disk: str, folder: Path) -> None:
+    """A disk that boots counting_guest.s."""
     cluster.create(disk, "4M")
-    cluster.write(export_of(cluster, disk), 0, (folder / "guest").read_bytes())
+    cluster.write(export_of(cluster, disk), 0, counting_guest(folder))

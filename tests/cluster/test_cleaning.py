@@ -21,11 +21,11 @@ def used(cluster: Cluster) -> int:
 
 
 def wait_for_space(cluster: Cluster, live_bytes: int) -> None:
-    """The pool settles within 1.2 times its live data, and holds all of that."""
+    """The pool ends within 1.2 times its live data, and holds all of that."""
     least = live_bytes * COPIES
     wait_until(
         lambda: least <= used(cluster) <= 1.2 * least,
-        lambda: f"{used(cluster)} bytes settling near {least}",
+        lambda: f"{used(cluster)} bytes ending near {least}",
     )
 
 

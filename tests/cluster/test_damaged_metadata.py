@@ -192,7 +192,10 @@ def test_a_member_does_not_replay_its_log_without_its_database(
     cluster.kill_all()
     cluster.cli("metadata", "restore", tmp_path / "backup")
     shutil.rmtree(database(cluster).parent)
-    assert "has no data" in cluster.refused("dev", "start", cluster.dir, "etcd0")
+    cluster.up()
+    assert "metadata recover" in cluster.refused("disk", "ls")
+    cluster.cli("metadata", "recover")
+    assert_same(cluster.read("keptdisk", 0, MIB), DATA)
 
 
 @pytest.mark.parametrize("ahead", [False, True])
@@ -234,7 +237,6 @@ def test_damage_that_most_members_share_is_not_served(
     make_cluster: Callable[..., Cluster], members: int, sound: bytes, damaged: bytes
 ) -> None:
     cluster = make_with_a_disk(make_cluster, members)
-    cluster.cli("metadata", "backup", cluster.dir / "sound")
     stop_everything(cluster)
     # As when the leader has sent its database to the others before any manager has seen the damage.
     for path in cluster.dir.glob("etcd*/member/snap/db"):
@@ -254,8 +256,9 @@ def test_damage_that_most_members_share_is_not_served(
 
     cluster.kill_all()
     for member in cluster.processes("etcd"):
-        cluster.cli("metadata", "restore", cluster.dir / "sound", "--name", member)
+        cluster.wipe(member)
     cluster.up()
+    cluster.cli("metadata", "recover")
     assert_same(cluster.read("keptdisk", 0, MIB), DATA)
 
 

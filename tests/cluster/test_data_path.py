@@ -217,12 +217,12 @@ def test_overlapping_requests_in_flight_leave_one_writers_sectors(
         client.poll(-1)
     assert all(client.aio_command_completed(cookie) for cookie in cookies)
 
-    settled = client.pread(64 * KIB, 0)
+    recovered = client.pread(64 * KIB, 0)
     client.shutdown()
     for sector, fills in enumerate(allowed):
-        assert bytes(settled[512 * sector :][:512]) in {bytes([fill]) * 512 for fill in fills}
+        assert bytes(recovered[512 * sector :][:512]) in {bytes([fill]) * 512 for fill in fills}
     cluster.cli("disk", "detach", name)
-    assert_same(cluster.read(name, host="host1"), settled)
+    assert_same(cluster.read(name, host="host1"), recovered)
 
 
 def test_bad_requests_get_errors_and_disturb_nobody(shared_cluster: Cluster) -> None:

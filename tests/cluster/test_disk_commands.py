@@ -223,7 +223,11 @@ def test_clones_are_apart_and_outlive_their_image(shared_cluster: Cluster) -> No
         "desk-0003",
     ]
     assert cluster.json("disk", "info", "desk-0002")["parent"] == "image@v1"
-    cluster.refused("clone", "image@v1", "desk", "--count", 4)
+    cluster.refused("clone", "image@v1", "desk", "--count", 3)
+    cluster.create("desk-0005")
+    cluster.refused("clone", "image@v1", "desk", "--count", 6)
+    assert cluster.json("clone", "image@v1", "desk", "--count", 4) == ["desk-0004"]
+    cluster.cli("disk", "rm", "desk-0004", "desk-0005")
 
     cluster.write("desk-0001", 512, TWO)
     cluster.write("desk-0002", 0, THREE, host="host1")

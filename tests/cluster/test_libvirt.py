@@ -13,7 +13,10 @@ import pytest
 
 from cluster import MILLPOND, PATIENCE, Cluster, run, wait_until
 from conftest import SMALL
-from libvirt_machine import SOCKET, Machine, create_guest, device_xml, domain_xml, export_of
+from libvirt_machine import (
+    SOCKET, Machine, create_guest, device_xml, domain_xml, export_of, made_to_pause,
+    qemu_waits_for_hosts,
+)
 from test_restore import restore as restore_metadata
 from test_upgrade import RELEASE
 
@@ -37,13 +40,17 @@ def flash(source: str) -> str:
 
 
 @contextlib.contextmanager
-def site(folder: Path, program: str = MILLPOND) -> Iterator[tuple[Cluster, Machines]]:
+def site(
+    folder: Path, program: str = MILLPOND, **flags: object
+) -> Iterator[tuple[Cluster, Machines]]:
     if os.geteuid() != 0:
         pytest.skip("a libvirt with hooks needs root")
     cluster = Cluster(folder / "pond", lifetime=10 * PATIENCE)
     cluster.program = program
     try:
-        cluster.up(**SMALL, **({"open_by_name": "false"} if program == MILLPOND else {}))
+        cluster.up(**SMALL, **flags, **({"open_by_name": "false"} if program == MILLPOND else {}))
+        for host in ("host0", "host1") if program == MILLPOND else ():
+            cluster.cli("host", "allow", host, "*")
         a, b = (Machine(cluster, host, folder / host) for host in ("host0", "host1"))
         with a.running(), b.running():
             yield cluster, (a, b)
@@ -77,14 +84,21 @@ def boot(machines: Machines, xml: str, folder: Path, stamp: bool = True) -> None
     machines[0].wait_for_work(stamp)
 
 
+# Such a VM pauses under any libvirt, as one does that was defined before an upgrade to Debian 13.
+with_a_vm_that_pauses = pytest.mark.parametrize("vm", [made_to_pause], indirect=True)
+
+
 @pytest.fixture
-def vm(shared_cluster: Cluster, machines: Machines, tmp_path: Path) -> Iterator[str]:
+def vm(
+    shared_cluster: Cluster, machines: Machines, tmp_path: Path, request: pytest.FixtureRequest
+) -> Iterator[str]:
     """Defined on both machines, and running on the first. Gives the name of its disk."""
     cluster, disk = shared_cluster, f"vm-{uuid.uuid4().hex[:8]}"
     create_guest(cluster, disk, tmp_path)
     cluster.cli("snapshot", "create", f"{disk}@new")
     cluster.cli("clone", f"{disk}@new", f"{disk}-idle")
-    boot(machines, domain_xml(device_xml(cluster, disk, f"{disk}-idle", f"{disk}@new")), tmp_path)
+    disks = device_xml(cluster, disk, f"{disk}-idle", f"{disk}@new")
+    boot(machines, domain_xml(getattr(request, "param", str)(disks)), tmp_path)
     yield disk
 
     for machine in machines:
@@ -115,6 +129,17 @@ def test_a_restart_of_the_host_is_a_pause(
     a.wait_for_work()
 
 
+<<<<<<< HEAD
+||||||| 47984c8f
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request"
+)
+=======
+@pytest.mark.xfail(
+    not qemu_waits_for_hosts(),
+    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request",
+)
+>>>>>>> theirs
 def test_an_idle_vm_migrates_after_its_hosts_restart(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
@@ -251,6 +276,7 @@ def test_a_suspended_vm_takes_its_disks_along(
 
 
 @pytest.mark.parametrize("restarted", [[], ["host1"]])
+@with_a_vm_that_pauses
 def test_a_migration_is_confirmed_through_restarts(
     shared_cluster: Cluster, machines: Machines, vm: str, restarted: list[str]
 ) -> None:
@@ -724,6 +750,7 @@ def test_a_vm_runs_on_through_an_upgrade(tmp_path: Path, then: str) -> None:
         b.wait_for_work()
 
 
+@with_a_vm_that_pauses
 def test_a_vm_is_resumed_that_libvirt_wrongly_says_a_user_paused(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
@@ -747,7 +774,7 @@ def test_a_vm_is_resumed_that_migrated_while_it_waited_for_its_host(
     a, b = machines
     # An idle disk would not have reconnected, and would fail the migration.
     a.virsh("destroy", "vm")
-    boot(machines, domain_xml(device_xml(shared_cluster, vm)), tmp_path)
+    boot(machines, domain_xml(made_to_pause(device_xml(shared_cluster, vm))), tmp_path)
 
     with a.frozen_service():
         shared_cluster.kill("host0")
@@ -761,6 +788,7 @@ def test_a_vm_is_resumed_that_migrated_while_it_waited_for_its_host(
 
 
 @pytest.mark.parametrize("iothread", [False, True])
+@with_a_vm_that_pauses
 def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
     shared_cluster: Cluster,
     machines: Machines,
@@ -796,6 +824,7 @@ def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
 @pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="libvirt ignores a paused VM's suspend"
 )
+@with_a_vm_that_pauses
 def test_a_suspend_during_a_pause_for_the_host_lasts(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:
@@ -818,6 +847,7 @@ def test_a_migration_that_fails_leaves_the_vm_working(
     b.wait_for_work()
 
 
+@with_a_vm_that_pauses
 def test_a_vm_that_was_replaced_while_paused_writes_no_more(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:

@@ -58,7 +58,7 @@ def test_etcd_recovers_unaided_from_the_last_member_with_data(
     make_cluster: Callable[..., Cluster]
 ) -> None:
     def sends_for_the_operator() -> bool:
-        return all("--from-stopped" in cluster.log(name) for name in ("etcd1", "etcd2"))
+        return all("metadata recover" in cluster.log(name) for name in ("etcd1", "etcd2"))
 
     cluster = make_cluster(etcd=3, hosts=1)
     leave_only_etcd0_with_data(cluster)

@@ -43,7 +43,8 @@ def test_it_follows_the_cluster(cluster: Cluster, browser: Any) -> None:
 
     cluster.kill("node1")
     wait_for_text(browser, "problems", "node node1 is down")
-    assert browser.get_log("browser") == []
+    # On a machine with no network, Chromium's own start page complains.
+    assert [e for e in browser.get_log("browser") if not e["message"].startswith("chrome:")] == []
     loaded = browser.execute_script("return performance.getEntriesByType('resource')")
     assert loaded and all(entry["name"].startswith(origin) for entry in loaded)
 

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import struct
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from signal import SIGTERM
 from typing import Callable
@@ -267,10 +268,11 @@ def test_a_folder_that_was_put_back_serves_no_disk_unasked(
     start(cluster)
     wait_until(lambda: is_alarmed(cluster), "the alarm")
     assert cluster.status()["health"] == "unavailable"
-    with pytest.raises(nbd.Error):
-        cluster.read("a", 0, MIB)
-
-    cluster.down()
+    with ThreadPoolExecutor() as threads:
+        reading = threads.submit(cluster.read, "a", 0, MIB)
+        wait([reading], timeout=2)
+        cluster.down()
+    assert reading.exception() is not None
     cluster.restore("etcd0", newest)
     for copy in (old, newest):
         shutil.rmtree(copy)
@@ -319,12 +321,11 @@ def test_logged_writes_outlast_a_start_with_an_old_folder(
     cluster.down()
     cluster.restore("etcd0", newest)
     start(cluster)
-    cluster.cli("resume-deletion")
     assert_same(cluster.read("a", 0, 2 * MIB), data)
 
 
 @pytest.mark.parametrize("is_in_the_copy", [True, False])
-def test_an_owner_that_the_old_metadata_lacks_is_shut_out(
+def test_an_owner_that_the_old_metadata_lacks_loses_nothing(
     make_cluster: Callable[..., Cluster], is_in_the_copy: bool
 ) -> None:
     cluster = make_cluster(hosts=1)
@@ -341,19 +342,11 @@ def test_an_owner_that_the_old_metadata_lacks_is_shut_out(
     cluster.start("etcd0")
     wait_until(lambda: is_alarmed(cluster), "the alarm")
 
-    def is_cut_off() -> bool:
-        try:
-            guest.pread(4096, 0)
-        except nbd.Error:
-            return True
-        return False
-
-    wait_until(is_cut_off, "the guest being cut off", timeout=30)
-    cluster.cli("resume-deletion")
+    guest.pwrite(b"2" * 4096, 4096)
+    cluster.cli("metadata", "recover")
+    cluster.cli("snapshot", "create", "a@s")
+    assert cluster.read("a@s", 0, 8192) == b"1" * 4096 + b"2" * 4096
     cluster.wait_for_health("ok")
-    if is_in_the_copy:
-        fill(cluster, "a", b"2" * 4096)
-        assert cluster.read("a", 0, 4096) == b"2" * 4096
 
 
 @pytest.mark.parametrize("stopped", ["all", "etcd"])
@@ -402,7 +395,10 @@ def test_a_folder_of_an_earlier_restore_is_not_taken_for_a_new_one(
     cluster.restore("etcd0", old)
     start(cluster)
     wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)
-    with pytest.raises(nbd.Error):
-        cluster.read("a", 0, 4096)
+    with ThreadPoolExecutor() as threads:
+        reading = threads.submit(cluster.read, "a", 0, 4096)
+        assert not wait([reading], timeout=2).done
+        cluster.cli("metadata", "recover")
+    assert reading.result() == b"n" * 4096
     cluster.cli("resume-deletion")
     cluster.wait_for_health("ok")

@@ -57,6 +57,18 @@ def test_real_boots_are_replayed_and_their_traffic_is_counted(cluster: Cluster) 
     assert report["roles"]["node"]["device_written_bytes"] > 0
 
 
+def test_an_old_morning_follows_a_month_and_a_restart(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(pool_size="1G")
+    flags = ["--workload", "recorded", "--desktops", 1, "--seconds", 0.1, "--closed-loop", "--keep"]
+    old = ["--old", "--aged", "1M", "--fill", 30, "--rewrites", 1]
+    output, progress = start_storm(cluster, *flags, *old).communicate(timeout=5 * PATIENCE)
+    assert output, progress
+    report = json.loads(output)
+    assert report["right"] and report["warm_hosts"] == 0 and report["pool_percent"] >= 25
+    disks = {disk["name"].split("-")[3]: disk["name"] for disk in cluster.json("disk", "ls")[::-1]}
+    assert len(cluster.json("snapshot", "ls", disks["desk0"])) == 7
+
+
 def test_a_storm_on_aged_disks_verifies_reports_and_cleans_up(cluster: Cluster) -> None:
     report = report_of(start_storm(cluster, "--desktops", 8, "--seconds", 2, "--aged", "1M"))
     assert report["right"] and report["warm_hosts"] == 0

@@ -28,6 +28,7 @@ def test_the_wrong_key_is_fatal_even_with_a_manager_down(
     cluster = make_cluster(managers=3)
     cluster.kill(f"{role}0", "manager1")
     config = config_with_another_key(cluster, tmp_path / "other")
+    config.write_text(config.read_text().replace("credential_file", "# credential_file"))
     error = run(MILLPOND, "--config", config, role, f"--name={role}0", status=1).stderr
     assert REFUSAL in error and "copy the cluster's key" in error
 

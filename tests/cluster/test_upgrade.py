@@ -8,10 +8,12 @@ from typing import Iterator
 
 import pytest
 
+from api import Api
 from clients import Clients, Qemu, remake_snapshot
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from guest import advance, finish, start_guests, stream
 from moving_vm import MovingVm
+from ports import free_ports
 
 RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.6.0" / "millpond"
 MACHINES = 3
@@ -193,6 +195,35 @@ def test_a_new_command_says_that_the_managers_are_old(old: Cluster) -> None:
     old.program = MILLPOND
     assert "upgrade the managers" in old.refused("node", "replace-log", "node0")
     assert old.status()["pool"]["unencrypted_bytes"] is None
+
+
+def test_new_managers_check_and_clean_the_pools_of_old_nodes(old: Cluster) -> None:
+    old.create("gone", 16 * MIB)
+    old.write("gone", 0, random.Random(3).randbytes(16 * MIB))
+    old.cli("disk", "detach", "gone")
+    upgrade(old, *old.processes("manager"))
+    report = old.json("check")
+    assert (report["faults"], report["layers"]) == ([], 1)
+    old.cli("disk", "rm", "gone")
+    wait_until(lambda: old.status()["pool"]["used_bytes"] < 8 * MIB, "the cleaning")
+
+
+def test_an_upgraded_cluster_serves_the_api_with_no_new_files(old: Cluster) -> None:
+    old.create("d", MIB)
+    old.program = MILLPOND
+    assert "upgrade the managers" in old.refused("disk", "create", "e", "-s1M", "--label", "a=b")
+    upgrade(old, *old.processes("manager"))
+    assert "finish the upgrade" in old.refused("token", "create", "t")
+    old.kill_all()
+    # The usual port may be another test's.
+    title, address = "[manager.manager0]\n", f'api_address = "127.0.0.1:{free_ports(1)}"\n'
+    old.config.write_text(old.config.read_text().replace(title, title + address))
+    old.up()
+    token = wait_until(lambda: old.cli("token", "create", "t", status=None).stdout, "a token")
+    api = Api(old, token.strip())
+    api.post("disks/d/label", set={"a": "b"})
+    assert api.names(label="a=b") == ["d"]
+    assert [each["operation"] for each in api.items("audit")] == ["token create", "disk label"]
 
 
 def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:

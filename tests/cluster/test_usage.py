@@ -78,7 +78,7 @@ def test_the_configuration_is_found_and_its_mistakes_are_named(tmp_path: Path) -
     "line, expected",
     [
         ("disk at", ["attach"]),
-        ("snapshot ", ["create", "ls", "rm"]),
+        ("snapshot ", ["create", "ls", "rm", "create-each", "rm-each", "protect", "unprotect"]),
         ("--config x disk attach a --q", ["--qemu"]),
         ("dev up ", []),
         ("disk export a --format ", []),

@@ -23,7 +23,7 @@ def start_browser(profile: Path) -> Any:
     for flag in FLAGS + [f"--user-data-dir={profile}"] + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    return webdriver.Chrome(service=Service("chromedriver"), options=options)
+    return webdriver.Chrome(service=Service(shutil.which("chromedriver") or ""), options=options)
 
 
 def setting(cluster: Cluster, role: str, key: str) -> str:

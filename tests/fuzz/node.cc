@@ -107,7 +107,7 @@ class Rig {
         co_await client_.env().sleep(300us);
       } else {
         rpc::Caller& caller = to_pool ? network.peer("pool:1") : **log;
-        co_await attempt(caller.call_bytes(id, std::move(message), 2s));
+        co_await attempt(caller.call_bytes({id}, std::move(message), 2s));
       }
     }
   }
@@ -137,36 +137,36 @@ class Rig {
   }
 
   std::pair<uint16_t, Rope> log_request() {
-    pb::Tenure tenure;
-    tenure.set_disk(small());
-    tenure.set_term(small32());
+    pb::Ownership ownership;
+    ownership.set_disk(small());
+    ownership.set_term(small32());
     switch (input_.up_to(7)) {
       case 0: {
         pb::RenewRequest renew;
         renew.set_session(small());
-        *renew.add_disks() = tenure;
+        *renew.add_disks() = ownership;
         return {log::kRenew.id, rpc::encode(renew)};
       }
       case 1: {
         pb::SurveyRequest survey;
-        *survey.mutable_successor() = tenure;
+        *survey.mutable_successor() = ownership;
         survey.set_after(input_.number(4));
         return {log::kSurvey.id, rpc::encode(survey)};
       }
       case 2: {
         pb::FetchRequest fetch;
-        fetch.set_disk(tenure.disk());
+        fetch.set_disk(ownership.disk());
         for (uint64_t count = input_.up_to(8); count > 0; --count) {
           pb::RecordName& name = *fetch.add_records();
-          name.set_epoch(log::epoch_id(tenure.term(), 0));
+          name.set_epoch(log::epoch_id(ownership.term(), 0));
           name.set_seq(1 + input_.number(8));
         }
         return {log::kFetch.id, rpc::encode(fetch)};
       }
       case 3: {
         pb::Release release;
-        release.set_disk(tenure.disk());
-        release.set_term(tenure.term());
+        release.set_disk(ownership.disk());
+        release.set_term(ownership.term());
         release.set_destaged(input_.number(8));
         release.add_epochs()->set_id(log::epoch_id(small32(), 0));
         return {log::kRelease.id, rpc::encode(release)};

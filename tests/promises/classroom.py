@@ -16,7 +16,7 @@ from .record import DONE, VM, Sighting
 from .site import Site
 from .stamp import SECTOR
 
-SEATS = 4  # Three clones make a snapshot an image.
+DESKTOPS = 4  # Three clones make a snapshot an image.
 LESSONS = [2, 6, 25]  # On one image.
 
 
@@ -25,7 +25,7 @@ class Classroom(threading.Thread):
         super().__init__(daemon=True, name=name)
         self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
         self._names = (f"{name}-{number}" for number in itertools.count())
-        self._seats: list[str] = []
+        self._desktops: list[str] = []
 
     def run(self) -> None:
         while not self._site.calm.is_set():
@@ -64,21 +64,21 @@ class Classroom(threading.Thread):
 
     def _teach(self, image: str) -> None:
         """A new clone is written and destaged. The oldest is read on any host before it goes."""
-        if not self._site.make("clone", image, seat := next(self._names)):
+        if not self._site.make("clone", image, desktop := next(self._names)):
             return
-        self._seats.append(seat)
-        self._site.disks.append(seat)
+        self._desktops.append(desktop)
+        self._site.disks.append(desktop)
         host = self._host()
-        if name := self._pond.attach(seat, host, VM):
-            guest = Guest(self._pond, seat, host, name, self._site.edges, self._rng.random())
+        if name := self._pond.attach(desktop, host, VM):
+            guest = Guest(self._pond, desktop, host, name, self._site.edges, self._rng.random())
             guest.start()
             time.sleep(self._rng.uniform(0.2, 1))
             guest.kill()
-        self._site.insist("disk", "detach", seat, "--force")
+        self._site.insist("disk", "detach", desktop, "--force")
         if name and name.token:
-            knock(Link(self._pond, seat, host, name), 1)
-        if len(self._seats) > SEATS:
-            old, host = self._seats.pop(0), self._host()
+            knock(Link(self._pond, desktop, host, name), 1)
+        if len(self._desktops) > DESKTOPS:
+            old, host = self._desktops.pop(0), self._host()
             self._pond.command("disk", "attach", old, "--host", host, "--force")
             self._site.read_whole(old, host, 10)
             self._site.disks.remove(old)

@@ -11,7 +11,8 @@ from typing import Any
 
 from .findings import Findings, Promise
 from .history import History, first_name, latest_effect
-from .record import DONE, MISSING, REFUSED, TAKEN, TEMPORARY, UNANSWERED, Command, Connection
+from .record import (
+    DONE, MISSING, REFUSED, TAKEN, TEMPORARY, UNANSWERED, Command, Connection, upgraded_at)
 from .register import Register, Span
 from .stamp import SECTOR
 
@@ -36,6 +37,10 @@ class Ledger:
             self._note_command(command)
             if command.outcome == UNANSWERED:
                 self._retried.add(tuple(command.words))
+        for command in sorted(history.spoken, key=lambda each: each.start):
+            match command.words:
+                case ["clone", parent, name] if command.outcome != REFUSED:
+                    self._inherit_limits(command, parent.partition("@")[0], name)
         self._names = [name for what, name in self._writes if what == "existence"]
         for command in history.spoken:
             self._note_answer(command)
@@ -97,8 +102,6 @@ class Ledger:
 
         def make(name: str, size: object) -> None:
             put("size", name, size)
-            if self._writes.get(("limits", name)):  # Of an earlier disk of that name.
-                put("limits", name, NO_LIMITS)
             self._flip(command, name, True)
 
         if command.outcome == REFUSED:
@@ -106,6 +109,7 @@ class Ledger:
         match command.words:
             case ["disk", "create", name, "--size", size]:
                 make(name, int(size))
+                put("limits", name, NO_LIMITS)
             case ["clone", parent, name]:
                 make(name, self._size_of(parent))
             case ["disk", "import" | "import-diff", name, file, *_]:
@@ -133,6 +137,19 @@ class Ledger:
                 put("owner", name, host)
             case ["disk", "detach", name] if command.start > self._history.calm:
                 put("owner", name, None)
+
+    def _inherit_limits(self, clone: Command, parent: str, name: str) -> None:
+        """A clone starts with limits that its image's disk had at some moment of the command."""
+        end = latest_effect(clone)
+        spans = [span for span in self._writes["limits", first_name(parent)] if span.start < end]
+        horizon = max((span.start for span in spans if span.end < clone.start
+                       and isinstance(span.source, Command) and span.source.outcome == DONE),
+                      default=-math.inf)
+        stamps = {span.stamp for span in spans if span.end >= horizon}
+        if horizon == -math.inf or clone.start < upgraded_at(self._history.faults):
+            stamps.add(self._code(NO_LIMITS))  # As a manager before 0.9.0 always makes it.
+        self._writes["limits", first_name(name)] += [
+            Span(clone.start, end, stamp, clone) for stamp in stamps]
 
     def _flip(self, command: Command, name: str, exists: bool) -> None:
         """A first try that succeeds also says that the name was not yet so."""

@@ -108,7 +108,7 @@ class Link:
         if self._handle.aio_is_dead() or self._handle.aio_is_closed():
             self.alive = False
         now = time.monotonic()
-        answered = [cookie for cookie in self.pending if cookie > 0 and self._settle(cookie, now)]
+        answered = [cookie for cookie in self.pending if cookie > 0 and self._finish(cookie, now)]
         return [self.pending.pop(cookie) for cookie in answered]
 
     def vanish(self) -> None:
@@ -162,7 +162,7 @@ class Link:
             self._pond.recorder.add(request)
         self._pond.recorder.add(self._record)
 
-    def _settle(self, cookie: int, now: float) -> bool:
+    def _finish(self, cookie: int, now: float) -> bool:
         request = self.pending[cookie]
         try:
             if not self._handle.aio_command_completed(cookie):

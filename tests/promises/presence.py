@@ -12,7 +12,7 @@ from .record import (AWAY, DONE, DRAINED, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS
                      Fault)
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
-SETTLE = 3.0  # How long one that is back may take to be heard, once the managers work.
+GRACE = 3.0  # How long one that is back may take to be heard, once the managers work.
 
 
 class Presence:
@@ -56,13 +56,13 @@ class Presence:
             yield command.words[0], answer
         elif not (answer["health"] == "unavailable"
                   and any(UNKNOWN in " ".join(problem.values()) for problem in answer["problems"])
-                  and self._outages.unserved(command.start - SETTLE, command.end)):
+                  and self._outages.unserved(command.start - GRACE, command.end)):
             yield from (("node", answer["nodes"]), ("host", answer["hosts"]))
 
     def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
         kept = self._may_be_up(name, command) if up else self._was_away(name, command)
         kept |= up is None and any(_process(name) in removal.targets and removal.start < command.end
-                                   and command.start < removal.end + SETTLE
+                                   and command.start < removal.end + GRACE
                                    for removal in self._removals)
         findings.check(Promise.PRESENCE, kept, name,
                        {True: "was called up", False: "was called down", None: "was left out"}[up],
@@ -90,9 +90,9 @@ class Presence:
 
     def _heard(self, back: float) -> float:
         """A process that starts needs the metadata."""
-        while self._outages.unserved(back, back + SETTLE):
+        while self._outages.unserved(back, back + GRACE):
             back += 0.25
-        return back + SETTLE
+        return back + GRACE
 
 
 def _process(name: str) -> str:

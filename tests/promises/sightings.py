@@ -9,7 +9,7 @@ from .dev import DevPond
 from .record import Cached, Sighting
 from .stamp import stamps_in
 
-LINES = {"no longer holds the blocks of": "drives that dropped hollow segments",
+LINES = {"no longer holds the blocks of": "drives that dropped incomplete segments",
          "is blank: keeping the log": "pools replaced beside their logs",
          "stopping drive": "drives restarted in a running node"}
 GAUGES = {"node": ("millpond_pool_unsettled_bytes", "bytes in scattered segments"),

@@ -49,6 +49,17 @@ def test_command_takes_effect_after_it_gave_up(planted: bool) -> None:
 
 
 @both
+def test_clone_lacks_the_limits_of_its_image(planted: bool) -> None:
+    story = Story()
+    story.command("disk limit a --weight 3 --iops 9")
+    story.command("snapshot create a@s")
+    story.command("clone a@s b")
+    clone = disk("b") if planted else disk("b", limits={"weight": 3, "iops": 9})
+    story.command("disk info b --json", output=json.dumps(clone))
+    story.expect(Promise.COMMANDS, planted)
+
+
+@both
 def test_removed_snapshot_is_listed(planted: bool) -> None:
     story = Story()
     story.command("snapshot create a@s")

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from .findings import Promise
-from .presence import FRESH, SETTLE
+from .presence import FRESH, GRACE
 from .record import AWAY, DONE, DRAINED, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
 from .story import Story, both
 
@@ -43,7 +43,7 @@ def test_running_host_is_missed_by_a_new_manager(planted: bool, line: str,
 def test_node_stays_down_after_it_is_back(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["node0"], 90, 100))
     story.events.append(Command("disk ls a".split(), 200, 201, DONE))
-    ask(story, 100 + SETTLE + (0.1 if planted else -0.1), "node ls", NODES | {"node0": False}, {})
+    ask(story, 100 + GRACE + (0.1 if planted else -0.1), "node ls", NODES | {"node0": False}, {})
     story.expect(Promise.PRESENCE, planted)
 
 

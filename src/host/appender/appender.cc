@@ -27,10 +27,10 @@ Appender::Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknow
       disk_(disk),
       copies_(links.copies()),
       events_(std::move(events)),
-      settled_(acknowledged),
+      inherited_or_destaged_(acknowledged),
       acknowledged_(acknowledged),
       tasks_(links.env()) {
-  CHECK(links_.tenants().emplace(disk_, static_cast<Tenant*>(this)).second);
+  CHECK(links_.holders().emplace(disk_, static_cast<LeaseHolder*>(this)).second);
   use_epoch(epoch);
   tasks_.spawn(keep_hedging());
 }
@@ -39,7 +39,7 @@ Appender::~Appender() { stop(); }
 
 void Appender::stop() {
   if (std::exchange(stopped_, true)) return;
-  links_.tenants().erase(disk_);
+  links_.holders().erase(disk_);
   links_.appending_tenants().erase(disk_);
   for (Pending& pending : pending_) pending.done.notify_all();
   pending_.clear();
@@ -116,7 +116,7 @@ uint64_t Appender::on_the_way_to(const NodeLink& link) const {
 Seq Appender::append(log::Record record) {
   check_running();
   if (pending_.empty()) {
-    links_.appending_tenants().emplace(disk_, static_cast<Tenant*>(this));
+    links_.appending_tenants().emplace(disk_, static_cast<LeaseHolder*>(this));
     busy_or_idle_.notify_all();
   }
   for (const Member& member : members_) member.link->take_room(record.data.size());
@@ -124,8 +124,9 @@ Seq Appender::append(log::Record record) {
   record.header.seq = numbered() + 1;
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
-  pending.is_light = links_.window().is_crowded() &&
-                     links_.appetites().is_light(appetite_, links_.env().now(), record.data.size());
+  pending.is_light =
+      links_.window().is_crowded() &&
+      links_.write_rates().is_light(write_rate_, links_.env().now(), record.data.size());
   pending.is_fresh = log::data_checksum_of(record.data) == record.header.data_checksum;
   pending.record = std::move(record);
   pending.appended_at = links_.env().now();
@@ -163,7 +164,7 @@ size_t Appender::index_of(const NodeLink& link) const {
 }
 
 std::optional<pb::Mark> Appender::mark() const {
-  if (acknowledged_ <= settled_) return std::nullopt;
+  if (acknowledged_ <= inherited_or_destaged_) return std::nullopt;
   pb::Mark mark;
   mark.set_disk(disk_);
   mark.set_epoch(epoch_.id());

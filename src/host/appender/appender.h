@@ -17,7 +17,7 @@ inline Error changed_in_memory() {
   return {Code::kUndecided, "a write has changed in this machine's memory"};
 }
 
-class Appender : private Tenant {
+class Appender : private LeaseHolder {
  public:
   struct Events {
     // In order, before any writer hears of it.
@@ -34,7 +34,7 @@ class Appender : private Tenant {
 
   Seq acknowledged() const { return acknowledged_; }
   Seq numbered() const { return acknowledged_ + pending_.size(); }
-  Seq& settled() { return settled_; }
+  Seq& inherited_or_destaged() { return inherited_or_destaged_; }
   const pb::Epoch& epoch() const { return epoch_; }
 
   // Whether the epoch should be replaced. Links::log_set_changed() is notified when it should.
@@ -102,7 +102,9 @@ class Appender : private Tenant {
   void on_ack(NodeLink& link, const log::Ack& ack) override;
   void on_reconnect(const NodeLink& link) override;
   void on_destage_wanted() override { events_.destage_wanted(); }
-  void on_destaged(Seq through) override { settled_ = std::max(settled_, through); }
+  void on_destaged(Seq through) override {
+    inherited_or_destaged_ = std::max(inherited_or_destaged_, through);
+  }
 
   size_t index_of(const NodeLink& link) const;
   void update_lease();
@@ -123,11 +125,11 @@ class Appender : private Tenant {
   pb::Epoch epoch_;
   std::vector<Member> members_;
 
-  Seq settled_;  // the records up to here were inherited, or have been destaged
+  Seq inherited_or_destaged_;  // the records up to here were inherited, or have been destaged
   Seq acknowledged_;
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;
-  Appetite appetite_;
+  WriteRate write_rate_;
   Condition busy_or_idle_;
   Time front_refused_since_ = kNever;
   bool wedged_ = false;

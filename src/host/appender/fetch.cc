@@ -44,8 +44,9 @@ Task<> take_from(Search& search, Batch& batch, Source source) {
   if (request.records().empty()) co_return;
   Env& env = search.links.env();
   const Time asked = env.now();
-  Bytes reply = co_await search.links.log_of(source.node, Links::Lane::kFetch)
-                    .call(log::kFetch, request, kFetchTimeout);
+  rpc::Caller& caller = search.links.log_of(source.node, Links::Lane::kFetch);
+  caller.vouch(log::right_to(search.disk.id(), search.disk.term()));
+  Bytes reply = co_await caller.call(log::kFetch, request, kFetchTimeout);
   if (request.records_size() == 1)
     search.links.fetching().note_answer(env.now(), env.now() - asked);
   while (!reply.empty()) {

@@ -26,6 +26,8 @@ Line::~Line() {
 
 void Line::append(uint16_t notice, ByteSpan preamble, const Bytes& data) {
   if (unanswered_++ == 0) progress_ = env().now();
+  const auto header = load<log::RecordHeader>(preamble.subspan(log::kBootIdBytes));
+  connection_->vouch(log::right_to(header.disk, log::term_of(header.epoch)));
   connection_->notify_bytes(notice, preamble, {data});
 }
 
@@ -41,7 +43,9 @@ void Line::say_still_here(bool heard_manager) {
 }
 
 void Line::release(const pb::Release& release) {
-  if (connected()) connection_->notify(log::kRelease, release);
+  if (!connected()) return;
+  connection_->vouch(log::right_to(release.disk(), release.term()));
+  connection_->notify(log::kRelease, release);
 }
 
 Task<> Line::keep_connected() {

@@ -88,7 +88,7 @@ bool Links::responsive(NodeId node) const {
 
 void Links::release(const pb::Disk& before, const pb::Disk& after) {
   const pb::Release release = log::release_for(after);
-  if (const auto found = tenants().find(after.id()); found != tenants().end()) {
+  if (const auto found = holders().find(after.id()); found != holders().end()) {
     found->second->on_destaged(after.destaged());
   }
   for (const NodeId node : members_of(before)) {
@@ -261,7 +261,7 @@ void Links::choose() {
   std::vector<std::shared_ptr<NodeLink>> candidates;
   std::set<std::string_view> domains;
   LogSet chosen;
-  bool settled = true;
+  bool decided = true;
   for (const pb::NodeView* view : ranked) {
     const pb::Node& node = view->node();
     if (std::ssize(domains) >= copies() + (is_last_resort(*view, hand_) ? 0 : 1)) break;
@@ -273,7 +273,7 @@ void Links::choose() {
       member.set_boot(link.boot());
       member.set_log(link.log_id());
     } else if (link.untried() && view->up()) {
-      settled = false;
+      decided = false;
     } else {
       continue;
     }
@@ -282,14 +282,14 @@ void Links::choose() {
   const NodeId spare = chosen.size() > copies() ? chosen.rbegin()->node() : 0;
   shared_.ailing_spare = spare != 0 && is_ailing(spare) ? spare : 0;
   candidates_ = std::move(candidates);
-  if (settled) settle_on(std::move(chosen), roll);
+  if (decided) adopt_set(std::move(chosen), roll);
 }
 
 // A set that is short of members, or was all that an outage left, yields to the one before it.
-void Links::settle_on(LogSet chosen, const Roll& roll) {
+void Links::adopt_set(LogSet chosen, const Roll& roll) {
   if (!same_members(chosen, log_set_)) {
     reason_ = reason_for(roll, chosen);
-    if (!shared_.tenants.empty()) {
+    if (!shared_.holders.empty()) {
       std::vector<std::string> names;
       for (const NodeId node : nodes_in(chosen))
         names.push_back(directory().node(node)->node().name());

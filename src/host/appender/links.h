@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "host/appender/appetite.h"
 #include "host/appender/node_link.h"
+#include "host/appender/write_rate.h"
 #include "protocol/cluster/methods.h"
 
 namespace millpond::appender {
@@ -31,11 +31,12 @@ class Links {
   Env& env() const { return shared_.network.env(); }
   cluster::Directory& directory() const { return shared_.directory; }
   Window& window() { return shared_.window; }
-  Appetites& appetites() { return appetites_; }
-  Tenants& tenants() { return shared_.tenants; }
-  Tenants& appending_tenants() { return shared_.appending; }
+  WriteRates& write_rates() { return write_rates_; }
+  LeaseHolders& holders() { return shared_.holders; }
+  LeaseHolders& appending_tenants() { return shared_.appending; }
   Condition& room_promised() { return shared_.room_promised; }
   admission::Credits& credits() { return shared_.credits; }
+  admission::TenantWindows& tenant_windows() { return shared_.tenant_windows; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
   void watch_stalls(std::function<Time()> since) { shared_.pool_stalled_since = std::move(since); }
@@ -110,7 +111,7 @@ class Links {
   Roll call_roll() const;
   bool awaits_managers(const Roll& roll);
   std::string_view reason_for(const Roll& roll, const LogSet& chosen) const;
-  void settle_on(LogSet chosen, const Roll& roll);
+  void adopt_set(LogSet chosen, const Roll& roll);
   const std::vector<const pb::NodeView*>& ranked_nodes();
   bool note_ailments();
   bool is_ailing(NodeId node) const;
@@ -130,7 +131,7 @@ class Links {
     bool is_believed = false;
   };
   std::map<NodeId, Ailing> ailing_;
-  Appetites appetites_;
+  WriteRates write_rates_;
   std::vector<NodeId> hand_;  // as last dealt
   uint64_t hand_number_ = 0;
   bool is_asked_ = false;  // to move to the hand, and has yet to

@@ -23,7 +23,7 @@ pb::Epoch* epoch_lacking(pb::Disk& disk, const pb::Mark& mark) {
 
 Marks marks_of(Links& links) {
   Marks marks;
-  for (const auto& [disk, tenant] : links.tenants()) marks[disk] = tenant->mark();
+  for (const auto& [disk, holder] : links.holders()) marks[disk] = holder->mark();
   return marks;
 }
 

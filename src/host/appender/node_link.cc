@@ -24,10 +24,10 @@ constexpr Duration kUsableLease = log::kLease * 9 / 10;
 constexpr Duration kConfirmationsOverlapAfter = 20ms;
 constexpr Duration kBetweenRefusedAsks = 20ms;
 
-void add_tenure(pb::RenewRequest& request, DiskId disk, const Tenant& tenant) {
-  pb::Tenure& tenure = *request.add_disks();
-  tenure.set_disk(disk);
-  tenure.set_term(tenant.term());
+void add_tenure(pb::RenewRequest& request, DiskId disk, const LeaseHolder& holder) {
+  pb::Ownership& ownership = *request.add_disks();
+  ownership.set_disk(disk);
+  ownership.set_term(holder.term());
 }
 
 }  // namespace
@@ -53,8 +53,8 @@ NodeLink::~NodeLink() { shared_.credits.set_grant(node_, {}); }
 
 Line::Events NodeLink::events(std::function<void()> reconnected) {
   const auto destage = [this](DiskId disk) {
-    const auto found = shared_.tenants.find(disk);
-    if (found != shared_.tenants.end()) found->second->on_destage_wanted();
+    const auto found = shared_.holders.find(disk);
+    if (found != shared_.holders.end()) found->second->on_destage_wanted();
   };
   return {.address = [this] { return address(); },
           .answered = [this](const log::Ack& ack) { on_ack(ack); },
@@ -182,8 +182,8 @@ Task<> NodeLink::keep_confirming() {
 Task<> NodeLink::send_confirmation(std::shared_ptr<Condition> answered) {
   pb::RenewRequest request = empty_request();
   for (const DiskId disk : std::exchange(unconfirmed_, {})) {
-    const auto found = shared_.tenants.find(disk);
-    if (found != shared_.tenants.end()) add_tenure(request, disk, *found->second);
+    const auto found = shared_.holders.find(disk);
+    if (found != shared_.holders.end()) add_tenure(request, disk, *found->second);
   }
   const Lease lease = next_lease();
   const Result<pb::RenewReply> reply = co_await attempt(call(request));
@@ -197,9 +197,22 @@ pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
+<<<<<<< HEAD
+||||||| 47984c8f
+  request.set_waiting(shared_.credits.are_waited_for());
+  request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
+  request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
+=======
+  shared_.credits.add_loads(request, has_tenants_);
+  shared_.tenant_windows.report(request);
+  request.set_waiting(shared_.credits.are_waited_for());
+  request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
+  request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
+>>>>>>> theirs
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());
-  request.set_stranded(shared_.lacks_logs && !shared_.tenants.empty() &&
+<<<<<<< HEAD
+  request.set_stranded(shared_.lacks_logs && !shared_.holders.empty() &&
                        env().now() - kStrandedAfter >= shared_.directory.confirmed_at());
   return request;
 }
@@ -210,14 +223,39 @@ Lease NodeLink::next_lease() {
 
 Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
   uint64_t on_the_way = 0;
-  for (const Tenant* tenant : shared_.appending | std::views::values)
-    on_the_way += tenant->on_the_way_to(*this);
+  for (const LeaseHolder* holder : shared_.appending | std::views::values)
+    on_the_way += holder->on_the_way_to(*this);
   request.mutable_room()->set_link(id_);
   request.mutable_room()->set_on_the_way(on_the_way);
   request.mutable_room()->set_stranded(stranded());
   const uint64_t asked_at = room_.ask(*request.mutable_room());
   pb::RenewReply reply =
       co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
+||||||| 47984c8f
+  for (const auto& [disk, holder] : shared_.holders) {
+    if (!holder->uses(*this)) continue;
+    pb::Ownership& ownership = *request.add_disks();
+    ownership.set_disk(disk);
+    ownership.set_term(holder->term());
+    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
+  }
+  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
+  const pb::RenewReply reply =
+      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
+=======
+  for (const auto& [disk, holder] : shared_.holders) {
+    if (!holder->uses(*this)) continue;
+    pb::Ownership& ownership = *request.add_disks();
+    ownership.set_disk(disk);
+    ownership.set_term(holder->term());
+    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
+  }
+  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
+  rpc::Caller& node = shared_.network.peer(address());
+  for (const pb::Ownership& ownership : request.disks())
+    node.vouch(log::right_to(ownership.disk(), ownership.term()));
+  const pb::RenewReply reply = co_await node.call(log::kRenew, request, kRenewTimeout);
+>>>>>>> theirs
   if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
     throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
   }
@@ -231,10 +269,10 @@ Task<> NodeLink::renew() {
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
-  for (const auto& [disk, tenant] : shared_.tenants) {
-    if (!tenant->uses(*this)) continue;
-    add_tenure(request, disk, *tenant);
-    if (std::optional<pb::Mark> mark = tenant->mark()) *request.add_marks() = std::move(*mark);
+  for (const auto& [disk, holder] : shared_.holders) {
+    if (!holder->uses(*this)) continue;
+    add_tenure(request, disk, *holder);
+    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
   const Lease lease = next_lease();
   const pb::RenewReply reply = co_await call(request);
@@ -246,33 +284,42 @@ Task<> NodeLink::renew() {
   heard_ = env().now();
   const admission::Grant credits{
       .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
+<<<<<<< HEAD
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : credits);
   grant(request, reply, lease);
 }
+||||||| 47984c8f
+  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
+=======
+  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
+  shared_.credits.set_boosts(node_, request, reply);
+  shared_.tenant_windows.hear(request, reply);
+  has_tenants_ = reply.has_tenants();
+>>>>>>> theirs
 
 void NodeLink::grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease) {
-  const auto tenant_of = [this](const pb::Tenure& tenure) -> Tenant* {
-    const auto found = shared_.tenants.find(tenure.disk());
-    const bool same = found != shared_.tenants.end() && found->second->term() == tenure.term();
+  const auto holder_of = [this](const pb::Ownership& ownership) -> LeaseHolder* {
+    const auto found = shared_.holders.find(ownership.disk());
+    const bool same = found != shared_.holders.end() && found->second->term() == ownership.term();
     return same ? found->second : nullptr;
   };
-  // A fenced tenant leaves the table, and so gets no lease below.
-  for (const pb::Tenure& tenure : reply.fenced()) {
-    if (Tenant* tenant = tenant_of(tenure)) tenant->on_fenced();
+  // A fenced holder leaves the table, and so gets no lease below.
+  for (const pb::Ownership& ownership : reply.fenced()) {
+    if (LeaseHolder* holder = holder_of(ownership)) holder->on_fenced();
   }
-  for (const pb::Tenure& tenure : request.disks()) {
-    if (Tenant* tenant = tenant_of(tenure)) tenant->on_lease(*this, lease);
+  for (const pb::Ownership& ownership : request.disks()) {
+    if (LeaseHolder* holder = holder_of(ownership)) holder->on_lease(*this, lease);
   }
 }
 
 void NodeLink::on_reconnect() {
-  for (const auto& [disk, tenant] : shared_.tenants) tenant->on_reconnect(*this);
+  for (const auto& [disk, holder] : shared_.holders) holder->on_reconnect(*this);
 }
 
 void NodeLink::on_ack(const log::Ack& ack) {
   if (ack.verdict == log::Verdict::kDurable) heard_ = env().now();
-  const auto found = shared_.tenants.find(ack.disk);
-  if (found != shared_.tenants.end()) found->second->on_ack(*this, ack);
+  const auto found = shared_.holders.find(ack.disk);
+  if (found != shared_.holders.end()) found->second->on_ack(*this, ack);
 }
 
 }  // namespace millpond::appender

@@ -11,15 +11,16 @@
 #include <optional>
 #include <string>
 
+#include "host/appender/lease_holder.h"
 #include "host/appender/line.h"
 #include "host/appender/log_room.h"
-#include "host/appender/tenant.h"
 #include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
 #include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 #include "storage/admission/credits.h"
+#include "storage/admission/tenant_windows.h"
 
 namespace millpond::appender {
 
@@ -34,8 +35,15 @@ class NodeLink {
     SessionId session;
     Ticks ticks;
     admission::Credits credits{network.env()};
+<<<<<<< HEAD
     Tenants tenants;
     Tenants appending;  // those that have records unacknowledged
+||||||| 47984c8f
+    Tenants tenants;
+=======
+    admission::TenantWindows tenant_windows{network.env()};
+    LeaseHolders holders;
+>>>>>>> theirs
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     NodeId lossy = 0;         // it is asked last, even before it is left
@@ -114,6 +122,7 @@ class NodeLink {
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
   bool accepting_ = false;
+  bool has_tenants_ = false;
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;

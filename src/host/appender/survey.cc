@@ -25,8 +25,10 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     probe("survey.node_gone");
     co_return Testimony{.gone = true};
   }
-  const pb::SurveyReply reply = co_await inquiry.links.log_to_survey(node).call(
-      log::kSurvey, inquiry.request, kSurveyTimeout);
+  rpc::Caller& caller = inquiry.links.log_to_survey(node);
+  caller.vouch(
+      log::right_to(inquiry.request.successor().disk(), inquiry.request.successor().term()));
+  const pb::SurveyReply reply = co_await caller.call(log::kSurvey, inquiry.request, kSurveyTimeout);
   if (reply.node() != node) throw Error(Code::kUnavailable, "another node answered");
   inquiry.bytes_read += reply.headers().size();
   Testimony testimony{.boot = reply.boot(),

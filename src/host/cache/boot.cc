@@ -7,8 +7,6 @@ namespace millpond::cache {
 namespace {
 
 constexpr int kMostRecordersOfAHost = 32;
-constexpr Duration kLongestBoot = 10min;
-constexpr Duration kLongestLull = 1min;
 constexpr Duration kRecordingTick = 200ms;
 constexpr Duration kWatchingTick = 5s;
 constexpr Duration kLively = 5s;

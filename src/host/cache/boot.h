@@ -3,7 +3,7 @@
 #pragma once
 
 #include "host/cache/library.h"
-#include "host/cache/sequels.h"
+#include "host/cache/read_ahead.h"
 
 namespace millpond::cache {
 
@@ -15,7 +15,7 @@ class Boot {
   static Task<> watch(std::shared_ptr<Boot> boot);
 
   void note_read(map::BlockRange range);
-  Sequels& sequels() { return sequels_; }
+  ReadAhead& read_ahead() { return read_ahead_; }
   void end();
   bool has_ended() const { return ended_; }
 
@@ -41,7 +41,7 @@ class Boot {
   Time read_at_;  // roughly
   bool ended_ = false;
   Condition ending_;
-  Sequels sequels_;
+  ReadAhead read_ahead_;
 
   std::optional<Trail> trail_;  // only a few boots on a host have one
   map::BlockRange run_;         // the latest reads, while each began where the last ended

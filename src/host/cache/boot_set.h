@@ -49,6 +49,11 @@ class Trail {
 // The most that counts as one boot.
 inline constexpr uint64_t kMostBootBlocks = 2 * kGiB / kBlockBytes;
 inline constexpr size_t kMostBootRanges = 32768;
+inline constexpr Duration kLongestBoot = 10min;
+inline constexpr Duration kLongestLull = 1min;
+
+// What no guest is about to read is fetched at no more than 250 MiB a second.
+inline constexpr Duration kLeastTimePerBlock = 16us;
 
 pb::BootPart encode_part(std::span<const map::BlockRange> ranges);
 

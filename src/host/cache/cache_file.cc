@@ -183,7 +183,7 @@ Task<pool::SealedRun> CacheFile::read(pool::Address address, uint32_t count) {
   Result<pool::SealedRun> run =
       co_await attempt(with_timeout(env_, kGuestPatience, read_patiently(address, count)));
   if (run) {
-    slowness_.pardon(env_.now());
+    slowness_.note_success(env_.now());
     co_return std::move(*run);
   }
   if (slowness_.impose(env_.now())) probe("cache.file_slow");

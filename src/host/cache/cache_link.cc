@@ -8,6 +8,12 @@ namespace {
 // Each batch of reads that is told wakes the first loop.
 constexpr Duration kTellEvery = 5ms;
 
+template <class Blocks>
+Task<Blocks> timed(Env& env, Task<Blocks> fetch) {
+  const TimedWait wait(env, {.queue = Queue::kImageFetch});
+  co_return co_await std::move(fetch);
+}
+
 }  // namespace
 
 CacheLink::Reader::Reader(CacheLink& link, const pb::Disk& disk)
@@ -56,7 +62,7 @@ void CacheLink::flush() {
   remote_.tell([reads = std::exchange(boot_reads_, {}),
                 others = std::exchange(other_reads_, 0)](HostCache& cache) {
     for (const auto& [key, range] : reads) cache.clone(key).note_read(range);
-    for (uint64_t i = 0; i < others; ++i) cache.library().bustle.note_read();
+    for (uint64_t i = 0; i < others; ++i) cache.library().guest_activity.note_read();
   });
 }
 
@@ -77,9 +83,16 @@ bool CacheLink::is_shared(const pool::SegmentId& segment) const {
 
 Task<pool::SealedRuns> CacheLink::read(pool::Address address, uint32_t count, pool::Favour favour) {
   probe("cache.read_through_first_loop");
-  return remote_.call(env_, [=](HostCache& cache) {
+  return timed(env_, remote_.call(env_, [=](HostCache& cache) {
     return cache.library().pool.read_cached(address, count, favour);
-  });
+  }));
+}
+
+Task<std::vector<pool::SealedRuns>> CacheLink::read_all(std::vector<pool::Step> steps,
+                                                        pool::Favour favour) {
+  return timed(env_, remote_.call(env_, [steps = std::move(steps), favour](HostCache& cache) {
+    return cache.library().pool.read_all_cached(steps, favour);
+  }));
 }
 
 }  // namespace millpond::cache

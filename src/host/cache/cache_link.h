@@ -45,6 +45,8 @@ class CacheLink : private pool::SharedReads {
  private:
   bool is_shared(const pool::SegmentId& segment) const override;
   Task<pool::SealedRuns> read(pool::Address address, uint32_t count, pool::Favour favour) override;
+  Task<std::vector<pool::SealedRuns>> read_all(std::vector<pool::Step> steps,
+                                               pool::Favour favour) override;
 
   void flush();
   Task<> flush_soon();

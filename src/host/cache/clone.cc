@@ -27,13 +27,13 @@ Clone::~Clone() {
 }
 
 void Clone::begin_boot() {
-  library_.bustle.note_boot();
+  library_.guest_activity.note_boot();
   boot_ = std::make_shared<Boot>(library_, image_);
   library_.tasks.spawn(Boot::watch(boot_));
 }
 
 void Clone::note_read(map::BlockRange range) {
-  library_.bustle.note_read();
+  library_.guest_activity.note_read();
   if (!image_) return;
   if (boot_ && boot_->has_ended()) boot_.reset();
   if (!boot_ && (!std::exchange(has_read_, true) || range.first == 0)) begin_boot();
@@ -42,7 +42,7 @@ void Clone::note_read(map::BlockRange range) {
   const bool was_spent = image_->allowance.left() <= 0;
   image_->allowance.note_read(range);
   if (was_spent) wake_warmer();
-  if (boot_->sequels().note_read(library_, image_, range)) note_stray(range);
+  if (boot_->read_ahead().note_read(library_, image_, range)) note_stray(range);
 }
 
 void Clone::note_stray(map::BlockRange range) {
@@ -75,7 +75,7 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
     return pool::Favour::kYes;
   }
   note_stray(range);
-  if (image_->is_image()) boot_->sequels().note_miss(library_, image_);
+  if (image_->is_image()) boot_->read_ahead().note_miss(library_, image_);
   // While the set is being learnt, this is most likely a part of it that is yet to be reported.
   if (range.count < kLongReadBlocks ||
       !Boot::is_needed(image_->record, library_.env.unix_seconds())) {

@@ -2,12 +2,12 @@
 
 #include "host/cache/stored_blocks.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/steps.h"
 
 namespace millpond::cache {
 namespace {
 
 constexpr size_t kMostRangesInAStep = 256;
-constexpr uint32_t kLongestStep = 32;
 // A chunk that is sure of room for fewer blocks than this is full.
 constexpr uint32_t kShortestRound = 16;
 constexpr size_t kFileReadsAtOnce = 4;
@@ -72,19 +72,18 @@ void split(const CacheFile* file, pool::Step step, absl::FunctionRef<void(pool::
   }
 }
 
-Task<std::vector<Fetched>> fetch(Library& library, Image& image, const Steps& wanted, Haul& haul) {
+Task<std::vector<Fetched>> fetch(Library& library, Image& image, const Steps& wanted,
+                                 FetchCounts& fetch_counts) {
   Steps steps;
   for (const auto& [address, count, unused] : wanted) {
-    for (uint32_t done = 0; done < count; done += kLongestStep) {
-      steps.push_back({address + done, std::min(kLongestStep, count - done)});
-    }
-    haul.fetched += count;
+    pool::append_steps(steps, address, count);
+    fetch_counts.fetched += count;
   }
   std::vector<Fetched> fetched;
   fetched.reserve(steps.size());
-  if (const std::shared_ptr<Squad> squad = image.squad;
-      squad && library.env.now() < image.urged_until) {
-    std::vector<pool::SealedRun> runs = co_await squad->fetch(library, image, steps);
+  if (const std::shared_ptr<Swarm> swarm = image.swarm;
+      swarm && library.env.now() < image.urged_until) {
+    std::vector<pool::SealedRun> runs = co_await swarm->fetch(library, image, steps);
     Steps rest;
     for (size_t i = 0; i < steps.size(); ++i) {
       if (runs[i].count() == 0) {
@@ -141,20 +140,20 @@ class Order {
     return std::min({ranges, first_cut_, empty() ? ranges : items_.front().range});
   }
 
-  Task<Haul> carry_out(Provenance provenance, bool favoured, bool may_fetch) {
+  Task<FetchCounts> carry_out(Provenance provenance, bool favoured, bool may_fetch) {
     std::vector<Fetched> pieces;
-    Haul haul;
+    FetchCounts fetch_counts;
     constexpr uint64_t kLargestBlock = kChecksumBytes + pool::kMostStoredBytes;
     for (uint64_t room = kChunkBytes; !empty() && room >= kShortestRound * kLargestBlock;) {
-      for (Fetched& piece : co_await gather(take(room / kLargestBlock), may_fetch, haul)) {
+      for (Fetched& piece : co_await gather(take(room / kLargestBlock), may_fetch, fetch_counts)) {
         room -= pieces.emplace_back(std::move(piece)).bytes_in_chunk();
       }
     }
-    if (pieces.empty()) co_return haul;
+    if (pieces.empty()) co_return fetch_counts;
     Chunk chunk = Chunk::of(std::move(pieces), provenance, favoured);
-    haul.stored = chunk.header.blocks();
+    fetch_counts.stored = chunk.header.blocks();
     co_await library_.file->store(std::move(chunk));
-    co_return haul;
+    co_return fetch_counts;
   }
 
  private:
@@ -176,7 +175,7 @@ class Order {
     return steps;
   }
 
-  Task<std::vector<Fetched>> gather(Steps steps, bool may_fetch, Haul& haul) {
+  Task<std::vector<Fetched>> gather(Steps steps, bool may_fetch, FetchCounts& fetch_counts) {
     std::vector<Fetched> pieces;
     Steps missing;
     for (const pool::Step& step : steps) {
@@ -186,7 +185,7 @@ class Order {
         missing.push_back(step);
       }
     }
-    for (Fetched& piece : co_await fetch(library_, image_, missing, haul)) {
+    for (Fetched& piece : co_await fetch(library_, image_, missing, fetch_counts)) {
       pieces.push_back(std::move(piece));
     }
     co_return co_await pack_plain(library_, image_, std::move(pieces));
@@ -237,15 +236,15 @@ bool give_way_to(Library& library, const Image& image) {
 
 }  // namespace
 
-Task<Haul> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched) {
+Task<FetchCounts> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched) {
   Visits visits(image, image.loading);
   const map::Chain chain = co_await library.chain_of(image);
   pool::ExtentCache& memory = library.pool.cache();
-  Haul haul;
+  FetchCounts fetch_counts;
   Steps remote;
   std::vector<Task<>> local;
   for (uint64_t blocks = 0;
-       blocks < most && blocks - haul.from_file < most_fetched && visits.has_next();) {
+       blocks < most && blocks - fetch_counts.from_file < most_fetched && visits.has_next();) {
     const map::BlockRange range = visits.next();
     const size_t before = remote.size();
     for (const pool::Step& step : co_await locate(chain, range)) {
@@ -254,21 +253,21 @@ Task<Haul> load_some(Library& library, Image& image, uint64_t most, uint64_t mos
       blocks += count;
       split(library.file.get(), {step.address + skip, count}, [&](pool::Step part, bool held) {
         if (!held) return remote.push_back(part);
-        haul.from_file += part.count;
+        fetch_counts.from_file += part.count;
         local.push_back(load_from_file(library, part, remote));
       });
     }
     if (remote.size() > before) image.allowance.expect(range);
   }
   co_await run_all(library.env, std::move(local), kFileReadsAtOnce);
-  for (Fetched& piece : co_await fetch(library, image, remote, haul)) {
+  for (Fetched& piece : co_await fetch(library, image, remote, fetch_counts)) {
     co_await remember(library, std::move(piece), pool::Favour::kYes);
   }
   visits.succeed(visits.count());
-  co_return haul;
+  co_return fetch_counts;
 }
 
-Task<Haul> store_some(Library& library, Image& image) {
+Task<FetchCounts> store_some(Library& library, Image& image) {
   Visits visits(image, image.storing);
   const Provenance provenance = library.provenance_of(image);
   const map::Chain chain = co_await library.chain_of(image);
@@ -279,19 +278,19 @@ Task<Haul> store_some(Library& library, Image& image) {
       fits = order.add(step, visits.count() - 1, !image.whole) && fits;
     }
   }
-  Haul haul;
+  FetchCounts fetch_counts;
   if (!order.empty()) {
     if (!library.file->has_room()) {
       image.file_is_full = !give_way_to(library, image);
-      co_return haul;
+      co_return fetch_counts;
     }
-    haul = co_await order.carry_out(provenance, !image.whole, true);
+    fetch_counts = co_await order.carry_out(provenance, !image.whole, true);
   }
   visits.succeed(order.done_of(visits.count()));
-  co_return haul;
+  co_return fetch_counts;
 }
 
-Task<Haul> store_strays(Library& library, Image& image) {
+Task<FetchCounts> store_strays(Library& library, Image& image) {
   if (!library.file->has_room()) {
     image.strays.clear();
     co_return {};
@@ -307,10 +306,10 @@ Task<Haul> store_strays(Library& library, Image& image) {
       fits = (order.overlaps(step) || order.add(step, ranges, false)) && fits;
     }
   }
-  Result<Haul> haul = co_await attempt(order.carry_out(provenance, false, false));
-  const size_t done = haul ? std::max<size_t>(order.done_of(ranges), 1) : ranges;
+  Result<FetchCounts> fetch_counts = co_await attempt(order.carry_out(provenance, false, false));
+  const size_t done = fetch_counts ? std::max<size_t>(order.done_of(ranges), 1) : ranges;
   for (size_t i = 0; i < done && !image.strays.empty(); ++i) image.strays.pop_front();
-  co_return unwrap(std::move(haul));
+  co_return unwrap(std::move(fetch_counts));
 }
 
 }  // namespace millpond::cache

@@ -9,18 +9,18 @@
 namespace millpond::cache {
 
 // How many blocks a step took from where.
-struct Haul {
+struct FetchCounts {
   uint64_t fetched = 0;  // from nodes or other hosts
   uint64_t from_file = 0;
   uint64_t stored = 0;
 };
 
 // Takes about `most` blocks that memory lacks, and stops once `most_fetched` are not in the file.
-Task<Haul> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched);
+Task<FetchCounts> load_some(Library& library, Image& image, uint64_t most, uint64_t most_fetched);
 
 // Both write one chunk. The first makes room for it if it may, and else sets `file_is_full`. The
 // second stores only what memory holds.
-Task<Haul> store_some(Library& library, Image& image);
-Task<Haul> store_strays(Library& library, Image& image);
+Task<FetchCounts> store_some(Library& library, Image& image);
+Task<FetchCounts> store_strays(Library& library, Image& image);
 
 }  // namespace millpond::cache

@@ -60,12 +60,14 @@ pb::CacheReport report_of(const pool::ReadCounts& counts) {
   report.set_read_bytes(counts.all * kBlockBytes);
   report.set_file_read_bytes(counts.from_local_copies * kBlockBytes);
   report.set_node_read_bytes(counts.from_nodes * kBlockBytes);
+  report.set_node_reads(counts.requests);
   report.set_fetched_ahead_bytes(counts.ahead * kBlockBytes);
   return report;
 }
 
 pb::CacheReport HostCache::report() const {
   pb::CacheReport report;
+  report.set_boots(library_.guest_activity.boots());
   report.set_from_hosts_bytes(library_.taken_blocks * kBlockBytes);
   report.set_to_hosts_bytes(library_.given_blocks * kBlockBytes);
   report.set_memory_bytes(library_.pool.cache().held_bytes());
@@ -90,10 +92,10 @@ Task<pb::WarmProgress> HostCache::warm(pb::WarmOrder order) {
     image->file_is_full = false;
   }
   image->used_at = asked;
-  if (order.squad_size() < 2) {
-    image->squad.reset();
-  } else if (!image->squad || !image->squad->is_of(order)) {
-    image->squad = std::make_shared<Squad>(library_.env, order);
+  if (order.swarm_size() < 2) {
+    image->swarm.reset();
+  } else if (!image->swarm || !image->swarm->is_of(order)) {
+    image->swarm = std::make_shared<Swarm>(library_.env, order);
   }
   const bool informed = library_.looked_from >= image->urged_at && image->is_image() &&
                         (library_.file || !library_.file_expected || !file_failure_.empty());

@@ -22,7 +22,7 @@ struct Options {
   LatePlace late{};  // if set, it replaces those two
 };
 
-// One tenure of a disk.
+// One ownership of a disk.
 struct CloneKey {
   DiskId disk = 0;
   uint32_t term = 0;

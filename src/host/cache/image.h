@@ -6,7 +6,7 @@
 
 #include "host/cache/allowance.h"
 #include "host/cache/boot_set.h"
-#include "host/cache/squad.h"
+#include "host/cache/swarm.h"
 #include "protocol/images/images.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/sync.h"
@@ -73,7 +73,7 @@ struct Image {
   std::optional<Time> used_at;  // when a clone last left, or an operator asked for it
   Time urged_at = Time::min();
   Time urged_until = Time::min();   // an operator is waiting
-  std::shared_ptr<Squad> squad;     // for that long
+  std::shared_ptr<Swarm> swarm;     // for that long
   Time lively_until = Time::min();  // its record may change at any moment, and a clone here cares
 
   uint64_t booted_blocks = 0;          // read by the clone here that is furthest in its boot
@@ -81,12 +81,13 @@ struct Image {
   std::deque<map::BlockRange> strays;  // read at boot, and not in the set
 
   Allowance allowance{{.for_a_use = 112, .for_a_miss = 200}};  // for the set
-  Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for sequels
+  Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for read ahead
 
   uint64_t starts = 0;
   Pass loading;  // into memory
   Pass storing;  // into the file
   bool file_is_full = false;
+  bool lacks_key = false;  // at the last try: the host has not been given it
   Penalty failures{100ms, 30s};
   std::string failure;  // of the last try
 };

@@ -17,7 +17,7 @@ constexpr Duration kIntervalPerHost = 2500us;
 constexpr Duration kLiveliness = 10s;
 constexpr Duration kAtHomeFor = 7 * 24h;
 // An image that is being learnt is having its first storm, which is no time to fetch it unasked.
-constexpr int64_t kSecondsToSettle = 600;
+constexpr int64_t kSecondsToAge = 600;
 constexpr size_t kPartsAtOnce = 64;
 
 }  // namespace
@@ -59,11 +59,11 @@ bool Library::is_at_home(const Image& image) const {
 }
 
 bool Library::is_wanted(const Image& image) const {
-  const auto is_settled = [&](const pb::Boot& boot) {
-    return !boot.inherited() && boot.reported() + kSecondsToSettle < env.unix_seconds();
+  const auto is_old = [&](const pb::Boot& boot) {
+    return !boot.inherited() && boot.reported() + kSecondsToAge < env.unix_seconds();
   };
   return image.is_image() &&
-         (is_at_home(image) || (file && std::ranges::any_of(image.record.boots(), is_settled)));
+         (is_at_home(image) || (file && std::ranges::any_of(image.record.boots(), is_old)));
 }
 
 Task<> Library::ask_managers(std::vector<std::string> managers) {

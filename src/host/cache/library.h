@@ -6,8 +6,8 @@
 #include <set>
 #include <span>
 
-#include "host/cache/bustle.h"
 #include "host/cache/cache_file.h"
+#include "host/cache/guest_activity.h"
 #include "host/cache/image.h"
 #include "host/cache/recent_shares.h"
 #include "protocol/admin/client.h"
@@ -66,9 +66,9 @@ struct Library {
   std::unique_ptr<CacheFile> file;  // null until there is one that may be used
   bool file_expected = false;
   bool favours_outdated = false;  // memory may favour blocks that are in no boot set
-  Bustle bustle{env};
+  GuestActivity guest_activity{env};
   int recorders = 0;
-  Semaphore sharing;  // held while a share is fetched for a squad
+  Semaphore sharing;  // held while a share is fetched for a swarm
   RecentShares shares;
   uint64_t taken_blocks = 0;  // from other hosts
   uint64_t given_blocks = 0;

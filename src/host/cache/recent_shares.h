@@ -1,4 +1,4 @@
-// The last blocks that a host gave to its squad, as it gave them. The other members want the same
+// The last blocks that a host gave to its swarm, as it gave them. The other members want the same
 // ones a moment later.
 #pragma once
 

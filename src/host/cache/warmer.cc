@@ -21,8 +21,6 @@ constexpr Duration kMostFavourInterval = 1h;
 constexpr uint64_t kUsualStep = 256;  // blocks
 // A shorter one would save no messages.
 constexpr int64_t kShortestStep = 32;
-// No more than 250 MiB a second is fetched.
-constexpr Duration kLeastTimePerBlock = 16us;
 // A step that took longer than this has waited in some queue.
 constexpr Duration kSlowStep = 20ms;
 
@@ -56,7 +54,7 @@ Task<> Warmer::run() {
 
 void Warmer::take_stock() {
   const Time now = env_.now();
-  busy_ = library_.bustle.is_busy();
+  busy_ = library_.guest_activity.is_busy();
   if (busy_) return;
   quiet_at_ = now;
 
@@ -84,6 +82,7 @@ bool Warmer::memory_has_room() const {
 }
 
 bool Warmer::can_load(const Image& image) const {
+  if (image.lacks_key && image.clones == 0 && env_.now() >= image.urged_until) return false;
   return !image.loading.is_through(image.wanted()) && memory_has_room() &&
          library_.is_at_home(image) && !(image.whole && library_.file);
 }
@@ -150,40 +149,42 @@ Task<> Warmer::do_job(Job job) {
   }
   const bool overtaken = std::exchange(image.overtaken, false);
   const Time start = env_.now();
-  const Result<Haul> haul = co_await attempt(
+  const Result<FetchCounts> fetch_counts = co_await attempt(
       with_timeout(env_, kStepTimeout,
                    job.work == Work::kLoad    ? load_some(library_, image, most, fetched)
                    : job.work == Work::kStore ? store_some(library_, image)
                                               : store_strays(library_, image)));
   const Time now = env_.now();
-  image.failure = haul ? "" : haul.error().what();
-  if (!haul) {
+  if (job.work == Work::kLoad)
+    image.lacks_key = !fetch_counts && fetch_counts.error().code() == Code::kNoKey;
+  image.failure = fetch_counts ? "" : fetch_counts.error().what();
+  if (!fetch_counts) {
     probe("cache.step_failed");
-    const Code code = haul.error().code();
+    const Code code = fetch_counts.error().code();
     if (code == Code::kStale) image.chain.reset();
     if (code == Code::kIo || code == Code::kNoSpace) {
-      note_file_failure(haul.error());
+      note_file_failure(fetch_counts.error());
     } else {
       image.failures.impose(now);
     }
     co_return;
   }
-  image.failures.pardon(now);
-  image.allowance.spend(haul->fetched);
-  if (haul->stored > 0) {
+  image.failures.note_success(now);
+  image.allowance.spend(fetch_counts->fetched);
+  if (fetch_counts->stored > 0) {
     stored_at_ = now;
-    file_failures_.pardon(now);
+    file_failures_.note_success(now);
     file_failure_.clear();
   }
   // It leaves the nodes idle for as long again, and for longer if they are slow. So too the thread
   // and the file, while guests are busy.
   const Duration took = now - start;
   int rests = took > kSlowStep ? 3 : 1;
-  if (busy_ && haul->stored > 0) rests *= 4;
-  if (!busy_ && haul->fetched == 0) rests = 0;
+  if (busy_ && fetch_counts->stored > 0) rests *= 4;
+  if (!busy_ && fetch_counts->fetched == 0) rests = 0;
   // Guests would otherwise ask for the same blocks one read at a time.
   if (overtaken && job.work == Work::kLoad && took <= kSlowStep) rests = 0;
-  const Duration least = kLeastTimePerBlock * static_cast<int64_t>(haul->fetched) - took;
+  const Duration least = kLeastTimePerBlock * static_cast<int64_t>(fetch_counts->fetched) - took;
   co_await env_.sleep(std::min<Duration>(std::max(rests * took, least), 1s));
 }
 

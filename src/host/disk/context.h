@@ -44,6 +44,7 @@ struct Shared {
   TailMemory tails{.limit = budget.tails};
   admission::Unseen unseen{};
   const Remote<cache::HostCache> cache{};
+  std::atomic<uint64_t> boots = 0;  // see OwnBoot
 };
 
 // The host's disks' calls to the metadata that are still unanswered.
@@ -86,6 +87,8 @@ struct Context {
         pages(env, pool, budget.pages),
         chains(pages),
         cache(env, pool, shared.cache),
+        extras(network.extras()),
+        boots(shared.boots),
         tails(shared.tails),
         destaging(budget.destaging()),
         cleaning(budget.cleaning),
@@ -121,6 +124,9 @@ struct Context {
   std::map<DiskId, Time> acceptances;  // when each order to accept a loss lapses
   std::vector<SnapshotReader*> snapshot_readers;  // that are open
   cache::CacheLink cache;
+  Extras& extras;
+  std::atomic<uint64_t>& boots;
+  Time next_far_fetch = Time::min();  // of a disk's own boot set, far ahead of its guest
   TailMemory& tails;
   MetadataCalls metadata_calls;
   RecoveryTurns recovery{env, directory};

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "host/disk/bases.h"
+#include "host/disk/log_holders.h"
 #include "host/disk/obstacles.h"
 #include "host/disk/patches.h"
 #include "host/disk/pointer.h"
-#include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/cuts.h"
 #include "protocol/pool/absent_keepers.h"
@@ -84,10 +84,10 @@ bool is_full(const Tail& tail, bool metadata_is_away) {
   return metadata_is_away ? tail.size() >= kMostRecordsWithoutMetadata : fill_of(tail) >= 1;
 }
 
-Destager::Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
-                   std::function<void()> on_progress)
+Destager::Destager(Context& context, Ownership& ownership, Stack& stack, Tail& tail,
+                   Straight& straight, std::function<void()> on_progress)
     : context_(context),
-      tenure_(tenure),
+      ownership_(ownership),
       stack_(stack),
       tail_(tail),
       straight_(straight),
@@ -154,7 +154,7 @@ void Destager::check_map() const {
       means_lost(*failure_, Missing::kLost) && !pool::may_come_back(failure_->what())) {
     throw Error(Code::kDamaged,
                 "disk {} has lost a page of its map: roll it back, reset it or remove it",
-                tenure_.record().name());
+                ownership_.record().name());
   }
 }
 
@@ -167,9 +167,9 @@ bool Destager::lacks_room() const {
 double Destager::backlog() const { return lacks_room() ? 0 : fill_of(tail_); }
 
 bool Destager::is_pressing() const {
-  const bool migrating = !tenure_.record().migration().to().empty();
+  const bool migrating = !ownership_.record().migration().to().empty();
   if (migrating && tail_.written_bytes() >= kMostMigratingBytes) return true;
-  return tail_.destaged() < wanted_ || !tenure_.record().cuts().empty() ||
+  return tail_.destaged() < wanted_ || !ownership_.record().cuts().empty() ||
          tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.budget.batch ||
          (tail_.size() > 0 && tail_.crowds_memory());
 }
@@ -185,7 +185,7 @@ Task<> Destager::run() {
   Env& env = context_.env;
   Backoff backoff(kLeastRetryPause, kMostRetryPause);
   if (straight_.floor_lags()) floor_due_ = when_quiet_is_due(env);
-  while (!tenure_.has_ended()) {
+  while (!ownership_.has_ended()) {
     if (sample_ && !is_pressing()) {
       co_await look_up_sample();
       continue;
@@ -214,14 +214,14 @@ Task<> Destager::run() {
     if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
     if (done.error().code() == Code::kDamaged && tail_.drop_spoiled_data()) {
       probe("disk.memory_spoiled");
-      spdlog::error("disk {}: {}, and is read from the log instead", tenure_.record().name(),
+      spdlog::error("disk {}: {}, and is read from the log instead", ownership_.record().name(),
                     done.error().what());
     }
     if (backoff.pause() < kMostRetryPause && 2 * backoff.pause() >= kMostRetryPause &&
-        !tenure_.has_ended()) {
-      spdlog::warn("disk {} cannot destage: {}", tenure_.record().name(), done.error().what());
+        !ownership_.has_ended()) {
+      spdlog::warn("disk {} cannot destage: {}", ownership_.record().name(), done.error().what());
     }
-    if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
+    if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(ownership_, *why));
     if (lacks_room()) {
       on_progress_();
       co_await attempt(with_timeout(env, kPatience, look_for_needless_cuts()));
@@ -254,16 +254,18 @@ std::optional<Error> Destager::obstacle() const {
 }
 
 bool Destager::has_batch_to_follow() const {
-  return flights_.size() < kMostFlights && flights_.back().end && tenure_.record().cuts().empty() &&
+  return flights_.size() < kMostFlights && flights_.back().end &&
+         ownership_.record().cuts().empty() &&
          (tail_.size() >= 2 * kBatchRecords || tail_.written_bytes() >= 2 * context_.budget.batch);
 }
 
-// One batch, and as many as can follow it. None is cancelled, since it may hold the tenure's lock.
+// One batch, and as many as can follow it. None is cancelled, since it may hold the ownership's
+// lock.
 Task<> Destager::run_flights(bool overlap) {
   TaskGroup tasks(context_.env);
   Result<> outcome;
   for (launch(tasks); !flights_.empty();) {
-    if (flights_.front().committed.settled()) {
+    if (flights_.front().committed.is_ready()) {
       const auto done = co_await attempt(flights_.front().committed.get());
       if (outcome && !done) outcome = std::unexpected(done.error());
       missed_page_ |= flights_.front().mapping_since != kNever;
@@ -273,7 +275,8 @@ Task<> Destager::run_flights(bool overlap) {
       launch(tasks);
     } else if (!co_await wake_.wait_until(context_.env.now() + kPatience / 2)) {
       // A batch that waits for a block never fails.
-      if (std::optional<Error> why = obstacle()) co_await attempt(report_obstacle(tenure_, *why));
+      if (std::optional<Error> why = obstacle())
+        co_await attempt(report_obstacle(ownership_, *why));
     }
   }
   unwrap(std::move(outcome));
@@ -299,7 +302,7 @@ Task<> Destager::fly(Flight& flight) {
 
 // A batch stays within one layer, and within bounds that keep its memory and its time small.
 Seq Destager::batch_end(Seq after, uint64_t most_bytes) const {
-  const auto& cuts = tenure_.record().cuts();
+  const auto& cuts = ownership_.record().cuts();
   const Seq limit =
       std::min(cuts.empty() ? tail_.last() : cuts[0].through(), after + kBatchRecords);
   Seq end = after;
@@ -374,9 +377,9 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   const std::shared_ptr<const LayerView> view = stack_.view();
   const map::Chain image = tail_.destaged() < patched_through_
                                ? view->below
-                               : view->below.from(tenure_.record().origin_layer());
+                               : view->below.from(ownership_.record().origin_layer());
   const bool again = met_stale_;
-  const auto& given_up = tenure_.record().given_up_nodes();
+  const auto& given_up = ownership_.record().given_up_nodes();
   std::vector<Remains> bases = co_await read_bases({context_.env,
                                                     context_.pool,
                                                     *view,
@@ -397,7 +400,7 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
 
 Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
   if (flight.is_probe) co_return co_await build(flight, share);
-  const bool follows = !flight.earlier.settled();
+  const bool follows = !flight.earlier.is_ready();
   const Time deadline = context_.env.now() + kPatience;
   Result<Batch> batch =
       co_await attempt(with_timeout(context_.env, kPatience, build(flight, share)));
@@ -411,7 +414,7 @@ Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
 
 // On a detour the tail's trims are not all laid on the layer that is filling.
 bool Destager::fills_snapshot() const {
-  const auto& cuts = tenure_.record().cuts();
+  const auto& cuts = ownership_.record().cuts();
   return !cuts.empty() && (cuts.rbegin()->layer() != needless_cut_ || stack_.detour() != 0);
 }
 
@@ -419,7 +422,7 @@ Task<> Destager::look_for_needless_cuts() {
   const Time now = context_.env.now();
   if (!fills_snapshot() || tail_.zeroed_bytes() == 0 || now < next_look_at_cuts_) co_return;
   next_look_at_cuts_ = now + kBetweenLooksAtCuts;
-  const pb::Disk disk = tenure_.record();
+  const pb::Disk disk = ownership_.record();
   meta::Reader reader = meta::Reader::certain(context_.meta);
   if (co_await meta::count_needed_cuts(reader, disk) == 0) {
     needless_cut_ = disk.cuts().rbegin()->layer();
@@ -454,8 +457,8 @@ std::optional<Batch> Destager::trims_ahead(Flight& flight) {
 Task<Batch> Destager::build(Flight& flight, uint64_t share) {
   {
     // A snapshot holds the lock from fixing its cut to committing it.
-    const Tenure::Lock lock = co_await tenure_.lock();
-    tenure_.check();
+    const Ownership::Lock lock = co_await ownership_.lock();
+    ownership_.check();
     if (std::optional<Batch> trims = trims_ahead(flight)) co_return std::move(*trims);
     flight.end = batch_end(flight.after, share);
   }
@@ -468,7 +471,7 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
   Survivors survivors = co_await compute(
       context_.env, [records = std::move(records)] { return find_survivors(records); });
   flight.pointed = take_pointers(survivors);
-  co_await load_data(context_, tenure_, survivors.records);
+  co_await load_data(context_, ownership_, survivors.records);
 
   std::vector<Remains> bases;
   if (!survivors.partial_blocks.empty()) {
@@ -478,14 +481,14 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
     bases = co_await read_below(survivors.partial_blocks);
     flight.reading_since = kNever;
   }
-  const auto key = tenure_.key() != nullptr ? std::optional(*tenure_.key()) : std::nullopt;
+  const auto key = ownership_.key() != nullptr ? std::optional(*ownership_.key()) : std::nullopt;
   co_return co_await compute(
       context_.env, [survivors = std::move(survivors), bases = std::move(bases), key,
-                     keys = tenure_.keys()] { return assemble(survivors, bases, key, keys); });
+                     keys = ownership_.keys()] { return assemble(survivors, bases, key, keys); });
 }
 
 Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
-  const pool::Origin origin = origin_of(batch, tail_, tenure_.record());
+  const pool::Origin origin = origin_of(batch, tail_, ownership_.record());
   std::vector<Task<pool::Address>> writes;
   for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
     const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
@@ -506,8 +509,8 @@ Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& 
 Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
                             const pool::Writer& writer) {
   const Seq end = *flight.end;
-  const Tenure::Lock lock = co_await tenure_.lock();
-  const auto& cuts = tenure_.record().cuts();
+  const Ownership::Lock lock = co_await ownership_.lock();
+  const auto& cuts = ownership_.record().cuts();
   const bool finishes_layer = !cuts.empty() && cuts[0].through() == end;
   pb::Layer layer;
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
@@ -518,8 +521,8 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     }
     layer = stack_.filling().record;
     map.store_in(layer);
-    if (const packing::Key* key = tenure_.key()) keys::add_to(layer, key->name);
-    if (tenure_.uses_second_key()) {
+    if (const packing::Key* key = ownership_.key()) keys::add_to(layer, key->name);
+    if (ownership_.uses_second_key()) {
       if (flight.after < first_key_through_) keys::add_to(layer, keys::name_of(disk));
       if (end >= first_key_through_) disk.set_tenant(packing::kSecondTenant);
     }
@@ -536,7 +539,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     stack_.put_filling(transaction, layer);
   };
   const std::optional<Revision> revision =
-      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
+      co_await ownership_.commit(lock, meta::Urgency::kNormal, edit);
   if (!revision) co_return false;
   if (finishes_layer) {
     stack_.finish({std::move(layer), *revision});

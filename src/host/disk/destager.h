@@ -28,10 +28,10 @@ bool is_full(const Tail& tail, bool metadata_is_away);
 class Destager {
  public:
   // `on_progress` runs after each batch, and each try that lacks room.
-  Destager(Context& context, Tenure& tenure, Stack& stack, Tail& tail, Straight& straight,
+  Destager(Context& context, Ownership& ownership, Stack& stack, Tail& tail, Straight& straight,
            std::function<void()> on_progress);
 
-  // Runs until the tenure ends.
+  // Runs until the ownership ends.
   Task<> run();
 
   // Everything acknowledged so far is to be destaged without delay.
@@ -46,7 +46,7 @@ class Destager {
   bool tail_is_full(log::Kind next) const;
   // How full the tail is, for pacing its guest.
   double backlog() const;
-  bool has_work() const { return tail_.size() > 0 || !tenure_.record().cuts().empty(); }
+  bool has_work() const { return tail_.size() > 0 || !ownership_.record().cuts().empty(); }
 
   // Why destage has failed or waited for seconds, if that is for want of room or of a readable
   // block.
@@ -100,7 +100,7 @@ class Destager {
   Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
 
   Context& context_;
-  Tenure& tenure_;
+  Ownership& ownership_;
   Stack& stack_;
   Tail& tail_;
   Straight& straight_;

@@ -2,8 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "host/disk/log_holders.h"
 #include "host/disk/recopying.h"
-#include "host/disk/whereabouts.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
@@ -34,16 +34,17 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       claimed_(std::move(claim.reader)),
-      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
-      tenure_(
+      turnstile_(context.env, context.links.credits(), context.links.tenant_windows(),
+                 context.pool_guard, claim.disk.record),
+      ownership_(
           context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
           [this] { on_end(); }),
       meter_(context.env, record(), context.reads, context.writes, &context.slow),
-      stack_(context, tenure_, std::move(claim.layers)),
+      stack_(context, ownership_, std::move(claim.layers)),
       tail_(tail ? std::move(*tail) : Tail(context.tails, record().destaged())),
-      straight_(context, tenure_, stack_),
-      destager_(context, tenure_, stack_, tail_, straight_, [this] { on_destaged(); }),
-      reading_{context, tenure_, stack_, tail_},
+      straight_(context, ownership_, stack_),
+      destager_(context, ownership_, stack_, tail_, straight_, [this] { on_destaged(); }),
+      reading_{context, ownership_, stack_, tail_, boots_},
       tasks_(context.env) {}
 
 Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch) {
@@ -51,7 +52,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   Recovered recovered;
   if (needs_recovery_) {
     stopwatch.end_phase("claim");
-    recovered = co_await recover(context_, tenure_, accept_loss, era);
+    recovered = co_await recover(context_, ownership_, accept_loss, era);
     stopwatch.end_phase("survey");
   }
   has_recovered_ = true;
@@ -59,7 +60,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   straight_.inherit(tail_.last());
   const Result<> has_key = co_await attempt(obtain_key(recovered));
   if (!has_key && has_key.error().code() == Code::kNoKey && needs_recovery_) {
-    co_await recopy_unopened(context_, tenure_, recovered);
+    co_await recopy_unopened(context_, ownership_, recovered);
   }
   unwrap(has_key);
   co_await stack_.open(std::move(*claimed_));
@@ -67,11 +68,13 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
     stopwatch.end_phase("chain");
-    co_await begin_first_epoch(context_, tenure_, recovered, [this] { destager_.hurry(); });
+    co_await begin_first_epoch(context_, ownership_, recovered, [this] { destager_.hurry(); });
     stopwatch.end_phase("epoch");
   }
-  tenure_.check();
+  ownership_.check();
   begin_serving();
+  // A disk that is taken over usually has a guest that is running.
+  if (!needs_recovery_) boots_.expect();
 }
 
 void Disk::begin_serving() {
@@ -79,13 +82,13 @@ void Disk::begin_serving() {
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
-                                 .fenced = [this] { tenure_.end_by_takeover(); },
-                                 .spoiled = std::bind_front(&Tenure::end, &tenure_),
+                                 .fenced = [this] { ownership_.end_by_takeover(); },
+                                 .spoiled = std::bind_front(&Ownership::end, &ownership_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); }});
   // Recovered records may have lost a copy along with their host.
   tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
   tasks_.spawn(keep_epoch_current());
-  tasks_.spawn(keep_recopying(context_, tenure_, [this] { return tail_.last(); }));
+  tasks_.spawn(keep_recopying(context_, ownership_, [this] { return tail_.last(); }));
   if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }
 
@@ -95,6 +98,7 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
     co_await turnstile_.admit_read(length, position);
     request.note_admitted();
   }
+<<<<<<< HEAD
   const uint64_t renewal = appender_->ask_to_confirm();
   if (!has_lease()) co_await appender_->wait_for_lease(renewal);
   // The logs answer meanwhile. An error waits for them too: a new owner may have freed the blocks.
@@ -102,6 +106,23 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
   if (!appender_->is_granted(renewal)) co_await appender_->wait_for_lease(renewal);
   if (data) request.finish(length);
   co_return unwrap(std::move(data));
+||||||| 47984c8f
+  if (!appender_->may_read_at_once()) {
+    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
+    co_await appender_->wait_for_lease();
+  }
+  Rope data = co_await reading_.read(offset, length);
+  request.finish(length);
+  co_return data;
+=======
+  if (!appender_->may_read_at_once()) {
+    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
+    co_await appender_->wait_for_lease();
+  }
+  Rope data = co_await reading_.read(offset, length, turnstile_);
+  request.finish(length);
+  co_return data;
+>>>>>>> theirs
 }
 
 Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
@@ -123,9 +144,18 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
     co_await turnstile_.pass(write.header(done), position_at(done));
     request.note_admitted();
   }
-  const int counted = tenure_.uses_second_key() ? 0 : 1;
+<<<<<<< HEAD
+  const int counted = ownership_.uses_second_key() ? 0 : 1;
   first_key_writes_ += counted;
   const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
+||||||| 47984c8f
+=======
+  admission::WindowGate::Request in_window = turnstile_.begin_write(write.size());
+  if (in_window.must_wait()) {
+    co_await turnstile_.await_window(in_window);
+    request.note_admitted();
+  }
+>>>>>>> theirs
   if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
@@ -155,7 +185,7 @@ bool Disk::is_within_bounds(log::Kind kind) const {
 }
 
 bool Disk::can_number(const log::RecordHeader& header) {
-  if (tenure_.has_ended()) return true;
+  if (ownership_.has_ended()) return true;
   return is_within_bounds(header.kind) &&
          (header.kind == log::Kind::kZero || appender_->find_log_room(header.data_bytes()));
 }
@@ -208,7 +238,7 @@ void Disk::on_destaged() {
   const bool passed_shown_cut = shown_cut_ != 0 && cut_of(shown_cut_) == nullptr;
   if (stack_.filling().record.id() == detour_ || passed_shown_cut) {
     probe("disk.detour_ended");
-    tenure_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
+    ownership_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }
   turnstile_.note_destaged(tail_.destaged(), destager_.backlog());
   progress_.notify_all();
@@ -231,7 +261,7 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
   Semaphore::Permit memory =
       co_await in_time(context_.cleaning.acquire(cleaner::memory_for(order)));
   const Semaphore::Permit writing = co_await in_time(destager_.exclude());
-  tenure_.check();
+  ownership_.check();
   if (order.layer() != stack_.filling().record.id()) {
     throw Error(Code::kStale, "disk {} is filling another layer", record().name());
   }
@@ -241,45 +271,50 @@ Task<pb::Cleaned> Disk::clean(pb::Cleaning order) {
       co_await in_time(cleaner::rewrite({context_.pool, context_.pages, context_.meta},
                                         stack_.filling().record, order, writer, prepared));
   memory = {};
-  writer.prepare_commit(prepared, next.layer);
-  stack_.put_filling(prepared, next.layer);
-
-  const Tenure::Lock lock = co_await tenure_.lock();
-  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) {
-    transaction.include(prepared);
-  };
-  const std::optional<Revision> revision =
-      co_await tenure_.commit(lock, meta::Urgency::kNormal, edit);
-  if (!revision) {
-    writer.discard();
-    throw Error(Code::kStale, "the metadata changed during cleaning");
-  }
-  co_await stack_.replace(lock, {std::move(next.layer), *revision});
+  co_await commit_filling(std::move(next.layer), writer, prepared);
   context_.totals.cleaned_bytes += next.cleaned.written_bytes();
   co_return std::move(next.cleaned);
 }
 
-Task<> Disk::refresh() { co_await tenure_.refresh(co_await tenure_.lock()); }
+Task<> Disk::commit_filling(pb::Layer layer, pool::Writer& writer, meta::Transaction& prepared) {
+  writer.prepare_commit(prepared, layer);
+  stack_.put_filling(prepared, layer);
+
+  const Ownership::Lock lock = co_await ownership_.lock();
+  const auto edit = [&](pb::Disk& /*disk*/, meta::Transaction& transaction) {
+    transaction.include(prepared);
+  };
+  const std::optional<Revision> revision =
+      co_await ownership_.commit(lock, meta::Urgency::kNormal, edit);
+  if (!revision) {
+    writer.discard();
+    throw Error(Code::kStale, "the metadata changed during cleaning");
+  }
+  co_await stack_.replace(lock, {std::move(layer), *revision});
+}
+
+Task<> Disk::refresh() { co_await ownership_.refresh(co_await ownership_.lock()); }
 
 Task<> Disk::amend(std::function<void(pb::Disk&)> change, meta::Era era) {
-  co_await amend(co_await tenure_.lock(), std::move(change), era);
+  co_await amend(co_await ownership_.lock(), std::move(change), era);
 }
 
 Task<> Disk::update(std::function<void(pb::Disk&)> change, meta::Era era) {
-  const Tenure::Lock lock = co_await tenure_.lock();
-  tenure_.check();
+  const Ownership::Lock lock = co_await ownership_.lock();
+  ownership_.check();
   pb::Disk changed = record();
   change(changed);
   if (changed.SerializeAsString() == record().SerializeAsString()) co_return;
   co_await amend(lock, std::move(change), era);
 }
 
-Task<> Disk::amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era) {
+Task<> Disk::amend(const Ownership::Lock& lock, std::function<void(pb::Disk&)> change,
+                   meta::Era era) {
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
     change(disk);
     meta::expect_era(transaction, era);
   };
-  if (!co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit)) {
+  if (!co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit)) {
     throw Error(Code::kStale, "the command has been interrupted");
   }
 }
@@ -290,8 +325,9 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
   const Time slow_at =
       env.now() + (env.now() < found_slow_to_leave_ + log::kLease ? 0s : log::kLease);
   leaving_ = true;
-  const absl::Cleanup stay = [this] { leaving_ = tenure_.has_ended(); };
-  const auto settled = [this] {
+  const absl::Cleanup stay = [this] { leaving_ = ownership_.has_ended(); };
+  if (!for_host) co_await boots_.finish();
+  const auto drained = [this] {
     return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
   };
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
@@ -310,8 +346,8 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
     stack_.put_filling(transaction, layer);
   };
   for (;;) {
-    while (!settled()) {
-      tenure_.check();
+    while (!drained()) {
+      ownership_.check();
       if (const std::optional<Error> obstacle = destager_.obstacle()) {
         probe("disk.detach_obstructed");
         throw Error(Code::kNoSpace, "disk {} stays on {}, since its log cannot be destaged: {}",
@@ -325,18 +361,18 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
       destager_.hurry();
       co_await progress_.wait_until(env.now() + 500ms);
     }
-    const Tenure::Lock lock = co_await tenure_.lock();
+    const Ownership::Lock lock = co_await ownership_.lock();
     // A snapshot may have slipped in.
-    if (!settled()) continue;
-    if (co_await tenure_.commit(lock, meta::Urgency::kUrgent, edit)) {
-      tenure_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
+    if (!drained()) continue;
+    if (co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit)) {
+      ownership_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
       co_return;
     }
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
     co_await meta::check_era(reader, era);
-    tenure_.end(
+    ownership_.end(
         Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
-    tenure_.check();
+    ownership_.check();
   }
 }
 
@@ -346,7 +382,7 @@ Task<> Disk::await_cuts(Time deadline) {
 }
 
 Task<> Disk::keep_epoch_current() {
-  while (!tenure_.has_ended()) {
+  while (!ownership_.has_ended()) {
     if (appender_->wants_new_epoch()) {
       co_await attempt(replace_epoch());
     } else {
@@ -384,18 +420,18 @@ Task<RecoveryTurns::Turn> Disk::turn_to_replace_epoch() {
 // Between the two commits both epochs are open, so a takeover would search both.
 Task<> Disk::replace_epoch() {
   const RecoveryTurns::Turn turn = co_await turn_to_replace_epoch();
-  const Tenure::Lock lock = co_await tenure_.lock();
+  const Ownership::Lock lock = co_await ownership_.lock();
   if (!appender_->wants_new_epoch()) co_return;
   probe("disk.epoch_replaced");
   context_.links.count_epoch_change(appender_->epoch().members());
   const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
-  const pb::Epoch next = tenure_.draft_epoch();
+  const pb::Epoch next = ownership_.draft_epoch();
   const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     *disk.add_epochs() = next;
   };
   const meta::Urgency urgency = lacks_logs() ? meta::Urgency::kUrgent : meta::Urgency::kNormal;
-  co_await tenure_.commit(lock, urgency, begin);
-  tenure_.check();
+  co_await ownership_.commit(lock, urgency, begin);
+  ownership_.check();
 
   appender_->use_epoch(next);
   const Seq end = appender_->acknowledged();
@@ -404,7 +440,7 @@ Task<> Disk::replace_epoch() {
     if (is_whole) mark_needless_members(disk);
     disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
   };
-  co_await tenure_.commit(lock, meta::Urgency::kNormal, end_previous);
+  co_await ownership_.commit(lock, meta::Urgency::kNormal, end_previous);
   if (!is_whole) tasks_.spawn(restore_copies(end));
 }
 
@@ -430,7 +466,7 @@ Task<> Disk::restore_copies(Seq through) {
 }
 
 Task<> Disk::destage_in_turn(Seq through, Time latest) {
-  const auto is_over = [&] { return tail_.destaged() >= through || tenure_.has_ended(); };
+  const auto is_over = [&] { return tail_.destaged() >= through || ownership_.has_ended(); };
   const RecoveryTurns::Turn turn = co_await context_.recovery.take(
       RecoveryTurns::Need::kLostCopy, [&] { return is_over() || context_.env.now() >= latest; });
   if (tail_.destaged() < through) destager_.hurry();

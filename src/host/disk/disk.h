@@ -1,7 +1,7 @@
-// One attached disk, for one tenure. Owned by the host's thread.
+// One attached disk, for one ownership. Owned by the host's thread.
 //
 // Reads and writes may be cancelled. Every other call commits, and must be left to finish unless
-// the Disk is destroyed. Once the tenure has ended, every call throws.
+// the Disk is destroyed. Once the ownership has ended, every call throws.
 #pragma once
 
 #include "host/appender/appender.h"
@@ -30,26 +30,27 @@ class Disk {
 
   // Until then, opening it has accepted no loss.
   bool has_recovered() const { return has_recovered_; }
-  const pb::Disk& record() const { return tenure_.record(); }
-  Revision revision() const { return tenure_.revision(); }
+  const pb::Disk& record() const { return ownership_.record(); }
+  Revision revision() const { return ownership_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
-  // Its tail belongs to snapshots that a rollback has left behind, and the tenure ends once they
+  // Its tail belongs to snapshots that a rollback has left behind, and the ownership ends once they
   // are destaged. Until then it must serve requests only by the next five calls.
   bool is_on_detour() const { return detour_ != 0; }
   // Gives the disk's contents, but for its trims since. Each use of them must be admitted. Gives
   // null if they are partly in the tail: `read` and `allocation` then serve them, until they are
-  // destaged and the tenure ends.
+  // destaged and the ownership ends.
   Task<std::unique_ptr<SnapshotReader>> open_past_detour();
   Task<> admit_past_detour(uint64_t length, admission::Position position);
   Pieces trimmed_past_detour(uint64_t offset, uint64_t length) const {
     return tail_.find(offset, length);
   }
   Task<> zero_past_detour(uint64_t offset, uint64_t length);
-  // For a write. It always throws: kNoSpace, or why the tenure has ended.
+  // For a write. It always throws: kNoSpace, or why the ownership has ended.
   Task<> refuse_on_detour();
-  bool has_ended() const { return tenure_.has_ended(); }
+  bool has_ended() const { return ownership_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
-  Task<Error> ended() { return tenure_.ended(); }
+  void set_terms(admission::TenantTerms terms) { turnstile_.set_tenant(record().tenant(), terms); }
+  Task<Error> ended() { return ownership_.ended(); }
 
   // `position` is for a piece of a longer request.
   Task<Rope> read(uint64_t offset, uint64_t length, admission::Position position = {});
@@ -64,8 +65,10 @@ class Disk {
   Seq numbered() const { return appender_->numbered(); }
   Task<> wait_for(Seq seq) { return appender_->wait_for(seq); }
 
-  // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over.
-  Task<> snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era, Time cut_by);
+  // Throws kStale if it cannot fix the cut before `cut_by`, or `era` is over, and kExists if
+  // `layer` is set and is no longer the writable one.
+  Task<> snapshot(std::string name, uint64_t intent, bool temporary, meta::Era era, Time cut_by,
+                  LayerId layer, LayerId next_id);
   Task<> share_cut(SharedCut cut);
   // Throws kStale unless the order is for the layer that is filling.
   Task<pb::Cleaned> clean(pb::Cleaning order);
@@ -90,13 +93,14 @@ class Disk {
   Task<> await_cuts(Time deadline);
   // Stops serving, and commits nothing more. The metadata goes on naming this host.
   void abandon() {
-    tenure_.end(Error(Code::kStale, "disk {} has been set aside", record().name()));
+    ownership_.end(Error(Code::kStale, "disk {} has been set aside", record().name()));
   }
 
-  // The steps of a move to another loop. The last two need the Stillness, and no request in flight.
+  // The steps of a move to another loop. The last two need the Quiescence, and no request in
+  // flight.
   bool may_move() const;
   const pb::Layer& filling() const { return stack_.filling().record; }
-  Task<Stillness> keep_still();
+  Task<Quiescence> keep_still();
   bool is_ready_to_move(const pb::Layer& expected) const;
   Transit pack();
 
@@ -126,10 +130,13 @@ class Disk {
   Task<> await_number(Meter::Request& request, log::RecordHeader header);
   Task<> fail_after_numbered(Task<> step);
   void check_staying(uint64_t bytes_numbered) const;
-  Task<> amend(const Tenure::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
-  Task<Tenure::Lock> lock_for_cut();
+  Task<> amend(const Ownership::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
+  // Of a map that was written while destage was excluded. Throws kStale if `prepared` fails.
+  Task<> commit_filling(pb::Layer layer, pool::Writer& writer, meta::Transaction& prepared);
+  Task<> store_boot_list(map::BootList list);
+  Task<Ownership::Lock> lock_for_cut();
   Task<Seq> pause_writes(const SharedCut& cut);
-  Task<> settle_shared_cut(const Tenure::Lock& lock);
+  Task<> resolve_shared_cut(const Ownership::Lock& lock);
   const pb::Cut* cut_of(LayerId layer) const;
   void on_destaged();
   void on_acknowledged(log::Record record, appender::Holders holders);
@@ -150,7 +157,7 @@ class Disk {
   bool paused_ = false;
   int first_key_writes_ = 0;  // in progress
   admission::Turnstile turnstile_;
-  Tenure tenure_;
+  Ownership ownership_;
   Meter meter_;
   Stack stack_;
   const LayerId detour_ = stack_.detour();
@@ -158,10 +165,11 @@ class Disk {
   Tail tail_;
   Straight straight_;
   Destager destager_;
+  Boots boots_{context_, ownership_, stack_, std::bind_front(&Disk::store_boot_list, this)};
   Reading reading_;
   std::optional<appender::Appender> appender_;
   Condition
-      progress_;  // a record was acknowledged, a batch destaged, or a pause or the tenure ended
+      progress_;  // a record was acknowledged, a batch destaged, or a pause or the ownership ended
   TaskGroup tasks_;
 };
 

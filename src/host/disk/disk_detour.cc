@@ -11,7 +11,7 @@ const pb::Cut* Disk::cut_of(LayerId layer) const {
 
 // The disk is the layer that it was rolled back to, less what it has trimmed since.
 Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
-  tenure_.check();
+  ownership_.check();
   tail_.hide([this](Seq seq) {
     const auto cut = std::ranges::lower_bound(record().cuts(), seq, {}, &pb::Cut::through);
     return cut != record().cuts().end() && !stack_.is_shown(cut->layer());
@@ -21,12 +21,12 @@ Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
     shown_cut_ = layer;
     co_return nullptr;
   }
-  const auto while_ours = [](Tenure& tenure) -> Task<meta::Reader> {
-    const Tenure::Lock lock = co_await tenure.lock();
-    co_return co_await tenure.refresh(lock);
+  const auto while_ours = [](Ownership& ownership) -> Task<meta::Reader> {
+    const Ownership::Lock lock = co_await ownership.lock();
+    co_return co_await ownership.refresh(lock);
   };
   auto reader = std::make_unique<SnapshotReader>(context_, layer,
-                                                 std::bind_front(while_ours, std::ref(tenure_)));
+                                                 std::bind_front(while_ours, std::ref(ownership_)));
   co_await reader->open();
   co_return reader;
 }
@@ -34,7 +34,7 @@ Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
 Task<> Disk::admit_past_detour(uint64_t length, admission::Position position) {
   if (length > 0) co_await turnstile_.admit_read(length, position);
   co_await appender_->wait_for_lease();
-  tenure_.check();
+  ownership_.check();
 }
 
 Task<> Disk::zero_past_detour(uint64_t offset, uint64_t length) {
@@ -45,7 +45,7 @@ Task<> Disk::zero_past_detour(uint64_t offset, uint64_t length) {
 
 Task<> Disk::refuse_on_detour() {
   for (;; co_await progress_.wait_until(context_.env.now() + 500ms)) {
-    tenure_.check();
+    ownership_.check();
     const std::optional<Error> obstacle = destager_.obstacle();
     if (obstacle && obstacle->code() == Code::kNoSpace) throw Error(*obstacle);
   }

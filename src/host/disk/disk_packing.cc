@@ -27,14 +27,14 @@ Task<> Disk::obtain_key(const Recovered& recovered) {
     return record.header.kind == log::Kind::kPieces;
   };
   if (context_.directory.view().tenant() != packing::kDefaultTenant) {
-    co_await obtain_keys(context_, {keys::name_of(record()), tenure_.second_key_name()});
-    tenure_.use_second_key();
+    co_await obtain_keys(context_, {keys::name_of(record()), ownership_.second_key_name()});
+    ownership_.use_second_key();
   } else if (record().plain_term() == 0 ||
              context_.directory.view().level() >= cluster::kRacksLevel ||
              std::ranges::any_of(recovered.records, is_packed)) {
     co_await obtain_keys(context_, {keys::name_of(record())});
   }
-  if (tenure_.key() == nullptr || record().plain_term() == record().term()) {
+  if (ownership_.key() == nullptr || record().plain_term() == record().term()) {
     tasks_.spawn(obtain_key_after_upgrade());
   }
 }
@@ -53,12 +53,12 @@ Task<> Disk::await_key(packing::KeyName name) {
 }
 
 Task<> Disk::change_to_second_key() {
-  while (!tenure_.uses_second_key() &&
+  while (!ownership_.uses_second_key() &&
          context_.directory.view().tenant() == packing::kDefaultTenant) {
     co_await context_.env.sleep(kBetweenLooksAtTenant);
   }
-  co_await await_key(tenure_.second_key_name());
-  tenure_.use_second_key();
+  co_await await_key(ownership_.second_key_name());
+  ownership_.use_second_key();
   while (first_key_writes_ > 0) co_await context_.env.sleep(100ms);
   destager_.retire_first_key(appender_->numbered());
   if (record().destaged() < appender_->numbered()) co_return;  // a destage will record it
@@ -70,7 +70,7 @@ packing::Effort Disk::effort() const {
 }
 
 bool Disk::try_pack(Arrival& write) const {
-  const packing::Key* key = tenure_.key();
+  const packing::Key* key = ownership_.key();
   if (key == nullptr) return true;
   if (write.size() >= kLeastBytesForWorkers) return false;
   write.pack(*key, effort());
@@ -78,7 +78,7 @@ bool Disk::try_pack(Arrival& write) const {
 }
 
 Task<> Disk::pack_on_workers(Arrival& write) {
-  const packing::Key& key = *tenure_.key();
+  const packing::Key& key = *ownership_.key();
   // A client may say goodbye and close its socket with writes unanswered. Packed on this thread,
   // this one would have its numbers by now.
   absl::Cleanup if_cancelled = [&] {

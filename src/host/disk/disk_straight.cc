@@ -69,7 +69,7 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
 Task<> Disk::map_pointers() {
   const Time deadline = context_.env.now() + kMappingPatience;
   const auto wait = [this, deadline] {
-    tenure_.check();
+    ownership_.check();
     if (context_.env.now() > deadline) {
       throw Error(Code::kBusy, "disk {} is slow to destage", record().name());
     }

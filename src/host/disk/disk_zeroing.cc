@@ -33,7 +33,7 @@ Task<bool> is_hole(const Reading& reading, Piece range) {
 
 // The last record that a snapshot keeps, if any is still in the log.
 std::optional<Seq> last_cut(const Reading& reading) {
-  const auto& cuts = reading.tenure.record().cuts();
+  const auto& cuts = reading.ownership.record().cuts();
   return cuts.empty() ? std::nullopt : std::optional(cuts.rbegin()->through());
 }
 

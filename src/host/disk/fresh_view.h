@@ -12,8 +12,15 @@
 
 namespace millpond::disk {
 
+<<<<<<< HEAD
 inline bool may_pass(const Error& error) {
   return error.code() == Code::kStale || pool::may_come_back(error.what());
+||||||| 47984c8f
+=======
+// A disk may have been flattened since a view was made, and its image's key then erased.
+inline bool may_mean_stale(const Error& error) {
+  return error.code() == Code::kStale || error.code() == Code::kNoKey;
+>>>>>>> theirs
 }
 
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
@@ -22,15 +29,22 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
   // A segment that is missed this often, in views that are each up to date, is gone. To miss a new
   // one each time only shows that the cleaner is at work.
   constexpr int kMostReloads = 10;
-  std::map<std::string, int> reloads_for;  // by the error, which names the segment
+  std::map<std::string, int> reloads_for;  // by the error, which names the segment or key
   for (bool retried = false;;) {
     const std::shared_ptr<const LayerView> view = source.view();
     std::string missed;
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
+<<<<<<< HEAD
       if (!may_pass(error)) throw;
+||||||| 47984c8f
+      if (error.code() != Code::kStale) throw;
+=======
+      if (!may_mean_stale(error)) throw;
+>>>>>>> theirs
       missed = error.what();
+      if (error.code() == Code::kNoKey && reloads_for[missed] == kMostReloads) throw;
     }
     probe("disk.stale_view");
     // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
@@ -62,7 +76,13 @@ Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint
     const std::shared_ptr<const LayerView> view = source.view();
     co_return co_await read(*view, offset, length);
   } catch (const Error& error) {
+<<<<<<< HEAD
     if (!may_pass(error)) throw;
+||||||| 47984c8f
+    if (error.code() != Code::kStale) throw;
+=======
+    if (!may_mean_stale(error)) throw;
+>>>>>>> theirs
   }
   probe("disk.long_read_overtaken");
   std::vector<Task<Rope>> pieces;

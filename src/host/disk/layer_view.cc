@@ -10,7 +10,6 @@
 namespace millpond::disk {
 namespace {
 
-constexpr size_t kReadsAtOnce = 64;
 // A longer read is unlikely to be cached, and its look-up should let the loop poll.
 constexpr uint64_t kMostBlocksAtOnce = 512;
 
@@ -43,6 +42,15 @@ void trim(Rope& rope, uint64_t offset, uint64_t length) {
 }
 
 }  // namespace
+
+std::vector<pool::Step> steps_of(const map::Extents& extents) {
+  std::vector<pool::Step> steps;
+  steps.reserve(extents.size());
+  for (const auto& [blocks, address] : extents) {
+    steps.push_back({*address, static_cast<uint32_t>(blocks.count)});
+  }
+  return steps;
+}
 
 Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   map::Extents extents;
@@ -86,7 +94,7 @@ Task<Rope> LayerView::read(Env& env, pool::Client& pool, uint64_t offset, uint64
                            pool::Favour favour) const {
   map::Extents patches;
   const bool plain = try_locate_patches(blocks_of(offset, length), patches) && patches.empty();
-  Task<Rope> read = plain ? read_intact(env, pool, offset, length, favour)
+  Task<Rope> read = plain ? read_intact(pool, offset, length, favour)
                           : read_patched(env, pool, offset, length, favour);
   if (plain && (offset | length) % kBlockBytes == 0) return read;
   return read_or_salvage(env, pool, offset, length, std::move(read));
@@ -105,37 +113,32 @@ Task<Rope> LayerView::read_or_salvage(Env& env, pool::Client& pool, uint64_t off
 Task<Rope> LayerView::read_patched(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                                    pool::Favour favour) const {
   map::Extents entries = co_await locate_patches(blocks_of(offset, length));
-  if (entries.empty()) co_return co_await read_intact(env, pool, offset, length, favour);
+  if (entries.empty()) co_return co_await read_intact(pool, offset, length, favour);
   Rope data;
   Patches patches;
   std::vector<Task<>> both;
-  both.push_back(assign(data, read_intact(env, pool, offset, length, favour)));
-  both.push_back(assign(patches, read_patches(env, pool, std::move(entries))));
+  both.push_back(assign(data, read_intact(pool, offset, length, favour)));
+  both.push_back(assign(patches, read_patches(pool, std::move(entries))));
   co_await run_all(env, std::move(both));
   co_return Rope{with_patches(data, offset, patches)};
 }
 
-Task<Rope> LayerView::read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+Task<Rope> LayerView::read_intact(pool::Client& pool, uint64_t offset, uint64_t length,
                                   pool::Favour favour) const {
   const map::BlockRange range = blocks_of(offset, length);
   map::Extents extents;
   if (!try_locate(range, extents)) extents = co_await locate(range);
-  const auto read_extent = [&](const map::Extent& extent) {
-    return pool.read_for_guest(*extent.address, extent.blocks.count, extent.blocks.first, favour);
-  };
 
   Rope rope;
   if (extents.size() == 1 && extents.front().blocks == range) {
-    rope = co_await read_extent(extents.front());
+    rope = co_await pool.read_for_guest(*extents.front().address, range.count, range.first, favour);
   } else {
-    std::vector<Task<Rope>> reads;
-    reads.reserve(extents.size());
-    for (const map::Extent& extent : extents) reads.push_back(read_extent(extent));
-    const std::vector<Rope> parts = co_await gather(env, std::move(reads), kReadsAtOnce);
+    std::vector<pool::SealedRuns> parts = co_await pool.read_all(steps_of(extents), favour);
     uint64_t block = range.first;
     for (size_t i = 0; i < parts.size(); ++i) {
       append_zeros(rope, extents[i].blocks.first - block);
-      rope.insert(rope.end(), parts[i].begin(), parts[i].end());
+      pool::check_tags(*extents[i].address, parts[i], extents[i].blocks.first);
+      for (pool::SealedRun& run : parts[i]) rope.push_back(std::move(run.data));
       block = extents[i].blocks.end();
     }
     append_zeros(rope, range.end() - block);

@@ -34,13 +34,16 @@ struct LayerView {
                                map::Extents& scratch) const;
 
  private:
-  Task<Rope> read_intact(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
+  Task<Rope> read_intact(pool::Client& pool, uint64_t offset, uint64_t length,
                          pool::Favour favour) const;
   Task<Rope> read_patched(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                           pool::Favour favour) const;
   Task<Rope> read_or_salvage(Env& env, pool::Client& pool, uint64_t offset, uint64_t length,
                              Task<Rope> read) const;
 };
+
+// One for each. All must have addresses.
+std::vector<pool::Step> steps_of(const map::Extents& extents);
 
 // The blocks that a range of bytes touches.
 inline map::BlockRange blocks_of(uint64_t offset, uint64_t length) {

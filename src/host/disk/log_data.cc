@@ -11,22 +11,23 @@ namespace {
 constexpr Duration kRereadPause = 50ms;
 constexpr Duration kLookAgainAfter = 20ms;
 
-void check_in_log(const Tenure& tenure, Seq seq) {
-  tenure.check();
-  if (seq > tenure.record().destaged()) return;
+void check_in_log(const Ownership& ownership, Seq seq) {
+  ownership.check();
+  if (seq > ownership.record().destaged()) return;
   probe("disk.log_read_overtaken");
   throw Error(Code::kStale, "the record has been destaged");
 }
 
 // Once the logs that answer have dropped a record, only a silent one is left to wait for.
-Task<appender::Fetched> fetch_while_in_log(Context& context, const Tenure& tenure,
+Task<appender::Fetched> fetch_while_in_log(Context& context, const Ownership& ownership,
                                            const std::map<Seq, uint64_t>& missing) {
   std::optional<Result<appender::Fetched>> fetched;
   Condition done;
   TaskGroup fetching(context.env);
-  fetching.spawn(deliver(appender::fetch(context.links, tenure.record(), missing), fetched, done));
+  fetching.spawn(
+      deliver(appender::fetch(context.links, ownership.record(), missing), fetched, done));
   while (!co_await done.wait_until(context.env.now() + kLookAgainAfter) && !fetched) {
-    check_in_log(tenure, missing.begin()->first);
+    check_in_log(ownership, missing.begin()->first);
   }
   co_return unwrap(std::move(*fetched));
 }
@@ -40,26 +41,26 @@ Task<bool> all_gone(Context& context, const std::set<NodeId>& nodes) {
 
 }  // namespace
 
-Task<> load_data(Context& context, Tenure& tenure, TailRecords& records) {
+Task<> load_data(Context& context, Ownership& ownership, TailRecords& records) {
   std::map<Seq, uint64_t> sizes;
   for (const auto& [seq, record] : records) {
     if (record.only_in_log()) sizes.emplace(seq, record.data_bytes);
   }
-  return fetch_data(context, tenure, std::move(sizes),
+  return fetch_data(context, ownership, std::move(sizes),
                     [&records](Seq seq, Bytes data) { records.at(seq).data = std::move(data); });
 }
 
-Task<> fetch_data(Context& context, Tenure& tenure, std::map<Seq, uint64_t> missing,
+Task<> fetch_data(Context& context, Ownership& ownership, std::map<Seq, uint64_t> missing,
                   std::function<void(Seq, Bytes)> take, Semaphore* memory) {
   while (!missing.empty()) {
     uint64_t bytes = 0;
     for (const auto& [seq, size] : missing) bytes += size;
     Semaphore::Permit permit;
     if (memory != nullptr) permit = co_await memory->acquire(bytes);
-    check_in_log(tenure, missing.begin()->first);
+    check_in_log(ownership, missing.begin()->first);
     probe("disk.read_from_log");
-    const Revision asked_at = tenure.revision();
-    appender::Fetched fetched = co_await fetch_while_in_log(context, tenure, missing);
+    const Revision asked_at = ownership.revision();
+    appender::Fetched fetched = co_await fetch_while_in_log(context, ownership, missing);
     for (auto& [seq, data] : std::exchange(fetched.data, {})) {
       take(seq, std::move(data));
       missing.erase(seq);
@@ -68,14 +69,15 @@ Task<> fetch_data(Context& context, Tenure& tenure, std::map<Seq, uint64_t> miss
     if (fetched.complete) break;
 
     const Seq first = missing.begin()->first;
-    check_in_log(tenure, first);
+    check_in_log(ownership, first);
     if (co_await all_gone(context, fetched.unreachable)) {
       // The logs also drop a record after a commit whose answer is late, or after a takeover.
-      co_await tenure.refresh(co_await tenure.lock());
-      check_in_log(tenure, first);
+      co_await ownership.refresh(co_await ownership.lock());
+      check_in_log(ownership, first);
       // A takeover's commit moves records to an epoch that this fetch did not know of.
-      if (tenure.revision() != asked_at) continue;
-      co_await tenure.declare_loss(fmt::format("no node can produce acknowledged write {}", first));
+      if (ownership.revision() != asked_at) continue;
+      co_await ownership.declare_loss(
+          fmt::format("no node can produce acknowledged write {}", first));
     }
     co_await context.env.sleep(kRereadPause);
   }

@@ -4,8 +4,8 @@
 #include <functional>
 #include <map>
 
+#include "host/disk/ownership.h"
 #include "host/disk/tail.h"
-#include "host/disk/tenure.h"
 
 namespace millpond::disk {
 
@@ -14,10 +14,10 @@ using TailRecords = std::map<Seq, TailRecord>;
 // Gives `take` the data of each record that `missing` has the size of, from the log, waiting for
 // nodes that are away. Throws kStale if one has been destaged meanwhile, and declares a loss if no
 // node can ever produce it. While it asks, it holds that many bytes of `memory`, if there is any.
-Task<> fetch_data(Context& context, Tenure& tenure, std::map<Seq, uint64_t> missing,
+Task<> fetch_data(Context& context, Ownership& ownership, std::map<Seq, uint64_t> missing,
                   std::function<void(Seq, Bytes)> take, Semaphore* memory = nullptr);
 
 // The same into those of `records` that lack their data.
-Task<> load_data(Context& context, Tenure& tenure, TailRecords& records);
+Task<> load_data(Context& context, Ownership& ownership, TailRecords& records);
 
 }  // namespace millpond::disk

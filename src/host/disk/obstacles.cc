@@ -5,14 +5,14 @@
 
 namespace millpond::disk {
 
-Task<> report_obstacle(Tenure& tenure, Error why) {
-  if (!meta::obstacle_of(tenure.record()).empty()) co_return;
+Task<> report_obstacle(Ownership& ownership, Error why) {
+  if (!meta::obstacle_of(ownership.record()).empty()) co_return;
   probe("disk.obstacle_reported");
-  const Tenure::Lock lock = co_await tenure.lock();
-  co_await tenure.commit(lock, meta::Urgency::kNormal,
-                         [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
-                           meta::set_obstacle(disk, why.what());
-                         });
+  const Ownership::Lock lock = co_await ownership.lock();
+  co_await ownership.commit(lock, meta::Urgency::kNormal,
+                            [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
+                              meta::set_obstacle(disk, why.what());
+                            });
 }
 
 Task<> require_no_obstacle(meta::Reader& reader, LayerId layer) {

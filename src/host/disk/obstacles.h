@@ -1,12 +1,12 @@
 // Letting those who wait for a disk's destage know that it is failing, and why.
 #pragma once
 
-#include "host/disk/tenure.h"
+#include "host/disk/ownership.h"
 
 namespace millpond::disk {
 
 // Commits it to the disk's record, unless that has one.
-Task<> report_obstacle(Tenure& tenure, Error why);
+Task<> report_obstacle(Ownership& ownership, Error why);
 
 // For a chain that is still being filled. Throws kNoSpace if that has met an obstacle, and kDamaged
 // if the disk that fills it is down for a loss.

@@ -4,16 +4,22 @@
 
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
-#include "runtime/io/task_group.h"
 
 namespace millpond::disk {
 namespace {
 
 static_assert(meta::kMaxDiskBytes / kBlockBytes < pool::kFirstPatch);
 
+<<<<<<< HEAD
 constexpr size_t kPatchReadsAtOnce = 64;
 // Under a longer change, or where a map cannot be read, patches are hidden without being looked
 // for.
+||||||| 47984c8f
+constexpr size_t kPatchReadsAtOnce = 64;
+// Under a longer change, patches are hidden without being looked for.
+=======
+// Under a longer change, patches are hidden without being looked for.
+>>>>>>> theirs
 constexpr uint64_t kLongestSearch = 512;
 
 // False if a tag is not that of its entry.
@@ -58,14 +64,9 @@ bool try_read_patches(pool::Client& pool, const map::Extents& entries, Patches& 
       entries, [&](const map::Extent& entry) { return try_read_entry(pool, entry, patches); });
 }
 
-Task<Patches> read_patches(Env& env, pool::Client& pool, map::Extents entries) {
+Task<Patches> read_patches(pool::Client& pool, map::Extents entries) {
   probe("disk.patch_read");
-  std::vector<Task<pool::SealedRuns>> reads;
-  reads.reserve(entries.size());
-  for (const auto& [blocks, address] : entries) {
-    reads.push_back(pool.read_sealed(*address, blocks.count));
-  }
-  const auto found = co_await gather(env, std::move(reads), kPatchReadsAtOnce);
+  const auto found = co_await pool.read_all(steps_of(entries));
   Patches patches;
   for (size_t i = 0; i < entries.size(); ++i) add_checked(entries[i], found[i], patches);
   co_return patches;
@@ -75,12 +76,7 @@ Task<Patches> fetch_patches(pool::Client& pool, map::Extents entries) {
   Patches patches;
   std::erase_if(entries,
                 [&](const map::Extent& entry) { return try_read_entry(pool, entry, patches); });
-  std::vector<pool::Step> steps;
-  steps.reserve(entries.size());
-  for (const auto& [blocks, address] : entries) {
-    steps.push_back({*address, static_cast<uint32_t>(blocks.count)});
-  }
-  const auto found = co_await pool.fetch_unpacked(std::move(steps), pool::Purpose::kDestage);
+  const auto found = co_await pool.fetch_unpacked(steps_of(entries), pool::Purpose::kDestage);
   for (size_t i = 0; i < entries.size(); ++i) add_checked(entries[i], {found[i]}, patches);
   co_return patches;
 }

@@ -28,7 +28,7 @@ using Patches = std::vector<Patch>;
 
 // Those that `entries` name. The first two are for a guest. The last two throw kDamaged.
 bool try_read_patches(pool::Client& pool, const map::Extents& entries, Patches& patches);
-Task<Patches> read_patches(Env& env, pool::Client& pool, map::Extents entries);
+Task<Patches> read_patches(pool::Client& pool, map::Extents entries);
 Task<Patches> fetch_patches(pool::Client& pool, map::Extents entries);
 
 // A copy of `data`, which lies at `offset` on the disk.

@@ -70,7 +70,7 @@ class MixedRead {
     Part& part = parts_.at(seq);
     if (data.empty() || log::data_checksum_of(data) != part.record.checksum) return false;
     const RecordData blocks(part.record.range, data, part.record.is_packed);
-    const packing::Keys keys = reading_.tenure.keys();
+    const packing::Keys keys = reading_.ownership.keys();
     for (const Piece& piece : part.pieces) blocks.copy(keys, piece, place_of(piece));
     part.copied = checksum_of(part);
     return true;
@@ -96,7 +96,7 @@ class MixedRead {
   Task<> fetch_group(std::map<Seq, uint64_t> sizes, uint64_t bytes) {
     const Semaphore::Permit turn = co_await reading_.fetching.acquire(bytes);
     co_await fetch_data(
-        reading_.context, reading_.tenure, std::move(sizes),
+        reading_.context, reading_.ownership, std::move(sizes),
         [this](Seq seq, const Bytes& data) { take(seq, data); }, &reading_.context.fetching);
   }
 
@@ -141,7 +141,7 @@ class MixedRead {
 
 // An earlier owner may have had it, though this host's view, or restored metadata, does not say so.
 Task<bool> obtain_second_key(const Reading& reading) {
-  const packing::KeyName name = reading.tenure.second_key_name();
+  const packing::KeyName name = reading.ownership.second_key_name();
   for (int tries = 0; tries < kTriesForSecondKey; ++tries) {
     if (co_await attempt(obtain_keys(reading.context, {name}))) co_return true;
     co_await reading.context.env.sleep(1s);
@@ -160,7 +160,7 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
       continue;
     }
     if (unwrap(is_done)) co_return Rope{read.result()};
-    reading.tenure.check();
+    reading.ownership.check();
     if (range.length > kOvertakenPieceBytes) throw Error(Code::kStale, "the tail has moved on");
     if (reading.stack.view() == view) co_await reading.context.env.sleep(1ms);
   }
@@ -168,14 +168,18 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
 
 }  // namespace
 
-Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
+Task<Rope> Reading::read(uint64_t offset, uint64_t length, admission::Turnstile& turnstile) const {
   clone.note_read(blocks_of(offset, length));
+  boots.note_read(blocks_of(offset, length));
   pool::Favour favour = pool::Favour::kNo;
   if (tail.find(offset, length).empty()) {
     std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
     if (cached) co_return std::move(*cached);
+    boots.note_miss(blocks_of(offset, length));
     favour = co_await clone.note_miss(blocks_of(offset, length));
   }
+  admission::WindowGate::Request in_window = turnstile.begin_read(length);
+  if (in_window.must_wait()) co_await turnstile.await_window(in_window);
   co_return co_await read_with_fresh_views(
       context.env, stack, offset, length,
       [this, favour](const LayerView& view, uint64_t at, uint64_t bytes) {

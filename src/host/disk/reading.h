@@ -2,8 +2,10 @@
 #pragma once
 
 #include "host/disk/allocation.h"
+#include "host/disk/boots.h"
 #include "host/disk/stack.h"
 #include "host/disk/tail.h"
+#include "storage/admission/turnstile.h"
 
 namespace millpond::disk {
 
@@ -11,15 +13,16 @@ namespace millpond::disk {
 // by the time that it reaches them. The caller holds the lease.
 struct Reading {
   Context& context;
-  Tenure& tenure;
+  Ownership& ownership;
   Stack& stack;
   const Tail& tail;
-  mutable cache::CacheLink::Reader clone{context.cache, tenure.record()};
+  Boots& boots;
+  mutable cache::CacheLink::Reader clone{context.cache, ownership.record()};
   mutable map::Extents scratch{};
   // So that a disk whose logs are silent leaves most of the host's share to the others.
   mutable Semaphore fetching{context.budget.fetching() / 4};
 
-  Task<Rope> read(uint64_t offset, uint64_t length) const;
+  Task<Rope> read(uint64_t offset, uint64_t length, admission::Turnstile& turnstile) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;
 };
 

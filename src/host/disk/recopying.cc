@@ -175,8 +175,8 @@ Task<std::map<BootId, std::string>> recopy(Context& context, pb::Disk disk, Seq 
 }
 
 // The commit only lets `status`, and the removal of a node, know.
-Task<> recopy_and_record(Context& context, Tenure& tenure, Seq through) {
-  const auto holders = co_await recopy(context, tenure.record(), through);
+Task<> recopy_and_record(Context& context, Ownership& ownership, Seq through) {
+  const auto holders = co_await recopy(context, ownership.record(), through);
   const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     for (pb::Epoch& epoch : *disk.mutable_epochs()) {
       if (!epoch.has_end() || epoch.end() > through) continue;
@@ -185,34 +185,34 @@ Task<> recopy_and_record(Context& context, Tenure& tenure, Seq through) {
       }
     }
   };
-  if (tenure.record().epochs_size() == 1 || context.metadata_calls.are_stuck(context.env.now()))
+  if (ownership.record().epochs_size() == 1 || context.metadata_calls.are_stuck(context.env.now()))
     co_return;
-  co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kNormal, edit);
+  co_await ownership.commit(co_await ownership.lock(), meta::Urgency::kNormal, edit);
 }
 
-Task<> begin_epoch_and_recopy(Context& context, Tenure& tenure, const Recovered& recovered) {
-  co_await begin_first_epoch(context, tenure, recovered, [] {});
-  co_await recopy_and_record(context, tenure, recovered.mark);
+Task<> begin_epoch_and_recopy(Context& context, Ownership& ownership, const Recovered& recovered) {
+  co_await begin_first_epoch(context, ownership, recovered, [] {});
+  co_await recopy_and_record(context, ownership, recovered.mark);
 }
 
 }  // namespace
 
-Task<> keep_recopying(Context& context, Tenure& tenure, std::function<Seq()> acknowledged) {
-  for (Backoff rests(kStuckFor, 10min); !tenure.has_ended();) {
-    const std::set<BootId> lost = lost_boots(context.links, tenure.record());
-    const Seq destaged = tenure.record().destaged();
+Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged) {
+  for (Backoff rests(kStuckFor, 10min); !ownership.has_ended();) {
+    const std::set<BootId> lost = lost_boots(context.links, ownership.record());
+    const Seq destaged = ownership.record().destaged();
     const auto is_unchanged = [&] {
-      return tenure.record().destaged() == destaged &&
-             lost_boots(context.links, tenure.record()) == lost;
+      return ownership.record().destaged() == destaged &&
+             lost_boots(context.links, ownership.record()) == lost;
     };
     const Time due = context.env.now() + rests.next();
     do {
       co_await context.env.sleep(kStuckFor);
     } while (!lost.empty() && is_unchanged() && context.env.now() < due);
-    if (lost.empty() || !is_unchanged() || acknowledged() == destaged || tenure.has_ended()) {
+    if (lost.empty() || !is_unchanged() || acknowledged() == destaged || ownership.has_ended()) {
       rests.reset();
     } else {
-      co_await attempt(recopy_and_record(context, tenure, acknowledged()));
+      co_await attempt(recopy_and_record(context, ownership, acknowledged()));
     }
   }
 }
@@ -221,10 +221,10 @@ bool wants_recopying_unopened(appender::Links& links, const pb::Disk& disk) {
   return disk.epochs_size() < kMostEpochsUnopened && !lost_boots(links, disk).empty();
 }
 
-Task<> recopy_unopened(Context& context, Tenure& tenure, const Recovered& recovered) {
-  if (!wants_recopying_unopened(context.links, tenure.record())) co_return;
+Task<> recopy_unopened(Context& context, Ownership& ownership, const Recovered& recovered) {
+  if (!wants_recopying_unopened(context.links, ownership.record())) co_return;
   co_await attempt(with_timeout(context.env, kLongestUnopened,
-                                begin_epoch_and_recopy(context, tenure, recovered)));
+                                begin_epoch_and_recopy(context, ownership, recovered)));
 }
 
 }  // namespace millpond::disk

@@ -9,12 +9,12 @@
 
 namespace millpond::disk {
 
-// For an open disk, until its tenure ends. `acknowledged` gives its last such record.
-Task<> keep_recopying(Context& context, Tenure& tenure, std::function<Seq()> acknowledged);
+// For an open disk, until its ownership ends. `acknowledged` gives its last such record.
+Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged);
 
 // For a disk that has been recovered, and cannot open for want of its key. It takes seconds at
-// most, and what it has copied by then counts. The tenure must end afterwards.
-Task<> recopy_unopened(Context& context, Tenure& tenure, const Recovered& recovered);
+// most, and what it has copied by then counts. The ownership must end afterwards.
+Task<> recopy_unopened(Context& context, Ownership& ownership, const Recovered& recovered);
 // Whether that has work to do.
 bool wants_recopying_unopened(appender::Links& links, const pb::Disk& disk);
 

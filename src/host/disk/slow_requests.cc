@@ -28,6 +28,7 @@ bool can_hold_up(const Wait& wait, DiskId disk, bool write, uint64_t bytes) {
     case Queue::kHandler:
       return false;
     case Queue::kDriveRead:
+    case Queue::kImageFetch:
       return !write;
     case Queue::kCall:
       if (!write) return serves_reads(wait.method);
@@ -44,7 +45,7 @@ bool can_hold_up(const Wait& wait, DiskId disk, bool write, uint64_t bytes) {
 std::string_view words_for(Queue queue) {
   constexpr std::array kWords{"busy thread", "no CPU",  "drive read", "drive write", "pool",
                               "network",     "network", "lease",      "limit",       "pace",
-                              "credits",     "room",    "backlog"};
+                              "credits",     "room",    "backlog",    "image fetch"};
   return kWords.at(std::to_underlying(queue));
 }
 

@@ -11,7 +11,9 @@ class SnapshotDiff : public nbd::Bitmap {
   SnapshotDiff(Context& context, pb::Snapshot snapshot, pb::Snapshot base)
       : env_(context.env),
         snapshot_(context, std::move(snapshot)),
-        base_(context, std::move(base)) {}
+        base_(context, std::move(base)) {
+    base_.use_only_maps();
+  }
 
   // Waits until both are destaged.
   Task<> open() { return reload(nullptr); }

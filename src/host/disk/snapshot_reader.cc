@@ -43,7 +43,7 @@ Task<meta::Reader> SnapshotReader::named() const {
 Task<> SnapshotReader::reload(std::shared_ptr<const LayerView> stale) {
   const Semaphore::Permit permit = co_await reloading_.acquire();
   if (view_ != stale) co_return;
-  map::Chain chain = co_await load_chain(context_, snapshot_.layer(), pin_);
+  map::Chain chain = co_await load_chain(context_, snapshot_.layer(), pin_, reads_data_);
   view_ = std::make_shared<const LayerView>(std::nullopt, std::move(chain));
 }
 

@@ -21,6 +21,8 @@ class SnapshotReader {
 
   const pb::Snapshot& record() const { return snapshot_; }
 
+  // It will then fetch no keys, which the host may not have been given.
+  void use_only_maps() { reads_data_ = false; }
   // Waits until the snapshot is destaged.
   Task<> open();
   // Has every open reader pick up the cleaner's changes to these layers.
@@ -41,6 +43,7 @@ class SnapshotReader {
   pb::Snapshot snapshot_;
   std::function<Task<meta::Reader>()> pin_;
   std::shared_ptr<const LayerView> view_;
+  bool reads_data_ = true;
   Semaphore reloading_;
   TaskGroup catching_up_{context_.env};
 };

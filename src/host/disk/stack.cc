@@ -22,8 +22,8 @@ Task<meta::Reader> take_reader(std::optional<meta::Reader>& from) {
 
 }  // namespace
 
-Stack::Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers)
-    : context_(context), tenure_(tenure), layers_(std::move(layers)) {
+Stack::Stack(Context& context, Ownership& ownership, std::deque<VersionedLayer> layers)
+    : context_(context), ownership_(ownership), layers_(std::move(layers)) {
   start_filling();
 }
 
@@ -54,25 +54,25 @@ bool Stack::is_shown(LayerId layer) const {
 
 // The claim expected the filling layer as that reader saw it, so the chain there fits our map too.
 Task<> Stack::open(meta::Reader claimed) {
-  co_await load(co_await tenure_.lock(), 0ns, std::move(claimed));
+  co_await load(co_await ownership_.lock(), 0ns, std::move(claimed));
 }
 
 Task<> Stack::reload(std::shared_ptr<const LayerView> stale) {
-  const Tenure::Lock lock = co_await tenure_.lock();
+  const Ownership::Lock lock = co_await ownership_.lock();
   if (!stale || view_->loads == stale->loads) co_await load(lock, 0ns);
 }
 
 Task<> Stack::catch_up(const std::map<LayerId, Revision>& layers) {
   if (!view_->below.predates(layers)) co_return;
-  const Tenure::Lock lock = co_await tenure_.lock();
+  const Ownership::Lock lock = co_await ownership_.lock();
   if (view_->below.predates(layers)) co_await load(lock, kMostPreparation);
 }
 
 // The chain is read with no commit in flight, at a revision at which the disk was still ours. So
 // whatever the cleaner has dropped from it as hidden is hidden by the map that we hold.
-Task<> Stack::load(const Tenure::Lock& lock, Duration preparation,
+Task<> Stack::load(const Ownership::Lock& lock, Duration preparation,
                    std::optional<meta::Reader> first) {
-  const auto begin_reading = [&] { return first ? take_reader(first) : tenure_.refresh(lock); };
+  const auto begin_reading = [&] { return first ? take_reader(first) : ownership_.refresh(lock); };
   map::Chain chain = co_await load_chain(context_, filling().record.parent(), begin_reading);
   std::vector<packing::KeyName> names;
   keys::collect(filling().record, names);
@@ -90,7 +90,7 @@ void Stack::update(VersionedLayer layer, map::LayerMap map) {
   set_view(std::move(map), view_->below);
 }
 
-Task<> Stack::replace(const Tenure::Lock& lock, VersionedLayer layer) {
+Task<> Stack::replace(const Ownership::Lock& lock, VersionedLayer layer) {
   if (layer.record.parent() == filling().record.parent()) {
     map::LayerMap map(context_.pages, layer.record);
     co_return update(std::move(layer), std::move(map));
@@ -98,8 +98,8 @@ Task<> Stack::replace(const Tenure::Lock& lock, VersionedLayer layer) {
   layers_.front() = std::move(layer);
   if (const Result<> loaded = co_await attempt(load(lock, kMostPreparation)); !loaded) {
     // The old view still reads right, but nothing may be built on it.
-    tenure_.end(Error(Code::kUndecided, "{}", loaded.error().what()));
-    tenure_.check();
+    ownership_.end(Error(Code::kUndecided, "{}", loaded.error().what()));
+    ownership_.check();
   }
 }
 
@@ -143,12 +143,12 @@ Task<> obtain_keys_of(Context& context, pb::Disk disk) {
 }
 
 Task<map::Chain> load_chain(Context& context, LayerId layer,
-                            std::function<Task<meta::Reader>()> begin_reading) {
+                            std::function<Task<meta::Reader>()> begin_reading, bool with_keys) {
   constexpr Duration kMostPause = 200ms;
   for (Backoff backoff(5ms, kMostPause);;) {
     meta::Reader reader = co_await begin_reading();
     Result<map::Chain> chain = co_await attempt(context.chains.load(reader, layer));
-    if (chain) co_await obtain_keys(context, chain->keys());
+    if (chain && with_keys) co_await obtain_keys(context, chain->keys());
     if (chain || (chain.error().code() != Code::kBusy && chain.error().code() != Code::kStale)) {
       co_return unwrap(std::move(chain));
     }

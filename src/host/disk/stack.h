@@ -1,7 +1,7 @@
 // The layers of an attached disk: the one that destage is filling, the empty ones above it that
 // snapshots have started since, and the frozen chain below.
 //
-// It changes only under the tenure's lock, straight after the commit that says so.
+// It changes only under the ownership's lock, straight after the commit that says so.
 #pragma once
 
 #include <deque>
@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "host/disk/layer_view.h"
-#include "host/disk/tenure.h"
+#include "host/disk/ownership.h"
 
 namespace millpond::disk {
 
@@ -18,7 +18,7 @@ using VersionedLayer = meta::Versioned<pb::Layer>;
 class Stack {
  public:
   // `layers` are those of the disk's cuts, then its writable one.
-  Stack(Context& context, Tenure& tenure, std::deque<VersionedLayer> layers);
+  Stack(Context& context, Ownership& ownership, std::deque<VersionedLayer> layers);
 
   const VersionedLayer& filling() const { return layers_.front(); }
   const VersionedLayer& writable() const { return layers_.back(); }
@@ -52,17 +52,17 @@ class Stack {
   // A new version of the filling layer, on the same parent.
   void update(VersionedLayer layer, map::LayerMap map);
   // A new version of the filling layer, whose parent may be another.
-  Task<> replace(const Tenure::Lock& lock, VersionedLayer layer);
+  Task<> replace(const Ownership::Lock& lock, VersionedLayer layer);
   // The last version of the filling layer. The next one fills from now on.
   void finish(const VersionedLayer& layer);
 
  private:
-  Task<> load(const Tenure::Lock& lock, Duration preparation,
+  Task<> load(const Ownership::Lock& lock, Duration preparation,
               std::optional<meta::Reader> first = std::nullopt);
   void start_filling();
 
   Context& context_;
-  Tenure& tenure_;
+  Ownership& ownership_;
   std::deque<VersionedLayer> layers_;
   pool::SegmentId next_segment_;
   std::shared_ptr<const LayerView> view_;
@@ -77,6 +77,7 @@ Task<> obtain_keys_of(Context& context, pb::Disk disk);
 // The chain from `layer` down, at the revision of a reader from `begin_reading`. Waits for layers
 // that their owners are still destaging, and for its keys.
 Task<map::Chain> load_chain(Context& context, LayerId layer,
-                            std::function<Task<meta::Reader>()> begin_reading);
+                            std::function<Task<meta::Reader>()> begin_reading,
+                            bool with_keys = true);
 
 }  // namespace millpond::disk

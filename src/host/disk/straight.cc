@@ -86,7 +86,7 @@ void Straight::note_shallow_write(uint64_t length) {
 bool Straight::is_streaming() const {
   const Time now = context_.env.now();
   return run_bytes_ >= context_.budget.batch && now < run_ends_ && now >= resting_until_ &&
-         late_drafts_ == 0 && pauses_ == 0 && tenure_.record().cuts().empty();
+         late_drafts_ == 0 && pauses_ == 0 && ownership_.record().cuts().empty();
 }
 
 Duration Straight::patience() const { return std::max(kLateAfter * usual_wait_, kLeastPatience); }
@@ -135,7 +135,7 @@ Task<> Straight::write(std::shared_ptr<Draft> draft, std::vector<pool::Block> bl
 
 std::optional<log::Record> Straight::take_pointer(Draft& draft, Seq seq) {
   if (!draft.pointer_) return std::nullopt;
-  if (pauses_ > 0 || draft.first_name_.layer != tenure_.record().layer()) {
+  if (pauses_ > 0 || draft.first_name_.layer != ownership_.record().layer()) {
     probe("straight.overtaken_by_cut");
     return std::nullopt;
   }
@@ -147,7 +147,7 @@ std::optional<log::Record> Straight::take_pointer(Draft& draft, Seq seq) {
 
 void Straight::inherit(Seq last) {
   floor_.inherit(last);
-  const pb::Disk& disk = tenure_.record();
+  const pb::Disk& disk = ownership_.record();
   if (log::term_of(disk.epochs(0).id()) != disk.term()) {
     floor_.inherit_unfinished(stack_.filling().record.term());
   }
@@ -156,7 +156,7 @@ void Straight::inherit(Seq last) {
 bool Straight::floor_lags() const { return floor_.spares_unfinished(stack_.filling().record); }
 
 void Straight::raise_floor(const pb::Disk& disk, pb::Layer& layer) {
-  floor_.note_destaged(tenure_.record().destaged());
+  floor_.note_destaged(ownership_.record().destaged());
   floor_.raise(disk, layer, next_.counter);
 }
 

@@ -50,8 +50,8 @@ class Straight {
     const uint64_t amount_;
   };
 
-  Straight(Context& context, const Tenure& tenure, const Stack& stack)
-      : context_(context), tenure_(tenure), stack_(stack), tasks_(context.env) {}
+  Straight(Context& context, const Ownership& ownership, const Stack& stack)
+      : context_(context), ownership_(ownership), stack_(stack), tasks_(context.env) {}
 
   void inherit(Seq last);
   // Whether the floor needs a destage, even of nothing, to pass what an earlier owner left.
@@ -98,7 +98,7 @@ class Straight {
   Task<> write(std::shared_ptr<Draft> draft, std::vector<pool::Block> blocks);
 
   Context& context_;
-  const Tenure& tenure_;
+  const Ownership& ownership_;
   const Stack& stack_;
 
   uint64_t queued_bytes_ = 0;  // of large writes

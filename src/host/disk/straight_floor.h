@@ -1,5 +1,5 @@
 // Which straight segments of a disk the sweep must spare, although no map names them: those that a
-// takeover could find a pointer to, now or later. Pure logic, for one tenure.
+// takeover could find a pointer to, now or later. Pure logic, for one ownership.
 //
 // The end of a term does not make such a segment garbage. Only the layer's straight floor does.
 #pragma once

@@ -6,10 +6,10 @@
 #include "host/appender/fetch.h"
 #include "host/appender/marks.h"
 #include "host/appender/survey.h"
-#include "host/disk/casualties.h"
 #include "host/disk/obstacles.h"
 #include "host/disk/pointer.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/casualties.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/obstacle.h"
@@ -66,35 +66,36 @@ void end_at_backup(const pb::Disk& disk, Recovered& recovered) {
   recovered.records.erase(first, recovered.records.end());
 }
 
-struct Settled {
+struct Decided {
   Recovered recovered;
   std::string loss;
   Time surveyed;
 };
 
 // A disk that is down stays so, and is looked at again later. An operator may be waiting.
-Task<> report_silent_log(Context& context, Tenure& tenure, NodeId id) {
+Task<> report_silent_log(Context& context, Ownership& ownership, NodeId id) {
   const pb::NodeView* node = context.links.directory().node(id);
   if (node == nullptr) co_return;
   const Error why(Code::kUnavailable,
                   "{0} while {1} does not reach the log of node {2}: if that is gone for good, run "
                   "`millpond node remove --force {2}`",
                   meta::kCannotOpen, context.host, node->node().name());
-  if (!tenure.record().loss().empty()) {
-    co_await tenure.declare_loss(tenure.record().loss(), fmt::format("Besides, {}", why.what()));
+  if (!ownership.record().loss().empty()) {
+    co_await ownership.declare_loss(ownership.record().loss(),
+                                    fmt::format("Besides, {}", why.what()));
   }
-  co_await attempt(report_obstacle(tenure, why));
+  co_await attempt(report_obstacle(ownership, why));
 }
 
 // Surveys until every record that is needed has been read. A source that stops answering drops out
 // of the next survey. With `verify`, every record is read.
-Task<Settled> settle_history(Context& context, Tenure& tenure, const pb::Disk& disk, bool verify,
-                             uint64_t& bytes_read) {
+Task<Decided> decide_history(Context& context, Ownership& ownership, const pb::Disk& disk,
+                             bool verify, uint64_t& bytes_read) {
   appender::Unreadable unreadable;
   for (;;) {
     const appender::History history = co_await appender::survey(
         context.links, context.meta, disk, unreadable, bytes_read,
-        [&](NodeId node) { return report_silent_log(context, tenure, node); });
+        [&](NodeId node) { return report_silent_log(context, ownership, node); });
     const Time surveyed = context.env.now();
     std::map<Seq, uint64_t> wanted;
     for (const log::RecordHeader& header : history.records) {
@@ -137,35 +138,35 @@ std::string_view trims_ahead_text(const pb::Disk& disk, const Recovered& recover
                     : "";
 }
 
-Task<> stay_down(Context& context, Tenure& tenure, const Settled& settled,
+Task<> stay_down(Context& context, Ownership& ownership, const Decided& decided,
                  std::string advice = {}) {
-  const Result<std::string> snapshots =
-      co_await attempt(lost_snapshots(context.meta, tenure.record(), settled.recovered.mark));
-  const std::string_view trims = trims_ahead_text(tenure.record(), settled.recovered);
-  co_await tenure.declare_loss(fmt::format("{}{}{}", settled.loss, trims, snapshots.value_or("")),
-                               std::move(advice));
+  const Result<std::string> snapshots = co_await attempt(
+      meta::lost_snapshots(context.meta, ownership.record(), decided.recovered.mark));
+  const std::string_view trims = trims_ahead_text(ownership.record(), decided.recovered);
+  co_await ownership.declare_loss(
+      fmt::format("{}{}{}", decided.loss, trims, snapshots.value_or("")), std::move(advice));
 }
 
 // Accepting a loss moves cuts back, so nothing but the disk itself may be left to read their
 // layers.
-Task<> require_no_casualties(Context& context, Tenure& tenure, const Settled& settled) {
-  const Result<std::string> advice =
-      co_await attempt(casualties_to_remove(context.meta, tenure.record(), settled.recovered.mark));
-  if (!advice) tenure.end(Error(Code::kUndecided, "{}", advice.error().what()));
-  tenure.check();
-  if (!advice->empty()) co_await stay_down(context, tenure, settled, *advice);
+Task<> require_no_casualties(Context& context, Ownership& ownership, const Decided& decided) {
+  const Result<std::string> advice = co_await attempt(
+      meta::casualties_to_remove(context.meta, ownership.record(), decided.recovered.mark));
+  if (!advice) ownership.end(Error(Code::kUndecided, "{}", advice.error().what()));
+  ownership.check();
+  if (!advice->empty()) co_await stay_down(context, ownership, decided, *advice);
 }
 
 // Whether the records past the mark became durable, in `epoch` or in the pool, before the log set
 // changed.
-Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch,
+Task<bool> append_again(Context& context, Ownership& ownership, const pb::Epoch& epoch,
                         const Recovered& recovered, const std::function<void()>& on_stall) {
   const Time started = context.env.now();
   Condition progress;
-  appender::Appender appender(context.links, tenure.record().id(), epoch, recovered.mark,
+  appender::Appender appender(context.links, ownership.record().id(), epoch, recovered.mark,
                               {.acknowledged = [&](const auto&...) { progress.notify_all(); },
-                               .fenced = [&] { tenure.end_by_takeover(); },
-                               .spoiled = std::bind_front(&Tenure::end, &tenure),
+                               .fenced = [&] { ownership.end_by_takeover(); },
+                               .spoiled = std::bind_front(&Ownership::end, &ownership),
                                .destage_wanted = [] {}});
   for (log::Record record : recovered.records) {
     if (record.header.seq <= recovered.mark) continue;
@@ -174,9 +175,9 @@ Task<bool> append_again(Context& context, Tenure& tenure, const pb::Epoch& epoch
     appender.append(std::move(record));
   }
   for (;;) {
-    tenure.check();
+    ownership.check();
     if (appender.acknowledged() == appender.numbered()) co_return true;
-    if (tenure.record().destaged() == appender.numbered()) {
+    if (ownership.record().destaged() == appender.numbered()) {
       probe("takeover.destaged_instead");
       co_return true;
     }
@@ -241,21 +242,21 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   co_return claim;
 }
 
-Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era) {
-  pb::Disk found = tenure.record();
+Task<Recovered> recover(Context& context, Ownership& ownership, bool accept_loss, meta::Era era) {
+  pb::Disk found = ownership.record();
   if (accept_loss) found.clear_loss();
   uint64_t bytes_read = 0;
-  Settled settled = co_await settle_history(context, tenure, found,
+  Decided decided = co_await decide_history(context, ownership, found,
                                             accept_loss || !found.loss().empty(), bytes_read);
-  if (accept_loss && settled.surveyed > context.acceptances[found.id()]) {
+  if (accept_loss && decided.surveyed > context.acceptances[found.id()]) {
     probe("takeover.acceptance_lapsed");
-    co_return co_await recover(context, tenure, false, era);
+    co_return co_await recover(context, ownership, false, era);
   }
-  const Seq mark = settled.recovered.mark;
-  if (accept_loss && settled.loss.empty()) settled.loss = tenure.record().loss();
-  if (!settled.loss.empty()) {
-    if (!accept_loss) co_await stay_down(context, tenure, settled);
-    co_await require_no_casualties(context, tenure, settled);
+  const Seq mark = decided.recovered.mark;
+  if (accept_loss && decided.loss.empty()) decided.loss = ownership.record().loss();
+  if (!decided.loss.empty()) {
+    if (!accept_loss) co_await stay_down(context, ownership, decided);
+    co_await require_no_casualties(context, ownership, decided);
     const auto forget = [mark, era](pb::Disk& disk, meta::Transaction& transaction) {
       meta::expect_era(transaction, era);
       for (pb::Epoch& epoch : *disk.mutable_epochs()) {
@@ -264,24 +265,25 @@ Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta
       for (pb::Cut& cut : *disk.mutable_cuts()) cut.set_through(std::min(cut.through(), mark));
       meta::note_went_back(disk);
     };
-    if (!co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, forget)) {
-      tenure.end(Error(Code::kUndecided, "the command that accepts the loss has been interrupted"));
-      tenure.check();
+    if (!co_await ownership.commit(co_await ownership.lock(), meta::Urgency::kUrgent, forget)) {
+      ownership.end(
+          Error(Code::kUndecided, "the command that accepts the loss has been interrupted"));
+      ownership.check();
     }
-    spdlog::warn("disk {} goes on, although {}", found.name(), settled.loss);
+    spdlog::warn("disk {} goes on, although {}", found.name(), decided.loss);
   }
   spdlog::info("taking over disk {}: {} records in its tail, {} bytes read from the logs",
-               found.name(), settled.recovered.records.size(), bytes_read);
-  co_return std::move(settled.recovered);
+               found.name(), decided.recovered.records.size(), bytes_read);
+  co_return std::move(decided.recovered);
 }
 
-Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered& recovered,
                          std::function<void()> on_stall) {
   pb::Epoch epoch;
   do {
     co_await context.links.wait_for_log_set();
-    epoch = tenure.draft_epoch();
-  } while (!co_await append_again(context, tenure, epoch, recovered, on_stall));
+    epoch = ownership.draft_epoch();
+  } while (!co_await append_again(context, ownership, epoch, recovered, on_stall));
 
   const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     for (pb::Epoch& old : *disk.mutable_epochs()) {
@@ -294,10 +296,10 @@ Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& reco
     disk.set_doubtful_term(disk.term());
     meta::note_doubt(disk);
   };
-  co_await tenure.commit(co_await tenure.lock(), meta::Urgency::kUrgent, edit);
+  co_await ownership.commit(co_await ownership.lock(), meta::Urgency::kUrgent, edit);
   if (!recovered.is_doubtful) co_return;
   probe("takeover.doubtful");
-  spdlog::warn("disk {} goes on, although {}", tenure.record().name(), meta::kDoubtWords);
+  spdlog::warn("disk {} goes on, although {}", ownership.record().name(), meta::kDoubtWords);
 }
 
 }  // namespace millpond::disk

@@ -36,14 +36,14 @@ struct Recovered {
   bool is_doubtful = false;          // see appender::History
 };
 
-// Fences the old owner and settles the disk's history, any part of which may be destaged from then
+// Fences the old owner and decides the disk's history, any part of which may be destaged from then
 // on. Throws kDamaged if acknowledged records are lost, unless `accept_loss`. A loss is accepted
 // only while `era` lasts, only if the order has not lapsed, and never for a snapshot or its clones.
-Task<Recovered> recover(Context& context, Tenure& tenure, bool accept_loss, meta::Era era);
+Task<Recovered> recover(Context& context, Ownership& ownership, bool accept_loss, meta::Era era);
 
 // Gets the records past the mark into a new epoch, and commits that as the only open one. The logs
 // may be too full to take them: `on_stall` must then have them destaged, which does as well.
-Task<> begin_first_epoch(Context& context, Tenure& tenure, const Recovered& recovered,
+Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered& recovered,
                          std::function<void()> on_stall);
 
 }  // namespace millpond::disk

@@ -26,13 +26,13 @@ Task<meta::Reader> Expected::read_while_owner() {
 
 // One that has no key yet is waiting for the end of an upgrade.
 bool Disk::may_move() const {
-  return tenure_.key() != nullptr && !has_ended() && !leaving_ && !is_on_detour() &&
+  return ownership_.key() != nullptr && !has_ended() && !leaving_ && !is_on_detour() &&
          record().cuts().empty() && !destager_.is_failing();
 }
 
-Task<Stillness> Disk::keep_still() {
+Task<Quiescence> Disk::keep_still() {
   Semaphore::Permit destage = co_await destager_.exclude();
-  Tenure::Lock lock = co_await tenure_.lock();
+  Ownership::Lock lock = co_await ownership_.lock();
   co_return {std::move(destage), std::move(lock)};
 }
 
@@ -42,28 +42,30 @@ bool Disk::is_ready_to_move(const pb::Layer& expected) const {
 }
 
 Transit Disk::pack() {
-  tenure_.end(Error(Code::kStale, "disk {} has moved to another loop", record().name()));
+  ownership_.end(Error(Code::kStale, "disk {} has moved to another loop", record().name()));
   return {.claim = {.disk = {record(), revision()}, .layers = {stack_.filling()}},
           .tail = std::move(tail_),
-          .epochs_drafted = tenure_.epochs_drafted(),
+          .epochs_drafted = ownership_.epochs_drafted(),
           .next_segment = stack_.next_segment(),
           .straight = straight_.names(),
-          .settled = appender_->settled(),
-          .figures = figures()};
+          .inherited_or_destaged = appender_->inherited_or_destaged(),
+          .figures = figures(),
+          .boot = boots_.pack()};
 }
 
 Disk::Disk(Context& context, Transit transit, const Expected& expected)
     : Disk(context, std::move(transit.claim), std::move(transit.tail)) {
-  tenure_.epochs_drafted() = transit.epochs_drafted;
+  ownership_.epochs_drafted() = transit.epochs_drafted;
   stack_.next_segment() = transit.next_segment;
   stack_.set_view({context.pages, filling()}, expected.chain());
   straight_.go_on_from(std::move(transit.straight));
   meter_.go_on_from(transit.figures);
+  boots_.go_on_from(std::move(transit.boot));
   tasks_.spawn(destager_.run());
   // A log would ask for these records only where they came from.
   destager_.hurry();
   begin_serving();
-  appender_->settled() = transit.settled;
+  appender_->inherited_or_destaged() = transit.inherited_or_destaged;
 }
 
 }  // namespace millpond::disk

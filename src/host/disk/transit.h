@@ -1,6 +1,7 @@
-// A disk on its way from one loop of its host to another, within one tenure.
+// A disk on its way from one loop of its host to another, within one ownership.
 #pragma once
 
+#include "host/disk/boots.h"
 #include "host/disk/straight.h"
 #include "host/disk/tail.h"
 #include "host/disk/takeover.h"
@@ -8,12 +9,12 @@
 namespace millpond::disk {
 
 // While it lasts, the disk writes no batch and commits nothing.
-struct Stillness {
+struct Quiescence {
   Semaphore::Permit destage;
-  Tenure::Lock lock;
+  Ownership::Lock lock;
 };
 
-// All that the tenure must not forget. It belongs to no thread.
+// All that the ownership must not forget. It belongs to no thread.
 struct Transit {
   Claim claim;
   Tail tail;
@@ -21,8 +22,9 @@ struct Transit {
   uint32_t epochs_drafted;
   pool::SegmentId next_segment;
   Straight::Names straight;
-  Seq settled;
+  Seq inherited_or_destaged;
   pb::DiskFigures figures;
+  std::unique_ptr<OwnBoot> boot;
 };
 
 // What a disk's next loop fetches while the last still serves, so that it can go on even if the

@@ -36,21 +36,22 @@ uint64_t memory_for(const Request& request) {
 
 }  // namespace
 
-Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
+Connection::Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
                        std::optional<Remote> remote)
-    : commons_(commons),
+    : server_state_(server_state),
       stream_(std::move(stream)),
       remote_(remote),
-      read_allowance_(commons.scheduler, commons.limits, commons.memory->for_reads),
-      write_allowance_(commons.scheduler, commons.limits, commons.memory->for_writes),
-      mutations_(commons.scheduler),
-      inspections_(commons.scheduler),
-      watchers_(commons.scheduler),
-      intake_(commons.scheduler) {}
+      read_allowance_(server_state.scheduler, server_state.limits, server_state.memory->for_reads),
+      write_allowance_(server_state.scheduler, server_state.limits,
+                       server_state.memory->for_writes),
+      mutations_(server_state.scheduler),
+      inspections_(server_state.scheduler),
+      watchers_(server_state.scheduler),
+      intake_(server_state.scheduler) {}
 
-Connection::Connection(Commons& commons, std::unique_ptr<Stream> stream,
+Connection::Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
                        std::unique_ptr<Export> served, Terms terms)
-    : Connection(commons, std::move(stream), std::nullopt) {
+    : Connection(server_state, std::move(stream), std::nullopt) {
   opened_ = std::move(served);
   terms_ = std::move(terms);
   doubt_ = Doubt::kRaised;
@@ -68,7 +69,7 @@ Task<> Connection::run() {
   watchers_.cancel();
   inspections_.cancel();
   // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
-  co_await commons_.scheduler.yield();
+  co_await server_state_.scheduler.yield();
   mutations_.cancel();
   unanswered_mutations_ = 0;
   if (!opened_) co_return;
@@ -82,10 +83,10 @@ Task<> Connection::fence_if_gone() {
   doubt_ = Doubt::kRaised;
   const auto is_writing = [this] {
     return unanswered_mutations_ > 0 ||
-           piece_awaited_since_ > commons_.scheduler.now() - kPiecePatience;
+           piece_awaited_since_ > server_state_.scheduler.now() - kPiecePatience;
   };
   while (is_writing() && (phase_ == Phase::kClosed || !has_sign_of_life())) {
-    co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
+    co_await server_state_.scheduler.sleep(kBetweenLooksAtAPing);
   }
   terms_.is_overtaken = doubt_ != Doubt::kNone && !terms_.peer.address.empty();
 }
@@ -104,7 +105,7 @@ bool Connection::has_sign_of_life() {
 }
 
 Task<> Connection::await_sign_of_life() {
-  while (!has_sign_of_life()) co_await commons_.scheduler.sleep(kBetweenLooksAtAPing);
+  while (!has_sign_of_life()) co_await server_state_.scheduler.sleep(kBetweenLooksAtAPing);
 }
 
 Task<> Connection::pause() {
@@ -152,14 +153,16 @@ void Connection::finish() {
 Task<> Connection::converse() {
   try {
     if (!opened_) {
-      Agreement agreement = co_await shake_hands(commons_.scheduler, *stream_, commons_.exports,
-                                                 commons_.limits.patience, remote_);
+      Agreement agreement =
+          co_await shake_hands(server_state_.scheduler, *stream_, server_state_.exports,
+                               server_state_.limits.patience, remote_);
       opened_ = std::move(agreement.served);
       terms_ = agreement.terms;
     }
     export_ = dynamic_cast<Export*>(opened_.get());
     if (export_ == nullptr) {
-      co_await with_timeout(commons_.scheduler, commons_.limits.patience, stream_->park());
+      co_await with_timeout(server_state_.scheduler, server_state_.limits.patience,
+                            stream_->park());
       const std::unique_ptr<Opened> referral = std::move(opened_);
       co_return dynamic_cast<Referral&>(*referral).follow(pack());
     }
@@ -175,17 +178,18 @@ Task<> Connection::converse() {
 
 void Connection::join_client() {
   const Peer& peer = terms_.peer;
-  const Commons::ClientKey key{terms_.info.id, peer.process.pid, peer.address};
-  std::shared_ptr<Commons::Client> client;
+  const ServerState::ClientKey key{terms_.info.id, peer.process.pid, peer.address};
+  std::shared_ptr<ServerState::Client> client;
   if (terms_.info.read_only && peer.process.pid == 0) {
     // Readers whose processes cannot be seen may all be different VMs.
-    client = std::make_shared<Commons::Client>();
-  } else if (client = commons_.clients[key].lock(); !client) {
-    client.reset(new Commons::Client, [&clients = commons_.clients, key](Commons::Client* gone) {
-      clients.erase(key);
-      delete gone;
-    });
-    commons_.clients[key] = client;
+    client = std::make_shared<ServerState::Client>();
+  } else if (client = server_state_.clients[key].lock(); !client) {
+    client.reset(new ServerState::Client,
+                 [&clients = server_state_.clients, key](ServerState::Client* gone) {
+                   clients.erase(key);
+                   delete gone;
+                 });
+    server_state_.clients[key] = client;
   }
   read_allowance_.set_client({client, &client->for_reads});
   write_allowance_.set_client({client, &client->for_writes});
@@ -262,8 +266,8 @@ Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*ch
   } catch (const Error& error) {
     failure.emplace(error);
   }
-  commons_.serial_writer.note_answer(commons_.scheduler, reinterpret_cast<uintptr_t>(this),
-                                     --unanswered_mutations_ == 0);
+  server_state_.serial_writer.note_answer(
+      server_state_.scheduler, reinterpret_cast<uintptr_t>(this), --unanswered_mutations_ == 0);
   while (reply_open_) co_await reply_closed_.wait();
   if (failure) co_return fail(request, *failure);
   stream_->write(success_reply(request));
@@ -327,7 +331,7 @@ Task<> Connection::answer_and_close() {
   co_await mutations_.join();
   co_await inspections_.join();
   co_await close_after(
-      with_timeout(commons_.scheduler, commons_.limits.patience, stream_->finish()));
+      with_timeout(server_state_.scheduler, server_state_.limits.patience, stream_->finish()));
 }
 
 Task<> Connection::close_after(Task<> event) {

@@ -18,7 +18,7 @@
 namespace millpond::nbd {
 
 // What the connections of one server share.
-struct Commons {
+struct ServerState {
   struct Client {
     ClientMemory for_reads;
     ClientMemory for_writes;
@@ -36,10 +36,11 @@ struct Commons {
 
 class Connection {
  public:
-  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::optional<Remote> remote);
+  Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
+             std::optional<Remote> remote);
   // One that has had its handshake.
-  Connection(Commons& commons, std::unique_ptr<Stream> stream, std::unique_ptr<Export> served,
-             Terms terms);
+  Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
+             std::unique_ptr<Export> served, Terms terms);
 
   // Returns when the socket is closed and no request is running.
   Task<> run();
@@ -92,7 +93,7 @@ class Connection {
   Task<> cut_off_once_revoked();
   void watch_for_hang_up();
 
-  Commons& commons_;
+  ServerState& server_state_;
   std::unique_ptr<Stream> stream_;
   const std::optional<Remote> remote_;
   std::unique_ptr<Opened> opened_;  // null during the handshake

@@ -45,9 +45,9 @@ Task<> Connection::write_in_pieces(Request request) {
   uint32_t unread = request.length;
   for (uint32_t done = 0; done < request.length; done += kPieceBytes) {
     while (unread > 0 && (held.empty() || terms_.is_overtaken)) {
-      if (held.size() == 1) room = co_await commons_.held_pieces.acquire(unread);
+      if (held.size() == 1) room = co_await server_state_.held_pieces.acquire(unread);
       const uint32_t length = std::min(kPieceBytes, unread);
-      piece_awaited_since_ = commons_.scheduler.now();
+      piece_awaited_since_ = server_state_.scheduler.now();
       held.push_back(co_await stream_->read(length));
       unread -= length;
       if (unread > 0) continue;

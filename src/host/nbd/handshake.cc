@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "host/nbd/haggling.h"
+#include "host/nbd/option_exchange.h"
 #include "host/nbd/protocol.h"
 #include "runtime/io/task_group.h"
 
@@ -16,7 +16,8 @@ struct Rejection {
 };
 
 Rejection rejection_for(const Error& error) {
-  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy;
+  const bool policy = error.code() == Code::kDenied || error.code() == Code::kBusy ||
+                      error.code() == Code::kNotGiven;
   return {policy ? kRepErrPolicy : kRepErrUnknown, error.what()};
 }
 
@@ -68,23 +69,24 @@ class Handshake {
       : scheduler_(scheduler),
         stream_(stream),
         exports_(exports),
-        haggling_(scheduler, stream, patience) {}
+        option_exchange_(scheduler, stream, patience) {}
 
   Task<Agreement> run(std::optional<Remote> remote) {
     if (remote) {
       client_flags_ = remote->client_flags;
       remote_ = true;
     } else {
-      client_flags_ = co_await haggling_.greet();
+      client_flags_ = co_await option_exchange_.greet();
     }
     while (!served_) {
       try {
-        co_await answer(co_await haggling_.next());
+        co_await answer(co_await option_exchange_.next());
       } catch (const Rejection& rejection) {
         // This option has no way to report an error.
-        if (haggling_.option() == kOptExportName) throw Error(Code::kInvalid, "{}", rejection.why);
-        haggling_.reply(rejection.type, {},
-                        std::string_view(rejection.why).substr(0, kMaxStringBytes));
+        if (option_exchange_.option() == kOptExportName)
+          throw Error(Code::kInvalid, "{}", rejection.why);
+        option_exchange_.reply(rejection.type, {},
+                               std::string_view(rejection.why).substr(0, kMaxStringBytes));
       }
     }
     co_return Agreement{std::move(served_), terms_};
@@ -96,11 +98,11 @@ class Handshake {
       if (!payload) throw Rejection{kRepErrTooBig, "the option is too large"};
       return *payload;
     };
-    switch (haggling_.option()) {
+    switch (option_exchange_.option()) {
       case kOptExportName:
         co_return co_await export_name(kept());
       case kOptAbort:
-        haggling_.reply(kRepAck);
+        option_exchange_.reply(kRepAck);
         throw Error(Code::kUnavailable, "the client left");
       case kOptList:
         Fields(kept()).end();
@@ -116,7 +118,7 @@ class Handshake {
         break;
       case kOptListMetaContext:
       case kOptSetMetaContext:
-        if (haggling_.option() == kOptSetMetaContext) selection_ = {};
+        if (option_exchange_.option() == kOptSetMetaContext) selection_ = {};
         co_await meta_context(Fields(kept()));
         break;
       case kOptStartTls:
@@ -125,7 +127,7 @@ class Handshake {
       default:
         throw Rejection{kRepErrUnsup, "the option is not supported"};
     }
-    haggling_.reply(kRepAck);
+    option_exchange_.reply(kRepAck);
   }
 
   Task<> export_name(Bytes name) {
@@ -138,8 +140,8 @@ class Handshake {
   Task<> list() {
     const Exports::Names names = co_await or_reject(exports_.list());
     for (const std::string& name : *names) {
-      haggling_.reply(kRepServer, bytes_of(Big32(name.size())), name);
-      co_await haggling_.drain(kMaxUnsentBytes);
+      option_exchange_.reply(kRepServer, bytes_of(Big32(name.size())), name);
+      co_await option_exchange_.drain(kMaxUnsentBytes);
     }
   }
 
@@ -151,17 +153,17 @@ class Handshake {
     }
     fields.end();
 
-    if (haggling_.option() == kOptGo) co_await open(name);
+    if (option_exchange_.option() == kOptGo) co_await open(name);
     const ExportInfo info =
         served_ ? terms_.info : co_await or_reject(exports_.describe(name, stream_.peer()));
-    if (wants_name) haggling_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
+    if (wants_name) option_exchange_.reply(kRepInfo, bytes_of(Big16(kInfoName)), name);
     // A client that did not ask is served all the same, and gets errors if it misaligns.
-    haggling_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
-    haggling_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
+    option_exchange_.reply(kRepInfo, bytes_of(InfoBlockSize{}));
+    option_exchange_.reply(kRepInfo, bytes_of(InfoExport{.details = details(info)}));
   }
 
   Task<> meta_context(Fields fields) {
-    const bool listing = haggling_.option() == kOptListMetaContext;
+    const bool listing = option_exchange_.option() == kOptListMetaContext;
     if (!listing && !terms_.structured_replies) {
       throw Rejection{kRepErrInvalid, "negotiate structured replies first"};
     }
@@ -184,7 +186,7 @@ class Handshake {
       contexts.push_back(std::string(kBitmapContext) + base);
     }
     for (const std::string& context : contexts) {
-      if (asked(context)) haggling_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
+      if (asked(context)) option_exchange_.reply(kRepMetaContext, bytes_of(Big32(0)), context);
     }
   }
 
@@ -217,10 +219,11 @@ class Handshake {
       throw rejection_for(*selection.refusal);
     }
     if (selection.allocation) {
-      haggling_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)), kAllocationContext);
+      option_exchange_.reply(kRepMetaContext, bytes_of(Big32(kAllocationContextId)),
+                             kAllocationContext);
     }
     if (selection.bitmap)
-      haggling_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
+      option_exchange_.reply(kRepMetaContext, bytes_of(Big32(kBitmapContextId)), *bitmap);
     selection_ = std::move(selection);
   }
 
@@ -276,7 +279,7 @@ class Handshake {
   Scheduler& scheduler_;
   Stream& stream_;
   Exports& exports_;
-  Haggling haggling_;
+  OptionExchange option_exchange_;
   bool remote_ = false;
 
   uint32_t client_flags_ = 0;

@@ -13,7 +13,8 @@ struct Limits {
 
   // Further clients are turned away.
   size_t connections = 16384;
-  // Remote clients that have yet to prove the key. Each has `patience` for all of that: see Lobby.
+  // Remote clients that have yet to prove the key. Each has `patience` for all of that: see
+  // PreAuthQueue.
   size_t strangers = 256;
 
   // These apply to reads and to writes separately: see Allowance.

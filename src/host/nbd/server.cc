@@ -2,15 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "host/nbd/haggling.h"
+#include "host/nbd/option_exchange.h"
 #include "runtime/base/probe.h"
-#include "runtime/io/lobby.h"
+#include "runtime/io/pre_auth_queue.h"
 
 namespace millpond::nbd {
 
 Server::Server(Env& env, std::unique_ptr<Listener> listener, Exports& exports, const Limits& limits,
                std::shared_ptr<RequestMemory> memory)
-    : env_(env), commons_{env, exports, limits, std::move(memory)}, serving_(env), accepting_(env) {
+    : env_(env),
+      server_state_{env, exports, limits, std::move(memory)},
+      serving_(env),
+      accepting_(env) {
   if (listener) accepting_.spawn(accept_clients(std::move(listener)));
 }
 
@@ -24,7 +27,7 @@ void Server::adopt(Packed connection, std::unique_ptr<Export> served) {
   if (!stream) return served->disconnected(Parting::kCutOff);
   serving_.spawn(serve(connections_.insert(
       connections_.end(),
-      std::make_shared<Connection>(commons_, std::move(stream), std::move(served),
+      std::make_shared<Connection>(server_state_, std::move(stream), std::move(served),
                                    std::move(connection.terms)))));
 }
 
@@ -70,25 +73,26 @@ Task<> Server::accept_clients(std::unique_ptr<Listener> listener) {
 }
 
 Task<> Server::accept_strangers(std::unique_ptr<Listener> listener) {
-  Lobby lobby(
-      commons_.scheduler, commons_.limits.strangers, commons_.limits.patience,
+  PreAuthQueue pre_auth_queue(
+      server_state_.scheduler, server_state_.limits.strangers, server_state_.limits.patience,
       [this](std::unique_ptr<Stream> stream) { return secure(std::move(stream)); },
       [](const Error& error) {
         spdlog::debug("a remote NBD client is turned away: {}", error.what());
       });
-  co_await lobby.receive_from(*listener);
+  co_await pre_auth_queue.receive_from(*listener);
 }
 
 Task<> Server::secure(std::unique_ptr<Stream> stream) {
   const uint32_t flags =
-      co_await demand_tls({commons_.scheduler, *stream, commons_.limits.patience});
+      co_await demand_tls({server_state_.scheduler, *stream, server_state_.limits.patience});
   admit(co_await start_tls_(std::move(stream)), Remote{flags});
 }
 
 void Server::admit(std::unique_ptr<Stream> stream, std::optional<Remote> remote) {
-  if (commons_.memory->for_reads.connections < commons_.limits.connections) {
+  if (server_state_.memory->for_reads.connections < server_state_.limits.connections) {
     serving_.spawn(serve(connections_.insert(
-        connections_.end(), std::make_shared<Connection>(commons_, std::move(stream), remote))));
+        connections_.end(),
+        std::make_shared<Connection>(server_state_, std::move(stream), remote))));
   } else {
     probe("nbd.too_many_clients");
   }

@@ -45,7 +45,7 @@ class Server {
   Task<> serve(Connections::iterator connection);
 
   Env& env_;
-  Commons commons_;
+  ServerState server_state_;
   StartTls start_tls_;
   Connections connections_;
   bool is_shut_down_ = false;

@@ -1,1 +1,1 @@
-millpond_library(host_role host_disk protocol_control)
+millpond_library(host_role host_disk protocol_admin protocol_control)

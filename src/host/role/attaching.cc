@@ -1,6 +1,9 @@
 #include "host/role/attaching.h"
 
 #include "host/role/pins.h"
+#include "protocol/admin/client.h"
+#include "protocol/admin/lifecycle_methods.h"
+#include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/outcome.h"
@@ -54,7 +57,9 @@ void check_order(const pb::VmOrder& order) {
 }
 
 void check_still_named(const pb::Disk& disk, const pb::VmOrder& order) {
-  if (disk.name() != order.name()) throw Error(Code::kStale, "the disk has been renamed");
+  if (disk.name() != meta::parse_path(order.name()).disk) {
+    throw Error(Code::kStale, "the disk has been renamed");
+  }
 }
 
 // The hook has compared the XML's drives with its stamp, but both may be old.
@@ -135,6 +140,7 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const auto seen = co_await reader.get(meta::disks() / order.disk());
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
+  if (seen->record.withheld()) throw meta::not_given(seen->record.name(), context_.host);
   // A client that may be connected here is cut off only by a detach.
   const auto is_meant = [meant = order.meant(), this](const pb::Attachment& attachment) {
     const pb::Client& client = attachment.client();
@@ -184,7 +190,34 @@ void Attaching::check_in_time(const Arrival& arrival) const {
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
 }
 
+<<<<<<< HEAD
 Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
+||||||| 47984c8f
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
+=======
+// A stop may go unreported, as when the VM's machine dies. So a boot looks too.
+Task<> Attaching::reset_if_set(pb::VmOrder order, std::optional<uint32_t> pid_at_boot) {
+  if (!order.ends_last_run() || order.read_only()) co_return;
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
+  const meta::Processes vms = meta::vms_of(disk);
+  const pb::OnStop& setting = disk.on_stop();
+  if (!setting.has_next_image() && (!setting.reset() || vms.empty())) co_return;
+  if (pid_at_boot) {
+    check_in_time(order, *pid_at_boot);
+  } else if (vms.empty() || !meta::is_same_process(*vms.rbegin(), order.resumes())) {
+    co_return;  // the word is late, and the next run may have been saved
+  }
+  pb::VmStoppedRequest request;
+  request.mutable_intent()->set_id(meta::new_id(context_.env));
+  request.mutable_intent()->set_revision(reader.revision());
+  request.mutable_intent()->set_actor("host " + context_.host);
+  request.add_names(disk.name());
+  admin::require_success(co_await uplink_.call(admin::kVmStopped, std::move(request)));
+}
+
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
+>>>>>>> theirs
   check_order(order);
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
@@ -198,6 +231,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arri
     attached.set_snapshot_id(id);
     co_return attached;
   }
+  co_await reset_if_set(order, pid);
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
@@ -220,7 +254,8 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
                                               const Arrival& arrival) {
   const std::string host = context_.host;
   pb::Disk disk = co_await read_disk(context_.meta, order.name());
-  const Places::Hold hold = disks_.hold(disk.id());
+  if (disk.withheld()) throw meta::not_given(disk.name(), host);
+  const Places::Ref ref = disks_.ref(disk.id());
   co_await clients_.await_departures(disk.id());
   clients_.tidy(disk);
   pb::VmAttached attached;
@@ -321,7 +356,7 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   check_order(order);
   if (order.name().contains('@')) co_return;
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
-  const Places::Hold hold = disks_.hold(disk.id());
+  const Places::Ref ref = disks_.ref(disk.id());
   const pb::Attachment* own = find_in_use(disk, context_.host, order);
   if (own == nullptr) co_return;
   if (order.has_arrived() && !meta::is_same_process(order.arrived(), meta::vm_of(*own))) {
@@ -346,6 +381,7 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   clients_.note_confirmed(disk.id(), own->client());
 }
 
+<<<<<<< HEAD
 Task<pb::PendingMigration> Attaching::keep_vm(pb::VmOrder order) {
   std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (disk && (order.migration() != 0 || order.has_drives())) {
@@ -399,6 +435,32 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
   };
   co_await disks_.edit(disk->id(), clients_.tidying(let_go), true);
   co_return {};
+||||||| 47984c8f
+// The VM may have stopped by now, and a snapshot may have copied the list.
+Task<> Attaching::void_stamps(pb::VmOrder order) {
+  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
+  if (order.name().contains('@')) co_return;
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  const DiskId id = unwrap(disk).id();
+  const Places::Hold hold = disks_.hold(id);
+  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
+  co_await disks_.edit(id, raise);
+  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
+=======
+// The VM may have stopped by now, and a snapshot may have copied the list.
+Task<> Attaching::void_stamps(pb::VmOrder order) {
+  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
+  if (order.name().contains('@')) co_return;
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  const DiskId id = unwrap(disk).id();
+  const Places::Ref ref = disks_.ref(id);
+  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
+  co_await disks_.edit(id, raise);
+  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
+  co_await reset_if_set(std::move(order), std::nullopt);
+>>>>>>> theirs
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
@@ -413,9 +475,21 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
   if (!path.snapshot.empty()) {
     co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());
   }
+<<<<<<< HEAD
   const std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (!disk) co_return;
   const Places::Hold hold = disks_.hold(disk->id());
+||||||| 47984c8f
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  if (!disk) throw Error(disk.error());
+  const Places::Hold hold = disks_.hold(disk->id());
+=======
+  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
+  if (!disk && disk.error().code() == Code::kNotFound) co_return;
+  if (!disk) throw Error(disk.error());
+  const Places::Ref ref = disks_.ref(disk->id());
+>>>>>>> theirs
   if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
   }

@@ -7,9 +7,12 @@ namespace millpond::host {
 namespace {
 
 // As parts of what makes a loop busy.
-constexpr double kCalm = 0.25;
 constexpr double kLightDisk = 0.2;
 constexpr double kFullLoop = 0.5;  // what its quiet disks may come to want
+// Light disks cost more on two loops than on one, so they are divided only when one will not do.
+constexpr double kOverloaded = 1.6;
+// Of one round, in a loop's usual share.
+constexpr double kRoundWeight = 0.1;
 
 constexpr Duration kLeastPatience = 20ms;
 constexpr Duration kMostPatience = 320ms;
@@ -27,7 +30,8 @@ std::vector<Balancer::Move> Balancer::plan(Time now, std::vector<Load> loads) {
     loop.load = std::move(loads[i]);
     const double share = loop.load.share;
     loop.busy_rounds = share > options_.busy ? std::min(loop.busy_rounds + 1, kBusyRounds) : 0;
-    loop.calm_since = share < kCalm * options_.busy ? std::min(loop.calm_since, now) : kNever;
+    loop.usual_share += kRoundWeight * (share - loop.usual_share);
+    loop.calm_since = loop.usual_share < options_.busy ? std::min(loop.calm_since, now) : kNever;
   }
   if (options_.steer) {
     for (size_t i = 0; i < loops_.size(); ++i) steer(i);
@@ -79,8 +83,9 @@ void Balancer::relieve(size_t from) {
   const double before = load.share;
   for (const auto& [work, disk] : ranked) {
     const double part = static_cast<double>(work) / total;
+    const bool is_light = part * before < kLightDisk * options_.busy;
     // To move one that is lighter than most would not help.
-    if (load.share <= options_.busy || load.work.size() < 2 ||
+    if (load.share <= (is_light ? kOverloaded : 1) * options_.busy || load.work.size() < 2 ||
         2 * part * static_cast<double>(load.work.size()) < 1) {
       break;
     }
@@ -93,9 +98,13 @@ void Balancer::gather(size_t from) {
     return loops_[i].load.is_usable && loops_[i].calm_since <= now_ - options_.calm;
   };
   if (!is_calm(from)) return;
+  const auto has_room = [&](size_t i) {
+    return is_calm(i) && loops_[i].load.work.size() < options_.disks &&
+           loops_[i].usual_share + loops_[from].usual_share < options_.busy;
+  };
   size_t to = 0;
   for (const auto& [disk, work] : std::map(loops_[from].load.work)) {
-    while (to < from && (!is_calm(to) || loops_[to].load.work.size() >= options_.disks)) ++to;
+    while (to < from && !has_room(to)) ++to;
     if (to == from || moves_.size() == kGatheredAtOnce) break;
     if (may_move(disk)) add_move(disk, from, to, 0);
   }
@@ -113,6 +122,7 @@ void Balancer::add_move(DiskId disk, size_t from, size_t to, double share) {
   last = {now_, from, std::clamp(wanted, kLeastPatience, kMostPatience)};
   moves_.push_back({disk, from, to, is_busy(from) ? last.patience : kLeastPatience});
   loops_[to].load.work.insert(loops_[from].load.work.extract(disk));
+  if (share > 0) loops_[from].calm_since = loops_[to].calm_since = kNever;
   loops_[to].load.share += share;
   loops_[from].load.share -= share;
 }

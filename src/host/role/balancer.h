@@ -40,6 +40,7 @@ class Balancer {
   struct Loop {
     Load load;  // as it will be after the moves so far
     int busy_rounds = 0;
+    double usual_share = 0;  // over a few seconds
     Time calm_since = kNever;
   };
   // The last move that was planned for a disk.

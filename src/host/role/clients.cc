@@ -42,7 +42,7 @@ Clients::Use::Use(Clients& clients, DiskId disk, const pb::Attachment& attachmen
       presence_(clients.find(disk, attachment.client())) {
   if (!presence_) {
     presence_ = clients.present_[disk].emplace_back(
-        new Presence{{}, attachment.client(), clients.disks_.hold(disk)});
+        new Presence{{}, attachment.client(), clients.disks_.ref(disk)});
   }
   presence_->uses.push_back(this);
   presence_->sockets.insert(socket);
@@ -50,7 +50,7 @@ Clients::Use::Use(Clients& clients, DiskId disk, const pb::Attachment& attachmen
 
 Clients::Use::Use(Clients& clients, DiskId disk, const PackedUse& packed)
     : Use(clients, disk, packed.attachment, packed.socket) {
-  static_cast<Conduct&>(*presence_) = packed.conduct;
+  static_cast<Activity&>(*presence_) = packed.activity;
 }
 
 Clients::Use::~Use() {
@@ -227,7 +227,7 @@ OwnedDisks::Edit Clients::tidying(OwnedDisks::Edit edit) const {
 }
 
 Task<> Clients::update(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, meta::Era era) {
-  return disks_.see_through(owned, update_alone(owned, std::move(edit), era));
+  return disks_.see_through(owned, update_alone(owned, std::move(edit), std::move(era)));
 }
 
 bool Clients::is_parting(DiskId disk, const pb::Client& client) const {

@@ -18,7 +18,7 @@ class Clients {
   enum class Outcome : uint8_t { kStays, kIdle, kLetsGo };
 
   // What a client has done here.
-  struct Conduct {
+  struct Activity {
     Outcome outcome = Outcome::kStays;  // once it has no connection
     std::set<uint64_t> sockets;         // its ends of the connections that we have not cut
     bool is_unsure = false;             // the commit that opens its attachment may be on its way
@@ -33,7 +33,7 @@ class Clients {
   struct PackedUse {
     pb::Attachment attachment;
     uint64_t socket;
-    Conduct conduct;
+    Activity activity;
   };
 
   // One connection's share in its attachment, from before that is opened.
@@ -53,7 +53,7 @@ class Clients {
     void note_opening(const pb::Disk& disk);
     void note_parting(nbd::Parting parting);
 
-    bool is_dropped() const { return dropped_.settled(); }
+    bool is_dropped() const { return dropped_.is_ready(); }
     Task<> until_dropped_or(Task<> event);
     // Set once its VM is known to have moved here.
     const Promise<> confirmed;
@@ -113,9 +113,9 @@ class Clients {
 
  private:
   // A client that is connected, or whose parting is not committed yet.
-  struct Presence : Conduct {
+  struct Presence : Activity {
     pb::Client client;
-    Places::Hold hold;
+    Places::Ref ref;
     std::list<Use*> uses{};
   };
 

@@ -2,9 +2,19 @@
 
 #include <absl/cleanup/cleanup.h>
 
+<<<<<<< HEAD
 #include "host/role/snapshot_export.h"
+||||||| 47984c8f
+=======
+#include "host/role/other_hosts.h"
+>>>>>>> theirs
 #include "protocol/control/host_methods.h"
+<<<<<<< HEAD
 #include "protocol/meta/migration.h"
+||||||| 47984c8f
+=======
+#include "protocol/keys/methods.h"
+>>>>>>> theirs
 #include "storage/cleaner/rewrite.h"
 
 namespace millpond::host {
@@ -12,6 +22,17 @@ namespace {
 
 // Longer than any manager waits.
 constexpr Duration kCatchUpPatience = 1min;
+
+Task<> forget_on_loop(Loop& loop, pb::TenantNumbers tenants) {
+  for (const uint32_t tenant : tenants.numbers()) loop.context.keys.forget(tenant);
+  co_return;
+}
+
+Task<pb::TenantNumbers> forget_tenants(Loops& loops, pb::TenantNumbers tenants) {
+  const auto forget = [tenants](Loop& loop) { return forget_on_loop(loop, tenants); };
+  for (const auto& each : co_await loops.on_each(forget, kCatchUpPatience)) unwrap(each);
+  co_return tenants;
+}
 
 }  // namespace
 
@@ -41,6 +62,9 @@ Dispatch::Dispatch(Loops& loops, std::shared_ptr<Common> common)
   };
   router_.calls[cleaner::kLayersChanged.id] = std::bind_front(&Dispatch::catch_up, this);
   router_.on(control::kFindClients, std::bind_front(&Dispatch::find_clients, this));
+  router_.open_to_hosts = first_.orders.router().open_to_hosts;
+  admit_other_hosts(router_, first_.context.meta);
+  router_.on(keys::kForgetTenants, std::bind_front(forget_tenants, std::ref(loops_)));
   // The rest find their disk by its name.
   for (const auto& [method, handler] : first_.orders.router().calls) {
     router_.calls.try_emplace(method, std::bind_front(&Dispatch::pass_on, this, method, 0));

@@ -6,6 +6,8 @@
 #include "host/role/pins.h"
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
+#include "protocol/meta/given.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -94,7 +96,7 @@ Task<Exports::Names> Exports::read_names() {
   std::map<DiskId, std::string> disks;
   std::vector<std::string> names;
   const std::function add_disk = [&](const pb::Disk& disk) {
-    if (!disk.removed()) names.push_back(disks[disk.id()] = disk.name());
+    if (!meta::is_gone(disk)) names.push_back(disks[disk.id()] = disk.name());
   };
   const std::function add_snapshot = [&](const pb::Snapshot& snapshot) {
     names.push_back(disks[snapshot.disk()] + "@" + snapshot.name());
@@ -112,7 +114,7 @@ Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
     co_return {.size = (co_await find_snapshot_for(caller, false)).size(), .read_only = true};
   }
   pb::Disk disk = (co_await find_disk_for(caller)).record;
-  const Places::Hold hold = disks_.hold(disk.id());
+  const Places::Ref ref = disks_.ref(disk.id());
   clients_.tidy(disk);
   // Where any name opens, anyone may ask about it.
   const bool is_open_to_all = open_by_name_ && caller.name.id.empty() && caller.name.token == 0;
@@ -208,6 +210,10 @@ Task<Exports::Found> Exports::find_disk_for(const Caller& caller) {
   if (!found && found.error().code() == Code::kNotFound && !caller.may_come_by_name) {
     throw caller.refusal();
   }
+  if (found && found->record.withheld()) {
+    const bool is_plain = caller.may_come_by_name && caller.name.id.empty();
+    throw is_plain ? meta::not_given(found->record.name(), context_.host) : caller.refusal();
+  }
   co_return unwrap(std::move(found));
 }
 
@@ -276,7 +282,7 @@ Task<std::shared_ptr<Clients::Use>> Exports::begin_use(const Caller& caller, Fou
       seen = co_await find_disk(caller.name.path.disk, /*or_from_memory=*/false);
     }
     const pb::Disk& disk = seen.record;
-    const Places::Hold hold = disks_.hold(disk.id());
+    const Places::Ref ref = disks_.ref(disk.id());
     clients_.tidy(seen.record);
     pb::Attachment own;
     try {

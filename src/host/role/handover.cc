@@ -36,6 +36,7 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   order.set_disk(disk.id());
   order.set_migration(wanted.migration());
   if (wanted.has_era()) order.set_era(wanted.era());
+  order.set_audit(wanted.audit());
   order.set_overtaken(wanted.forced());
   order.set_term(disk.term());
   order.set_withdrawals(disk.withdrawals());

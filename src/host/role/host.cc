@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/role/dispatch.h"
+#include "host/role/usage_keeper.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/lookout.h"
@@ -31,6 +32,7 @@ class Host {
         loops_(network, common_, first_),
         dispatch_(loops_, common_),
         marks_(context_.links, context_.meta, options_.name, [this] { return collect_marks(); }),
+        usage_(context_.meta, context_.directory, options_.name, [this] { return collect_io(); }),
         tasks_(network.env()) {
     rpc::Router& router = dispatch_.router();
     router.on(control::kSlowRequests, std::bind_front(&Host::slow_requests, this));
@@ -42,11 +44,15 @@ class Host {
   }
 
   Task<> run(Promise<> stop) {
+    for (const Service& service : options_.services) {
+      tasks_.spawn(service({network_, context_.directory, context_.meta}, dispatch_.router()));
+    }
     tasks_.spawn(start(stop));
     tasks_.spawn(note_leaps());
     co_await stop.get();
     if (!first_.server) co_return;
     co_await loops_.on_each([](Loop& loop) { return loop.server->shut_down(); }, kShutdownPatience);
+    co_await attempt(with_timeout(network_.env(), kFiguresPatience, usage_.flush()));
   }
 
  private:
@@ -118,12 +124,14 @@ class Host {
     record.set_address(control->address());
     record.set_socket(options_.socket);
     record.set_opens_by_name(options_.open_by_name);
+    record.set_credential(network_.handshake().self().serial);
     record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
     serve_control(std::move(control));
     co_await recall_leap(record);
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
+    tasks_.spawn(usage_.run());
     if (options_.commit_memory) context_.pool.cache().commit_memory();
     first_.cache->start({uplink_.manager_addresses(), options_.cache_path, options_.cache_bytes,
                          options_.late_cache});
@@ -185,6 +193,11 @@ class Host {
     co_return all;
   }
 
+  // An answer that came too late would be lost.
+  Task<UsageKeeper::Parts> collect_io() {
+    return loops_.on_each([](Loop& loop) { return loop.disks.take_io(); }, 1h);
+  }
+
   rpc::Network& network_;
   const std::shared_ptr<Common> common_;
   const Options& options_ = common_->options;
@@ -199,9 +212,14 @@ class Host {
   Loops loops_;
   Dispatch dispatch_;
   appender::MarkKeeper marks_;
+<<<<<<< HEAD
   bool is_registered_ = false;
   Condition registered_;
   rpc::Router control_router_;
+||||||| 47984c8f
+=======
+  UsageKeeper usage_;
+>>>>>>> theirs
   std::optional<rpc::Server> control_;
   TaskGroup tasks_;
 };

@@ -7,6 +7,7 @@
 #include "host/cache/host_cache.h"
 #include "host/nbd/server.h"
 #include "host/role/loop_options.h"
+#include "host/role/service.h"
 #include "runtime/base/units.h"
 #include "runtime/io/sync.h"
 #include "runtime/rpc/network.h"
@@ -37,7 +38,12 @@ struct Options {
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
   LoopOptions loops{};
+<<<<<<< HEAD
   int64_t crashed_at = 0;  // in Unix seconds, if that is how its last run ended
+||||||| 47984c8f
+=======
+  std::vector<Service> services{};
+>>>>>>> theirs
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

@@ -81,7 +81,7 @@ class Loop {
 
  private:
   class Referral;
-  struct Luggage;
+  struct MovingDisk;
 
   struct Opening {
     std::unique_ptr<nbd::Export> served;
@@ -89,9 +89,9 @@ class Loop {
   };
 
   Task<> expect(pb::Disk record, pb::Layer filling);
-  std::unique_ptr<Luggage> pack(Places::Hold hold, OwnedDisk& owned,
-                                std::span<const std::shared_ptr<nbd::Connection>> connections);
-  void unpack(Luggage& luggage);
+  std::unique_ptr<MovingDisk> pack(Places::Ref ref, OwnedDisk& owned,
+                                   std::span<const std::shared_ptr<nbd::Connection>> connections);
+  void unpack(MovingDisk& moving_disk);
 
   std::map<uint64_t, std::shared_ptr<Opening>> openings_;
   std::map<DiskId, std::shared_ptr<disk::Expected>> expected_;

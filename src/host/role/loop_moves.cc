@@ -33,7 +33,7 @@ Task<> pause_all(Env& env, Connections connections) {
 
 }  // namespace
 
-struct Loop::Luggage {
+struct Loop::MovingDisk {
   struct Connection {
     Clients::PackedUse use;
     bool writes = false;
@@ -41,7 +41,7 @@ struct Loop::Luggage {
   };
 
   std::shared_ptr<Common> common;  // counts the memory of the tail
-  Places::Hold hold;
+  Places::Ref ref;
   disk::Transit disk;
   std::map<std::string, Revision> doubtful_names;
   std::vector<Connection> connections{};
@@ -52,7 +52,7 @@ Task<> Loop::move(DiskId disk, size_t to, Duration patience) {
   const Remote<Loop>& target = common_->loops[to];
   const std::shared_ptr<OwnedDisk> owned = disks.find(disk);
   if (!owned || !owned->disk->may_move()) throw cannot_move();
-  Places::Hold hold = disks.hold(disk);
+  Places::Ref ref = disks.ref(disk);
 
   const pb::Layer filling = owned->disk->filling();
   const absl::Cleanup forget = [&] {
@@ -62,7 +62,7 @@ Task<> Loop::move(DiskId disk, size_t to, Duration patience) {
     return loop.expect(record, filling);
   };
   co_await with_timeout(env, kPreparationPatience, target.call(env, expect));
-  const disk::Stillness still =
+  const disk::Quiescence still =
       co_await with_timeout(env, kPreparationPatience, owned->disk->keep_still());
 
   Connections connections = server->connections_to(disk);
@@ -72,19 +72,21 @@ Task<> Loop::move(DiskId disk, size_t to, Duration patience) {
   co_await with_timeout(env, patience, pause_all(env, connections));
 
   const std::optional<size_t> present = clients.count_if_all_connected(disk, connections.size());
-  // A connection of an earlier tenure, which has given way to a migration, must not join this one.
+  // A connection of an earlier ownership, which has given way to a migration, must not join this
+  // one.
   const auto is_its_own = [&](const auto& connection) {
     const DiskExport* served = disk_export_of(connection);
     return served != nullptr && served->is_of(*owned);
   };
-  // The tenure, each client and this call have a hold. Any other is of work that cannot come along.
+  // The ownership, each client and this call have a Ref. Any other is of work that cannot come
+  // along.
   if (!owned->serving() || !owned->disk->is_ready_to_move(filling) ||
       owned->choosing_writer.held() > 0 || !std::ranges::all_of(connections, is_its_own) ||
-      !present || !hold.begin_move(to, 2 + *present)) {
+      !present || !ref.begin_move(to, 2 + *present)) {
     throw cannot_move();
   }
-  target.tell([luggage = pack(std::move(hold), *owned, std::exchange(connections, {}))](
-                  Loop& loop) { loop.unpack(*luggage); });
+  target.tell([moving_disk = pack(std::move(ref), *owned, std::exchange(connections, {}))](
+                  Loop& loop) { loop.unpack(*moving_disk); });
 }
 
 Task<> Loop::expect(pb::Disk record, pb::Layer filling) {
@@ -92,29 +94,29 @@ Task<> Loop::expect(pb::Disk record, pb::Layer filling) {
   co_await with_timeout(context.env, kPreparationPatience, expected->prepare(std::move(filling)));
 }
 
-std::unique_ptr<Loop::Luggage> Loop::pack(
-    Places::Hold hold, OwnedDisk& owned,
+std::unique_ptr<Loop::MovingDisk> Loop::pack(
+    Places::Ref ref, OwnedDisk& owned,
     std::span<const std::shared_ptr<nbd::Connection>> connections) {
-  std::unique_ptr<Luggage> luggage(
-      new Luggage{common_, std::move(hold), owned.disk->pack(), owned.doubtful_names});
+  std::unique_ptr<MovingDisk> moving_disk(
+      new MovingDisk{common_, std::move(ref), owned.disk->pack(), owned.doubtful_names});
   for (const auto& connection : connections) {
     const DiskExport& served = *disk_export_of(connection);
-    luggage->connections.push_back({served.use().pack(), served.writes()});
+    moving_disk->connections.push_back({served.use().pack(), served.writes()});
   }
   clients.let_go(owned.disk->record().id());
   for (size_t i = 0; i < connections.size(); ++i)
-    luggage->connections[i].packed = connections[i]->pack();
-  return luggage;
+    moving_disk->connections[i].packed = connections[i]->pack();
+  return moving_disk;
 }
 
-void Loop::unpack(Luggage& luggage) {
+void Loop::unpack(MovingDisk& moving_disk) {
   probe("host.disk_changed_loop");
-  const DiskId id = luggage.disk.claim.disk.record.id();
-  luggage.hold.end_move();
+  const DiskId id = moving_disk.disk.claim.disk.record.id();
+  moving_disk.ref.end_move();
   const std::shared_ptr<OwnedDisk> owned = disks.adopt(
-      std::make_unique<disk::Disk>(context, std::move(luggage.disk), *expected_.at(id)));
-  owned->doubtful_names = std::move(luggage.doubtful_names);
-  for (auto& [use, writes, packed] : luggage.connections) {
+      std::make_unique<disk::Disk>(context, std::move(moving_disk.disk), *expected_.at(id)));
+  owned->doubtful_names = std::move(moving_disk.doubtful_names);
+  for (auto& [use, writes, packed] : moving_disk.connections) {
     server->adopt(std::move(packed),
                   std::make_unique<DiskExport>(
                       owned, clients, std::make_shared<Clients::Use>(clients, id, use), writes));

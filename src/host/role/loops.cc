@@ -63,9 +63,9 @@ Task<> Loops::until_sound() {
 }
 
 // Gives the disk's loop, once that is in use.
-Task<size_t> Loops::reach(const Places::Hold& hold) {
+Task<size_t> Loops::reach(const Places::Ref& ref) {
   for (;;) {
-    const std::optional<size_t> loop = hold.loop();
+    const std::optional<size_t> loop = ref.loop();
     if (!loop) {
       co_await env_.sleep(kMoveLasts);
     } else if (co_await wake(*loop)) {

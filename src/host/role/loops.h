@@ -68,7 +68,7 @@ class Loops {
                      : common_->loops[loop].call(env_, std::move(work));
   }
 
-  Task<size_t> reach(const Places::Hold& hold);
+  Task<size_t> reach(const Places::Ref& ref);
   Task<bool> wake(size_t loop);
   Task<> run_thread(size_t loop);
   Task<> await_start(size_t loop);
@@ -98,16 +98,16 @@ class Loops {
 
 template <class Work>
 Task<Loops::ResultOf<Work>> Loops::on_loop_of(DiskId disk, Work work) {
-  std::shared_ptr<Places::Hold> hold;
-  if (disk != 0) hold = std::make_shared<Places::Hold>(common_->places->hold(disk));
+  std::shared_ptr<Places::Ref> ref;
+  if (disk != 0) ref = std::make_shared<Places::Ref>(common_->places->ref(disk));
   for (;;) {
     size_t loop = 0;
-    if (hold) loop = co_await reach(*hold);
-    // The work keeps the hold, since it may outlive this call.
-    const auto held = [work, hold](Loop& there) { return or_elsewhere(run_here(there, work)); };
+    if (ref) loop = co_await reach(*ref);
+    // The work keeps the Ref, since it may outlive this call.
+    const auto held = [work, ref](Loop& there) { return or_elsewhere(run_here(there, work)); };
     auto done = co_await on(loop, held);
     if (done) co_return *std::move(done);
-    hold = done.error().hold;
+    ref = done.error().ref;
   }
 }
 

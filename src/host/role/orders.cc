@@ -4,18 +4,21 @@
 
 #include "host/role/visit.h"
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/lifecycle.h"
 #include "storage/cleaner/rewrite.h"
+#include "storage/pool/copier.h"
 
 namespace millpond::host {
 namespace {
 
-// To whoever gives an order, an owner that has just lost the disk is merely the wrong host.
+// To whoever gives an order, an owner that has just lost the disk is merely the wrong host. And a
+// permit that the disk has outrun needs only a new order.
 template <class Reply>
 Task<Reply> as_owner(Task<Reply> work) {
   try {
     co_return co_await work;
   } catch (const Error& error) {
-    if (error.code() != Code::kFenced) throw;
+    if (error.code() != Code::kFenced && error.code() != Code::kNotGiven) throw;
     throw Error(Code::kStale, "{}", error.what());
   }
 }
@@ -23,6 +26,12 @@ Task<Reply> as_owner(Task<Reply> work) {
 Task<> catch_up_one(OwnedDisks& disks, DiskId disk, const std::map<LayerId, Revision>& layers) {
   const std::shared_ptr<OwnedDisk> owned = disks.find(disk);
   if (owned) co_await attempt(owned->disk->catch_up(layers));
+}
+
+Task<pb::CopyReply> copy_blocks(disk::Context& context, pb::CopyRequest request) {
+  const Semaphore::Permit memory = co_await context.cleaning.acquire(pool::Copier::kMostBytes);
+  pool::Copier copier(context.pool);
+  co_return co_await copier.copy(std::move(request));
 }
 
 }  // namespace
@@ -67,6 +76,7 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   handle(control::kSnapshot, &Orders::snapshot);
   handle(cleaner::kClean, &Orders::clean);
   handle(cleaner::kLayersChanged, &Orders::catch_up);
+  router_.on(pool::kCopy, std::bind_front(copy_blocks, std::ref(context_)));
   handle(control::kRefresh, &Orders::refresh);
   handle(control::kMapPointers, &Orders::map_pointers);
   handle(control::kForgetName, &Orders::forget_name);
@@ -139,13 +149,14 @@ Task<pb::Done> Orders::release_vm(pb::VmOrder order) {
 
 Task<pb::Done> Orders::snapshot(pb::SnapshotOrder order) {
   const std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
-  if (owned->disk->record().removed()) throw Error(Code::kNotFound, "the disk has been removed");
+  if (meta::is_gone(owned->disk->record()))
+    throw Error(Code::kNotFound, "the disk has been removed");
   Time cut_by = kNever;
   if (order.has_cut_by_ns()) {
     cut_by = order.session() == context_.session ? Time(Duration(order.cut_by_ns())) : Time::min();
   }
   co_await owned->disk->snapshot(order.name(), order.intent(), order.temporary(),
-                                 meta::era_of(order), cut_by);
+                                 meta::era_of(order), cut_by, order.layer(), order.next_layer());
   co_return {};
 }
 
@@ -158,7 +169,7 @@ Task<pb::Cleaned> Orders::clean(pb::Cleaning order) {
 Task<pb::LayersLoaded> Orders::catch_up(pb::LayersChanged news) {
   const std::map<LayerId, Revision> layers(news.revisions().begin(), news.revisions().end());
   std::vector<Task<>> disks;
-  for (const auto& [disk, tenant] : context_.links.tenants()) {
+  for (const auto& [disk, holder] : context_.links.holders()) {
     disks.push_back(catch_up_one(disks_, disk, layers));
   }
   co_await run_all(context_.env, std::move(disks));

@@ -1,6 +1,6 @@
 // A disk on this host, from the first attempt to get it until it has gone.
 //
-//   opening ──► serving ◄──► leaving ──► gone        any state can end in `gone`, if the tenure
+//   opening ──► serving ◄──► leaving ──► gone        any state can end in `gone`, if the ownership
 //   does
 //                  └───────► yielding ──► yielded
 #pragma once
@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "host/disk/disk.h"
+#include "host/role/tenancy.h"
 
 namespace millpond::host {
 
@@ -44,6 +45,7 @@ class OwnedDisk {
   }
 
   std::unique_ptr<disk::Disk> disk;  // set before `opened`
+  std::optional<Tenancy> tenancy;    // likewise
   Promise<> opened;
   bool awaits_image = false;  // why `opened` failed: it is to be tried again
   int connections = 0;

@@ -6,6 +6,7 @@
 #include "host/disk/obstacles.h"
 #include "host/disk/recopying.h"
 #include "host/role/opening.h"
+#include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/strikes.h"
 #include "runtime/base/mix.h"
@@ -93,14 +94,14 @@ Task<uint32_t> strikes_after_crash(disk::Context& context, meta::Reader& reader,
   const bool is_counted = ref.held_until() != 0;  // by a manager
   if (!is_counted && context.crashed_at - ref.taken_at() >= meta::kProbation / 1s) co_return 0;
   const uint32_t strikes = ref.strikes() + (is_counted ? 0 : 1);
-  const int64_t hold = meta::hold_after(strikes, mix(context.session, disk.id())) / 1s;
+  const int64_t ref = meta::hold_after(strikes, mix(context.session, disk.id())) / 1s;
   const int64_t waited = context.env.unix_seconds() - context.crashed_at;
-  if (waited < 0 || waited >= hold) co_return strikes;
+  if (waited < 0 || waited >= ref) co_return strikes;
   const Error held(
       Code::kBusy,
       "{0} has crashed {1} times on taking disk {2}, and holds it back for {3} s more. "
       "To try it now, use `millpond disk attach {2}`",
-      context.host, strikes, disk.name(), hold - waited);
+      context.host, strikes, disk.name(), ref - waited);
   spdlog::warn("{}", held.what());
   throw Error(held);
 }
@@ -142,7 +143,7 @@ std::optional<Seq> OwnedDisks::last_record(const pb::Disk& disk) const {
 }
 
 Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish wish) {
-  const Places::Hold place = hold(order.disk());
+  const Places::Ref place = ref(order.disk());
   for (Backoff backoff(5ms, 200ms);;) {
     const auto [entry, fresh] = held_.try_emplace(order.disk());
     if (fresh) {
@@ -411,7 +412,8 @@ Task<std::optional<pb::Disk>> OwnedDisks::edit(DiskId disk, Edit change, bool su
     if (!seen) co_return std::nullopt;
     const std::string before = seen->record.SerializeAsString();
     change(seen->record);
-    if (!surely && seen->record.SerializeAsString() == before) co_return seen->record;
+    const bool must_commit = surely && !seen->record.withheld();
+    if (!must_commit && seen->record.SerializeAsString() == before) co_return seen->record;
     meta::Transaction transaction(context_.meta, meta::Urgency::kUrgent);
     transaction.expect(meta::disks() / disk, seen->revision);
     transaction.put(meta::disks() / disk, seen->record);
@@ -479,12 +481,13 @@ Task<> OwnedDisks::see_through(std::shared_ptr<OwnedDisk> owned, Task<> call) {
 }
 
 void OwnedDisks::spawn_for(DiskId disk, Task<> work) {
-  tasks_.spawn(keeping(hold(disk), std::move(work)));
+  tasks_.spawn(keeping(ref(disk), std::move(work)));
 }
 
 Task<> OwnedDisks::open(OwnedDisk& owned, pb::AttachOrder order, Wish wish) {
   const disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
   owned.disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
+  owned.tenancy.emplace(tenancies_, *owned.disk);
   co_await owned.disk->open(order.accept_loss(), meta::era_of(order), stopwatch);
   owned.enter(OwnedDisk::State::kServing);
   owned.opened.set();
@@ -495,6 +498,7 @@ std::shared_ptr<OwnedDisk> OwnedDisks::adopt(std::unique_ptr<disk::Disk> disk) {
   const auto owned = std::make_shared<OwnedDisk>();
   CHECK(held_.emplace(id, owned).second);
   owned->disk = std::move(disk);
+  owned->tenancy.emplace(tenancies_, *owned->disk);
   owned->enter(OwnedDisk::State::kServing);
   owned->opened.set();
   spawn_for(id, keep(owned, id, std::nullopt));
@@ -608,6 +612,7 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
   if (order.take_from() != 0 && moved && !mine) {
     throw Error(Code::kStale, "disk {} has changed hands", disk.name());
   }
+  if (disk.withheld()) throw meta::not_given(disk.name(), context_.host);
   if (disk.owner() == context_.host) {
     const auto registered = co_await reader.get(meta::hosts() / context_.host);
     if (registered && registered->record.session() != context_.session) {

@@ -47,7 +47,7 @@ class OwnedDisks {
       : network_(network), uplink_(uplink), context_(context), here_(here), tasks_(context.env) {}
 
   // Whoever calls anything here about a disk must have one. Throws Elsewhere.
-  Places::Hold hold(DiskId disk) const { return here_.hold(disk); }
+  Places::Ref ref(DiskId disk) const { return here_.ref(disk); }
 
   size_t size() const { return held_.size(); }
   void add_figures(pb::Figures& figures) const;
@@ -88,6 +88,7 @@ class OwnedDisks {
 
   // Runs a call on a disk to its end, even if the caller is cancelled.
   Task<> see_through(std::shared_ptr<OwnedDisk> owned, Task<> call);
+  std::vector<pb::DiskIo> take_io() { return tenancies_.take_io(); }
 
  private:
   Task<> ask_absent_source(DiskId disk, uint64_t migration);
@@ -117,6 +118,7 @@ class OwnedDisks {
   const Here here_;
   Reclaim reclaim_on_its_loop_;
   disk::TakeoverTimes takeover_times_;
+  Tenancies tenancies_{context_.meta, context_.directory};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> held_;
   std::set<DiskId> down_;      // those that outlast_loss is at work on
   std::set<DiskId> unopened_;  // and outlast_stuck_image

@@ -4,38 +4,38 @@
 
 namespace millpond::host {
 
-Places::Hold::~Hold() {
+Places::Ref::~Ref() {
   if (!places_) return;
   const std::lock_guard lock(places_->mutex_);
   const auto place = places_->places_.find(disk_);
-  if (--place->second.holds > 0) return;
+  if (--place->second.refs > 0) return;
   --places_->loops_[place->second.loop].disks;
   places_->places_.erase(place);
 }
 
-std::optional<size_t> Places::Hold::loop() const {
+std::optional<size_t> Places::Ref::loop() const {
   const std::lock_guard lock(places_->mutex_);
   const Place& place = places_->places_.at(disk_);
   return place.is_moving ? std::nullopt : std::optional(place.loop);
 }
 
-bool Places::Hold::begin_move(size_t to, size_t holds) const {
+bool Places::Ref::begin_move(size_t to, size_t refs) const {
   const std::lock_guard lock(places_->mutex_);
   Place& place = places_->places_.at(disk_);
-  if (place.holds != holds) return false;
+  if (place.refs != refs) return false;
   places_->move(place, to);
   return place.is_moving = true;
 }
 
-void Places::Hold::end_move() const {
+void Places::Ref::end_move() const {
   const std::lock_guard lock(places_->mutex_);
   places_->places_.at(disk_).is_moving = false;
 }
 
-Places::Hold Places::hold(DiskId disk) {
+Places::Ref Places::ref(DiskId disk) {
   const std::lock_guard lock(mutex_);
   Place& place = places_[disk];
-  if (place.holds++ == 0) {
+  if (place.refs++ == 0) {
     const auto best = std::ranges::min_element(loops_, {}, [this](const Load& load) {
       const bool has_room = load.disks < disks_a_loop_ && !load.is_busy;
       return std::tuple(load.is_given_up, !has_room, load.is_busy, has_room ? 0 : load.disks);
@@ -69,10 +69,10 @@ void Places::move(Place& place, size_t to) {
   ++loops_[to].disks;
 }
 
-Places::Hold Here::hold(DiskId disk) const {
-  Places::Hold hold = places.hold(disk);
-  if (hold.loop() != loop) throw Elsewhere{std::make_shared<Places::Hold>(std::move(hold))};
-  return hold;
+Places::Ref Here::ref(DiskId disk) const {
+  Places::Ref ref = places.ref(disk);
+  if (ref.loop() != loop) throw Elsewhere{std::make_shared<Places::Ref>(std::move(ref))};
+  return ref;
 }
 
 }  // namespace millpond::host

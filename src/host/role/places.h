@@ -1,7 +1,7 @@
 // Which loop of the host each disk is on. For any thread.
 //
 // A disk has a place for as long as anything on the host concerns it: an order, a client or its
-// tenure. Each of those has a Hold, and runs on that loop. So all that the host knows of one disk
+// ownership. Each of those has a Ref, and runs on that loop. So all that the host knows of one disk
 // is on one thread, and the rules of attachments need no lock.
 #pragma once
 
@@ -20,20 +20,20 @@ namespace millpond::host {
 class Places : public std::enable_shared_from_this<Places> {
  public:
   // Keeps a disk from being given another place.
-  class Hold {
+  class Ref {
    public:
-    Hold(Hold&&) = default;
-    ~Hold();
+    Ref(Ref&&) = default;
+    ~Ref();
 
     // Nothing while the disk is on its way there.
     std::optional<size_t> loop() const;
-    // False unless the disk has just that many holds, which the caller knows and takes along.
-    bool begin_move(size_t to, size_t holds) const;
+    // False unless the disk has just that many Refs, which the caller knows and takes along.
+    bool begin_move(size_t to, size_t refs) const;
     void end_move() const;
 
    private:
     friend class Places;
-    Hold(std::shared_ptr<Places> places, DiskId disk) : places_(std::move(places)), disk_(disk) {}
+    Ref(std::shared_ptr<Places> places, DiskId disk) : places_(std::move(places)), disk_(disk) {}
 
     std::shared_ptr<Places> places_;
     DiskId disk_;
@@ -43,7 +43,7 @@ class Places : public std::enable_shared_from_this<Places> {
       : disks_a_loop_(options.disks), loops_(options.most) {}
 
   // A disk with no place gets the first loop that is neither full nor busy, or else the emptiest.
-  Hold hold(DiskId disk);
+  Ref ref(DiskId disk);
   size_t disks_on(size_t loop);
   void set_busy(size_t loop, bool is_busy);
   // Its thread could not start. What was meant for it goes to the first loop.
@@ -52,7 +52,7 @@ class Places : public std::enable_shared_from_this<Places> {
  private:
   struct Place {
     size_t loop = 0;
-    size_t holds = 0;
+    size_t refs = 0;
     bool is_moving = false;
   };
   struct Load {
@@ -72,7 +72,7 @@ class Places : public std::enable_shared_from_this<Places> {
 // Thrown by work that finds its disk to be on another loop, before it has changed anything. It is
 // no Error, so that it passes every handler up to Loops, which begins the work again there.
 struct Elsewhere {
-  std::shared_ptr<Places::Hold> hold;
+  std::shared_ptr<Places::Ref> ref;
 };
 
 template <class T>
@@ -91,8 +91,8 @@ Task<std::expected<T, Elsewhere>> or_elsewhere(Task<T> work) {
 
 // The places, as one loop sees them.
 struct Here {
-  // Throws Elsewhere. It cannot if the caller has a hold on that disk already.
-  Places::Hold hold(DiskId disk) const;
+  // Throws Elsewhere. It cannot if the caller has a Ref on that disk already.
+  Places::Ref ref(DiskId disk) const;
 
   Places& places;
   size_t loop;

@@ -1,21 +1,14 @@
 // The last step of importing a backup, and the only one that touches the disk it is for.
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/offers.h"
 #include "manager/commands/orders.h"
+#include "manager/commands/quotas.h"
+#include "protocol/meta/lifecycle.h"
 #include "runtime/base/outcome.h"
 
 namespace millpond::manager {
 namespace {
-
-// Whether nothing was written between `base` and `top`. Each snapshot since has added a layer.
-Task<bool> adds_nothing_to(meta::Reader& reader, pb::Layer top, LayerId base) {
-  while (top.map().empty() && top.parent() != 0) {
-    if (top.parent() == base) co_return true;
-    top = (co_await read_layer(reader, top.parent())).record;
-    if (top.disk() != 0) break;  // its last writes are still in a log
-  }
-  co_return false;
-}
 
 // Gives the base's layer, having made sure that giving `disk` new contents discards nothing.
 Task<LayerId> require_at_base(meta::Reader& reader, const pb::AdoptRequest& request, pb::Disk disk,
@@ -46,6 +39,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   auto [disk, revision] = co_await reread(reader, seen);
   const auto [source, source_revision] = co_await reread(reader, staged.value_or(seen));
   if (staged) require_made_by(source, request.staged(), request.made_by());
+  co_await check_snapshot_quota(reader, disk);
   if (!co_await check_unused(context, reader, disk)) co_return false;
   if (!disk.owner().empty() || !source.owner().empty()) {
     co_await release(context, disk.owner().empty() ? source : disk, Clients::kRefuse);
@@ -87,9 +81,10 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
 Task<> give_back(Context& context, pb::Disk seen) {
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
-  if (!present || present->record.removed() || !present->record.owner().empty()) co_return;
+  if (!present || meta::is_gone(present->record) || !present->record.owner().empty()) co_return;
   pb::AttachOrder order;
   order.set_disk(seen.id());
+  order.set_term(present->record.term());
   const pb::Host* owner = context.roster.host(seen.owner());
   const bool is_gone = owner == nullptr || context.hosts.is_silent(owner->session());
   const std::string host = is_gone ? context.hosts.place({&seen, 1}).front() : seen.owner();
@@ -98,8 +93,22 @@ Task<> give_back(Context& context, pb::Disk seen) {
 
 }  // namespace
 
+// Each snapshot since has added a layer.
+Task<bool> adds_nothing_to(meta::Reader& reader, pb::Layer top, LayerId base) {
+  while (top.map().empty() && top.parent() != 0) {
+    if (top.parent() == base) co_return true;
+    top = (co_await read_layer(reader, top.parent())).record;
+    if (top.disk() != 0) break;  // its last writes are still in a log
+  }
+  co_return false;
+}
+
 Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request) {
   const meta::Path path = parse_snapshot_path(request.snapshot());
+  for (std::string* name : {request.mutable_base(), request.mutable_staged()}) {
+    *name = meta::full_image_name(meta::kDefaultTenantName, *name);
+    if (!name->empty()) require_same_tenant(path.disk, *name);
+  }
   std::optional<pb::Disk> target;
   std::optional<pb::Disk> staged;
   if (!request.base().empty()) target = co_await resolve(context, request.intent(), path.disk);

@@ -50,16 +50,20 @@ Time Askers::last_heard(uint64_t asker) const {
   return found == heard_.end() ? Time::min() : found->second;
 }
 
-Task<> Askers::end_era_once_gone(uint64_t asker, Revision era) {
+Task<> Askers::until_gone(uint64_t asker) {
   do {
     co_await meta_.env.sleep(kFreshFor);
   } while (last_heard(asker) + kGoneAfter > meta_.env.now());
+}
+
+Task<> Askers::end_era_once_gone(uint64_t asker, Revision era) {
+  co_await until_gone(asker);
   co_await attempt(end_era(era));
 }
 
 Task<> Askers::end_era(Revision era) {
   meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
-  meta::expect_era(transaction, era);
+  meta::expect_era(transaction, meta::CommandEra{era});
   transaction.put(meta::era_key(meta::calendar_of(era)), {});
   if (co_await transaction.commit()) probe("manager.era_ended_for_asker");
 }

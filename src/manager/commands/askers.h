@@ -25,6 +25,7 @@ class Askers {
     // Returns once the client is known to have been there a moment ago. Throws kFenced if it is
     // not heard for some seconds.
     Task<> confirm() const;
+    Time last_heard() const { return askers_.last_heard(asker_); }
 
    private:
     Askers& askers_;
@@ -37,6 +38,8 @@ class Askers {
 
   // The client was there when this manager's clock read `clock_ns`.
   void hear(uint64_t asker, int64_t clock_ns);
+  // Returns once the client has not been heard for some seconds.
+  Task<> until_gone(uint64_t asker);
 
  private:
   Time last_heard(uint64_t asker) const;

@@ -6,6 +6,8 @@
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/standby.h"
+#include "runtime/base/address.h"
 
 namespace millpond::manager {
 namespace {
@@ -116,6 +118,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   }
   pb::AttachOrder order;
   order.set_disk(disk.id());
+  order.set_term(disk.term());
   // Force is meant for the owner and the clients that the operator saw.
   if (request.force() && disk.owner() != host && !has_changed_hands(disk, seen)) {
     order = takeover_of(disk);
@@ -154,6 +157,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   co_return attached;
 }
 
+<<<<<<< HEAD
 // A host of 0.6.0 refuses newcomers while a client that has lost the disk may still run there,
 // until an operator asks for that host. The client itself stays shut out.
 void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced) {
@@ -167,13 +171,31 @@ void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host,
     if (pin.client().token() == 0) pin.set_state(pb::Attachment::ENDED);
     pb::Attachment::GetReflection()->MutableUnknownFields(&pin)->DeleteByNumber(kWitnessField);
   }
+||||||| 47984c8f
+=======
+// A host with the cluster's key needs to be given nothing. But one with no node beside it may be
+// moved to a credential, and must not lose its clients' disks and snapshots then.
+bool must_be_given(const Context& context, const pb::Host& host) {
+  if (host.credential() != 0) return true;
+  const auto is_beside = [machine = host_of(host.address())](const pb::Node& node) {
+    return host_of(node.log_address()) == machine;
+  };
+  return context.overview.directory().view().level() >= cluster::kTenantsLevel &&
+         std::ranges::none_of(context.roster.records().nodes, is_beside);
+>>>>>>> theirs
 }
 
 // What is left once the disk is on its host. Returns false if the command must go round again.
 Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
-                             const std::string& host) {
+                             const pb::Host& target) {
   const pb::Disk& seen = *wanted.seen;
-  if (seen.attachments().empty()) co_return true;
+  const std::string& host = target.name();
+  // With no attachment, nothing else would let the host take the disk again.
+  const bool is_by_name = !attachment_for(request, target);
+  const std::string given_to = !is_by_name                      ? seen.given_to()
+                               : must_be_given(context, target) ? host
+                                                                : "";
+  if (seen.attachments().empty() && seen.given_to() == given_to) co_return true;
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   // The order ends no attachment if the disk had changed hands.
@@ -184,12 +206,35 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
+<<<<<<< HEAD
   const pb::Host* target = context.roster.host(host);
   const bool is_old = target != nullptr && target->level() < cluster::kAttachmentsLevel;
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
     meta::unpin(record, request.askers(), host);
     if (is_old) lift_old_bar(record, seen, host, request.force());
   });
+||||||| 47984c8f
+  co_return co_await try_change(
+      context, present, [&](pb::Disk& record) { meta::unpin(record, request.askers(), host); });
+=======
+  co_return co_await try_change(context, present, [&](pb::Disk& record) {
+    meta::unpin(record, request.askers(), host);
+    if (is_by_name) record.set_given_to(given_to);
+  });
+}
+
+Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> present,
+                             const pb::Host& host) {
+  pb::Snapshot& snapshot = present.record;
+  if (!must_be_given(context, host) || std::ranges::count(snapshot.given_to(), host.name()) != 0)
+    co_return true;
+  snapshot.add_given_to(host.name());
+  const meta::Key<pb::Snapshot> key = meta::snapshots(snapshot.disk()) / snapshot.name();
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  transaction.expect(key, present.revision);
+  transaction.put(key, snapshot);
+  co_return (co_await transaction.commit()).has_value();
+>>>>>>> theirs
 }
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
@@ -197,6 +242,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   const pb::Disk seen = unwrap(wanted.seen);
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
+  if (wanted.snapshot.empty()) meta::refuse_standby(disk);
   std::string name = wanted.reached.empty() ? request.host() : wanted.reached;
   if (name.empty()) name = clients_host(context, disk);
   if (name.empty() && is_well_placed(context, disk)) name = disk.owner();
@@ -208,10 +254,17 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   }
   const pb::Host host = *context.roster.host(name);
 
-  // Any host serves a snapshot when it is opened.
+  // Any host that has been given a snapshot serves it when it is opened.
   if (!wanted.snapshot.empty()) {
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
+<<<<<<< HEAD
     give_directions(outcome, host, meta::with_token(outcome.name(), meta::id_of(snapshot.record)));
+||||||| 47984c8f
+    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
+=======
+    if (!co_await try_give_snapshot(context, snapshot, host)) co_return false;
+    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
+>>>>>>> theirs
     co_return true;
   }
   // A migrating disk moves when it is written.
@@ -226,7 +279,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
     wanted.reached = name;
     wanted.attached = *attached;
   }
-  if (!co_await try_finish_attach(context, request, wanted, name)) co_return false;
+  if (!co_await try_finish_attach(context, request, wanted, host)) co_return false;
   const std::string& export_name = wanted.attached.export_name();
   give_directions(outcome, host, export_name.empty() ? outcome.name() : export_name);
   if (wanted.attached.is_reader()) {
@@ -282,7 +335,9 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
     co_return false;
   }
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
-    if (force) meta::cut_off(record, seen_in(seen));
+    if (!force) return;
+    meta::cut_off(record, seen_in(seen));
+    if (record.given_to() == seen.given_to()) record.clear_given_to();
   });
 }
 
@@ -356,6 +411,7 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen, bool is_watched) {
   co_await require_logs_up(context, disk);
   pb::AttachOrder order;
   order.set_disk(disk.id());
+  order.set_term(disk.term());
   order.set_accept_loss(true);
   const std::string host =
       is_served(context, disk) ? disk.owner() : context.hosts.place({&disk, 1}).front();

@@ -1,4 +1,5 @@
 // `millpond check`.
+#include "manager/commands/checkpoint.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/lost_groups.h"
 #include "manager/commands/pointers.h"
@@ -17,19 +18,24 @@ std::string harm_text(const std::string& victim, const cleaner::Harm& harm) {
 
 }  // namespace
 
-Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
+Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
   co_await context.roster.refresh(kOperatorPatience);
   cluster::Directory& directory = context.overview.directory();
   if (directory.view().copies() == 0) {
     throw Error(Code::kUnavailable, "the manager has just started");
   }
-  repair::CheckReport copies;
+  Checkpoint checkpoint(context.meta, std::move(request));
+  co_await checkpoint.load();
+  TaskGroup saver(context.env());
+  saver.spawn(checkpoint.keep_saving());
+  repair::CheckReport& copies = checkpoint.copies;
   co_await repair::check_copies(context.network, directory, copies);
   pb::CheckReport report;
   report.set_bytes(copies.checked_bytes);
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
 
+<<<<<<< HEAD
   const Result<> mapped =
       co_await attempt(has_lost_group(directory) ? map_all_pointers(context)
                                                  : map_pointers_to(context, copies.damaged));
@@ -40,6 +46,17 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
   const cleaner::MapReport maps = co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies));
   co_await repair::record_loss_finding(context.meta, maps);
+||||||| 47984c8f
+  const cleaner::MapReport maps = co_await context.cleaner.check_maps(
+      repair::suspects_of(context.network, directory, context.meta, copies));
+  co_await record_loss_finding(context.meta, maps);
+=======
+  cleaner::MapReport& maps = checkpoint.maps;
+  co_await context.cleaner.check_maps(
+      repair::suspects_of(context.network, directory, context.meta, copies), cleaner::Scope::kAll,
+      maps);
+  co_await record_loss_finding(context.meta, maps);
+>>>>>>> theirs
   if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);
@@ -50,6 +67,8 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest /*request*/) {
     if (disk.loss().empty()) return;
     report.add_faults(fmt::format("disk {} is down: {}", disk.name(), disk.loss()));
   });
+  saver.cancel();
+  co_await attempt(checkpoint.erase());
   co_return report;
 }
 

@@ -36,15 +36,26 @@ Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request)
 
 // snapshots.cc
 Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest request);
+// Ignores the path in the request.
+Task<> snapshot_resolved(Context& context, pb::SnapshotRequest request, pb::Disk seen,
+                         std::string name);
 Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request);
+Task<> end_exports_of_removed(Context& context, DiskId any);  // after snapshots' removal
 Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request);
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request);
+// To the snapshot, or else to its removed origin. The disk does not shrink.
+Task<> reset_at_stop(Context& context, pb::Disk seen, std::optional<SeenSnapshot> to,
+                     uint64_t intent);
+// A disk becomes a clone of another's snapshot, and at one of its own is again what it was then.
+Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const SeenSnapshot& target);
 
 // group_snapshot.cc
 Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request);
 
 // adoption.cc
 Task<pb::AdminDone> adopt(Context& context, pb::AdoptRequest request);
+// Whether nothing was written between `base` and `top`.
+Task<bool> adds_nothing_to(meta::Reader& reader, pb::Layer top, LayerId base);
 
 // listing.cc
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request);

@@ -1,6 +1,8 @@
 // What operators' commands work with. All of it belongs to the manager's thread, and outlives them.
 #pragma once
 
+#include <memory>
+
 #include "manager/commands/askers.h"
 #include "manager/membership/hosts.h"
 #include "manager/membership/overview.h"
@@ -12,6 +14,11 @@
 
 namespace millpond::manager {
 
+class Erasures;
+class Quotas;
+
+class AuditedStore;
+
 inline constexpr Duration kOperatorPatience = 3s;
 
 // One attempt at a command that changes something.
@@ -21,6 +28,7 @@ struct Attempt {
   // An order went unanswered. Nothing may be concluded until the client has ended the era.
   bool in_doubt = false;
   const Askers::Watch* asker = nullptr;
+  AuditedStore* audit = nullptr;
 };
 
 struct Context {
@@ -34,10 +42,26 @@ struct Context {
   Attempt attempt = {};
   // How many disks are clones of the snapshot that has, or had, that layer. It scans nothing twice.
   std::function<Task<int>(LayerId, Time since)> count_clones = {};
+  // Draws a tenant's number and its key, and returns the number once the key is durable.
+  std::function<Task<uint32_t>()> make_tenant_key = {};
+  // Says that there are new backup jobs. Empty if this manager knows of no bucket.
+  std::function<void()> announce_backups = {};
+  Quotas* quotas = nullptr;
+  Erasures* erasures = nullptr;
+  bool has_bucket = false;
 
   Env& env() const { return meta.env; }
+<<<<<<< HEAD
   uint64_t new_snapshot_id() const {
     return cluster::new_snapshot_id(env(), overview.directory().view().level());
+||||||| 47984c8f
+=======
+  // A copy that reads and commits through `store`.
+  Context through(meta::Store& store) const {
+    Context copy = *this;
+    std::construct_at(&copy.meta, meta::Client{env(), store, meta.patience, meta.mirror});
+    return copy;
+>>>>>>> theirs
   }
 };
 

@@ -1,10 +1,15 @@
 // Changes to a disk's own record, and its removal.
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/offers.h"
 #include "manager/commands/orders.h"
+#include "manager/commands/quotas.h"
+#include "manager/commands/trash.h"
 #include "protocol/meta/doubt.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/obstacle.h"
+#include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/pool/absent_keepers.h"
 
@@ -20,6 +25,8 @@ Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
   disk = present.record;
   if (!edit(disk)) co_return true;
   meta::Transaction transaction(context.meta);
+  const Quotas::Charge charge =
+      co_await context.quotas->charge_growth(reader, transaction, present.record, disk.size());
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   if (!disk.owner().empty()) meta::list_as_owned(transaction, disk);
@@ -93,12 +100,15 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
 }
 
 Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
-                      Discarding& discarding) {
+                      uint64_t trash_seconds, Discarding& discarding) {
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
-  if (!present || present->record.removed()) co_return true;
+  if (!present || meta::is_gone(present->record)) co_return true;
   if (present->record.name() != seen.name()) throw meta::no_such_disk(seen.name());
   require_made_by(present->record, seen.name(), made_by);
+  if (trash_seconds != 0) {
+    co_return co_await try_trash_disk(context, reader, *present, trash_seconds, discarding);
+  }
   co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta),
                                     discarding);
 }
@@ -108,9 +118,10 @@ Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
 Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
+  const uint64_t trash_seconds = co_await trash_seconds_for(context, request);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
     return converge(context, [&, seen = unwrap(disks[i]), discarding = Discarding()] mutable {
-      return try_remove(context, seen, request.made_by(), discarding);
+      return try_remove(context, seen, request.made_by(), trash_seconds, discarding);
     });
   });
 }
@@ -124,6 +135,7 @@ Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
   }
   co_await edit_disk(context, seen, [&](pb::Disk& disk) {
     if (disk.size() >= request.size()) return false;
+    meta::refuse_standby(disk);
     if (disk.intent() != seen.intent()) refuse_overtaken(disk);
     disk.set_size(request.size());
     return true;
@@ -132,7 +144,9 @@ Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
 }
 
 Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request) {
-  meta::check_name(request.new_name());
+  request.set_name(meta::parse_full_name(request.name()));
+  request.set_new_name(meta::parse_full_name(request.new_name()));
+  require_same_tenant(request.name(), request.new_name());
   pb::Disk disk = co_await resolve(context, request.intent(), request.name());
   co_await converge(context, [&] { return try_rename(context, disk, request); });
   co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
@@ -163,6 +177,7 @@ Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {
 
 Task<pb::AcceptLossReply> accept_any_loss(Context& context, pb::AcceptLossRequest request) {
   const pb::Disk seen = co_await resolve(context, request.intent(), request.name());
+  meta::refuse_standby(seen);
   std::set<NodeId> absent;
   if (seen.loss().empty() && !meta::obstacle_of(seen).empty()) {
     refuse_if_waiting(context, seen);

@@ -7,7 +7,7 @@ namespace millpond::manager {
 Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
   const bool checks = request.revision() == 0 && request.ranges_size() < meta::kMaxOperations;
   if (checks) request.add_ranges()->set_begin(key_);
-  pb::ReadReply reply = co_await store_.read(std::move(request));
+  pb::ReadReply reply = co_await ForwardingStore::read(std::move(request));
   if (!checks) co_return reply;
   const auto& found = reply.results().rbegin()->entries();
   if ((found.empty() ? 0 : found[0].revision()) != revision_) {
@@ -23,7 +23,7 @@ Task<pb::CommitReply> EraStore::commit(pb::CommitRequest request) {
   pb::Compare& compare = *request.add_compares();
   compare.set_key(key_);
   compare.set_revision(revision_);
-  co_return co_await store_.commit(std::move(request));
+  co_return co_await ForwardingStore::commit(std::move(request));
 }
 
 }  // namespace millpond::manager

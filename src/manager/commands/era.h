@@ -8,25 +8,18 @@ namespace millpond::manager {
 
 // The store as one attempt sees it. Once its era is over, no commit is applied and reads of the
 // latest revision throw kFenced. Nor is one sent unless its client is still there.
-class EraStore : public meta::Store {
+class EraStore : public meta::ForwardingStore {
  public:
   EraStore(meta::Store& store, Revision era, const Askers::Watch& asker)
-      : store_(store),
+      : ForwardingStore(store),
         asker_(asker),
         key_(meta::era_key(meta::calendar_of(era)).text),
         revision_(meta::revision_of(era)) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
-  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
-    return store_.changed_keys(std::move(query));
-  }
-  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
-    return store_.derive_keys(std::move(names));
-  }
 
  private:
-  meta::Store& store_;
   const Askers::Watch& asker_;
   std::string key_;
   Revision revision_;

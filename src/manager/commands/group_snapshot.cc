@@ -7,6 +7,7 @@
 
 #include "manager/commands/commands.h"
 #include "manager/commands/orders.h"
+#include "manager/commands/quotas.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -62,6 +63,7 @@ class GroupSnapshot {
     for (Member& member : members_) {
       member.disk = co_await reread(reader, member.disk.record);
       if (member.disk.record.owner() != member.locked_at) co_return false;
+      co_await check_snapshot_quota(reader, member.disk.record);
       member.top = co_await read_layer(reader, member.disk.record.layer());
     }
     if (++pauses_ > kMostPauses) {

@@ -1,70 +1,49 @@
-// Reports on disks and snapshots, each from one revision.
+// Reports on disks and snapshots. Their sizes may be of a later revision than the rest.
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/disk_pages.h"
+#include "protocol/admin/backups.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/tenants.h"
+#include "storage/cleaner/usage.h"
 
 namespace millpond::manager {
 namespace {
 
-// How much of the pool counts as each disk's and each snapshot's.
-class Usage {
- public:
-  static Task<Usage> read(meta::Reader& reader) {
-    Usage usage;
-    co_await reader.scan<pb::Layer>(meta::layers(), [&](const pb::Layer& record) {
-      ++usage.layers_[record.parent()].children;
-      Layer& layer = usage.layers_[record.id()];
-      layer.parent = record.parent();
-      layer.bytes = record.data_blocks() * kBlockBytes;
-    });
-    co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
-      usage.layers_[snapshot.layer()].named = true;
-      usage.snapshots_[snapshot.disk()].push_back(snapshot.layer());
-    });
-    co_return usage;
-  }
-
-  // With the nameless ancestors that are going to be merged into it.
-  uint64_t bytes_of(LayerId id) const {
-    uint64_t bytes = 0;
-    for (auto at = layers_.find(id); at != layers_.end() && at->first != 0;) {
-      bytes += at->second.bytes;
-      at = layers_.find(at->second.parent);
-      if (at != layers_.end() && (at->second.named || at->second.children != 1)) break;
-    }
-    return bytes;
-  }
-
-  std::span<const LayerId> snapshots_of(DiskId disk) const {
-    const auto found = snapshots_.find(disk);
-    return found == snapshots_.end() ? std::span<const LayerId>() : found->second;
-  }
-
- private:
-  struct Layer {
-    LayerId parent = 0;
-    uint64_t bytes = 0;
-    uint32_t children = 0;
-    bool named = false;
-  };
-
-  absl::flat_hash_map<LayerId, Layer> layers_;
-  absl::flat_hash_map<DiskId, std::vector<LayerId>> snapshots_;
-};
+constexpr size_t kParallelReads = 64;
 
 // What removing each would free. Maps are read for it, so while nodes are down it stays unknown.
 Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
-                                                           std::vector<LayerId> layers) {
-  auto bytes = co_await attempt(with_timeout(context.env(), kOperatorPatience,
-                                             context.cleaner.exclusive_bytes(std::move(layers))));
+                                                           std::vector<LayerId> layers,
+                                                           Time since) {
+  auto bytes = co_await attempt(context.cleaner.usage().exclusive_bytes(std::move(layers), since));
   co_return bytes ? std::optional(std::move(*bytes)) : std::nullopt;
 }
 
-pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
+Task<cleaner::DiskUsage> usage_of(Context& context, DiskId disk, Time since) {
+  co_return (co_await context.cleaner.usage().of_disks({disk}, since)).front();
+}
+
+// By their layers.
+Task<std::map<LayerId, std::string>> present_origins(Context& context, meta::Reader& reader,
+                                                     std::span<const pb::Disk> disks) {
+  std::map<LayerId, const pb::Disk*> clones;
+  for (const pb::Disk& disk : disks) clones.emplace(disk.origin_layer(), &disk);
+  std::vector<Task<std::string>> reads;
+  reads.reserve(clones.size());
+  for (const auto& [layer, clone] : clones) reads.push_back(present_origin(reader, *clone));
+  const auto paths = co_await gather(context.env(), std::move(reads), kParallelReads);
+  std::map<LayerId, std::string> origins;
+  for (const auto& [layer, clone] : clones) origins.emplace(layer, paths[origins.size()]);
+  co_return origins;
+}
+
+pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage, int64_t now) {
   pb::DiskInfo info;
   info.set_name(disk.name());
   info.set_id(disk.id());
@@ -74,6 +53,11 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
   info.set_owner(disk.owner());
   info.set_created(disk.created());
   if (disk.has_limits()) *info.mutable_limits() = disk.limits();
+  *info.mutable_labels() = disk.labels();
+  info.set_is_protected(disk.is_protected());
+  info.set_resets_on_stop(disk.on_stop().reset());
+  info.set_next_image(disk.on_stop().next_image().path());
+  if (disk.has_standby()) *info.mutable_standby() = disk.standby();
   info.set_loss(disk.loss());
   info.set_doubtful(disk.doubtful_term() != 0);
   const pb::Migration& migration = disk.migration();
@@ -85,10 +69,8 @@ pb::DiskInfo describe(const pb::Disk& disk, const Usage& usage, int64_t now) {
     (*info.add_clients()->mutable_attachment() = attachment)
         .set_state(meta::state_of(disk, attachment));
   }
-  uint64_t used = usage.bytes_of(disk.layer());
-  for (const LayerId layer : usage.snapshots_of(disk.id())) used += usage.bytes_of(layer);
-  info.set_used_bytes(used);
-  info.set_snapshots(usage.snapshots_of(disk.id()).size());
+  info.set_used_bytes(usage.bytes);
+  info.set_snapshots(usage.snapshots.size());
   return info;
 }
 
@@ -120,6 +102,20 @@ class Parents {
   meta::Reader& reader_;
   absl::flat_hash_map<std::string, bool> reused_;  // by a removed snapshot's name
 };
+
+Task<bool> has_any_backup(meta::Reader& reader) {
+  pb::ReadRequest request;
+  (*request.add_ranges() = meta::prefix_range(meta::last_backups().text)).set_limit(1);
+  co_return !(co_await reader.read(std::move(request))).results(0).entries().empty();
+}
+
+void set_lag(pb::DiskInfo& info, const pb::Disk& disk,
+             const std::optional<meta::Versioned<pb::DiskBackup>>& backup, int64_t now) {
+  int64_t time = backup ? backup->record.created() : 0;
+  if (disk.has_standby()) time = disk.standby().created();
+  info.set_restore_point_time(time);
+  if (time != 0) info.set_lag_seconds(std::max<int64_t>(now - time, 0));
+}
 
 // Drops the clients that have exited. Unless `ask`, all are taken to be running.
 Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool ask) {
@@ -171,46 +167,60 @@ Snapshots oldest_first(Snapshots snapshots) {
 }  // namespace
 
 Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
+  const Time began = context.env().now();
   meta::Reader reader(context.meta);
-  const Usage usage = co_await Usage::read(reader);
-  pb::DiskList list;
-  std::vector<LayerId> origins;
-  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.removed() || !disk.name().starts_with(request.prefix())) return;
-    *list.add_disks() = describe(disk, usage, context.env().unix_seconds());
-    origins.push_back(disk.origin_layer());
-  });
-  auto paths = co_await snapshot_paths(reader, {origins.begin(), origins.end()});
-  Parents parents(reader);
-  for (int i = 0; i < list.disks_size(); ++i) {
-    co_await parents.update(*list.mutable_disks(i), paths[origins[i]]);
+  request.set_prefix(meta::full_image_name(meta::kDefaultTenantName, request.prefix()));
+  const DiskPage page = co_await read_disk_page(reader, request);
+  if (page.disks.empty() && !request.tenant().empty()) {
+    co_await meta::find_tenant(reader, request.tenant());
   }
-  std::sort(list.mutable_disks()->pointer_begin(), list.mutable_disks()->pointer_end(),
-            [](const pb::DiskInfo* a, const pb::DiskInfo* b) { return a->name() < b->name(); });
+  std::vector<DiskId> ids;
+  std::ranges::transform(page.disks, back_inserter(ids), &pb::Disk::id);
+  std::vector<cleaner::DiskUsage> usage(ids.size());
+  if (!request.brief()) usage = co_await context.cleaner.usage().of_disks(std::move(ids), began);
+  auto origins = co_await present_origins(context, reader, page.disks);
+  std::vector<meta::Key<pb::DiskBackup>> keys;
+  keys.reserve(page.disks.size());
+  for (const pb::Disk& disk : page.disks) keys.push_back(meta::last_backups() / disk.id());
+  std::vector<std::optional<meta::Versioned<pb::DiskBackup>>> backups(keys.size());
+  if (!request.brief() && co_await has_any_backup(reader))
+    backups = co_await reader.get_all(std::move(keys));
+  pb::DiskList list;
+  list.set_more(page.more);
+  Parents parents(reader);
+  for (size_t i = 0; i < page.disks.size(); ++i) {
+    pb::DiskInfo& info = *list.add_disks();
+    info = describe(page.disks[i], usage[i], context.env().unix_seconds());
+    set_lag(info, page.disks[i], backups[i], context.env().unix_seconds());
+    co_await parents.update(info, origins[page.disks[i].origin_layer()]);
+  }
   auto& disks = *list.mutable_disks();
   co_await locate_clients(context, {disks.pointer_begin(), disks.pointer_end()}, true);
   co_return list;
 }
 
 Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
-  meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
-  Usage usage;
-  if (!request.brief()) usage = co_await Usage::read(reader);
+  const Time found = context.env().now();
+  cleaner::DiskUsage usage;
+  if (!request.brief()) usage = co_await usage_of(context, disk.id(), found);
   pb::DiskInfo info = describe(disk, usage, context.env().unix_seconds());
+  if (!request.brief()) {
+    const auto backup = co_await reader.get(meta::last_backups() / disk.id());
+    set_lag(info, disk, backup, context.env().unix_seconds());
+  }
   co_await locate_clients(context, {&info}, !request.brief());
   Parents parents(reader);
   co_await parents.update(info, co_await present_origin(reader, disk));
   if (request.freed()) {
-    const auto freed = co_await exclusive_bytes(context, {disk.layer()});
+    const auto freed = co_await exclusive_bytes(context, {disk.layer()}, found);
     if (freed) info.set_exclusive_bytes(freed->front());
   }
   co_return info;
 }
 
 Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest request) {
-  meta::check_name(request.name());
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await meta::find_disk(reader, request.name())).record;
   const auto snapshots = oldest_first(co_await reader.list(meta::snapshots(disk.id())));
@@ -219,24 +229,27 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
   std::vector<LayerId> layers;
   layers.reserve(snapshots.size());
   for (const auto& snapshot : snapshots) layers.push_back(snapshot.record.layer());
-  Usage usage;
-  absl::flat_hash_map<LayerId, uint32_t> clones;
-  if (!request.brief()) {
-    usage = co_await Usage::read(reader);
-    co_await reader.scan<pb::Disk>(meta::disks(),
-                                   [&](const pb::Disk& other) { ++clones[other.origin_layer()]; });
-  }
-  const auto freed = request.freed() ? co_await exclusive_bytes(context, layers) : std::nullopt;
+  const Time found = context.env().now();
+  cleaner::DiskUsage usage;
+  if (!request.brief()) usage = co_await usage_of(context, disk.id(), found);
+  const auto freed =
+      request.freed() ? co_await exclusive_bytes(context, layers, found) : std::nullopt;
+
+  std::vector<meta::Key<pb::Protection>> keys;
+  keys.reserve(layers.size());
+  for (const LayerId layer : layers) keys.push_back(meta::protections() / layer);
+  const auto protections = co_await reader.get_all(std::move(keys));
 
   pb::SnapshotList list;
   for (const auto& [snapshot, revision] : snapshots) {
     pb::SnapshotInfo& info = *list.add_snapshots();
     info.set_name(snapshot.name());
     info.set_size(snapshot.size());
+    info.set_is_protected(protections[list.snapshots_size() - 1].has_value());
     info.set_identity(meta::identity_of(snapshot));
     info.set_created(snapshot.created());
-    info.set_used_bytes(usage.bytes_of(snapshot.layer()));
-    info.set_clones(clones[snapshot.layer()]);
+    info.set_used_bytes(usage.snapshots[snapshot.layer()].bytes);
+    info.set_clones(usage.snapshots[snapshot.layer()].clones);
     if (freed) info.set_exclusive_bytes((*freed)[list.snapshots_size() - 1]);
   }
   co_return list;

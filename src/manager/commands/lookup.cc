@@ -1,6 +1,8 @@
 #include "manager/commands/lookup.h"
 
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/receipts.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::manager {
 
@@ -12,7 +14,7 @@ Task<std::vector<Result<pb::Disk>>> resolve_all(Context& context, pb::Intent int
   std::vector<meta::Key<pb::DiskRef>> name_keys;
   for (size_t i = 0; i < names.size(); ++i) {
     try {
-      meta::check_name(names[i]);
+      names[i] = meta::parse_full_name(names[i]);
       named.push_back(i);
       name_keys.push_back(meta::disk_names() / names[i]);
     } catch (const Error& error) {
@@ -40,7 +42,7 @@ Task<pb::Disk> resolve(Context& context, pb::Intent intent, std::string name) {
 
 Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk) {
   auto present = co_await reader.get(meta::disks() / disk.id());
-  if (!present || present->record.removed()) throw meta::no_such_disk(disk.name());
+  if (!present || meta::is_gone(present->record)) throw meta::no_such_disk(disk.name());
   co_return std::move(*present);
 }
 
@@ -49,7 +51,27 @@ Task<SeenSnapshot> resolve_snapshot(Context& context, pb::Intent intent, std::st
   meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
   const auto disk = co_await meta::find_disk(reader, path.disk);
   const auto snapshot = co_await meta::find_snapshot(reader, disk.record, path.snapshot);
-  co_return SeenSnapshot{std::move(text), snapshot.record};
+  co_return SeenSnapshot{path.disk + "@" + path.snapshot, snapshot.record, disk.record.limits()};
+}
+
+Task<Result<SeenSnapshot>> look_for_snapshot(Context& context, pb::Intent intent,
+                                             std::string path) {
+  Result<SeenSnapshot> target =
+      co_await attempt(resolve_snapshot(context, std::move(intent), std::move(path)));
+  const Code code = target ? Code::kNotFound : target.error().code();
+  if (code != Code::kNotFound && code != Code::kInvalid) throw Error(target.error());
+  co_return target;
+}
+
+Task<std::optional<SeenSnapshot>> find_snapshot_of_layer(meta::Reader& reader, DiskId disk,
+                                                         LayerId layer) {
+  const auto holder = co_await reader.get(meta::disks() / disk);
+  if (!holder) co_return std::nullopt;
+  for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk))) {
+    if (snapshot.layer() != layer) continue;
+    co_return SeenSnapshot{holder->record.name() + "@" + snapshot.name(), snapshot};
+  }
+  co_return std::nullopt;
 }
 
 meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot) {

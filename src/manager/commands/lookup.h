@@ -24,9 +24,14 @@ Task<meta::Versioned<pb::Disk>> reread(meta::Reader& reader, pb::Disk disk);
 struct SeenSnapshot {
   std::string path;
   pb::Snapshot snapshot;
+  pb::Limits limits{};  // its disk's
 };
 
 Task<SeenSnapshot> resolve_snapshot(Context& context, pb::Intent intent, std::string text);
+// Gives the error if there is no such snapshot, and throws any other.
+Task<Result<SeenSnapshot>> look_for_snapshot(Context& context, pb::Intent intent, std::string path);
+Task<std::optional<SeenSnapshot>> find_snapshot_of_layer(meta::Reader& reader, DiskId disk,
+                                                         LayerId layer);
 meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot);
 // The revision of its record, or nothing if it is gone, even if its name is in use again.
 Task<std::optional<Revision>> revision_of(meta::Reader& reader, pb::Snapshot snapshot);

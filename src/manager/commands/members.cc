@@ -10,6 +10,7 @@
 #include "protocol/log/protocol.h"
 #include "protocol/meta/away.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
 
@@ -209,6 +210,7 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key, host->revision);
   transaction.erase(meta::marks() / seen.name());
+  transaction.erase(meta::allowances() / seen.name());
   transaction.erase(key);
   co_return (co_await transaction.commit()).has_value();
 }
@@ -343,6 +345,7 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
   });
   *detaching.mutable_intent() = request.intent();
   detaching.mutable_intent()->set_revision(reader.revision());
+<<<<<<< HEAD
   pb::Outcomes outcomes = co_await detach(context, std::move(detaching));
   const pb::Outcomes others = co_await for_each_name(
       context, to_vector(away | std::views::transform(&pb::Disk::name)),
@@ -352,6 +355,13 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
       });
   for (const pb::Outcome& other : others.outcomes()) {
     if (other.code() != 0) *outcomes.add_outcomes() = other;
+||||||| 47984c8f
+  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
+    if (disk && !disk->record.removed()) detaching.add_names(disk->record.name());
+=======
+  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
+    if (disk && !meta::is_gone(disk->record)) detaching.add_names(disk->record.name());
+>>>>>>> theirs
   }
   co_return outcomes;
 }

@@ -2,6 +2,7 @@
 // what lets the host see that the command is over.
 #pragma once
 
+#include "manager/commands/audited_store.h"
 #include "manager/commands/context.h"
 
 namespace millpond::manager {
@@ -22,7 +23,13 @@ Task<> keep_reply(Task<Reply> call, Reply& reply) {
 template <class Order, class Reply>
 Task<Reply> give_order(Context& context, std::string host, rpc::Method<Order, Reply> method,
                        Order order, Effect effect = Effect::kOfCommand) {
-  if (context.attempt.era) order.set_era(*context.attempt.era);
+  if (context.attempt.era) order.set_era(context.attempt.era->number);
+  if (context.attempt.audit != nullptr) {
+    std::string snapshot;
+    if constexpr (std::same_as<Order, pb::SnapshotOrder>) snapshot = order.name();
+    order.set_audit(
+        (co_await context.attempt.audit->entry_for(order.disk(), snapshot)).SerializeAsString());
+  }
   Reply reply;
   co_await await_order(
       context, host, keep_reply(context.hosts.ask(host, method, std::move(order)), reply), effect);

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "manager/commands/audited_store.h"
 #include "manager/commands/converge.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/release.h"
@@ -59,7 +60,9 @@ Task<bool> try_reap(Context& context, const Mark& seen, Discarding& discarding) 
 }
 
 // A disk that has a client or a snapshot is refused, and tried again at the next look.
-Task<> reap(Context context, Mark mark) {
+Task<> reap(const Context& shared, Mark mark) {
+  OwnWork work(shared, mark.record.snapshot() ? "snapshot rm" : "disk rm");
+  Context& context = work.context;
   Discarding discarding;
   const Result<> done = co_await attempt(
       with_timeout(context.env(), kLongestReaping,

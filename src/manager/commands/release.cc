@@ -1,11 +1,25 @@
 #include "manager/commands/release.h"
 
 #include "manager/commands/clients.h"
+#include "manager/commands/commands.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
+<<<<<<< HEAD
 #include "protocol/meta/cuts.h"
+||||||| 47984c8f
+=======
+#include "manager/commands/protection.h"
+#include "manager/commands/scheduled_snapshots.h"
+#include "protocol/admin/backups.h"
+#include "protocol/meta/lifecycle.h"
+>>>>>>> theirs
 #include "protocol/meta/migration.h"
+<<<<<<< HEAD
 #include "protocol/meta/obstacle.h"
+||||||| 47984c8f
+=======
+#include "protocol/meta/standby.h"
+>>>>>>> theirs
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -28,7 +42,7 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
             pb::Disk& disk) {
   probe("manager.removal_deferred");
   const pb::Layer last = (co_await read_layer(reader, disk.cuts().rbegin()->layer())).record;
-  const pb::Layer top = meta::new_layer(context.env(), disk.id(), &last);
+  const pb::Layer top = meta::new_layer(context.env(), disk, &last);
   transaction.put(meta::layers() / top.id(), top);
   disk.set_layer(top.id());
   disk.set_name(fmt::format("removing-{:016x}", disk.id()));
@@ -77,6 +91,20 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 }
 
 Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
+<<<<<<< HEAD
+||||||| 47984c8f
+  // Nobody serves it, and nobody wants what it has lost.
+  if (disk.removed() && !disk.loss().empty()) {
+    term_ = disk.term();
+    co_return true;
+  }
+=======
+  // Nobody serves it, and nobody wants what it has lost.
+  if ((meta::is_gone(disk) || disk.has_standby()) && !disk.loss().empty()) {
+    term_ = disk.term();
+    co_return true;
+  }
+>>>>>>> theirs
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
   order.set_discard(true);
@@ -109,20 +137,22 @@ Task<> Discarding::discard(meta::Reader& reader, meta::Transaction& transaction,
 }
 
 void begin_incarnation(pb::Disk& disk, uint64_t intent) {
+  meta::refuse_standby(disk);
   meta::end_attachments(disk);
   meta::cancel_migration(disk);
   disk.clear_stopped_vms();
   disk.set_intent(intent);
 }
 
-Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
-                          meta::Transaction transaction, Discarding& discarding) {
-  pb::Disk& disk = present.record;
-  if (const auto snapshots = co_await reader.list(meta::snapshots(disk.id())); !snapshots.empty()) {
+Task<bool> prepare_removal(Context& context, meta::Reader& reader, const pb::Disk& disk,
+                           Discarding& discarding) {
+  require_unprotected(disk);
+  if (const auto snapshots = co_await snapshots_in_the_way(context, reader, disk);
+      !snapshots.empty()) {
     throw Error(Code::kBusy,
                 "disk {0} has {1}; remove {2} first, as with `millpond snapshot rm {0}@{3}`",
                 disk.name(), count_text(snapshots.size(), "snapshot"),
-                snapshots.size() == 1 ? "it" : "them", snapshots.front().record.name());
+                snapshots.size() == 1 ? "it" : "them", snapshots.front());
   }
   refuse_if_waiting(context, disk);
   if (!co_await check_unused(context, reader, disk)) co_return false;
@@ -134,9 +164,22 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
     co_await discarding.advance(context, disk, Clients::kRefuse);
     co_return false;
   }
+  co_return true;
+}
+
+Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
+                          meta::Transaction transaction, Discarding& discarding) {
+  pb::Disk& disk = present.record;
+  if (!co_await prepare_removal(context, reader, disk, discarding)) co_return false;
+  if (co_await erase_scheduled_snapshots(context, reader, present)) {
+    co_await end_exports_of_removed(context, disk.id());
+    throw Error(Code::kUndecided, "disk {} has lost its snapshots, and is still there",
+                disk.name());
+  }
   // Taking a snapshot changes the disk's record, so this also expects that it has none.
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.erase(meta::disks() / disk.id());
+  transaction.erase(meta::last_backups() / disk.id());
   meta::end_attachments(disk);
   meta::give_up_name(transaction, disk);
   co_await Discarding::discard(reader, transaction, disk);

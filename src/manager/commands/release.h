@@ -47,9 +47,13 @@ class Discarding {
 // saved VM.
 void begin_incarnation(pb::Disk& disk, uint64_t intent);
 
-// One step towards a disk's removal, which commits `transaction` with it. Returns whether it is
-// gone. Refuses, with kBusy, a disk that is in use, or that has a snapshot. One whose log
-// still holds a part of its clones is hidden instead, and left to the reaper.
+// One step towards a disk that may be removed. Returns whether it is one. Refuses, with kBusy, a
+// disk that is protected or in use, or that has a snapshot in the way.
+Task<bool> prepare_removal(Context& context, meta::Reader& reader, const pb::Disk& disk,
+                           Discarding& discarding);
+
+// That step, and then the removal, which commits `transaction` with it. Returns whether the disk is
+// gone. One whose log still holds a part of its clones is hidden instead, and left to the reaper.
 Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versioned<pb::Disk> present,
                           meta::Transaction transaction, Discarding& discarding);
 

@@ -1,8 +1,14 @@
 // Taking snapshots, removing them, and going back to them.
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/offers.h"
+#include "manager/commands/on_stop.h"
 #include "manager/commands/orders.h"
+#include "manager/commands/protection.h"
+#include "manager/commands/quotas.h"
+#include "protocol/admin/backups.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/wording.h"
 
@@ -12,14 +18,6 @@ namespace {
 constexpr size_t kParallelCalls = 256;
 
 using Target = SeenSnapshot;
-
-Task<Result<Target>> look_for_snapshot(Context& context, pb::Intent intent, std::string path) {
-  Result<Target> target =
-      co_await attempt(resolve_snapshot(context, std::move(intent), std::move(path)));
-  const Code code = target ? Code::kNotFound : target.error().code();
-  if (code != Code::kNotFound && code != Code::kInvalid) throw Error(target.error());
-  co_return target;
-}
 
 using Targets = std::map<std::string, Result<Target>>;
 
@@ -42,6 +40,7 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   if (co_await has_taken(reader, intent, seen, name)) co_return true;
   auto [disk, revision] = co_await reread(reader, seen);
+  const bool is_counted = !request.temporary() && co_await check_snapshot_quota(reader, disk);
   if (!disk.owner().empty()) {
     if (co_await rescue(context, disk)) co_return false;
     pb::SnapshotOrder order;
@@ -49,6 +48,7 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
     order.set_name(name);
     order.set_intent(intent);
     order.set_temporary(request.temporary());
+    if (is_counted) order.set_layer(disk.layer());
     limit_cut(context, disk.owner(), order);
     const Result<pb::Done> taken =
         co_await attempt(give_order(context, disk.owner(), control::kSnapshot, order));
@@ -68,6 +68,7 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   co_return (co_await transaction.commit()).has_value();
 }
 
+<<<<<<< HEAD
 // Has `transaction` depend on the record that holds the layer's `whole_size`, and sets that if
 // given a size. Until a snapshot is destaged, that is the record of its disk.
 Task<uint64_t> whole_size_of(meta::Reader& reader, meta::Transaction& transaction,
@@ -88,17 +89,32 @@ Task<uint64_t> whole_size_of(meta::Reader& reader, meta::Transaction& transactio
   auto& cuts = *filler->record.mutable_cuts();
   const auto cut = std::ranges::find(cuts, id, &pb::Cut::layer);
   co_return cut == cuts.end() ? 0 : use(key, *filler, *cut);
+||||||| 47984c8f
+=======
+// Whoever leaves a standby at a snapshot writes the disk's DiskBackup.
+Task<> expect_no_standby_at(meta::Reader& reader, meta::Transaction& transaction,
+                            pb::Snapshot snapshot) {
+  const auto last = co_await reader.get(meta::last_backups() / snapshot.disk());
+  transaction.expect(meta::last_backups() / snapshot.disk(), last ? last->revision : 0);
+  const auto disk = co_await reader.get(meta::disks() / snapshot.disk());
+  if (disk && disk->record.standby().snapshot() == snapshot.name()) {
+    meta::refuse_standby(disk->record);
+  }
+>>>>>>> theirs
 }
 
 // The mark of a temporary that another command removes is left to the reaper.
-Task<bool> try_remove(Context& context, const pb::Snapshot& snapshot, uint64_t made_by,
-                      bool has_clones) {
+Task<bool> try_remove(Context& context, const Target& target, uint64_t made_by, bool has_clones) {
+  const pb::Snapshot& snapshot = target.snapshot;
   meta::Reader reader(context.meta);
   const std::optional<Revision> revision = co_await revision_of(reader, snapshot);
   if (!revision) co_return true;
   meta::Transaction transaction(context.meta);
+  co_await expect_unprotected(reader, transaction, snapshot.layer(), target.path);
+  co_await expect_no_standby_at(reader, transaction, snapshot);
   transaction.expect(key_of(snapshot), *revision);
   transaction.erase(key_of(snapshot));
+  transaction.erase(meta::offers() / snapshot.layer());
   if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
   // An earlier release's cleaner would free its blocks and leave the mark.
   if (has_clones && context.overview.directory().view().level() >= cluster::kRacksLevel) {
@@ -122,8 +138,7 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
   int clones = 0;
   const auto count = [&] { return try_count(context, target.snapshot.layer(), began, clones); };
   if (made_by == 0) co_await converge(context, count);
-  co_await converge(context,
-                    [&] { return try_remove(context, target.snapshot, made_by, clones > 0); });
+  co_await converge(context, [&] { return try_remove(context, target, made_by, clones > 0); });
   disks.insert(target.snapshot.disk());
   if (clones == 0) co_return;
   outcome.set_warning(fmt::format(
@@ -183,25 +198,7 @@ Task<bool> lies_on_origin(meta::Reader& reader, const pb::Disk& disk, LayerId la
   co_return nearest;
 }
 
-// A disk becomes a clone of another's snapshot, and at one of its own is again what it was then.
-Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
-  const pb::Snapshot& snapshot = target.snapshot;
-  if (snapshot.disk() == 0) co_return;
-  pb::Origin origin = snapshot.origin();
-  if (snapshot.disk() != disk.id()) {
-    origin.set_path(target.path);
-    origin.set_layer(snapshot.layer());
-    origin.set_disk(snapshot.disk());
-  } else if (!snapshot.has_origin() && disk.origin_layer() != 0 &&
-             co_await lies_on_origin(reader, disk, snapshot.layer())) {
-    co_return;
-  }
-  disk.set_origin(origin.path());
-  disk.set_origin_layer(origin.layer());
-  disk.set_origin_disk(origin.disk());
-}
-
-enum class Repointing : uint8_t { kRollback, kReset, kForcedReset };
+enum class Repointing : uint8_t { kRollback, kReset, kForcedReset, kAtStop };
 
 // Puts a new, empty layer on the snapshot, or else on the disk's removed origin. The old one is
 // left to the cleaner.
@@ -211,16 +208,26 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   auto [disk, revision] = co_await reread(reader, seen);
   if (intent != 0 && disk.intent() == intent) co_return true;
   if (disk.intent() != seen.intent()) {
+    if (how == Repointing::kAtStop) co_return true;
     throw Error(Code::kBusy, "another command rolled disk {} back meanwhile", disk.name());
   }
+  meta::refuse_standby(disk);
+  require_unprotected(disk);
+  if (how == Repointing::kAtStop) require_still_stopped(disk, seen);
   meta::Transaction transaction(context.meta);
   if (to) {
+    if (to->snapshot.layer() != disk.origin_layer()) {
+      co_await expect_offered(reader, transaction, *to, std::string(meta::tenant_of(disk.name())));
+    }
     co_await expect_snapshot(reader, transaction, *to);
   } else {
     to = co_await expect_whole_origin(reader, transaction, disk);
   }
+  if (how == Repointing::kAtStop) to->snapshot.set_size(std::max(to->snapshot.size(), disk.size()));
   const Target& target = *to;
   if (how == Repointing::kReset) check_harmless(disk, target);
+  // Before any client is cut off. The charge itself must not wait for a host.
+  co_await context.quotas->check_growth(reader, disk, target.snapshot.size());
   const bool force = how == Repointing::kForcedReset;
   const Clients forced = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kEnd;
   const Clients clients = force ? forced : Clients::kRefuse;
@@ -238,13 +245,18 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   }
   co_await Discarding::discard(reader, transaction, disk);
   const pb::Layer parent = (co_await read_layer(reader, target.snapshot.layer())).record;
-  const pb::Layer top = meta::new_layer(context.env(), disk.id(), &parent);
+  const Quotas::Charge charge =
+      co_await context.quotas->charge_growth(reader, transaction, disk, target.snapshot.size());
+  const pb::Layer top = meta::new_layer(context.env(), disk, &parent);
   transaction.put(meta::layers() / top.id(), top);
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
   begin_incarnation(disk, intent);
   if (target.snapshot.disk() == disk.id()) meta::roll_back_stops(disk, target.snapshot);
   co_await set_origin(reader, disk, target);
+  if (disk.on_stop().next_image().layer() == parent.id())
+    disk.mutable_on_stop()->clear_next_image();
+  if (disk.on_stop().ByteSizeLong() == 0 || disk.origin().empty()) disk.clear_on_stop();
   transaction.expect(meta::disks() / disk.id(), revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();
@@ -277,16 +289,40 @@ Task<> reset_one(Context& context, const pb::ResetRequest& request, const pb::Di
   const uint64_t intent = request.intent().id();
   return request.snapshot().empty()
              ? reset_to_origin(context, seen, targets.at(seen.origin()), intent, how)
-             : repoint(context, seen, unwrap(targets.at(request.snapshot())), intent, how);
+             : repoint(context, seen,
+                       seen_by(seen.name(), request.snapshot(), targets.at(request.snapshot())),
+                       intent, how);
 }
 
 }  // namespace
 
+Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
+  const pb::Snapshot& snapshot = target.snapshot;
+  if (snapshot.disk() == 0) co_return;
+  pb::Origin origin = snapshot.origin();
+  if (snapshot.disk() != disk.id()) {
+    origin.set_path(target.path);
+    origin.set_layer(snapshot.layer());
+    origin.set_disk(snapshot.disk());
+  } else if (!snapshot.has_origin() && disk.origin_layer() != 0 &&
+             co_await lies_on_origin(reader, disk, snapshot.layer())) {
+    co_return;
+  }
+  disk.set_origin(origin.path());
+  disk.set_origin_layer(origin.layer());
+  disk.set_origin_disk(origin.disk());
+}
+
 Task<pb::AdminDone> create_snapshot(Context& context, pb::SnapshotRequest request) {
   const meta::Path path = parse_snapshot_path(request.snapshot());
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
-  co_await converge(context, [&] { return try_snapshot(context, request, seen, path.snapshot); });
+  co_await snapshot_resolved(context, std::move(request), seen, path.snapshot);
   co_return {};
+}
+
+Task<> snapshot_resolved(Context& context, pb::SnapshotRequest request, pb::Disk seen,
+                         std::string name) {
+  co_await converge(context, [&] { return try_snapshot(context, request, seen, name); });
 }
 
 Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request) {
@@ -300,14 +336,18 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
                       outcome);
   };
   pb::Outcomes outcomes = co_await for_each_name(context, names, work);
-  // Any host may be exporting them.
-  const std::vector ids(disks.begin(), disks.end());
+  if (!disks.empty()) co_await end_exports_of_removed(context, *disks.begin());
+  co_return outcomes;
+}
+
+// Any host may be exporting them. Word of one disk has it look at all that it exports.
+Task<> end_exports_of_removed(Context& context, DiskId any) {
+  const std::vector ids{any};
   std::vector<Task<>> nudges;
   for (const pb::Host* host : context.hosts.serving()) {
     nudges.push_back(context.hosts.nudge(host->name(), ids));
   }
   co_await run_all(context.env(), std::move(nudges), kParallelCalls);
-  co_return outcomes;
 }
 
 Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
@@ -316,6 +356,11 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
   const pb::Disk seen = co_await resolve(context, request.intent(), path.disk);
   co_await repoint(context, seen, target, request.intent().id(), Repointing::kRollback);
   co_return {};
+}
+
+Task<> reset_at_stop(Context& context, pb::Disk seen, std::optional<SeenSnapshot> to,
+                     uint64_t intent) {
+  return repoint(context, std::move(seen), std::move(to), intent, Repointing::kAtStop);
 }
 
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {

@@ -33,8 +33,8 @@ void require(bool succeeded) {
   if (!succeeded) throw Error(Code::kInvalid, "cannot make a certificate: {}", tls::last_error());
 }
 
-Identity draft(const std::string& name) {
-  Identity identity{PrivateKey(EVP_EC_gen("P-256")), Certificate(X509_new())};
+Identity draft(const std::string& name, PrivateKey key = PrivateKey(EVP_EC_gen("P-256"))) {
+  Identity identity{std::move(key), Certificate(X509_new())};
   X509* certificate = identity.certificate.get();
   const tls::Owned<BIGNUM, BN_free> serial(BN_new());
   require(identity.key && certificate != nullptr && serial &&
@@ -72,16 +72,32 @@ std::string_view text_in(const Bio& memory) {
   return {data, static_cast<size_t>(size)};
 }
 
-void save(const Identity& identity, const Credentials& files) {
+ServerCertificate as_pem(const Identity& identity) {
   const Bio key(BIO_new(BIO_s_mem()));
   const Bio certificate(BIO_new(BIO_s_mem()));
   require(PEM_write_bio_PrivateKey(key.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
                                    nullptr) == 1 &&
           PEM_write_bio_X509(certificate.get(), identity.certificate.get()) == 1);
-  os::write_private_file(files.key, text_in(key));
-  os::write_private_file(files.certificate, text_in(certificate));
+  return {.certificate = std::string(text_in(certificate)), .key = std::string(text_in(key))};
 }
 
+void save(const Identity& identity, const Credentials& files) {
+  const ServerCertificate pem = as_pem(identity);
+  os::write_private_file(files.key, pem.key);
+  os::write_private_file(files.certificate, pem.certificate);
+}
+
+// What cannot be parsed is null.
+Identity parse_identity(const ServerCertificate& pem) {
+  const Bio key(BIO_new_mem_buf(pem.key.c_str(), -1));
+  const Bio certificate(BIO_new_mem_buf(pem.certificate.c_str(), -1));
+  require(key && certificate);
+  std::string no_password;
+  return {PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, no_password.data())),
+          Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+}
+
+<<<<<<< HEAD
 Identity read_identity(const Credentials& files) {
   const std::string secret = os::read_private_file(files.key);
   const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
@@ -89,6 +105,19 @@ Identity read_identity(const Credentials& files) {
   require(key && certificate);
   Identity identity{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
                     Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+||||||| 47984c8f
+Identity load(const Credentials& files) {
+  const std::string secret = os::read_private_file(files.key);
+  const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
+  const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
+  require(key && certificate);
+  Identity identity{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
+                    Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+=======
+Identity load(const Credentials& files) {
+  Identity identity = parse_identity(
+      {.certificate = os::read_file(files.certificate), .key = os::read_private_file(files.key)});
+>>>>>>> theirs
   require(identity.key && identity.certificate);
   return identity;
 }
@@ -99,6 +128,7 @@ std::string alternative_name(const std::string& host) {
   return (address ? "IP:" : "DNS:") + host;
 }
 
+<<<<<<< HEAD
 Certificate from_pem(const std::string& text) {
   const Bio memory(BIO_new_mem_buf(text.c_str(), -1));
   return Certificate(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
@@ -140,14 +170,22 @@ std::vector<std::string> hosts_in(const Certificate& certificate) {
 
 void create_authority(const std::filesystem::path& directory) {
   Identity authority = draft("Millpond's etcd authority");
+||||||| 47984c8f
+}  // namespace
+
+void create_authority(const std::filesystem::path& directory) {
+  Identity authority = draft("Millpond's etcd authority");
+=======
+Identity as_authority(Identity authority) {
+>>>>>>> theirs
   sign(authority, authority,
        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
         {NID_key_usage, "critical,keyCertSign"}});
-  save(authority, credentials_in(directory, kAuthority));
+  return authority;
 }
 
-Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
-                              const std::vector<std::string>& hosts) {
+Identity issue(const Identity& authority, const std::string& name,
+               const std::vector<std::string>& hosts) {
   // A member is also a client: of its peers, and of itself, since its gateway dials its own port.
   std::vector<std::pair<int, std::string>> extensions{
       {NID_basic_constraints, "critical,CA:FALSE"},
@@ -160,10 +198,58 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
     extensions.emplace_back(NID_subject_alt_name, absl::StrJoin(hosts, ",", append));
   }
   Identity identity = draft(name);
+<<<<<<< HEAD
   sign(identity, read_identity(credentials_in(directory, kAuthority)), std::move(extensions));
+||||||| 47984c8f
+  sign(identity, load(credentials_in(directory, kAuthority)), std::move(extensions));
+=======
+  sign(identity, authority, std::move(extensions));
+  return identity;
+}
+
+// As an ECPrivateKey of RFC 5915 on the curve P-256. OpenSSL works out the public half.
+PrivateKey key_from(ByteSpan secret) {
+  CHECK(secret.size() == 32);
+  std::vector<uint8_t> der{0x30, 0x31, 0x02, 0x01, 0x01, 0x04, 0x20};
+  der.insert(der.end(), secret.begin(), secret.end());
+  der.insert(der.end(), {0xa0, 0x0a, 0x06, 0x08, 0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07});
+  const uint8_t* next = der.data();
+  return PrivateKey(d2i_PrivateKey(EVP_PKEY_EC, nullptr, &next, std::ssize(der)));
+}
+
+}  // namespace
+
+void create_authority(const std::filesystem::path& directory) {
+  save(as_authority(draft("Millpond's etcd authority")), credentials_in(directory, kAuthority));
+}
+
+Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
+                              const std::vector<std::string>& hosts) {
+>>>>>>> theirs
   Credentials files = credentials_in(directory, name);
-  save(identity, files);
+  save(issue(load(credentials_in(directory, kAuthority)), name, hosts), files);
   return files;
+}
+
+ServerCertificate issue_from_secret(ByteSpan secret, const std::string& name,
+                                    const std::vector<std::string>& hosts) {
+  const Identity authority = as_authority(draft(name + " authority", key_from(secret)));
+  ServerCertificate issued = as_pem(issue(authority, name, hosts));
+  issued.authority = as_pem(authority).certificate;
+  return issued;
+}
+
+ServerCertificate load_server_certificate(const std::filesystem::path& certificate,
+                                          const std::filesystem::path& key) {
+  ServerCertificate pem{.certificate = os::read_file(certificate),
+                        .key = os::read_private_file(key)};
+  const Identity identity = parse_identity(pem);
+  if (!identity.certificate || !identity.key ||
+      X509_check_private_key(identity.certificate.get(), identity.key.get()) != 1) {
+    throw Error(Code::kInvalid, "{} and {} must be a certificate and its key, as PEM: {}",
+                certificate.string(), key.string(), tls::last_error());
+  }
+  return pem;
 }
 
 bool is_valid_for(const std::filesystem::path& certificate, const std::string& host) {

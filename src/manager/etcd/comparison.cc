@@ -78,8 +78,8 @@ Comparison::Comparison(Env& env, Options options, int rest)
 
 std::string Comparison::Finding::impasse() const {
   return fmt::format(
-      "{}. {} a backup of the metadata", dispute,
-      is_shared ? "Restore" : "Start every member, so that most can tell which, or else restore");
+      "{}. {} every member with an empty folder, and run `millpond metadata recover`", dispute,
+      is_shared ? "Start" : "Start every member, so that most can tell which, or else start");
 }
 
 bool Comparison::Finding::all_answer_commits() const {

@@ -29,6 +29,12 @@ std::string frame_for(size_t length) {
   return frame;
 }
 
+size_t length_in(std::string_view frame) {
+  size_t length = 0;
+  for (size_t i = 1; i < kFrameBytes; ++i) length = length << 8 | static_cast<uint8_t>(frame[i]);
+  return length;
+}
+
 // Any other error, even that the database is full, may follow a commit that was applied.
 Error refusal(const std::string& endpoint, int status, const std::string& message) {
   Code code = Code::kUnavailable;
@@ -147,6 +153,24 @@ Task<> Gateway::leave_if_silent(size_t member) {
   if (current_ == member) current_ = next;
   ++desertions_[member];
   news_.notify_all();
+}
+
+Task<Error> Gateway::stream(size_t member, std::string path, std::string request,
+                            std::function<bool(std::string_view)> hear) {
+  const Http::Drain drain = [&](std::string& body) {
+    std::string_view rest = body;
+    while (rest.size() >= kFrameBytes && rest.size() - kFrameBytes >= length_in(rest)) {
+      if (!hear(rest.substr(kFrameBytes, length_in(rest)))) return false;
+      rest.remove_prefix(kFrameBytes + length_in(rest));
+    }
+    body.erase(0, body.size() - rest.size());
+    return true;
+  };
+  const std::string url = url_of(member, path);
+  request.insert(0, frame_for(request.size()));
+  Http::Response response = co_await http_.stream(url, request, drain);
+  co_return silence(endpoints_[member],
+                    response.status == 0 ? response.body : response.fields["grpc-message"]);
 }
 
 Task<std::string> Gateway::call(std::string path, std::string request, Duration timeout,

@@ -24,6 +24,11 @@ class Gateway {
   Task<std::string> call(std::string path, std::string request, Duration timeout,
                          Sending sending = Sending::kOnce, size_t* answerer = nullptr);
 
+  // Calls a gRPC method that answers with a stream, and passes each message to `hear` until that
+  // returns false. Returns why it has ended.
+  Task<Error> stream(size_t member, std::string path, std::string request,
+                     std::function<bool(std::string_view)> hear);
+
   // The place among the endpoints of the member that gets the next call.
   size_t current() const { return current_; }
   void turn_to(size_t member) { current_ = member; }

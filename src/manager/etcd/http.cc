@@ -23,9 +23,15 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr long kIdleConnections = 16;
 
-size_t append_to_string(const char* data, size_t /*one*/, size_t size, void* text) {
-  static_cast<std::string*>(text)->append(data, size);
-  return size;
+struct Sink {
+  std::string* body = nullptr;
+  const Http::Drain* drain = nullptr;
+};
+
+size_t add_to_body(const char* data, size_t /*one*/, size_t size, void* sink) {
+  const auto [body, drain] = *static_cast<Sink*>(sink);
+  body->append(data, size);
+  return drain == nullptr || (*drain)(*body) ? size : 0;
 }
 
 size_t add_field(const char* data, size_t /*one*/, size_t size, void* response) {
@@ -86,6 +92,7 @@ struct Http::Transfer {
   CURLM* multi;
   CURL* easy = curl_easy_init();
   std::array<char, CURL_ERROR_SIZE> error{};
+  Sink sink;
   std::optional<CURLcode> result;
   Condition finished;
 };
@@ -125,8 +132,8 @@ void Http::set_up(Transfer& transfer, Response& response) const {
   transfer.set(CURLOPT_HTTPHEADER, headers_);
   transfer.set(CURLOPT_HEADERFUNCTION, add_field);
   transfer.set(CURLOPT_HEADERDATA, &response);
-  transfer.set(CURLOPT_WRITEFUNCTION, append_to_string);
-  transfer.set(CURLOPT_WRITEDATA, &response.body);
+  transfer.set(CURLOPT_WRITEFUNCTION, add_to_body);
+  transfer.set(CURLOPT_WRITEDATA, &transfer.sink);
   transfer.set(CURLOPT_PREREQFUNCTION, send_only_once);
   transfer.set(CURLOPT_PREREQDATA, &response.was_sent);
   transfer.set(CURLOPT_ERRORBUFFER, transfer.error.data());
@@ -150,7 +157,8 @@ Task<Http::Response> Http::request(const std::string& url, const std::string* bo
   }
 }
 
-Task<Http::Response> Http::send(const std::string& url, const std::string* body, Duration timeout) {
+Task<Http::Response> Http::send(const std::string& url, const std::string* body, Duration timeout,
+                                const Drain* drain) {
   const Time deadline = env_.now() + timeout;
   Response response;
   const Result<std::string> place = co_await attempt(
@@ -162,6 +170,7 @@ Task<Http::Response> Http::send(const std::string& url, const std::string* body,
   const std::unique_ptr<curl_slist, void (*)(curl_slist*)> places(
       curl_slist_append(nullptr, place->c_str()), curl_slist_free_all);
   Transfer transfer(multi_);
+  transfer.sink = {&response.body, drain};
   set_up(transfer, response);
   if (!place->empty()) transfer.set(CURLOPT_RESOLVE, places.get());
   transfer.set(CURLOPT_URL, url.c_str());

@@ -4,6 +4,7 @@
 
 #include <curl/curl.h>
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -45,6 +46,11 @@ class Http {
   Task<Response> get(const std::string& url, Duration timeout) {
     return request(url, nullptr, timeout, Sending::kRepeatable);
   }
+  // It takes what it can from the body so far, whenever more has come. False ends the request.
+  using Drain = std::function<bool(std::string& body)>;
+  Task<Response> stream(const std::string& url, const std::string& body, const Drain& drain) {
+    return send(url, &body, 24h, &drain);
+  }
 
  private:
   struct Transfer;
@@ -58,7 +64,8 @@ class Http {
   static int on_timer(CURLM* multi, long milliseconds, void* self);
   Task<Response> request(const std::string& url, const std::string* body, Duration timeout,
                          Sending sending);
-  Task<Response> send(const std::string& url, const std::string* body, Duration timeout);
+  Task<Response> send(const std::string& url, const std::string* body, Duration timeout,
+                      const Drain* drain = nullptr);
   void set_up(Transfer& transfer, Response& response) const;
   Task<> wait_for(int fd, int events);
   Task<> pump();

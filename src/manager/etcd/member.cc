@@ -183,7 +183,8 @@ class Starter {
       co_await leave(view);
       throw Error(Code::kUnavailable,
                   "{}, and this member has no recent copy to tell which. Remove the damaged one "
-                  "with `etcdctl member remove`, or restore a backup of the metadata",
+                  "with `etcdctl member remove`, or empty every member and run "
+                  "`millpond metadata recover`",
                   dispute);
     }
     spdlog::warn("{}: {} starts from its own disk, to tell which", dispute, self_.name);
@@ -203,13 +204,9 @@ class Starter {
       known_cluster_ = shelf_.cluster();
     }
     const Start from_disk{arguments("new", options_.members)};
-    if (others_.empty()) {
-      if (shelf_.has_log() || options_.founding) co_return from_disk;
-      throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
-                  self_.name);
-    }
+    if (others_.empty()) co_return from_disk;
     // First, since a founder that runs takes seconds to say that it has no quorum.
-    if (options_.founding && (roll_call_ || !shelf_.has_log())) {
+    if (roll_call_ || !shelf_.has_log()) {
       if (co_await roll_call(network).may_found()) co_return from_disk;
     }
     const std::optional<View> view = co_await ask_others();

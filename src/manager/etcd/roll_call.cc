@@ -70,8 +70,8 @@ uint64_t cluster_of(const Http::Response& response) {
 
 }  // namespace
 
-Task<std::unique_ptr<Stream>> RollCall::Quiet::as_server(std::unique_ptr<Stream> stream) const {
-  Result<std::unique_ptr<Stream>> trusted = co_await attempt(real.as_server(std::move(stream)));
+Task<rpc::Proved> RollCall::Quiet::as_server(std::unique_ptr<Stream> stream) const {
+  Result<rpc::Proved> trusted = co_await attempt(real.as_server(std::move(stream)));
   if (!trusted) throw Error(Code::kUnavailable, "{}", trusted.error().what());
   co_return std::move(*trusted);
 }
@@ -370,6 +370,7 @@ Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
 }
 
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
+<<<<<<< HEAD
   if (has_lapsed_) {
     throw Error(Code::kUnavailable,
                 "its restore has lapsed: since then etcd has run without it, most members have "
@@ -377,9 +378,14 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
                 "data, stop this one and restore the newest backup");
   }
   if (!log_ && !is_founding()) {
+||||||| 47984c8f
+  if (!log_ && !is_founding()) {
+=======
+  if (!log_ && !count_clusters(others).empty()) {
+>>>>>>> theirs
     throw Error(Code::kUnavailable,
-                "it has no data, and the other members have no quorum. If most have no data, see "
-                "`millpond metadata backup --from-stopped`");
+                "it has no data, and the other members have no quorum. If most have no data, move "
+                "the others' aside too, start them all, and run `millpond metadata recover`");
   }
   std::vector<std::string> missing;
   std::vector<std::string> running;

@@ -10,7 +10,7 @@
 //
 // Only logs of one cluster are compared, and a member does not start unless more of those that it
 // hears belong to its cluster than to others. A new cluster is founded only once every member has
-// said that it has never been part of one, since a machine that was reinstalled cannot know.
+// said that it has no data: otherwise those without could elect one that lacks committed entries.
 //
 // If all the others run and cannot elect, as when only this member reaches them all, one of them
 // has the best log. This member then starts so that it can make no other log win.
@@ -72,17 +72,23 @@ class RollCall {
   // Members that run keep dialling this address with their certificates, which is no news.
   struct Quiet final : rpc::Handshake {
     explicit Quiet(const rpc::Handshake& handshake) : real(handshake) {}
-    Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+    Task<rpc::Proved> as_client(std::unique_ptr<Stream> stream) const override {
       return real.as_client(std::move(stream));
     }
-    Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override;
+    Task<rpc::Proved> as_server(std::unique_ptr<Stream> stream) const override;
 
     const rpc::Handshake& real;
   };
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
   Task<pb::BackupPart> give_backup(pb::BackupQuery query);
+<<<<<<< HEAD
   bool is_founding() const { return options_.founding && !has_lapsed_ && (!log_ || log_->unused); }
+||||||| 47984c8f
+  bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
+=======
+  bool is_founding() const { return !log_ || log_->unused; }
+>>>>>>> theirs
   bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.

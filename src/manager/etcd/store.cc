@@ -12,6 +12,7 @@
 #include "manager/etcd/kv.pb.h"
 #include "manager/etcd/succession.h"
 #include "manager/etcd/transactions.h"
+#include "manager/etcd/watches.h"
 #include "protocol/meta/client.h"
 #include "runtime/base/probe.h"
 
@@ -34,6 +35,9 @@ constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command 
 // of etcd's time to them.
 constexpr Duration kRushLasts = 150ms;
 constexpr Duration kSpacingInARush = 250ms;
+// Reads wait only for the takeovers. The clients that then ask for their disks keep a rush going.
+constexpr Duration kReadsYieldFor = 1s;
+constexpr Duration kBetweenRushes = 2s;
 
 constexpr Duration kUrgentTimeout = 2s;
 constexpr Duration kTimeout = 5s;
@@ -79,6 +83,7 @@ struct Shared {
   CrossCheck cross_check;
   Witness witness;
   int rushing = 0;  // full urgent batches in flight
+  Time rush_began = Time::min();
   Time rush_until = Time::min();
 };
 
@@ -141,6 +146,9 @@ class Lane {
       }
       last_batch_ = shared_.env.now();
       const int rushes = urgent_ && calls.size() >= kEnoughCompany ? 1 : 0;
+      if (rushes > shared_.rushing && last_batch_ > shared_.rush_until + kBetweenRushes) {
+        shared_.rush_began = last_batch_;
+      }
       shared_.rushing += rushes;
       next_batch_ =
           std::max(next_batch_, shared_.env.now() - kUnspacedBatches * spacing_) + spacing_;
@@ -162,7 +170,10 @@ class Lane {
   Time due() const {
     const Time spaced = queue_.size() >= kEnoughCompany ? Time::min() : next_batch_;
     if (urgent_) return spaced;
-    const Time calm = shared_.rushing > 0 ? kNever : shared_.rush_until;
+    Time calm = shared_.rushing > 0 ? kNever : shared_.rush_until;
+    if constexpr (std::same_as<Batch, ReadBatch>) {
+      calm = std::min(calm, shared_.rush_began + kReadsYieldFor);
+    }
     return std::max(spaced, std::min(calm, last_batch_ + kSpacingInARush));
   }
 
@@ -272,6 +283,7 @@ class EtcdStore final : public meta::Store {
     return lane.submit(std::move(request));
   }
 
+  Task<pb::Changes> changes(int64_t after) override { return watches_.changes(after); }
   Task<std::vector<Member>> members() override { return attendance_.take(); }
 
  private:
@@ -306,6 +318,7 @@ class EtcdStore final : public meta::Store {
   Lane<ReadBatch> urgent_reads_{shared_, meta::Urgency::kUrgent};
   Lane<CommitBatch> commits_{shared_, meta::Urgency::kNormal, kCommitSpacing};
   Lane<CommitBatch> urgent_commits_{shared_, meta::Urgency::kUrgent};
+  Watches watches_{shared_.env, shared_.gateway, shared_.prefix};
   Attendance attendance_;
   TaskGroup chores_;
 };

@@ -23,4 +23,8 @@ std::string names_text(std::string_view noun, std::vector<std::string> names) {
                      more == 0 ? "" : fmt::format(" and {} more", more));
 }
 
+std::string disks_text(size_t count, const std::string& example) {
+  return count == 1 ? "disk " + example : fmt::format("{} disks, such as {}", count, example);
+}
+
 }  // namespace millpond::manager

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "manager/health/census.h"
 #include "manager/health/losses.h"
@@ -20,14 +21,31 @@ class Status {
         census_(context),
         losses_(context) {}
 
+<<<<<<< HEAD
   // A crowd of askers, as after an outage, shares a few reports.
   Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
   const Losses& losses() const { return losses_; }
+||||||| 47984c8f
+  // A crowd of askers, as after an outage, shares a few reports.
+  Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
+=======
+  // A crowd of askers, as after an outage, shares a few reports, and takes turns to be sent them.
+  Task<pb::ClusterStatus> answer(pb::StatusRequest request);
+>>>>>>> theirs
 
+<<<<<<< HEAD
   std::function<void(pb::ClusterStatus&, size_t disks_with_first_key)> judge_keys;
+||||||| 47984c8f
+  std::function<void(pb::ClusterStatus&)> judge_keys;
+=======
+  std::function<void(pb::ClusterStatus&)> judge_keys;
+  std::function<void(pb::ClusterStatus&)> complete;  // adds what other parts know, to each report
+>>>>>>> theirs
 
  private:
-  Task<pb::ClusterStatus> compose(pb::StatusRequest request);
+  using Shared = std::shared_ptr<const pb::ClusterStatus>;
+
+  Task<Shared> compose(pb::StatusRequest request);
   // People stop a node on the word "ok", so it rests only on heartbeats that came after the
   // question. That takes a quarter of a second, or two seconds just after a failure.
   Task<pb::ClusterStatus> report(bool even_without_members);
@@ -44,7 +62,8 @@ class Status {
   const Failover& failover_;
   Census census_;
   Losses losses_;
-  std::map<std::pair<bool, bool>, Shuttle<pb::ClusterStatus>> reports_;  // by what is asked
+  std::map<std::pair<bool, bool>, Shuttle<Shared>> reports_;  // by what is asked
+  Time next_answer_ = Time::min();
 };
 
 }  // namespace millpond::manager

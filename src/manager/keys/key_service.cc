@@ -14,6 +14,7 @@ constexpr Duration kMasterKeyInterval = 2s;
 constexpr Duration kStepInterval = 1s;
 constexpr Duration kHurriedStepInterval = 50ms;
 constexpr Duration kLongestWait = 2s;
+constexpr Duration kSearchTime = 1s;
 
 constexpr std::string_view kRestoreRemedy =
     "on that manager's machine, give the recovery key to `millpond key restore`";
@@ -29,8 +30,10 @@ KeyService::KeyService(rpc::Network& network, meta::Client meta, Roster& roster,
       peers_(peers),
       overview_(overview),
       copies_(network, roster, liveness, wake_),
+      table_(network, roster, liveness, wake_),
+      source_(std::move(source)),
       tasks_(meta.env) {
-  tasks_.spawn(follow_master_key(std::move(source)));
+  tasks_.spawn(follow_master_key());
   tasks_.spawn(follow_roster());
   tasks_.spawn(run());
 }
@@ -38,6 +41,9 @@ KeyService::KeyService(rpc::Network& network, meta::Client meta, Roster& roster,
 void KeyService::route(rpc::Router& router) {
   router.on(cluster::kDeriveKeys, std::bind_front(&KeyService::derive, this));
   router.on(keys::kDeriveForPeer, std::bind_front(&KeyService::derive_here, this));
+  router.on(keys::kMakeKeyForPeer, std::bind_front(&KeyService::make_key_here, this));
+  router.on(keys::kRotateForPeer, std::bind_front(&KeyService::rotate_here, this));
+  router.on(keys::kRotateMasterKey, std::bind_front(&KeyService::rotate, this));
   router.on(keys::kCheckMasterKey, std::bind_front(&KeyService::check, this));
 }
 
@@ -45,12 +51,42 @@ bool KeyService::serves() const {
   return !tenants_.empty() && record().digest() == digest_ && record().is_on_nodes();
 }
 
-// So a key that is restored needs no restart, and one that is lost is reported before the next.
-Task<> KeyService::follow_master_key(MasterKeySource source) {
-  for (;; co_await meta_.env.sleep(kMasterKeyInterval)) {
-    master_ = co_await attempt(compute(meta_.env, source));
-    wake_.notify_all();
+Error KeyService::locked_error() const {
+  return {Code::kNoKey, "the manager at {} cannot open the keystore, since {}; {}",
+          peers_.self().address,
+          trouble_.empty() ? "it lacks a master key that is still in use" : trouble_,
+          kRestoreRemedy};
+}
+
+std::optional<keys::Secret> KeyService::unwrap_entry(const keys::TableEntry& entry) const {
+  const auto master = masters_.find(entry.master);
+  if (master == masters_.end()) return std::nullopt;
+  return keys::unwrap_key(master->second, entry.tenant, entry.wrapped);
+}
+
+bool KeyService::wraps_any_key(uint64_t master) const {
+  return master == record().master() ||
+         std::ranges::count(table_.table().entries(), master, &keys::TableEntry::master) != 0;
+}
+
+Task<> KeyService::read_master_key() {
+  const Semaphore::Permit alone = co_await reading_source_.acquire();
+  master_ = co_await attempt(compute(meta_.env, source_));
+  for (auto& [fingerprint, key] : masters_) {
+    if (!wraps_any_key(fingerprint)) explicit_bzero(key.data(), key.size());
   }
+  std::erase_if(masters_, [this](const auto& each) { return !wraps_any_key(each.first); });
+  if (*master_) {
+    for (const auto& key : {std::optional((*master_)->secret), (*master_)->previous}) {
+      if (key) masters_[keys::fingerprint_of(*key)] = *key;
+    }
+  }
+  wake_.notify_all();
+}
+
+// So a key that is restored needs no restart, and one that is lost is reported before the next.
+Task<> KeyService::follow_master_key() {
+  for (;; co_await meta_.env.sleep(kMasterKeyInterval)) co_await read_master_key();
 }
 
 Task<> KeyService::follow_roster() {
@@ -62,6 +98,7 @@ Task<> KeyService::run() {
   for (;;) {
     if (record().digest().empty()) co_await attempt(create());
     if (!record().digest().empty()) {
+      co_await attempt(follow_rotation());
       open();
       const std::string& latest = second_.empty() ? keystore_ : second_;
       copies_.offer(latest);
@@ -96,6 +133,7 @@ void KeyService::open() {
     keystore_.clear();
     tenants_.clear();
   }
+<<<<<<< HEAD
   const auto is_recorded = [this](const std::string& keystore) {
     return keys::record_of(keystore).digest() == digest_;
   };
@@ -112,7 +150,28 @@ void KeyService::open() {
   } else if (!second_.empty()) {
     tenants_ = keys::unwrap_keys((*master_)->secret, second_);
     tenants_.erase(packing::kSecondTenant);
+||||||| 47984c8f
+  if (keystore_.empty()) keystore_ = copies_.find(record());
+  if (!tenants_.empty() || !*master_) return;
+  const keys::Secret& master = (*master_)->secret;
+  if (keystore_.empty()) {
+    std::string first = keys::first_keystore(master);
+    if (keys::record_of(first).digest() == digest_) keystore_ = std::move(first);
+=======
+  if (keystore_.empty()) keystore_ = copies_.find(record());
+  for (const auto& [fingerprint, master] : masters_) {
+    if (!tenants_.empty()) return;
+    if (keystore_.empty()) {
+      std::string first = keys::first_keystore(master);
+      if (keys::record_of(first).digest() == digest_) keystore_ = std::move(first);
+    }
+    tenants_ = keys::unwrap_keys(master, keystore_);
   }
+  if (const keys::TableEntry* entry = table_.table().find(packing::kDefaultTenant)) {
+    if (const auto key = unwrap_entry(*entry)) tenants_.emplace(entry->tenant, *key);
+>>>>>>> theirs
+  }
+<<<<<<< HEAD
 }
 
 const keys::Secret* KeyService::key_in_use() const {
@@ -164,6 +223,10 @@ Task<> KeyService::record_if_durable(std::string keystore) {
     stored.set_is_on_nodes(true);
     return true;
   });
+||||||| 47984c8f
+  tenants_ = keys::unwrap_keys(master, keystore_);
+=======
+>>>>>>> theirs
 }
 
 void KeyService::note_trouble() {
@@ -171,7 +234,14 @@ void KeyService::note_trouble() {
   if (!*master_) {
     trouble = fmt::format("it has no master key: {}", master_->error().what());
   } else if (const uint64_t own = keys::fingerprint_of((*master_)->secret);
+<<<<<<< HEAD
              !record().digest().empty() && key_in_use() == nullptr && second_.empty()) {
+||||||| 47984c8f
+             !record().digest().empty() && own != record().master()) {
+=======
+             !record().digest().empty() && own != record().master() &&
+             (*master_)->previous.transform(keys::fingerprint_of) != record().master()) {
+>>>>>>> theirs
     trouble = fmt::format("its master key has the fingerprint {:016x}, and the cluster's {:016x}",
                           own, record().master());
   } else if (record().digest().empty() && (*master_)->is_on_every_machine &&
@@ -188,7 +258,9 @@ void KeyService::note_trouble() {
   peers_.self().master = *master_ ? keys::fingerprint_of((*master_)->secret) : 0;
 }
 
-Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change) {
+Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change,
+                                 meta::Store* store) {
+  const meta::Client client{meta_.env, store != nullptr ? *store : meta_.store, meta_.patience};
   for (;;) {
     meta::Reader reader(meta_, meta::Urgency::kUrgent);
     auto cluster = co_await reader.get(meta::cluster_key());
@@ -196,11 +268,17 @@ Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change
     pb::KeystoreRecord& stored = *cluster->record.mutable_keystore();
     const std::string before = stored.SerializeAsString();
     if (!change(stored) || stored.SerializeAsString() == before) break;
+<<<<<<< HEAD
     // A keystore begins encryption, so older managers must be kept out from the same moment.
     if (overview_.programs_level() >= cluster::kOwnLevel) {
       cluster->record.set_level(std::max(cluster->record.level(), cluster::kOwnLevel));
     }
     meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
+||||||| 47984c8f
+    meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
+=======
+    meta::Transaction transaction(client, meta::Urgency::kUrgent);
+>>>>>>> theirs
     transaction.expect(meta::cluster_key(), cluster->revision);
     transaction.put(meta::cluster_key(), cluster->record);
     if (const std::optional<Revision> revision = co_await transaction.commit()) {
@@ -211,39 +289,75 @@ Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change
   co_await roster_.refresh(kLongestWait);
 }
 
-Task<pb::DerivedKeys> KeyService::derive_here(pb::KeyNames names) {
+Task<> KeyService::wait_until_open() {
   if (!std::exchange(was_asked_, true)) wake_.notify_all();
   for (const Time deadline = meta_.env.now() + kLongestWait; !serves();) {
-    if (is_locked()) {
-      throw Error(Code::kNoKey, "the manager at {} cannot open the keystore, since {}; {}",
-                  peers_.self().address, trouble_, kRestoreRemedy);
-    }
+    if (is_locked()) throw locked_error();
     if (co_await stepped_.wait_until(deadline)) continue;
     throw Error(Code::kUnavailable, "the keystore is not on enough nodes yet");
   }
+}
+
+// Another manager may have made their keys.
+Task<> KeyService::look_for_tenants(const pb::KeyNames& names) {
+  const auto are_known = [&] {
+    return std::ranges::all_of(names.names(), [this](const pb::KeyName& name) {
+      return tenants_.contains(name.tenant()) || table_.table().find(name.tenant()) != nullptr;
+    });
+  };
+  if (are_known()) co_return;
+  const Time began = meta_.env.now();
+  table_.survey();
+  while (!are_known() && !table_.lacking({}, began).empty()) {
+    if (!co_await table_.answered().wait_until(began + kSearchTime)) break;
+  }
+  if (!are_known() && !table_.are_durable({}, began)) {
+    throw Error(Code::kUnavailable, "too few nodes answer to find a tenant's key");
+  }
+}
+
+// Throws if another manager may be able to give it.
+Result<keys::Secret> KeyService::key_of(uint32_t tenant) const {
+  if (tenants_.contains(tenant)) return tenants_.at(tenant);
+  const keys::TableEntry* entry = table_.table().find(tenant);
+  if (entry == nullptr) {
+    return std::unexpected(
+        Error(Code::kNoKey, "the nodes that answer have no key for that tenant"));
+  }
+  if (entry->is_erased()) return std::unexpected(Error(Code::kNoKey, "that tenant was erased"));
+  if (const std::optional<keys::Secret> key = unwrap_entry(*entry)) return *key;
+  throw locked_error();
+}
+
+Task<KeyService::Secrets> KeyService::secrets_of(uint32_t tenant) {
+  pb::KeyNames names;
+  names.add_names()->set_tenant(tenant);
+  co_await wait_until_open();
+  co_await look_for_tenants(names);
+  const auto master = masters_.find(record().master());
+  if (master == masters_.end()) throw locked_error();
+  co_return Secrets{master->second, unwrap(key_of(tenant))};
+}
+
+Task<pb::DerivedKeys> KeyService::derive_here(pb::KeyNames names) {
+  co_await wait_until_open();
+  co_await look_for_tenants(names);
   pb::DerivedKeys reply;
   for (const pb::KeyName& name : names.names()) {
-    if (const auto tenant = tenants_.find(name.tenant()); tenant != tenants_.end()) {
-      *reply.add_keys() = keys::derive_key(tenant->second, name);
+    if (const Result<keys::Secret> key = key_of(name.tenant())) {
+      *reply.add_keys() = keys::derive_key(*key, name);
     } else {
-      reply.add_keys()->set_refusal("the keystore has no key for that tenant");
+      reply.add_keys()->set_refusal(key.error().what());
     }
   }
   co_return reply;
 }
 
 Task<pb::DerivedKeys> KeyService::derive(pb::KeyNames names) {
-  Result<pb::DerivedKeys> own = co_await attempt(derive_here(names));
-  if (own || own.error().code() != Code::kNoKey) co_return unwrap(std::move(own));
-  std::optional<Error> passing;
-  for (const Peers::Peer& peer : peers_.all()) {
-    if (!peer.up || &peer == &peers_.self()) continue;
-    Result<pb::DerivedKeys> theirs = co_await attempt(
-        network_.peer(peer.address).call(keys::kDeriveForPeer, names, kLongestWait + 1s));
-    if (theirs) co_return std::move(*theirs);
-    if (theirs.error().code() != Code::kNoKey) passing = theirs.error();
-  }
-  if (passing) throw Error(Code::kUnavailable, "{}", passing->what());
+  Result<pb::DerivedKeys> own = co_await attempt(
+      here_or_at_peer(&KeyService::derive_here, keys::kDeriveForPeer, names, kLongestWait + 1s));
+  if (own) co_return std::move(*own);
+  if (own.error().code() != Code::kNoKey) throw Error(Code::kUnavailable, "{}", own.error().what());
   pb::DerivedKeys refusals;
   while (refusals.keys_size() < names.names_size()) {
     refusals.add_keys()->set_refusal(own.error().what());
@@ -252,6 +366,7 @@ Task<pb::DerivedKeys> KeyService::derive(pb::KeyNames names) {
 }
 
 Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
+  const Time began = meta_.env.now();
   co_await roster_.refresh(kLongestWait);
   if (record().digest().empty()) {
     const bool has_one = master_ && *master_ && !(*master_)->is_on_every_machine;
@@ -272,6 +387,11 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
       stored.set_master_was_shown(true);
       return stored.master() == request.master();
     });
+  }
+  if (!record().former_masters().empty()) co_await table_.spread({}, kSearchTime);
+  const bool is_sure = table_.lacking(table_.table(), began).empty();
+  for (const uint64_t former : record().former_masters()) {
+    is_sure && !wraps_any_key(former) ? request.add_retired(former) : request.add_needed(former);
   }
   co_return request;
 }
@@ -311,6 +431,7 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
         "wait. The conversion needs free room and those disks' hosts, and stops while deletion "
         "does");
   }
+<<<<<<< HEAD
   if (!serves()) return;
   if (const std::string later = find_second(0); second_.empty() && !later.empty()) {
     add(status, pb::Problem::WARNING,
@@ -321,6 +442,22 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
   } else if (const auto nodes =
                  copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
              !nodes.empty()) {
+||||||| 47984c8f
+  if (!serves()) return;
+  if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {
+=======
+  for (const auto& [node, why] : table_.refusals()) {
+    add(status, pb::Problem::WARNING, fmt::format("node {} does not take tenants' keys", node), why,
+        "replace its drive");
+  }
+  if (master_ && *master_ && (*master_)->previous) {
+    add(status, pb::Problem::WARNING, "a change of the master key is not finished",
+        fmt::format("the manager at {} has the former key too", peers_.self().address),
+        "run `millpond key rotate` on its machine");
+  }
+  if (!serves() || keystore_.empty()) return;
+  if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {
+>>>>>>> theirs
     add(status, pb::Problem::WARNING, "another keystore is on " + names_text("node", nodes),
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",

@@ -2,12 +2,19 @@
 // keys that hosts ask for. See docs/formats/keys.md.
 //
 // The cluster's record names one keystore, and no key of any other is given out. Nor is one before
+<<<<<<< HEAD
 // the record says that the nodes have it. If the master key is replaced, the record goes on to the
 // second keystore, which has all that the first had.
+||||||| 47984c8f
+// the record says that the nodes have it.
+=======
+// the record says that the nodes have it. Later tenants' keys are in the key table.
+>>>>>>> theirs
 #pragma once
 
 #include "manager/keys/keystore_copies.h"
 #include "manager/keys/master_key.h"
+#include "manager/keys/table_copies.h"
 #include "manager/membership/overview.h"
 #include "protocol/admin/admin.pb.h"
 #include "protocol/keys/keystore.h"
@@ -23,15 +30,36 @@ class KeyService {
   void route(rpc::Router& router);
   // If this manager cannot open the keystore, it asks the others.
   Task<pb::DerivedKeys> derive(pb::KeyNames names);
+<<<<<<< HEAD
   // `unconverted` is Cleaner::layers_to_rekey().
   void describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const;
+||||||| 47984c8f
+  void describe(pb::ClusterStatus& status) const;
+=======
+  // Draws a tenant's number and its key, and returns the number once the key is durable.
+  Task<uint32_t> make_tenant_key();
+  struct Secrets {
+    keys::Secret master;
+    keys::Secret tenant;
+  };
+  // For the bucket of backups. Throws kNoKey if this manager lacks either.
+  Task<Secrets> secrets_of(uint32_t tenant);
+  TableCopies& table() { return table_; }
+  void describe(pb::ClusterStatus& status) const;
+>>>>>>> theirs
 
  private:
   const pb::KeystoreRecord& record() const { return roster_.records().cluster.keystore(); }
   bool serves() const;
   bool is_locked() const { return tenants_.empty() && !trouble_.empty(); }
 
-  Task<> follow_master_key(MasterKeySource source);
+  Error locked_error() const;
+  // Nothing if it is erased, or this manager lacks its master key.
+  std::optional<keys::Secret> unwrap_entry(const keys::TableEntry& entry) const;
+  bool wraps_any_key(uint64_t master) const;
+
+  Task<> read_master_key();
+  Task<> follow_master_key();
   Task<> follow_roster();
   Task<> run();
   Task<> create();
@@ -45,11 +73,44 @@ class KeyService {
   Task<> record_if_durable(std::string keystore);
   void describe_replacement(pb::ClusterStatus& status) const;
   void note_trouble();
-  // Does nothing if `change` returns false.
-  Task<> change_record(std::function<bool(pb::KeystoreRecord&)> change);
+  // Does nothing if `change` returns false. It commits through `store`, if there is one.
+  Task<> change_record(std::function<bool(pb::KeystoreRecord&)> change,
+                       meta::Store* store = nullptr);
 
+  // Asks the other managers if this one throws kNoKey.
+  template <class Request, class Reply>
+  Task<Reply> here_or_at_peer(Task<Reply> (KeyService::*here)(Request),
+                              rpc::Method<Request, Reply> there, Request request,
+                              Duration timeout = 20s) {
+    Result<Reply> own = co_await attempt((this->*here)(request));
+    if (own || own.error().code() != Code::kNoKey) co_return unwrap(std::move(own));
+    for (const Peers::Peer& peer : peers_.all()) {
+      if (!peer.up || &peer == &peers_.self()) continue;
+      Result<Reply> theirs =
+          co_await attempt(network_.peer(peer.address).call(there, request, timeout));
+      if (theirs) co_return std::move(*theirs);
+      if (theirs.error().code() != Code::kNoKey) own = std::move(theirs);
+    }
+    throw Error(own.error());
+  }
+
+  Task<> wait_until_open();
+  Task<> look_for_tenants(const pb::KeyNames& names);
+  Result<keys::Secret> key_of(uint32_t tenant) const;
   Task<pb::DerivedKeys> derive_here(pb::KeyNames names);
   Task<pb::MasterKeyCheck> check(pb::MasterKeyCheck request);
+
+  // key_changes.cc
+  Task<pb::TenantNumbers> make_key_here(pb::TenantNumbers reply);
+  Task<> keep_new_key(keys::TableEntry entry);
+  Task<> make_durable(keys::Table entries);
+  Task<> spread_to_all();
+  Task<pb::MasterKeyCheck> rotate(pb::MasterKeyCheck request);
+  Task<pb::MasterKeyCheck> rotate_here(pb::MasterKeyCheck request);
+  Task<> commit_master(const pb::MasterKeyCheck& request);
+  Task<> finish_rotation();
+  Task<> follow_rotation();
+  void rewrap();
 
   rpc::Network& network_;
   meta::Client meta_;
@@ -59,6 +120,11 @@ class KeyService {
   Condition wake_;
   Condition stepped_;
   KeystoreCopies copies_;
+  TableCopies table_;
+  MasterKeySource source_;
+  Semaphore reading_source_;
+  // By fingerprint: what the source has, and what it had that is still needed.
+  std::map<uint64_t, keys::Secret> masters_;
   std::optional<Result<MasterKey>> master_;  // once it has been looked for
   std::string digest_;                       // in the record that the next two are of
   std::string keystore_;

@@ -55,19 +55,25 @@ const std::string* KeystoreCopies::held_by(const pb::Node& node) const {
   return found != copies_.end() && found->second->keystore ? &*found->second->keystore : nullptr;
 }
 
-bool KeystoreCopies::are_enough(const std::function<bool(const std::string&)>& counts) const {
+bool are_enough_nodes(const Roster& roster, const std::function<bool(const pb::Node&)>& counts) {
   std::set<std::string_view> all_domains;
   std::set<std::string_view> domains;
   size_t nodes = 0;
-  for (const pb::Node& node : roster_.records().nodes) {
+  for (const pb::Node& node : roster.records().nodes) {
     all_domains.insert(node.domain());
-    const std::string* held = held_by(node);
-    if (held == nullptr || !counts(*held)) continue;
+    if (!counts(node)) continue;
     domains.insert(node.domain());
     ++nodes;
   }
-  const size_t needed = roster_.records().cluster.copies();
+  const size_t needed = roster.records().cluster.copies();
   return nodes >= needed && domains.size() >= std::min(needed, all_domains.size());
+}
+
+bool KeystoreCopies::are_enough(const std::function<bool(const std::string&)>& counts) const {
+  return are_enough_nodes(roster_, [&](const pb::Node& node) {
+    const std::string* held = held_by(node);
+    return held != nullptr && counts(*held);
+  });
 }
 
 std::optional<std::string> KeystoreCopies::commonest() const {

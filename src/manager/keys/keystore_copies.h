@@ -11,7 +11,16 @@
 
 namespace millpond::manager {
 
+<<<<<<< HEAD
 // Every node gets one, so any node that a disk needs has one too. It is only ever extended.
+||||||| 47984c8f
+// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
+=======
+// Whether the nodes that count are in as many failure domains as data would be.
+bool are_enough_nodes(const Roster& roster, const std::function<bool(const pb::Node&)>& counts);
+
+// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
+>>>>>>> theirs
 class KeystoreCopies {
  public:
   // `changed` is notified after each answer.

@@ -84,6 +84,16 @@ Task<pb::CommitReply> ChecksummedStore::commit(pb::CommitRequest request) {
   return store_.commit(std::move(request));
 }
 
+Task<pb::Changes> ChecksummedStore::changes(int64_t after) {
+  pb::Changes changes = co_await store_.changes(after);
+  for (pb::Change& change : *changes.mutable_changes()) {
+    for (pb::Entry& put : *change.mutable_puts()) {
+      if (!meta::fails_checksum(put.key(), put.value())) meta::remove_checksum(put);
+    }
+  }
+  co_return changes;
+}
+
 // Returns whether none is left.
 Task<bool> ChecksummedStore::protect_all(meta::Client meta) {
   meta::Reader reader({meta.env, store_}, meta::Urgency::kAtLeisure);

@@ -18,6 +18,8 @@ class ChecksummedStore final : public meta::Store {
   // Throws kDamaged if any record in the answer fails its checksum.
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
+  // A record that fails its checksum keeps it, and so stays recognisably damaged.
+  Task<pb::Changes> changes(int64_t after) override;
   Task<std::vector<Member>> members() override { return store_.members(); }
 
   // Rewrites the records that have no checksum, through `meta`, which must lead to this store. It

@@ -26,7 +26,7 @@ constexpr Duration kOrderLife = 3s;
 constexpr uint64_t kConcurrentMoves = 2048;
 constexpr Duration kMoveCountsFor = 2s;
 
-using meta::kLongestHold;
+using meta::kLongestBackoff;
 using meta::kProbation;
 
 }  // namespace
@@ -58,9 +58,9 @@ Task<> Failover::watch() {
     review_hosts();
     const Time now = meta_.env.now();
     if (now < forget_at) continue;
-    forget_at = now + kLongestHold;
+    forget_at = now + kLongestBackoff;
     std::erase_if(moves_, [&](const auto& each) {
-      return !each.second.running && now - each.second.ordered > 2 * kLongestHold;
+      return !each.second.running && now - each.second.ordered > 2 * kLongestBackoff;
     });
   }
 }
@@ -86,10 +86,10 @@ void Failover::sift_hosts() {
 
 // Nodes and hosts send heartbeats while they wait for etcd, but no host can have logs until both
 // are registered. So the grace runs from then, for every host that has not had its logs yet.
-bool Failover::is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const {
+bool Failover::is_lost(const pb::Host& host, Liveness::Voice voice, Duration reported) const {
   if (voice == Liveness::Voice::kHeard) return false;
   if (voice == Liveness::Voice::kSilent) return true;
-  const bool grace_over = std::min(witnessed, meta_.env.now() - nodes_lacked_at_) >= kStartGrace;
+  const bool grace_over = std::min(reported, meta_.env.now() - nodes_lacked_at_) >= kStartGrace;
   if (voice == Liveness::Voice::kUnheard) return grace_over && !liveness_.host_up(host.session());
   // The logs' word covers the time before this manager began to listen.
   return grace_over || served_.contains(host.name()) ||
@@ -100,15 +100,15 @@ void Failover::review_hosts() {
   const Time now = meta_.env.now();
   if (now >= sift_at_) sift_hosts();
   const uint32_t copies = roster_.records().cluster.copies();
-  const Duration witnessed = liveness_.witnessed_for(copies);
+  const Duration reported = liveness_.reported_for(copies);
   std::set<std::string_view> lost;
   bool any_heard = quiet_.size() < roster_.records().hosts.size();
   for (const std::string& name : quiet_) {
     if (roster_.host(name) == nullptr) continue;
     const pb::Host& host = *roster_.host(name);
-    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
+    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, reported);
     any_heard |= voice == Liveness::Voice::kHeard;
-    if (is_lost(host, voice, witnessed)) lost.insert(name);
+    if (is_lost(host, voice, reported)) lost.insert(name);
   }
   // If no host is heard, the fault is not theirs, and there is nowhere to go.
   if (!any_heard) lost.clear();
@@ -147,7 +147,7 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
       meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& entry : holdings.owned) {
-    recall_hold(entry);
+    recall_backoff(entry);
     const pb::DiskRef& ref = entry.record;
     if (moves_.contains(ref.disk()) && moves_.at(ref.disk()).running) continue;
     if (peers_.is_mine(ref.disk()) || (standing_in && !is_held_elsewhere(ref))) {
@@ -198,7 +198,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
     for (const auto& entry : all[i]->owned) {
       const auto found = moves_.find(entry.record.disk());
       if (found == moves_.end() || !found->second.is_news) continue;
-      notes.push_back(note_hold(hosts[i], entry, found->second));
+      notes.push_back(note_backoff(hosts[i], entry, found->second));
     }
   }
   co_await run_all(meta_.env, std::move(notes));
@@ -228,7 +228,7 @@ void Failover::start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt>
 }
 
 // The manager that counts a disk's strikes must be the first to move it again, or else it would
-// miss one. It may take until its next look to see that the hold has ended.
+// miss one. It may take until its next look to see that the back-off has ended.
 bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
   if (peers_.hold_back(ref.disk())) return true;
   const auto found = moves_.find(ref.disk());
@@ -236,32 +236,32 @@ bool Failover::is_held_elsewhere(const pb::DiskRef& ref) const {
          meta_.env.now() < found->second.not_before + kRecheckInterval + kStandInDelay;
 }
 
-// Clocks that disagree change only the length of the hold, and within its usual bound.
-void Failover::recall_hold(const meta::Versioned<pb::DiskRef>& owned) {
+// Clocks that disagree change only the length of the back-off, and within its usual bound.
+void Failover::recall_backoff(const meta::Versioned<pb::DiskRef>& owned) {
   const pb::DiskRef& ref = owned.record;
   if (ref.held_until() == 0) return;
   const std::chrono::seconds left(ref.held_until() - meta_.env.unix_seconds());
-  if (left < -2 * kLongestHold) return;
+  if (left < -2 * kLongestBackoff) return;
   Move& last = moves_[ref.disk()];
   if (last.running || last.is_news || last.noted == owned.revision) return;
   const Time now = meta_.env.now();
   last = {.ordered = now,
           .strikes = ref.strikes(),
-          .not_before = now + std::min<Duration>(left, 2 * kLongestHold),
+          .not_before = now + std::min<Duration>(left, 2 * kLongestBackoff),
           .noted = owned.revision};
 }
 
 // Judges a takeover that this manager did not order, by when the logs last heard the host.
 void Failover::recall_move(const pb::DiskRef& ref) {
   const std::chrono::seconds age(meta_.env.unix_seconds() - ref.taken_at());
-  if (age < -kProbation || age > kLongestHold || moves_.contains(ref.disk()) ||
+  if (age < -kProbation || age > kLongestBackoff || moves_.contains(ref.disk()) ||
       liveness_.is_loud(ref.owner_session(), 1, kProbation - age)) {
     return;
   }
   strike(ref.disk(), moves_[ref.disk()] = {.ordered = meta_.env.now(), .strikes = ref.strikes()});
 }
 
-Task<> Failover::note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
+Task<> Failover::note_backoff(std::string host, meta::Versioned<pb::DiskRef> owned, Move last) {
   pb::DiskRef& ref = owned.record;
   ref.clear_taken_at();
   ref.set_strikes(last.strikes);
@@ -297,9 +297,9 @@ bool Failover::admit(DiskId disk, SessionId owner) {
 }
 
 void Failover::strike(DiskId disk, Move& last) const {
-  const Duration hold = meta::hold_after(++last.strikes, meta_.env.random());
-  if (hold == 0s) return;
-  last.not_before = meta_.env.now() + hold;
+  const Duration backoff = meta::hold_after(++last.strikes, meta_.env.random());
+  if (backoff == 0s) return;
+  last.not_before = meta_.env.now() + backoff;
   last.is_news = true;
   spdlog::error("{} hosts in a row died on taking disk {:016x}: holding it back", last.strikes,
                 disk);

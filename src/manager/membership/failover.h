@@ -38,8 +38,8 @@ class Failover {
     bool running = false;
     uint32_t strikes = 0;  // hosts in a row that fell silent soon after they took it
     Time not_before;
-    bool is_news = false;  // its hold is not in the metadata yet
-    Revision noted = 0;    // of the last note of a hold that was written or read
+    bool is_news = false;  // its back-off is not in the metadata yet
+    Revision noted = 0;    // of the last note of a back-off that was written or read
   };
   struct Holdings {
     std::vector<meta::Versioned<pb::DiskRef>> owned;
@@ -48,7 +48,7 @@ class Failover {
 
   Task<> watch();
   void sift_hosts();
-  bool is_lost(const pb::Host& host, Liveness::Voice voice, Duration witnessed) const;
+  bool is_lost(const pb::Host& host, Liveness::Voice voice, Duration reported) const;
   void review_hosts();
   Task<> look_at(std::vector<std::string> hosts);
   Task<Holdings> read_holdings(meta::Reader reader, std::string host);
@@ -56,9 +56,9 @@ class Failover {
   bool may_move(const pb::Disk& disk);
   void start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records);
   bool is_held_elsewhere(const pb::DiskRef& ref) const;
-  void recall_hold(const meta::Versioned<pb::DiskRef>& owned);
+  void recall_backoff(const meta::Versioned<pb::DiskRef>& owned);
   void recall_move(const pb::DiskRef& ref);
-  Task<> note_hold(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
+  Task<> note_backoff(std::string host, meta::Versioned<pb::DiskRef> owned, Move last);
   bool admit(DiskId disk, SessionId owner);
   void strike(DiskId disk, Move& last) const;
   Task<> move(pb::Disk disk, pb::Excerpt records, std::string to);

@@ -7,7 +7,12 @@
 #include <map>
 #include <optional>
 
+<<<<<<< HEAD
 #include "protocol/cluster/methods.h"
+||||||| 47984c8f
+=======
+#include "protocol/meta/catalog.h"
+>>>>>>> theirs
 
 namespace millpond::manager {
 namespace {
@@ -24,6 +29,8 @@ constexpr Duration kAlmostSilent = kSilence / 2;
 // A host reads no further from a connection while 2,048 of its calls are open.
 constexpr int kOrdersPerLane = 512;
 constexpr size_t kRememberedImages = 64;
+// Begins field 370, of 16 bytes.
+constexpr std::string_view kSignatureField = "\x92\x17\x10";
 
 // Candidates by their load when last looked at. That may have risen since, but not fallen.
 using Ranking = absl::btree_set<std::pair<uint32_t, size_t>>;
@@ -56,10 +63,23 @@ pb::AttachOrder takeover_of(const pb::Disk& disk) {
   return order;
 }
 
+std::string signed_entry(const rpc::Handshake& handshake, const std::string& entry) {
+  std::string text = entry + std::string(kSignatureField);
+  const rpc::Signature signature = handshake.sign("audit" + text);
+  return text.append(signature.begin(), signature.end());
+}
+
+bool is_signed_entry(const rpc::Handshake& handshake, std::string_view entry) {
+  if (entry.size() < sizeof(rpc::Signature)) return false;
+  const std::string text(entry.substr(0, entry.size() - sizeof(rpc::Signature)));
+  return handshake.is_signed("audit" + text,
+                             load<rpc::Signature>(bytes_in(entry.substr(text.size()))));
+}
+
 Liveness::Voice Hosts::voice_of(SessionId session) const {
   const uint32_t copies = roster_.records().cluster.copies();
   if (liveness_.is_loud(session, copies)) return Liveness::Voice::kHeard;
-  return liveness_.voice_of(session, copies, liveness_.witnessed_for(copies));
+  return liveness_.voice_of(session, copies, liveness_.reported_for(copies));
 }
 
 bool Hosts::is_silent(SessionId session) const {
@@ -96,11 +116,11 @@ void Hosts::note_outcome(const pb::Host& host, const Result<Bytes>& answer) {
 
 std::vector<const pb::Host*> Hosts::serving() const {
   const uint32_t copies = roster_.records().cluster.copies();
-  const Duration witnessed = liveness_.witnessed_for(copies);
+  const Duration reported = liveness_.reported_for(copies);
   std::vector<const pb::Host*> hosts;
   for (const auto& [name, host] : roster_.records().hosts) {
     if (!liveness_.host_up(host.session())) continue;
-    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, witnessed);
+    const Liveness::Voice voice = liveness_.voice_of(host.session(), copies, reported);
     const Heard<pb::HostReport>& heard = *liveness_.host(host.session());
     const bool starting = voice == Liveness::Voice::kUnheard && heard.last - heard.since < kSilence;
     if (voice == Liveness::Voice::kHeard || starting) hosts.push_back(&host);
@@ -202,13 +222,24 @@ void Hosts::check_can_serve(const pb::Host& host) const {
               records.cluster.copies());
 }
 
-Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
+rpc::Right Hosts::permit_for(const pb::AttachOrder& order) {
+  return {rpc::Right::Kind::kTake, order.term(), order.disk()};
+}
+
+rpc::Right Hosts::permit_for(pb::SnapshotOrder& order) const {
+  order.set_next_layer(meta::new_id(network_.env()));
+  return {rpc::Right::Kind::kNewLayer, static_cast<uint32_t>(order.disk()), order.next_layer()};
+}
+
+Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order,
+                        std::vector<rpc::Right> permits) {
   check_can_serve(name);
   const pb::Host host = *roster_.host(name);
 
   std::optional<Result<Bytes>> answer;
   Condition answered;
   TaskGroup call(network_.env());
+<<<<<<< HEAD
   int lane = 0;
   while (open_orders_[{name, lane}] == kOrdersPerLane)
     lane = std::max(lane, cluster::kQuietLane) + 1;
@@ -216,6 +247,15 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order) {
   const absl::Cleanup close = [&open] { --open; };
   rpc::Caller& peer = network_.peer(host.address(), lane);
   call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
+||||||| 47984c8f
+  rpc::Caller& peer = network_.peer(host.address());
+  call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
+=======
+  rpc::Caller& peer = network_.peer(host.address());
+  for (const rpc::Right permit : permits) peer.vouch(permit);
+  call.spawn(deliver(peer.call_bytes({method, rpc::kToHosts}, std::move(order), kLongestOrder),
+                     answer, answered));
+>>>>>>> theirs
   for (;;) {
     co_await answered.wait_until(network_.env().now() + kCheckInterval);
     if (answer) break;

@@ -19,6 +19,11 @@ namespace millpond::manager {
 // An order to take `disk` without asking, which is void once it has changed hands.
 pb::AttachOrder takeover_of(const pb::Disk& disk);
 
+// An AuditEntry that goes with an order ends in a signature, as a field that its readers skip. So a
+// host can pass it on to the disk's owner, and cannot make one up.
+std::string signed_entry(const rpc::Handshake& handshake, const std::string& entry);
+bool is_signed_entry(const rpc::Handshake& handshake, std::string_view entry);
+
 class Hosts {
  public:
   Hosts(rpc::Network& network, const Roster& roster, const Liveness& liveness,
@@ -45,7 +50,14 @@ class Hosts {
   // An order may take long. It ends with kUnavailable, and the reason, once it cannot succeed.
   template <class Order, class Reply>
   Task<Reply> ask(std::string host, rpc::Method<Order, Reply> method, Order order) {
-    co_return rpc::decode<Reply>(co_await send(std::move(host), method.id, rpc::encode(order)));
+    std::vector<rpc::Right> permits;
+    if constexpr (requires { permit_for(order); }) permits.push_back(permit_for(order));
+    if constexpr (requires { order.audit(); }) {
+      if (!order.audit().empty())
+        order.set_audit(signed_entry(network_.handshake(), order.audit()));
+    }
+    co_return rpc::decode<Reply>(
+        co_await send(std::move(host), method.id, rpc::encode(order), std::move(permits)));
   }
   template <class Order, class Reply>
   Task<> order(std::string host, rpc::Method<Order, Reply> method, Order order) {
@@ -69,7 +81,12 @@ class Hosts {
     Time failed = Time::min();
   };
 
-  Task<Bytes> send(std::string name, uint16_t method, Rope order);
+  // What the host must show a manager in order to obey.
+  static rpc::Right permit_for(const pb::AttachOrder& order);
+  // Chooses the new layer's id.
+  rpc::Right permit_for(pb::SnapshotOrder& order) const;
+
+  Task<Bytes> send(std::string name, uint16_t method, Rope order, std::vector<rpc::Right> permits);
   void check_can_serve(const pb::Host& host) const;
   void note_outcome(const pb::Host& host, const Result<Bytes>& answer);
   Load& load_of(const pb::Host& host);

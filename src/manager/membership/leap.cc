@@ -6,6 +6,7 @@
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/last_backup.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/token_keys.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
@@ -36,15 +37,40 @@ struct Leap {
   Revision recorded = 0;
 };
 
+Task<> require_unfinished(meta::Reader& reader, Leap plan) {
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (!lineage || lineage->revision != plan.recorded) {
+    throw Error(Code::kUnavailable, "another manager has moved the counters");
+  }
+}
+
+// Nothing tells which of the API's tokens have been revoked since.
+Task<> erase_tokens(meta::Client meta, Leap plan) {
+  for (;;) {
+    meta::Reader reader(meta);
+    const std::vector<pb::Entry> tokens =
+        co_await reader.list_entries(std::string(meta::kTokenKeys));
+    if (tokens.empty()) co_return;
+    co_await require_unfinished(reader, plan);
+    for (size_t first = 0; first < tokens.size(); first += kRecordsPerCommit) {
+      meta::Transaction transaction(meta);
+      for (size_t i = first; i < std::min(first + kRecordsPerCommit, tokens.size()); ++i) {
+        const meta::Key<void> key{tokens[i].key()};
+        transaction.expect(key, tokens[i].revision());
+        transaction.erase(key);
+      }
+      transaction.expect(meta::lineage_key(), plan.recorded);
+      if (!co_await transaction.commit()) break;
+    }
+  }
+}
+
 template <class Record>
 Task<> leap_some(meta::Client meta, std::vector<meta::Key<Record>> keys, Leap plan) {
   for (;;) {
     meta::Reader reader(meta);
     auto records = co_await reader.get_all(keys);
-    const auto lineage = co_await reader.get(meta::lineage_key());
-    if (!lineage || lineage->revision != plan.recorded) {
-      throw Error(Code::kUnavailable, "another manager has moved the counters");
-    }
+    co_await require_unfinished(reader, plan);
     meta::Transaction transaction(meta);
     bool any = false;
     for (size_t i = 0; i < keys.size(); ++i) {
@@ -88,7 +114,11 @@ Task<uint32_t> choose_leap(meta::Client meta, uint32_t earlier) {
   uint32_t last = std::max(earlier, co_await last_leap_of(reader, meta::disks()));
   last = std::max(last, co_await last_leap_of(reader, meta::layers()));
   last = std::max(last, co_await last_leap_of(reader, meta::groups()));
-  co_return std::max(last, kUnrecordedLeap) + 2 + meta.env.random() % kLeapSpread;
+  co_return leap_after(meta.env, last);
+}
+
+uint32_t leap_after(Env& env, uint32_t last) {
+  return std::max(last, kUnrecordedLeap) + 2 + env.random() % kLeapSpread;
 }
 
 Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
@@ -96,8 +126,13 @@ Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
   co_await leap_all(meta, meta::disks(), plan);
   co_await leap_all(meta, meta::layers(), plan);
   co_await leap_all(meta, meta::groups(), plan);
+<<<<<<< HEAD
   // The note has gone back too, and knows nothing of what was freed later.
   co_await attempt(meta::wear_backup(meta, pb::LastBackup::FREED));
+||||||| 47984c8f
+=======
+  co_await erase_tokens(meta, plan);
+>>>>>>> theirs
 }
 
 }  // namespace millpond::manager

@@ -12,6 +12,8 @@ namespace millpond::manager {
 // One that passes `earlier`, and every counter. It is partly random, in case the same backup is
 // restored twice and no node remembers the first time.
 Task<uint32_t> choose_leap(meta::Client meta, uint32_t earlier);
+// Likewise, if no counter is past `last`.
+uint32_t leap_after(Env& env, uint32_t last);
 
 // Makes the leap that `lineage` records. Any number of managers may do so at once: no counter
 // leaps twice, and nothing is changed once that record has. Throws kUnavailable if it has.

@@ -156,17 +156,17 @@ bool Liveness::is_restarting(const pb::Host& host) const {
   });
 }
 
-const Heard<pb::LogReport>* Liveness::witness(LogKey log) const {
+const Heard<pb::LogReport>* Liveness::reporter(LogKey log) const {
   const Heard<pb::LogReport>* heard = find_in(logs_, log);
   const bool reports = heard != nullptr && clock_.now() - heard->last <= kGap;
   return reports && nodes_.contains(heard->report.node()) ? heard : nullptr;
 }
 
-Duration Liveness::witnessed_for(size_t count) const {
+Duration Liveness::reported_for(size_t count) const {
   if (count == 0 || domains_ < count) return 0s;
   std::vector<Duration> runs(domains_);
   for (const auto& [id, node] : nodes_) {
-    const Heard<pb::LogReport>* log = witness(node.log);
+    const Heard<pb::LogReport>* log = reporter(node.log);
     if (log != nullptr) runs[node.domain] = std::max(runs[node.domain], log->last - log->since);
   }
   std::ranges::nth_element(runs, runs.begin() + static_cast<ptrdiff_t>(count - 1), std::greater());
@@ -176,7 +176,7 @@ Duration Liveness::witnessed_for(size_t count) const {
 Liveness::Domains Liveness::unheard_domains() const {
   Domains domains;
   for (const auto& [id, node] : nodes_) {
-    if (witness(node.log) == nullptr) domains.insert(node.domain);
+    if (reporter(node.log) == nullptr) domains.insert(node.domain);
   }
   return domains;
 }
@@ -187,11 +187,11 @@ Liveness::Testimony Liveness::testimony_on(const Renewals& renewals) const {
   bool reports_due = false;     // from a node that may have heard it since
   for (const auto& [key, renewed] : renewals.last) {
     const Heard<pb::LogReport>* heard = find_in(logs_, key);
-    const Witness* node = heard == nullptr ? nullptr : find_in(nodes_, heard->report.node());
+    const Reporter* node = heard == nullptr ? nullptr : find_in(nodes_, heard->report.node());
     if (node != nullptr && clock_.now() - renewed < kFaintness) {
       testimony.hearers.insert(node->domain);
     }
-    if (witness(key) == nullptr) {
+    if (reporter(key) == nullptr) {
       if (node != nullptr && node->log == key && heard->last - renewed < kSilence &&
           renewals.latest - renewed < kFaintness) {
         testimony.unheard.insert(node->domain);
@@ -218,8 +218,8 @@ bool Liveness::is_loud(SessionId session, size_t copies, Duration ahead) const {
       std::max<size_t>(copies, 1));
 }
 
-Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration witnessed) const {
-  if (witnessed < kSilence || is_loud(session, copies)) return Voice::kHeard;
+Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration reported) const {
+  if (reported < kSilence || is_loud(session, copies)) return Voice::kHeard;
   const Renewals* renewals = find_in(renewals_, session);
   const Testimony testimony = renewals == nullptr ? Testimony() : testimony_on(*renewals);
   // The host's own word counts where nodes that we do not hear could be serving it.
@@ -239,7 +239,7 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration wi
                        (testimony.known && possible.size() < copies);
   if (too_few) {
     const Time met = renewals == nullptr ? own->since : renewals->first;
-    if (std::min(witnessed, clock_.now() - met) >= kFaintness) return Voice::kFaint;
+    if (std::min(reported, clock_.now() - met) >= kFaintness) return Voice::kFaint;
   }
   if (renewals == nullptr) return Voice::kUnheard;
   // That none of its own log nodes reaches us is no fault of the host's.

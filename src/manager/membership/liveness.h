@@ -46,7 +46,7 @@ class Liveness {
   uint64_t hear(pb::Heartbeat heartbeat, uint64_t number = 0);
   // The longest that hosts are told to leave between heartbeats, beyond the usual.
   void allow_rest(Duration rest) { rest_ = rest; }
-  // Only these can be witnesses.
+  // Only these can be reporters.
   void set_nodes(std::span<const pb::Node> nodes);
   // Drops what is old, unless it is about one of these.
   void forget_others(const std::set<BootId>& boots, const std::set<SessionId>& sessions);
@@ -73,7 +73,7 @@ class Liveness {
   bool settled() const { return !was_paused() && clock_.now() - started_ >= kReconnection; }
 
   // How long nodes in at least `count` failure domains have been reporting without a gap.
-  Duration witnessed_for(size_t count) const;
+  Duration reported_for(size_t count) const;
   size_t domains() const { return domains_; }
 
   enum class Voice : uint8_t {
@@ -85,11 +85,11 @@ class Liveness {
   static bool cannot_serve(Voice voice) {
     return voice == Voice::kSilent || voice == Voice::kFaint;
   }
-  // Whether so many logs have heard it so lately that its voice is kHeard whoever witnesses, and
+  // Whether so many logs have heard it so lately that its voice is kHeard whoever reports, and
   // will be for `ahead` more.
   bool is_loud(SessionId session, size_t copies, Duration ahead = 0s) const;
-  // `witnessed` is witnessed_for(copies).
-  Voice voice_of(SessionId session, size_t copies, Duration witnessed) const;
+  // `reported` is reported_for(copies).
+  Voice voice_of(SessionId session, size_t copies, Duration reported) const;
 
  private:
   // A hash of the boot id. Every heartbeat of a log updates dozens of hosts' renewals.
@@ -102,11 +102,11 @@ class Liveness {
   };
 
   using Domains = absl::flat_hash_set<size_t>;
-  struct Witness {
+  struct Reporter {
     size_t domain = 0;
     LogKey log = 0;  // of the boot that reported last
   };
-  // What the witnesses say of one host.
+  // What the reporters say of one host.
   struct Testimony {
     Domains hearers;      // that have heard it in the last few seconds
     Domains unheard;      // that were among the last to hear it, when their reports stopped
@@ -120,9 +120,9 @@ class Liveness {
   }
   bool was_paused() const;
   // Null unless it is reporting.
-  const Heard<pb::LogReport>* witness(LogKey log) const;
+  const Heard<pb::LogReport>* reporter(LogKey log) const;
   Testimony testimony_on(const Renewals& renewals) const;
-  // Those with a node that is no witness.
+  // Those with a node that is no reporter.
   Domains unheard_domains() const;
 
   const Scheduler& clock_;
@@ -130,7 +130,7 @@ class Liveness {
   Time ticked_;
   Duration rest_{};
   size_t domains_ = 0;
-  absl::flat_hash_map<NodeId, Witness> nodes_;
+  absl::flat_hash_map<NodeId, Reporter> nodes_;
   absl::node_hash_map<LogKey, Heard<pb::LogReport>> logs_;
   absl::node_hash_map<BootId, Heard<pb::PoolReport>> pools_;
   absl::node_hash_map<SessionId, Heard<pb::HostReport>> hosts_;

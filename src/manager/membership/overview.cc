@@ -212,7 +212,7 @@ void Overview::update() {
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
       std::cmp_equal(nodes_heard_, next.nodes().size()) ||
-      liveness_.witnessed_for(std::min<size_t>(next.copies(), liveness_.domains())) >= kSilence;
+      liveness_.reported_for(std::min<size_t>(next.copies(), liveness_.domains())) >= kSilence;
   // A process that has no view yet would take a first one at its word.
   if (revision_ == 0 && !informed && !liveness_.settled()) return;
 
@@ -276,6 +276,7 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
 pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   pb::ClusterView view;
   view.set_cluster(roster_.records().cluster.id());
+  *view.mutable_revocations() = roster_.records().cluster.revocations();
   view.set_passed_over(passed_over_);
   view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
@@ -342,6 +343,7 @@ uint32_t Overview::least_level(bool passes_over_gone) const {
   return level;
 }
 
+<<<<<<< HEAD
 bool Overview::runs_old_program() const {
   const auto is_old = [](uint32_t level) { return level < cluster::kAttachmentsLevel; };
   bool runs = false;
@@ -370,6 +372,17 @@ uint32_t Overview::level() const {
   if (reached < cluster::kRacksLevel)
     return std::clamp(least_level(false), reached, cluster::kAttachmentsLevel);
   return std::max(programs_level(), reached);
+||||||| 47984c8f
+=======
+bool Overview::knows_one_below(uint32_t level) const {
+  const auto is_below = [level](const auto& record) { return record.level() < level; };
+  const auto said_so = [level](const Peers::Peer& peer) {
+    return peer.answered != Time::min() && peer.level < level;
+  };
+  return std::ranges::any_of(peers_.all(), said_so) ||
+         std::ranges::any_of(roster_.records().nodes, is_below) ||
+         std::ranges::any_of(roster_.records().hosts | std::views::values, is_below);
+>>>>>>> theirs
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

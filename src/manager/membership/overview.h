@@ -30,6 +30,8 @@ class Overview {
   // Whether it hears enough nodes to be believed about those that it does not hear.
   bool informed() const { return informed_; }
   uint32_t nodes_heard() const { return nodes_heard_; }
+  // Whether some machine is known to be below that level. The view also counts those not heard.
+  bool knows_one_below(uint32_t level) const;
   const Absences& absences() const { return absences_; }
   // The cluster's, as of this moment, and the least of its programs': see protocol/cluster/level.h.
   // Managers that are long gone do not count, if most others run.

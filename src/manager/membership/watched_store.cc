@@ -5,7 +5,12 @@
 #include <algorithm>
 
 #include "manager/membership/leap.h"
+<<<<<<< HEAD
 #include "protocol/cluster/level.h"
+||||||| 47984c8f
+=======
+#include "manager/membership/rebased_store.h"
+>>>>>>> theirs
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -15,8 +20,11 @@ namespace {
 // Long enough for etcd to elect a leader between two inspections.
 constexpr Duration kOutage = 3s;
 // A read can see a commit before the manager that sent it has its answer.
-constexpr Duration kLedgerPause = 25ms;
-constexpr Duration kLedgerPatience = 3 * kLedgerPause;
+constexpr Duration kLedgerPause = 5ms;
+constexpr Duration kLedgerPatience = 15 * kLedgerPause;
+
+constexpr std::string_view kWentBack =
+    "it has gone back in time though no backup was restored, so disks would lack their last writes";
 
 constexpr std::string_view kUnconfirmed =
     "too few nodes have confirmed that it has the latest metadata; see `millpond status`";
@@ -27,6 +35,7 @@ bool in_roster(std::string_view key) {
          key.starts_with(meta::groups().text);
 }
 
+<<<<<<< HEAD
 // It does no harm if it is applied late, so it needs no Transaction.
 pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& changes,
                                     const pb::LastChange& last) {
@@ -39,6 +48,24 @@ pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& chan
   put.set_key(compare.key());
   put.set_value(meta::encode_value(0, meta::with_change(changes.record, last)));
   return request;
+||||||| 47984c8f
+=======
+// These say who holds the copy, and so cannot wait for it.
+bool reads_only_roster(const pb::ReadRequest& request) {
+  return std::ranges::all_of(request.ranges(), [](const pb::KeyRange& range) {
+    return in_roster(range.begin()) || range.begin() == meta::lineage_key().text;
+  });
+}
+
+// The earliest revision that is known to give the same answer to a read of single keys.
+Revision last_change_in(const pb::ReadReply& reply) {
+  Revision last = 0;
+  for (const pb::RangeResult& result : reply.results()) {
+    if (result.entries().empty()) return reply.revision();
+    last = std::max(last, result.entries(0).revision());
+  }
+  return last;
+>>>>>>> theirs
 }
 
 }  // namespace
@@ -54,8 +81,20 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   if (request.revision() != 0 && request.revision() < trusted) {
     throw Error(Code::kStale, "the metadata has gone back in time");
   }
+  const bool is_urgent = request.urgent();
+  const bool needs_copy = request.needs_copy();
+  const bool waits = await_copy && (needs_copy || !reads_only_roster(request));
+  const bool are_single = std::ranges::all_of(
+      request.ranges(), [](const pb::KeyRange& range) { return range.end().empty(); });
+  pb::Sight sight;
+  sight.set_leap(leap());
   pb::ReadReply reply = co_await read_and_compare(std::move(request));
+  sight.set_revision(are_single ? last_change_in(reply) : reply.revision());
+  if (waits && trusted_ == trusted) co_await await_copy(std::move(sight), needs_copy);
   if (trusted_ != trusted) throw Error(Code::kUnavailable, "the metadata has gone back in time");
+  for (const pb::RangeResult& result : reply.results()) {
+    if (is_urgent && result.entries_size() == 1) recent_.note(result.entries(0));
+  }
   co_return reply;
 }
 
@@ -63,20 +102,27 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   check_may_serve(request.cluster());
   Keys keys(request.erases().begin(), request.erases().end());
   for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
-  const auto is_disk = [](const std::string& key) { return key.starts_with(meta::disks().text); };
-  if (went_back_unasked() && std::ranges::any_of(keys, is_disk)) co_await refuse_while_unasked();
   // Only a node that refutes it sends this.
   const bool refutes = std::ranges::count(keys, meta::lineage_key().text) != 0;
   const bool changes_roster = std::ranges::any_of(keys, in_roster);
   const bool changes = !keys.empty();
+  const bool waits = await_copy && (changes || !request.compares().empty());
+  const bool needs_copy = request.needs_copy();
   const uint64_t history = ledger_.history();
   pb::Sight sight;
   sight.set_leap(leap());
   const Revision floor = highest_;
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
+<<<<<<< HEAD
   // Commits can bring an old store up to the revision that it had, before any read sees it.
   if (reply && reply->revision() - (reply->makers() != 0 ? 1 : 0) < floor) {
     suspect("it has used a revision twice", sight.leap());
+||||||| 47984c8f
+=======
+  // The nodes have had another revision of that number.
+  if (reply && reply->revision() < floor + (reply->makers() != 0 ? 1 : 0)) {
+    suspect("its revision has fallen", sight.leap());
+>>>>>>> theirs
     throw Error(Code::kUnavailable, "the metadata has gone back in time");
   }
   if (reply && reply->applied() && refutes) distrust();
@@ -88,13 +134,20 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // A failed comparison too: its sender's view of a group may be behind because ours is.
   if (changes_roster) on_roster_change(reply ? reply->revision() : 0);
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
-  if (reply && changes && !refutes) {
+  if (reply && !refutes) {
     sight.set_revision(reply->revision());
+<<<<<<< HEAD
     if (is_shared_) {
       co_await record_change(reply->revision());
       sight = recorded_;
     }
     co_await have_nodes_remember(std::move(sight));
+||||||| 47984c8f
+    co_await have_nodes_remember(std::move(sight));
+=======
+    const bool has_copy = waits && co_await await_copy(sight, needs_copy);
+    if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
+>>>>>>> theirs
   }
   co_return unwrap(reply);
 }
@@ -141,14 +194,6 @@ Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuer
   co_return std::nullopt;
 }
 
-Task<> WatchedStore::refuse_while_unasked() {
-  meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
-  const auto cluster = co_await reader.get(meta::cluster_key());
-  if (cluster && !cluster->record.deletion_stopped()) co_return;
-  // A commit is sent again after any other error.
-  throw Error(Code::kInvalid, "{}: {}", kWentBackUnasked, kRemedyForGoingBack);
-}
-
 // What a process saw before the last leap would keep proving what has been dealt with.
 void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
   if (std::pair(leap, revision) > std::pair(heard_.leap(), heard_.revision())) {
@@ -157,6 +202,10 @@ void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
     heard_.set_revision(revision);
   }
   if (trusted_ && leap == seen_.leap()) highest_ = std::max(highest_, revision);
+}
+
+std::optional<pb::Sight> WatchedStore::sight() const {
+  return trusted_ ? std::optional(seen_) : std::nullopt;
 }
 
 std::optional<std::string> WatchedStore::outage() const {
@@ -190,6 +239,7 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
 void WatchedStore::distrust() {
   trusted_.reset();
   ledger_.set_history(0);
+  recent_ = {};
   mirror_.clear();
 }
 
@@ -197,11 +247,18 @@ void WatchedStore::suspect(std::string_view evidence, uint32_t leap) {
   distrust();
   if (std::exchange(to_pass_, std::max(to_pass_.value_or(0), leap))) return;
   probe("manager.metadata_went_back");
-  spdlog::error("etcd has gone back in time ({}): stopping all deletion", evidence);
+  spdlog::error("etcd has gone back in time ({})", evidence);
+}
+
+void WatchedStore::await_recovery(std::string_view why) {
+  distrust();
+  throw Error(Code::kNotFound, "{}: see `millpond metadata recover`", why);
 }
 
 Task<> WatchedStore::inspect() {
+  const Semaphore::Permit turn = co_await inspecting_.acquire();
   const Result<> result = co_await attempt(settle_cluster());
+  needs_recovery_ = !result && result.error().code() == Code::kNotFound;
   const std::string earlier =
       std::exchange(last_failure_, result ? "it is slow to answer" : result.error().what());
   if (last_failure_ != kUnconfirmed) unheard_.clear();
@@ -217,7 +274,12 @@ Task<WatchedStore::Found> WatchedStore::find() {
   request.set_urgent(true);
   request.add_ranges()->set_begin(meta::cluster_key().text);
   request.add_ranges()->set_begin(meta::lineage_key().text);
+<<<<<<< HEAD
   request.add_ranges()->set_begin(meta::last_changes_key().text);
+||||||| 47984c8f
+=======
+  request.add_ranges()->set_begin(recovery_key().text);
+>>>>>>> theirs
   const pb::ReadReply reply = co_await read_and_compare(request);
   Found found;
   found.store_id = reply.store_id();
@@ -232,12 +294,18 @@ Task<WatchedStore::Found> WatchedStore::find() {
   for (const pb::Entry& entry : reply.results(2).entries()) {
     found.changes = meta::Reader::decode<pb::LastChanges>(entry);
   }
+  for (const pb::Entry& entry : reply.results(2).entries()) {
+    pb::Recovery recovery;
+    meta::decode_value(entry, recovery);
+    found.is_being_filled = !recovery.done();
+  }
   co_return found;
 }
 
 // `sights` are from before `found` was read.
 Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   const pb::Lineage& lineage = found.lineage.record;
+<<<<<<< HEAD
   if (found.cluster.revision == 0 && (cluster_.id() != 0 || heard_.cluster() != 0)) {
     distrust();
     throw Error(
@@ -245,6 +313,10 @@ Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
         "it is empty, though the cluster runs. Correct its addresses, put its data back, or "
         "restore a backup");
   }
+||||||| 47984c8f
+  if (found.cluster.revision == 0 && cluster_.id() != 0) suspect("it is empty", leap());
+=======
+>>>>>>> theirs
   if (lineage.has_refuted()) {
     suspect("a node has seen a later state", std::max(lineage.leap(), lineage.refuted()));
   }
@@ -278,14 +350,18 @@ Task<> WatchedStore::plan_leap(Found found) {
   const bool has_fallen = to_pass_ == old.leap() && !old.has_refuted();
   const bool is_no_restore =
       !cluster.deletion_stopped() || (is_known && (has_fallen || !cluster_.deletion_stopped()));
-  lineage.set_unasked(found.cluster.revision != 0 && cluster.store_id() == found.store_id &&
-                      (old.unasked() || is_no_restore));
-  if (!lineage.unasked()) *lineage.mutable_restore() = old.restore();
-  if (cluster.store_id() != found.store_id && lineage.restore().store() != found.store_id) {
-    lineage.mutable_restore()->set_store(found.store_id);
-    lineage.mutable_restore()->set_id(meta::new_id(env_));
+  if (cluster.store_id() == found.store_id && (old.unasked() || is_no_restore)) {
+    // There is no leap then. This tells the other managers.
+    lineage = meta::with_refutation(found.lineage, *to_pass_);
+    lineage.set_unasked(true);
+  } else {
+    *lineage.mutable_restore() = old.restore();
+    if (cluster.store_id() != found.store_id && lineage.restore().store() != found.store_id) {
+      lineage.mutable_restore()->set_store(found.store_id);
+      lineage.mutable_restore()->set_id(meta::new_id(env_));
+    }
+    lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
   }
-  lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
   meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), found.lineage.revision);
   transaction.put(meta::lineage_key(), lineage);
@@ -350,18 +426,38 @@ void WatchedStore::trust(Found found) {
   if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
   ledger_.set_history(found.history);
   to_pass_.reset();
+<<<<<<< HEAD
   is_excused_ = false;
   unasked_ = found.lineage.record.unasked();
+||||||| 47984c8f
+  unasked_ = found.lineage.record.unasked();
+=======
+>>>>>>> theirs
   seen_ = meta::sight_of(found.lineage.record, found.revision);
   cluster_ = std::move(found.cluster.record);
 }
 
 Task<> WatchedStore::settle_cluster() {
   for (;;) {
+<<<<<<< HEAD
     std::vector sights{seen_, heard_, recorded_};
+||||||| 47984c8f
+    std::vector sights{seen_, heard_};
+=======
+    std::vector sights{seen_, heard_};
+    const bool had_cluster = was_founded_ || cluster_.id() != 0 || heard_.revision() != 0;
+>>>>>>> theirs
     Found found = co_await find();
-    co_await weigh(found, std::move(sights));
+    const pb::Cluster& cluster = found.cluster.record;
     const pb::Lineage& lineage = found.lineage.record;
+    if (found.is_being_filled) await_recovery("its recovery has not finished");
+    if (found.cluster.revision == 0 && had_cluster) await_recovery("it is empty");
+    // Releases before 0.9.0 let such a store leap, and stopped deletion.
+    if (lineage.unasked() && cluster.store_id() == found.store_id &&
+        (lineage.has_refuted() || lineage.leaping() || cluster.deletion_stopped())) {
+      await_recovery(kWentBack);
+    }
+    co_await weigh(found, std::move(sights));
     if (lineage.leaping() || lineage.leap() != leap()) distrust();
     // An older store may list nodes that have been retired since.
     is_excused_ |= lineage.leaping();

@@ -1,12 +1,18 @@
 // The metadata store, as everything in a manager and behind it uses it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
 
 #include "manager/membership/ledger.h"
+<<<<<<< HEAD
 #include "manager/membership/unheard.h"
+||||||| 47984c8f
+=======
+#include "manager/membership/recent_records.h"
+>>>>>>> theirs
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
@@ -18,6 +24,7 @@
 namespace millpond::manager {
 
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
+<<<<<<< HEAD
 // change, and whether the store has gone back in time. If it has, no request gets through until
 // its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
 // with the other records is safe. If nobody restored it, no disk can be opened or changed until
@@ -25,11 +32,31 @@ namespace millpond::manager {
 //
 // Only the nodes can tell a manager that starts whether the store has gone back. So it serves
 // nothing until enough of them have, or another manager serves.
+||||||| 47984c8f
+// change, and whether the store has gone back in time. If it has, no request gets through until
+// its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
+// with the other records is safe. If nobody restored it, no disk can be opened or changed until
+// deletion is resumed, since guests would be given older bytes than they wrote.
+=======
+// change, and whether the store has gone back in time. After the restore of a backup, no request
+// gets through until its counters have leapt and Cluster.deletion_stopped is set, so whoever reads
+// that flag together with the other records is safe. If nobody restored it, or it has been emptied,
+// none does until it has been recovered: see manager/recovery/recovery.h.
+>>>>>>> theirs
 class WatchedStore : public meta::Store {
  public:
+<<<<<<< HEAD
   // `is_shared`: other programs may raise the store's revision too.
   WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool is_shared)
       : env_(env), store_(store), copies_(copies), is_shared_(is_shared), mirror_(env) {}
+||||||| 47984c8f
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies)
+      : env_(env), store_(store), copies_(copies), mirror_(env) {}
+=======
+  // With `was_founded`, an empty store is never taken for a new cluster's.
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool was_founded = false)
+      : env_(env), store_(store), copies_(copies), was_founded_(was_founded), mirror_(env) {}
+>>>>>>> theirs
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -46,7 +73,14 @@ class WatchedStore : public meta::Store {
   void hear_of(uint64_t cluster, uint32_t leap, Revision revision);
   // These two are as of the last inspection.
   uint32_t leap() const { return seen_.leap(); }
-  bool went_back_unasked() const { return unasked_ && cluster_.deletion_stopped(); }
+  bool needs_recovery() const { return needs_recovery_; }
+  // That this or any other process is known to have seen.
+  uint32_t last_leap() const { return std::max({leap(), heard_.leap(), to_pass_.value_or(0)}); }
+
+  // As of the last inspection. Nothing while the store is in doubt.
+  std::optional<pb::Sight> sight() const;
+  // It has lost something that it had in the present leap.
+  void doubt(std::string_view evidence) { suspect(evidence, leap()); }
 
   // The nodes for whose word it waits.
   const std::vector<std::string>& unheard() const { return unheard_; }
@@ -58,6 +92,8 @@ class WatchedStore : public meta::Store {
 
   // Emptied whenever the store turns out to have gone back.
   meta::Mirror& mirror() { return mirror_; }
+  // Likewise. It has what was read urgently, as for a failover.
+  RecentRecords& recent() { return recent_; }
   const Ledger& ledger() const { return ledger_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
@@ -65,7 +101,10 @@ class WatchedStore : public meta::Store {
 
   // Called with its revision after a commit to a node, host or group; with zero if unanswered.
   std::function<void(Revision)> on_roster_change;
-  // See Notaries. No change is answered before the first, and no start is made before the second.
+  // See History::await. No answer that rests on that state is given before it returns.
+  std::function<Task<bool>(pb::Sight, bool needs_copy)> await_copy;
+  // See Notaries. Until there is a copy, no change is answered before the first. And no start is
+  // made before the second.
   std::function<Task<>(pb::Sight)> have_nodes_remember;
   std::function<Task<Sights>(std::vector<pb::Node>)> ask_what_nodes_remember;
   std::function<bool()> another_manager_serves;
@@ -80,6 +119,13 @@ class WatchedStore : public meta::Store {
   // What an inspection reads.
   struct Found : meta::Standing {
     meta::Versioned<pb::Cluster> cluster;
+<<<<<<< HEAD
+||||||| 47984c8f
+    meta::Versioned<pb::Lineage> lineage;
+=======
+    meta::Versioned<pb::Lineage> lineage;
+    bool is_being_filled = false;
+>>>>>>> theirs
     uint64_t history = 0;
     uint64_t store_id = 0;
   };
@@ -97,25 +143,44 @@ class WatchedStore : public meta::Store {
   void distrust();
   // The store needs a leap past `leap`.
   void suspect(std::string_view evidence, uint32_t leap);
+<<<<<<< HEAD
   Task<> refuse_while_unasked();
   void check_may_serve(uint64_t cluster) const;
+||||||| 47984c8f
+  Task<> refuse_while_unasked();
+=======
+  [[noreturn]] void await_recovery(std::string_view why);
+>>>>>>> theirs
 
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
+<<<<<<< HEAD
   bool is_shared_;
+||||||| 47984c8f
+=======
+  bool was_founded_;
+>>>>>>> theirs
   meta::Mirror mirror_;
+  RecentRecords recent_;
   Ledger ledger_;
 
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
+<<<<<<< HEAD
   pb::Sight recorded_;   // when it last recorded a change of its own
   Semaphore recording_{1};
   bool unasked_ = false;
   std::vector<std::string> unheard_;
   bool is_excused_ = false;          // its next start waits for no node
   Revision committed_ = 0;           // its last change since the last inspection
+||||||| 47984c8f
+  bool unasked_ = false;
+=======
+  bool needs_recovery_ = false;
+  Semaphore inspecting_{1};
+>>>>>>> theirs
   bool started_ = false;             // the lineage has this manager's start
   Revision highest_ = 0;             // that the store is known to have reached
   std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this
@@ -124,12 +189,5 @@ class WatchedStore : public meta::Store {
   Time last_read_ = Time::min();     // with success
   std::string last_failure_ = "it has not answered yet";
 };
-
-inline constexpr std::string_view kWentBackUnasked =
-    "etcd has gone back in time though no backup was restored, so disks would lack their last "
-    "writes";
-inline constexpr std::string_view kRemedyForGoingBack =
-    "stop every role and put etcd's newest data back, if it still exists. Then, or to accept the "
-    "older disks, run `millpond resume-deletion`";
 
 }  // namespace millpond::manager

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "manager/repair/picture.h"
-#include "manager/repair/settle.h"
+#include "manager/repair/resync.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/io/task_group.h"
@@ -17,6 +17,7 @@ struct Findings {
   CheckReport& report;
   std::set<std::string> problems;
   std::set<GroupId> damaged_groups;
+  bool is_first_pass = true;
 };
 
 Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& group, bool audit,
@@ -28,6 +29,10 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
   request.set_version(group.version());
   request.set_scrub(true);
   request.set_audit(audit);
+  Place& place = report.places[node.id()];
+  if (findings.is_first_pass && place.group == group.id()) {
+    *request.mutable_from() = pool::name_of(place.segment);
+  }
   for (const NodeId partner : group.nodes()) {
     if (partner != node.id() && peers.is_up(partner)) request.add_sources(partner);
   }
@@ -38,6 +43,7 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
     report.mended_segments += reply.mended_segments();
     for (const pb::SegmentName& name : reply.damaged()) report.damaged.insert(pool::id_of(name));
     if (!reply.damaged().empty()) findings.damaged_groups.insert(group.id());
+    if (reply.damaged_size() + reply.uncopied_size() > 0) report.faulty_groups.insert(group.id());
     if (!reply.uncopied().empty() && !pool::is_verified(group, node.id(), reply.boot())) {
       throw Error(Code::kNoSpace, "its pool has no room for the copies that it lacks");
     }
@@ -47,6 +53,7 @@ Task<> check_copy(pool::Peers& peers, const pb::Node& node, const pb::Group& gro
       lack.nodes[node.id()] = node.name();
     }
     if (!reply.has_next()) co_return;
+    if (findings.is_first_pass) place = {group.id(), pool::id_of(reply.next())};
   }
 }
 
@@ -61,6 +68,7 @@ Task<bool> try_check_copy(pool::Peers& peers, const pb::Node& node, const pb::Gr
     if (checked) co_return true;
     if (checked.error().code() != Code::kUnavailable) break;
   }
+  findings.report.faulty_groups.insert(group.id());
   findings.problems.insert(fmt::format("not all copies on {} could be checked: {}", node.name(),
                                        checked.error().what()));
   co_return false;
@@ -68,14 +76,18 @@ Task<bool> try_check_copy(pool::Peers& peers, const pb::Node& node, const pb::Gr
 
 Task<> check_node(pool::Peers& peers, pb::Node node, const std::set<GroupId>& ids, bool audit,
                   Findings& findings) {
+  Place& place = findings.report.places[node.id()];
   for (const GroupId id : ids) {
+    if (findings.is_first_pass && id < place.group) continue;
     const pb::GroupView* view = peers.directory().group(id);
     if (view == nullptr || std::ranges::count(view->group().nodes(), node.id()) == 0) continue;
     const pb::Group group = view->group();
     // An audit that fails must not leave its group unread.
-    if (std::exchange(audit, false) && co_await try_check_copy(peers, node, group, true, findings))
-      continue;
-    co_await try_check_copy(peers, node, group, false, findings);
+    if (!std::exchange(audit, false) ||
+        !co_await try_check_copy(peers, node, group, true, findings)) {
+      co_await try_check_copy(peers, node, group, false, findings);
+    }
+    if (findings.is_first_pass) place = {id + 1};
   }
 }
 
@@ -156,13 +168,16 @@ cleaner::Suspects suspects_of(rpc::Network& network, cluster::Directory& directo
 
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report) {
   pool::Peers peers(network, directory);
-  Findings findings{.report = report};
+  Findings findings{.report = report, .damaged_groups = report.faulty_groups};
+  // It may be an audit that failed.
+  const bool audits_again = !report.faulty_groups.empty();
   std::set<GroupId> all;
   for (const pb::GroupView& view : directory.view().groups()) all.insert(view.group().id());
   co_await check_groups(peers, std::move(all), true, findings);
   // The good copy may be on a partner that was away, or has joined since.
   report.damaged.clear();
-  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), false, findings);
+  findings.is_first_pass = false;
+  co_await check_groups(peers, std::exchange(findings.damaged_groups, {}), audits_again, findings);
   const Picture picture(directory.view(), {});
   for (const GroupState& group : picture.groups) {
     if (!picture.returned(group).empty()) {

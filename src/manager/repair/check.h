@@ -20,6 +20,12 @@ struct Lack {
   std::map<NodeId, std::string> nodes;  // with their names
 };
 
+// How far a node has come. It goes through its groups in the order of their ids.
+struct Place {
+  GroupId group = 0;
+  pool::SegmentId segment = {};
+};
+
 struct CheckReport {
   uint64_t checked_bytes = 0;              // counting every copy
   uint64_t mended_segments = 0;            // copies that were missing or damaged, and are now whole
@@ -28,10 +34,15 @@ struct CheckReport {
   // those: garbage may be down to one copy, or none.
   std::set<pool::SegmentId> damaged = {};
   std::map<pool::SegmentId, Lack> uncopied = {};  // likewise
+
+  // With the two counts, these are all that another manager needs to go on.
+  std::map<NodeId, Place> places = {};
+  std::set<GroupId> faulty_groups = {};  // in which any of the above was found
 };
 
 // Has every node read all its copies and mend them from its partners. `report` grows as the check
-// goes on, so it also serves as progress.
+// goes on, so it also serves as progress. If it comes with places, the check goes on from those,
+// and reads the faulty groups again.
 Task<> check_copies(rpc::Network& network, cluster::Directory& directory, CheckReport& report);
 
 // What is wrong with an uncopied segment that has turned out to be committed. Empty if it was only

@@ -31,7 +31,7 @@ Task<bool> lack_only_garbage(pool::Peers& peers, meta::Client meta, GroupId grou
   for (const pool::SegmentId segment : segments) {
     // The cleaner soon deletes one that has no layer. A log may point to one that is straight.
     const cleaner::Census::Layer* heir = census.heir_of(segment.layer);
-    if (heir == nullptr || (segment.is_straight() && !cleaner::is_settled(heir->record, segment))) {
+    if (heir == nullptr || (segment.is_straight() && !cleaner::is_final(heir->record, segment))) {
       co_return false;
     }
     auto uses = co_await attempt(

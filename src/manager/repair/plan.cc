@@ -226,7 +226,7 @@ Plan make_plan(Picture picture, bool rebalance) {
     if (group.is_moving() && !can_finish(picture, group)) {
       plan.changes.push_back(give_up_move(group.record, group.revision, "its move cannot finish"));
     } else if (picture.has_source(group) && has_node_to_catch_up(picture, group)) {
-      plan.to_settle.push_back(group.record.id());
+      plan.to_resync.push_back(group.record.id());
     }
   }
   // Missing copies first, since the moves into a node are limited.

@@ -15,7 +15,7 @@ struct Change {
 struct Plan {
   std::vector<pb::Group> new_groups;  // without ids
   std::vector<Change> changes;        // moves that start, or are given up
-  std::vector<GroupId> to_settle;     // they have nodes that should catch up now
+  std::vector<GroupId> to_resync;     // they have nodes that should catch up now
   bool uneven = false;                // a move would be planned if `rebalance` were set
 };
 

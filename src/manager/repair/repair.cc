@@ -4,7 +4,7 @@
 
 #include "manager/repair/group_size.h"
 #include "manager/repair/plan.h"
-#include "manager/repair/settle.h"
+#include "manager/repair/resync.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/away.h"
@@ -119,10 +119,10 @@ class Maintainer {
         make_plan(std::move(picture), env_.now() > last_even_ + kRebalanceAfter || is_urgent);
     if (!plan.uneven) last_even_ = env_.now();
     std::erase_if(
-        jobs_, [&](const auto& job) { return std::ranges::count(plan.to_settle, job.first) == 0; });
-    for (const GroupId id : plan.to_settle) {
+        jobs_, [&](const auto& job) { return std::ranges::count(plan.to_resync, job.first) == 0; });
+    for (const GroupId id : plan.to_resync) {
       TaskGroup& job = jobs_.try_emplace(id, env_).first->second;
-      if (job.empty()) job.spawn(keep_settling(id));
+      if (job.empty()) job.spawn(keep_resyncing(id));
     }
     std::vector<Task<>> commits;
     if (!plan.new_groups.empty()) commits.push_back(create(std::move(plan.new_groups)));
@@ -160,12 +160,12 @@ class Maintainer {
     }
   }
 
-  Task<> keep_settling(GroupId id) {
+  Task<> keep_resyncing(GroupId id) {
     std::string reported;
     std::vector<uint64_t> copied;
     Time progressed = env_.now();
     for (Backoff backoff(250ms, kMaxRetryPause);;) {
-      const Result<> result = co_await attempt(settle(peers_, meta_, id));
+      const Result<> result = co_await attempt(resync(peers_, meta_, id));
       if (!result && backoff.pause() > 1s && reported != result.error().what()) {
         reported = result.error().what();
         spdlog::warn("group {} cannot get its copies yet: {}", id, reported);

@@ -2,35 +2,60 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manager/access/commands.h"
+#include "manager/access/gate.h"
+#include "manager/commands/audit_log.h"
+#include "manager/commands/billing.h"
+#include "manager/commands/busiest.h"
+#include "manager/commands/checkpoint.h"
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "manager/commands/era.h"
 #include "manager/commands/lost_groups.h"
+#include "manager/commands/on_stop.h"
+#include "manager/commands/quotas.h"
 #include "manager/commands/reaper.h"
+#include "manager/commands/trash.h"
 #include "manager/health/chronicle.h"
 #include "manager/health/former_pools.h"
 #include "manager/health/problems.h"
 #include "manager/health/status.h"
+<<<<<<< HEAD
 #include "manager/health/upgrade.h"
+||||||| 47984c8f
+=======
+#include "manager/history/history.h"
+>>>>>>> theirs
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
+#include "manager/keys/erasure.h"
 #include "manager/keys/key_service.h"
 #include "manager/membership/checksums.h"
 #include "manager/membership/dealer.h"
 #include "manager/membership/lapses.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
+<<<<<<< HEAD
 #include "manager/membership/outreach.h"
 #include "manager/membership/pool_limit.h"
+||||||| 47984c8f
+=======
+#include "manager/membership/rebased_store.h"
+>>>>>>> theirs
 #include "manager/membership/strays.h"
+#include "manager/recovery/recovery.h"
 #include "manager/repair/repair.h"
-#include "protocol/admin/client.h"
+#include "manager/role/routes.h"
+#include "manager/role/service.h"
+#include "manager/role/sweep.h"
+#include "manager/schedules/timetable.h"
 #include "protocol/admin/methods.h"
+#include "protocol/admin/tenants.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/usage.h"
+#include "protocol/meta/copied_store.h"
 #include "protocol/meta/receipts.h"
-#include "runtime/base/outcome.h"
-#include "runtime/base/pieces.h"
+#include "protocol/meta/tenants.h"
 #include "runtime/rpc/old_release.h"
 
 namespace millpond::manager {
@@ -55,6 +80,7 @@ constexpr uint64_t kRepairWork = 1;
 constexpr uint64_t kPinsWork = 20;
 constexpr uint64_t kSweepWork = 2;
 
+<<<<<<< HEAD
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   Attempt attempt{.era = intent.era()};
   if (intent.has_clock_ns()) {
@@ -114,6 +140,75 @@ Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
   } else {
     co_return co_await command(shared, std::move(request));
   }
+||||||| 47984c8f
+Attempt attempt_of(const Env& env, const pb::Intent& intent) {
+  Attempt attempt{.era = intent.era()};
+  if (intent.has_clock_ns()) {
+    // A time that is yet to come is from before this machine restarted.
+    const Time greeted{Duration(intent.clock_ns())};
+    attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
+  }
+  return attempt;
+}
+
+// Only nodes could tell if etcd came back without the change.
+template <class Reply>
+Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
+  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
+  }
+  // A host may have made the commit, through another manager.
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (!lineage || co_await notaries.insist(meta::sight_of(lineage->record, reader.revision()))) {
+    co_return;
+  }
+  const Error unnoted =
+      left_open(Error(Code::kUndecided,
+                      "too few nodes answer to note the change, so it lasts only if etcd's "
+                      "data is not put back before they do"));
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
+      if (!is_done(outcome)) continue;
+      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
+      outcome.set_error(unnoted.what());
+    }
+  } else {
+    throw Error(unnoted);
+  }
+}
+
+template <class Request, class Reply>
+Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
+                      Task<Reply> (*command)(Context&, Request), Request request) {
+  if constexpr (requires { request.intent(); }) {
+    // Clones are made all or none, and harm nothing if they come late.
+    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
+    Askers::Watch asker(askers, request.intent());
+    EraStore store(shared.meta.store, request.intent().era(), asker);
+    Context context{
+        shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
+        shared.roster,   shared.liveness,
+        shared.overview, shared.hosts,
+        shared.cleaner,  attempt_of(shared.env(), request.intent())};
+    context.attempt.asker = &asker;
+    context.count_clones = shared.count_clones;
+    const bool must_be_noted = request.intent().must_be_noted();
+    Result<Reply> reply = co_await attempt(command(context, std::move(request)));
+    if (context.attempt.in_doubt) asker.outlast_attempt();
+    if (reply && must_be_noted) co_await require_noted(shared.meta, notaries, *reply);
+    co_return unwrap(std::move(reply));
+  } else {
+    co_return co_await command(shared, std::move(request));
+  }
+=======
+Task<bool> has_records_of_tenants_level(meta::Client meta) {
+  meta::Reader reader(meta);
+  const auto is_made = [](const auto& tenant) { return tenant.record.number() != 0; };
+  if (std::ranges::any_of(co_await reader.list(meta::tenants()), is_made)) co_return true;
+  co_return !(co_await reader.list(cluster::host_usages())).empty();
+>>>>>>> theirs
 }
 
 class Manager {
@@ -127,40 +222,44 @@ class Manager {
   void on(rpc::Method<Request, Reply> method, Task<Reply> (Manager::*handler)(Request)) {
     router_.on(method, std::bind_front(handler, this));
   }
-  template <class Request, class Reply>
-  void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) {
-    router_.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context_),
-                                       std::ref(askers_), std::ref(notaries_), command));
-  }
   uint64_t logged_bytes() const;
   bool has_data_to_convert();
+  std::vector<std::string> trusted_hosts() const;
   void add_routes();
+  void add_lifecycle_routes();
+  void serve_tenants();
 
   Task<pb::CommitReply> commit(pb::CommitRequest request);
   Task<pb::PulseReply> pulse(pb::Pulse pulse);
+  Task<pb::PulseReply> answer_pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
   Task<pb::ChangeList> ledger(pb::ChangeQuery query) { co_return store_.ledger().answer(query); }
-  Task<pb::ClusterStatus> status(pb::StatusRequest request);
+  void complete(pb::ClusterStatus& status);
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
   Task<pb::AdminDone> trust_metadata(pb::HelloRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
-  Task<> sweep(std::string prefix, Duration life);
-  Task<> erase_old(std::string prefix, Revision through);
+  Task<> recall_level();
+  Task<> once_founded(std::function<void()> note);
   Task<> watch_etcd_room(std::function<std::vector<std::string>()> full_members);
 
   Env& env_;
   ChecksummedStore checksummed_;
+  RebasedStore rebased_{checksummed_};
   WatchedStore store_;
   meta::Client meta_;
+  meta::CopiedStore copied_store_{store_};
+  meta::Client copied_{env_, copied_store_, std::nullopt, &store_.mirror()};
   Liveness liveness_;
+  Recovery recovery_;
   Roster roster_;
   Notaries notaries_;
   Peers peers_;
   Overview overview_;
+  History history_;
   OldPrograms old_programs_;
   KeyService keys_;
   Hosts hosts_;
@@ -170,13 +269,31 @@ class Manager {
   cleaner::Cleaner cleaner_;
   Context context_;
   Askers askers_{context_.meta};
+  Quotas quotas_{context_.meta};
+  Billing billing_{context_};
+  Erasures erasures_{context_, peers_, keys_.table(),
+                     std::bind_front(&cleaner::Cleaner::forget_tenant, &cleaner_)};
   Status status_;
   Chronicle chronicle_;
   rpc::Router router_;
+  CommandRouter commands_{router_, context_, askers_, history_};
+  ServiceParts service_parts_{commands_, keys_, peers_, std::bind_front(&Manager::leads, this)};
   Librarian librarian_;
   Bulletin bulletin_;
+<<<<<<< HEAD
   std::map<std::string, Time> told_of_full_member_;
   Time foreigner_heard_ = Time::min();
+||||||| 47984c8f
+=======
+  access::Gate gate_{context_.network,
+                     store_,
+                     roster_,
+                     router_,
+                     {.read = std::bind_front(&Bulletin::read, &bulletin_),
+                      .commit = std::bind_front(&Manager::commit, this),
+                      .pulse = std::bind_front(&Manager::answer_pulse, this)}};
+  Timetable timetable_{context_, askers_, std::bind_front(&Manager::leads, this)};
+>>>>>>> theirs
   Time next_question_ = Time::min();
   uint32_t gaps_ = 0;
   Time gaps_good_until_ = Time::min();
@@ -187,27 +304,43 @@ class Manager {
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
       checksummed_(store),
+<<<<<<< HEAD
       store_(env_, checksummed_, options.copies, options.shares_etcd),
+||||||| 47984c8f
+      store_(env_, checksummed_, options.copies),
+=======
+      store_(env_, rebased_, options.copies, options.was_founded),
+>>>>>>> theirs
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
+      recovery_(network, store, store_, liveness_),
       roster_(env_, store_),
       notaries_(network, store_, roster_, liveness_),
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
+<<<<<<< HEAD
       old_programs_(network, store_, roster_, overview_),
+||||||| 47984c8f
+      old_programs_(network, roster_, overview_),
+=======
+      history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
+      old_programs_(network, roster_, overview_),
+>>>>>>> theirs
       keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       outreach_(network, options.address, roster_, liveness_, hosts_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
-      dealer_(meta_, roster_, liveness_, overview_,
-              [this] { return leads(kRepairWork) && !store_.went_back_unasked(); }),
-      cleaner_(network, overview_.directory(), meta_,
+      dealer_(meta_, roster_, liveness_, overview_, [this] { return leads(kRepairWork); }),
+      cleaner_(network, overview_.directory(), copied_,
                {.is_mine = [this](LayerId layer) { return leads(layer); },
+                .open_segments =
+                    options.open_segments != 0 ? options.open_segments : cleaner::kOpenSegments,
                 .images = {.list = [this] { return librarian_.layers(); },
                            .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
                            .quiet_time = options.repair_delay},
-                .has_data_to_convert = std::bind_front(&Manager::has_data_to_convert, this)}),
+                .has_data_to_convert = std::bind_front(&Manager::has_data_to_convert, this),
+                .trusted_hosts = std::bind_front(&Manager::trusted_hosts, this)}),
       context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
                roster_,   liveness_,
                overview_, hosts_,
@@ -222,6 +355,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     roster_.want(revision);
     peers_.announce(revision);
   };
+  store_.await_copy = std::bind_front(&History::await, &history_);
   store_.have_nodes_remember = std::bind_front(&Notaries::remember, &notaries_);
   store_.ask_what_nodes_remember = [this](std::vector<pb::Node> nodes) {
     outreach_.expect(nodes);
@@ -235,15 +369,35 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
+<<<<<<< HEAD
   status_.judge_keys = [this](pb::ClusterStatus& status, size_t open_disks) {
     // A layer lists a key only from its first destage.
     const auto or_disks = [=](size_t layers) { return std::max(layers, open_disks); };
     keys_.describe(status, context_.cleaner.layers_to_rekey().transform(or_disks));
   };
+||||||| 47984c8f
+  status_.judge_keys = std::bind_front(&KeyService::describe, &keys_);
+  peers_.presume_level(options.least_level);
+=======
+  status_.judge_keys = [this](pb::ClusterStatus& status) {
+    keys_.describe(status);
+    erasures_.describe(status);
+  };
+  status_.complete = std::bind_front(&Manager::complete, this);
+  context_.has_bucket = options.has_bucket;
+  peers_.presume_level(options.least_level);
+  tasks_.spawn(recall_level());
+  if (!options.was_founded && options.note_founded)
+    tasks_.spawn(once_founded(options.note_founded));
+>>>>>>> theirs
   add_routes();
-  tasks_.spawn(sweep(meta::tickets().text, kTicketLife));
-  tasks_.spawn(sweep(std::string(meta::kReceipts), kReceiptLife));
+  add_lifecycle_routes();
+  const auto sweeps = [this] { return leads(kSweepWork); };
+  tasks_.spawn(sweep(meta_, roster_, meta::tickets().text, kTicketLife, sweeps));
+  tasks_.spawn(sweep(meta_, roster_, std::string(meta::kReceipts), kReceiptLife, sweeps));
+  tasks_.spawn(keep_audit_log_packed(meta_, sweeps));
   tasks_.spawn(reap_temporaries(context_, [this](uint64_t intent) { return leads(intent); }));
+  tasks_.spawn(sweep_trash(context_, [this](DiskId disk) { return leads(disk); }));
   tasks_.spawn(forget_pins(context_, [this] { return leads(kPinsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
@@ -252,18 +406,16 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {
-    return leads(kSweepWork) &&
-           overview_.directory().view().level() >= cluster::kAttachmentsLevel &&
-           !store_.went_back_unasked();
+    return leads(kSweepWork) && overview_.directory().view().level() >= cluster::kAttachmentsLevel;
   }));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
+  for (const auto& service : options.services) tasks_.spawn(service(service_parts_));
   tasks_.spawn(repair::maintain(
-      network, overview_.directory(), meta_,
+      network, overview_.directory(), copied_,
       {.delay = options.repair_delay,
        .reports = [this] { return liveness_.last_pool_reports(); },
-       // Pools would keep its groups' versions, which the newest store does not reach.
-       .leads = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); },
+       .leads = [this] { return leads(kRepairWork); },
        .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
        .has_images = [this] { return !librarian_.layers().value_or(std::set<LayerId>()).empty(); },
        .spares = std::bind_front(&Outreach::spares, &outreach_),
@@ -283,6 +435,14 @@ Task<> Manager::watch_etcd_room(std::function<std::vector<std::string>()> full_m
   }
 }
 
+Task<> Manager::once_founded(std::function<void()> note) {
+  while (roster_.records().revision == 0) co_await roster_.changed().wait();
+  if (const Result<> noted = co_await attempt(env_.offload(std::move(note))); !noted) {
+    spdlog::warn("{}: after a restart, an empty etcd would pass for a new cluster's",
+                 noted.error().what());
+  }
+}
+
 uint64_t Manager::logged_bytes() const {
   uint64_t bytes = 0;
   for (const pb::Node& node : roster_.records().nodes) {
@@ -299,11 +459,20 @@ bool Manager::has_data_to_convert() {
          });
 }
 
+std::vector<std::string> Manager::trusted_hosts() const {
+  std::vector<std::string> addresses;
+  for (const pb::Host* host : hosts_.serving()) {
+    if (host->credential() == 0) addresses.push_back(host->address());
+  }
+  return addresses;
+}
+
 void Manager::add_routes() {
   context_.count_clones = std::bind_front(&Librarian::count_clones, &librarian_);
   router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
   on(cluster::kCommit, &Manager::commit);
   keys_.route(router_);
+  recovery_.route(router_);
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
@@ -311,11 +480,11 @@ void Manager::add_routes() {
   router_.on(cluster::kFormerPool,
              std::bind_front(judge_former_pool, std::ref(context_), std::cref(status_.losses())));
 
+  route_commands(commands_);
   on(admin::kHello, &Manager::hello);
   on(admin::kStartEra, &Manager::new_era);
-  on(admin::kCreateDisk, create_disk);
-  on(admin::kListDisks, list_disks);
   on(admin::kDiskInfo, &Manager::paced_disk_info);
+<<<<<<< HEAD
   on(admin::kAttach, attach);
   on(admin::kDetach, detach);
   on(admin::kRemoveDisks, remove_disks);
@@ -344,16 +513,63 @@ void Manager::add_routes() {
   on(admin::kRemoveHost, remove_host);
   on(admin::kStatus, &Manager::status);
   on(admin::kTrustMetadata, &Manager::trust_metadata);
+||||||| 47984c8f
+  on(admin::kAttach, attach);
+  on(admin::kDetach, detach);
+  on(admin::kRemoveDisks, remove_disks);
+  on(admin::kResize, resize);
+  on(admin::kRename, rename);
+  on(admin::kRollback, rollback);
+  on(admin::kReset, reset);
+  on(admin::kSetLimits, set_limits);
+  on(admin::kAcceptLoss, accept_any_loss);
+  on(admin::kMigrate, migrate);
+  on(admin::kDisconnect, disconnect);
+  on(admin::kRenew, renew);
+  on(admin::kCreateSnapshot, create_snapshot);
+  on(admin::kCreateSnapshots, create_snapshots);
+  on(admin::kAdopt, adopt);
+  on(admin::kListSnapshots, list_snapshots);
+  on(admin::kRemoveSnapshots, remove_snapshots);
+  on(admin::kClone, clone);
+  on(admin::kCheck, check);
+  on(admin::kResumeDeletion, resume_deletion);
+  on(admin::kDrainNode, drain_node);
+  on(admin::kExcuseNode, excuse_node);
+  on(admin::kReplaceLog, replace_log);
+  on(admin::kRemoveNode, remove_node);
+  on(admin::kDrainHost, drain_host);
+  on(admin::kRemoveHost, remove_host);
+  on(admin::kStatus, &Manager::status);
+=======
+  router_.on(admin::kReadAuditLog, std::bind_front(read_audit_log, context_.meta));
+  router_.on(admin::kCheck,
+             std::bind_front(check_while_asked, std::ref(context_), std::ref(askers_)));
+  router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
+  serve_tenants();
+>>>>>>> theirs
 }
 
-Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
-  pb::ClusterStatus status = co_await status_.answer(request);
+void Manager::serve_tenants() {
+  context_.quotas = &quotas_;
+  context_.make_tenant_key = std::bind_front(&KeyService::make_tenant_key, &keys_);
+  router_.on(admin::kListTenants, std::bind_front(&Billing::list, &billing_));
+  tasks_.spawn(keep_busy_history(context_, [this] { return leads(kSweepWork); }));
+}
+
+void Manager::add_lifecycle_routes() {
+  context_.erasures = &erasures_;
+  erasures_.route(router_);
+}
+
+void Manager::complete(pb::ClusterStatus& status) {
   librarian_.describe(status, [this](LayerId layer, pb::ImageStatus& image) {
     if (const std::optional<cleaner::ImageCopies> copies = cleaner_.copies_of_image(layer)) {
       image.set_copies(copies->fewest);
       image.set_bytes_without_third_copy(copies->bytes_under_three);
     }
   });
+<<<<<<< HEAD
   if (foreigner_heard_ > env_.now() - kReconnection) {
     add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
         "etcd was empty when a manager started, or is not the one that they used",
@@ -369,6 +585,12 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
   if (roster_.records().revision != 0) {
     judge_upgrade(status, roster_.records(), peers_, overview_.runs_old_program());
   }
+||||||| 47984c8f
+=======
+  timetable_.describe(status);
+  access::warn_of_keys(status, context_, peers_);
+  history_.describe(status);
+>>>>>>> theirs
   std::set<std::string> too_old = old_programs_.refused();
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.is_too_old) too_old.insert("the manager at " + peer.address);
@@ -377,16 +599,17 @@ Task<pb::ClusterStatus> Manager::status(pb::StatusRequest request) {
     add(status, pb::Problem::WARNING, name + " is refused", fmt::format("it {}", rpc::kOldRelease),
         std::string(rpc::kOldReleaseRemedy));
   }
-  co_return status;
 }
 
 Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
   old_programs_.check(request);
+  if (may_lead_to_deletion(request)) request.set_needs_copy(true);
   return store_.commit(std::move(request));
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   old_programs_.check(pulse.heartbeat());
+<<<<<<< HEAD
   if (store_.is_foreign(pulse.cluster())) {
     foreigner_heard_ = env_.now();
     throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
@@ -394,10 +617,24 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   if (!pulse.full_etcd_member().empty()) {
     told_of_full_member_[pulse.full_etcd_member()] = env_.now();
   }
+||||||| 47984c8f
+=======
+  // Only a member is believed: word of a later state stops every change to the disks.
+  store_.hear_of(pulse.leap(), pulse.revision());
+  return answer_pulse(std::move(pulse));
+}
+
+Task<pb::PulseReply> Manager::answer_pulse(pb::Pulse pulse) {
+>>>>>>> theirs
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
   const uint64_t highest = liveness_.hear(std::move(*pulse.mutable_heartbeat()), pulse.number());
+<<<<<<< HEAD
   store_.hear_of(pulse.cluster(), pulse.leap(), pulse.revision());
+||||||| 47984c8f
+  store_.hear_of(pulse.leap(), pulse.revision());
+=======
+>>>>>>> theirs
   // Otherwise a process that has outlived a restore would never be given a view again.
   if (pulse.leap() < store_.leap() && pulse.revision() > roster_.records().revision) {
     pulse.clear_revision();
@@ -458,7 +695,8 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   askers_.hear(request.asker(), request.clock_ns());
   pb::HelloReply reply;
   if (request.want_revision()) {
-    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    meta::Reader reader(context_.meta,
+                        request.can_wait() ? meta::Urgency::kNormal : meta::Urgency::kUrgent);
     const uint32_t calendar = (request.intent() >> 1) % meta::kCalendars;
     reply.set_era(co_await meta::current_era(reader, calendar));
     reply.set_revision(reader.revision());
@@ -480,6 +718,7 @@ Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   co_return reply;
 }
 
+<<<<<<< HEAD
 Task<pb::AdminDone> Manager::trust_metadata(pb::HelloRequest /*request*/) {
   store_.excuse_unheard();
   co_await roster_.refresh(kOperatorPatience);
@@ -506,6 +745,38 @@ Task<> Manager::erase_old(std::string prefix, Revision through) {
       transaction.erase(key);
     }
     co_await transaction.commit();
+||||||| 47984c8f
+Task<> Manager::sweep(std::string prefix, Duration life) {
+  for (;;) {
+    const Revision old = roster_.records().revision;
+    co_await env_.sleep(life);
+    if (leads(kSweepWork)) co_await attempt(erase_old(prefix, old));
+  }
+}
+
+Task<> Manager::erase_old(std::string prefix, Revision through) {
+  meta::Reader reader(meta_);
+  std::vector<pb::Entry> old = co_await reader.list_entries(std::move(prefix));
+  std::erase_if(old, [&](const pb::Entry& entry) { return entry.revision() > through; });
+  for (const auto some : in_pieces(old, meta::kMaxOperations)) {
+    meta::Transaction transaction(meta_);
+    for (const pb::Entry& entry : some) {
+      const meta::Key<pb::Ticket> key{entry.key()};
+      transaction.expect(key, entry.revision());
+      transaction.erase(key);
+    }
+    co_await transaction.commit();
+=======
+// Otherwise a manager that has been away since this one started would count as not upgraded.
+Task<> Manager::recall_level() {
+  while (roster_.records().revision == 0) co_await roster_.changed().wait();
+  const auto may_be_old = [](const auto& peer) { return peer.level < cluster::kTenantsLevel; };
+  for (; std::ranges::any_of(peers_.all(), may_be_old); co_await env_.sleep(1s)) {
+    const Result<bool> was_reached = co_await attempt(has_records_of_tenants_level(meta_));
+    if (!was_reached) continue;
+    if (*was_reached) peers_.presume_level(cluster::kTenantsLevel);
+    co_return;
+>>>>>>> theirs
   }
 }
 

@@ -12,6 +12,8 @@
 
 namespace millpond::manager {
 
+struct ServiceParts;
+
 struct Options {
   std::string address;
   std::vector<std::string> managers;  // all of them, with this one
@@ -20,8 +22,21 @@ struct Options {
   bool keep_rebuild_room = true;      // see manager/membership/pool_limit.h
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};
+  // Whether an earlier run has called `note_founded`, which it does once it has found a cluster.
+  bool was_founded = false;
+  std::function<void()> note_founded{};
   MasterKeySource master_key{};  // required
+<<<<<<< HEAD
   bool shares_etcd = false;      // it is the operator's, so it may have other clients
+||||||| 47984c8f
+  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
+=======
+  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
+  uint64_t open_segments = 0;    // for tests: in place of cleaner::kOpenSegments
+  bool has_bucket = true;        // for backups, in its configuration
+  // See service.h. Each may add routes until it first suspends, and runs until it is cancelled.
+  std::vector<std::function<Task<>(ServiceParts&)>> services{};
+>>>>>>> theirs
 };
 
 // Runs until cancelled.

@@ -38,7 +38,9 @@ class WatchedFile final : public File {
   // Begins the trials. The file must be known to hold a log or a pool.
   void watch();
 
-  // Writes kNoteBlock, durably, as a trial does: it throws nothing, and may set failure().
+  // Writes from that block on, durably, as a trial does: it throws nothing, and may set failure().
+  Task<bool> try_write(uint64_t block, Bytes bytes);
+  // Likewise, kNoteBlock.
   Task<bool> keep_note(ByteSpan note);
 
   // Answers cluster::kTryDrive.
@@ -77,8 +79,13 @@ class WatchedFile final : public File {
 
  private:
   Task<> timed(Task<> operation);
+<<<<<<< HEAD
   Task<bool> try_write(uint64_t block, Bytes bytes);
   Task<bool> write_on_trial(uint64_t block, Bytes bytes);
+||||||| 47984c8f
+  Task<bool> try_write(uint64_t block, Bytes bytes);
+=======
+>>>>>>> theirs
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();

@@ -55,7 +55,7 @@ Task<> Compactor::copy_forward(std::vector<Listing> listings) {
       record.listing.entry.copied = 1;
       writer_.submit({record.listing, std::move(record.data), Claim::kCopy, nullptr});
     }
-    co_await writer_.settle();
+    co_await writer_.drain();
   }
 }
 

@@ -68,7 +68,7 @@ std::optional<Header> Window::header_at(uint64_t position) const {
   const bool ours = header.secret == secret_ && header.position == position &&
                     header.header_checksum == own_checksum(header);
   const bool sound = header.version == Header::kVersion && header.bytes % kBlockBytes == 0 &&
-                     header.bytes >= framed_bytes(header.count) && header.unsettled <= position;
+                     header.bytes >= framed_bytes(header.count) && header.unsynced <= position;
   return ours && sound ? std::optional(header) : std::nullopt;
 }
 

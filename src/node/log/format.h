@@ -103,7 +103,7 @@ struct Header {
   uint32_t prepared = 0;    // this many chunks had been pre-written
   uint16_t version = kVersion;
   uint16_t damaged = 0;         // 1 if unknown records were missing that could still matter
-  uint32_t unsettled = 0;       // this many bytes before the batch were not yet known to be durable
+  uint32_t unsynced = 0;        // this many bytes before the batch were not yet known to be durable
   uint32_t table_checksum = 0;  // salted with the secret, the position and the generation
   uint32_t header_checksum = 0;
 };

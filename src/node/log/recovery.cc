@@ -55,7 +55,7 @@ Scan scan(const Window& chunk, Generation generation, bool newest) {
   // A crash can have torn only what no batch says was durable.
   uint64_t durable_end = newest ? chunk.start() : chunk.end();
   for (const Header& header : headers) {
-    durable_end = std::max(durable_end, header.position - header.unsettled);
+    durable_end = std::max(durable_end, header.position - header.unsynced);
   }
   Scan scan{.end = chunk.start()};
   for (const Header& header : headers) {
@@ -233,7 +233,7 @@ Task<> Recovery::cover(const Scan& tail, ChunkId chunk) {
     Window block = device_.allocate(start, start + kBlockBytes);
     block.put_cover({.generation = tail.last->generation,
                      .damaged = tail.last->damaged,
-                     .unsettled = static_cast<uint32_t>(start - layout_.start_of(chunk))},
+                     .unsynced = static_cast<uint32_t>(start - layout_.start_of(chunk))},
                     end);
     co_await device_.write(block);
   }

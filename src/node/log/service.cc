@@ -6,6 +6,7 @@
 #include "node/log/debt.h"
 #include "node/log/fences.h"
 #include "node/log/fetcher.h"
+#include "node/log/grants.h"
 #include "node/log/peers.h"
 #include "node/log/reclaimer.h"
 #include "node/log/reservations.h"
@@ -18,6 +19,8 @@
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
+#include "storage/admission/tenant_shares.h"
+#include "storage/admission/tenant_windows.h"
 
 namespace millpond::logstore {
 namespace {
@@ -60,7 +63,12 @@ class Service::State {
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
+<<<<<<< HEAD
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
+||||||| 47984c8f
+=======
+  bool may_release(const rpc::Connection& from, DiskId disk) const;
+>>>>>>> theirs
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
   pb::Vitals vitals() const;
@@ -80,6 +88,8 @@ class Service::State {
   Sessions sessions_;
   Reservations reservations_;
   admission::Governor governor_;
+  admission::TenantShares tenants_;
+  admission::WindowDealer windows_;
   admission::LagMeter lag_{env_};
   Debt debt_;
   Fetcher fetcher_;
@@ -145,10 +155,28 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     peer.bytes_since_manager = 0;
   });
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
+<<<<<<< HEAD
     peers_.of(from)->bytes_since_manager = 0;
     reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
     index_.release(release);
+||||||| 47984c8f
+  router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
+    index_.release(release);
+=======
+    if (may_release(*from, release.disk())) index_.release(release);
+>>>>>>> theirs
   });
+  require_grants(router_);
+}
+
+// A host speaks only for a disk that, as far as this log knows, has had no later owner. Fences do
+// not outlast a restart, but records do. Whatever is not released here is found by the reclaimer.
+bool Service::State::may_release(const rpc::Connection& from, DiskId disk) const {
+  if (!from.peer().is_host()) return true;
+  const std::optional<uint32_t> term = from.granted(log::right_to(disk, 0).name());
+  const Index::Disk* held = index_.find(disk);
+  return term && !fences_.is_fenced(disk, *term) &&
+         (held == nullptr || log::term_of(held->epochs.rbegin()->first) <= *term);
 }
 
 // A host that has lost the managers or the pools can release nothing, and may fill the log before
@@ -180,6 +208,7 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   Bytes rest = message.slice(log::kBootIdBytes);
   log::Record record = packed ? log::packed_record(rest) : log::take_record(rest);
   const log::RecordHeader& header = record.header;
+  require_grant(*from, header.disk, log::term_of(header.epoch));
   const std::shared_ptr<Peer>& peer = peers_.of(from);
   if (const auto verdict = judge(message.text().substr(0, log::kBootIdBytes), header)) {
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
@@ -253,7 +282,8 @@ admission::Grant Service::State::grant(Time now) {
               .weight = sessions_.weight(now),
               .spare_weight = sessions_.spare_weight(now),
               .lag = lag_.take(governor_.wants_lag()),
-              .queued_credits = static_cast<double>(writer_.queued_bytes()) * credits_per_byte});
+              .queued_credits = static_cast<double>(writer_.queued_bytes()) * credits_per_byte,
+              .boosts = tenants_.update(now)});
   }
   return governor_.grant();
 }
@@ -265,7 +295,7 @@ Task<> Service::State::time_drive() {
     const bool is_idle = std::exchange(seen, stored) == stored;
     co_await env_.sleep((is_idle ? 20 : 1) * Bottleneck::kSampleEvery);
     bottleneck.begin_drive_wait(env_.now());
-    co_await writer_.settle();
+    co_await writer_.drain();
     bottleneck.end_drive_wait(env_.now());
   }
 }
@@ -304,9 +334,11 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
       is_for_room && failure().empty() ? governor_.grant() : grant(now);
   reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
+  if (!yields) tenants_.answer(now, request, reply);
+  windows_.answer(now, request, reply);
   reply.set_light_rate(yields ? 0 : granted.light_rate);
-  for (const pb::Tenure& tenure : request.disks()) {
-    if (!fences_.grant(tenure.disk(), tenure.term(), now)) *reply.add_fenced() = tenure;
+  for (const pb::Ownership& ownership : request.disks()) {
+    if (!fences_.grant(ownership.disk(), ownership.term(), now)) *reply.add_fenced() = ownership;
   }
   for (const pb::Mark& mark : request.marks()) writer_.submit(mark);
   co_return reply;
@@ -315,7 +347,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
 Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   const DiskId disk = request.successor().disk();
   const Time leased_until = fences_.fence(disk, request.successor().term());
-  co_await writer_.settle();
+  co_await writer_.drain();
   if (leased_until > env_.now()) co_await env_.sleep_until(leased_until);
 
   const Index::Disk* held = index_.find(disk);

@@ -74,14 +74,14 @@ void Writer::submit(Append append) {
 void Writer::submit(const pb::Mark& mark) {
   if (mark.acknowledged() == 0 || index_.shows(mark)) return;
   index_.marks().raise({mark.disk(), mark.epoch()}, mark.acknowledged());
-  if (has_marks_to_write()) settled_.notify_all();
+  if (has_marks_to_write()) progress_.notify_all();
 }
 
-Task<> Writer::settle() {
+Task<> Writer::drain() {
   std::array<uint64_t, kLanes> submitted{};
   for (size_t lane = 0; lane < kLanes; ++lane) submitted[lane] = lanes_[lane].submitted;
   for (size_t lane = 0; lane < kLanes; ++lane) {
-    while (lanes_[lane].settled < submitted[lane]) co_await settled_.wait();
+    while (lanes_[lane].finished < submitted[lane]) co_await progress_.wait();
   }
 }
 
@@ -100,7 +100,7 @@ Task<> Writer::close_head() {
 Task<> Writer::want_batch() {
   batch_wanted_ = true;
   arrived_.notify_all();
-  while (batch_wanted_) co_await settled_.wait();
+  while (batch_wanted_) co_await progress_.wait();
 }
 
 uint64_t Writer::share_of(LaneId lane) const {
@@ -171,7 +171,7 @@ Writer::Batch Writer::take_batch() {
   }
   take_marks(batch);
   for (size_t i = 0; i < kLanes; ++i)
-    batch.settled[i] = lanes_[i].submitted - lanes_[i].queue.size();
+    batch.finished[i] = lanes_[i].submitted - lanes_[i].queue.size();
   return batch;
 }
 
@@ -204,7 +204,7 @@ Window Writer::lay_out(Batch& batch, std::optional<ChunkId> next) {
                       .next = next.value_or(kNoChunk),
                       .prepared = space_.prepared(),
                       .damaged = damaged_,
-                      .unsettled = static_cast<uint32_t>(head_.position - in_flight_.front())};
+                      .unsynced = static_cast<uint32_t>(head_.position - in_flight_.front())};
   std::vector<Bytes> data;
   data.reserve(batch.listings());
   batch.placed.reserve(batch.listings());
@@ -233,7 +233,7 @@ Task<> Writer::write(Batch batch, Window window) {
   if (!written) fail(written.error());
   while (in_flight_.front() != window.start()) {
     probe("log.landed_out_of_order");
-    co_await settled_.wait();
+    co_await progress_.wait();
   }
   for (size_t i = 0; i < batch.appends.size() && failure_.empty(); ++i) {
     // The original of a copy may have been released meanwhile.
@@ -243,24 +243,24 @@ Task<> Writer::write(Batch batch, Window window) {
   space_.note_floor_stored(batch.floor);
   report_(batch.appends, failure_.empty() ? Verdict::kDurable : Verdict::kFailed);
   in_flight_.pop_front();
-  mark_settled(batch);
+  mark_finished(batch);
 }
 
-void Writer::mark_settled(const Batch& batch) {
-  for (size_t i = 0; i < kLanes; ++i) lanes_[i].settled = batch.settled[i];
-  settled_.notify_all();
+void Writer::mark_finished(const Batch& batch) {
+  for (size_t i = 0; i < kLanes; ++i) lanes_[i].finished = batch.finished[i];
+  progress_.notify_all();
 }
 
 // Returns when another batch may start. One has just started.
 Task<> Writer::await_room() {
   const Time overlap_from = env_.now() + kOverlapAfter;
   while (!in_flight_.empty() && env_.now() < overlap_from)
-    co_await settled_.wait_until(overlap_from);
-  while (in_flight_.size() >= kMostInFlight) co_await settled_.wait();
+    co_await progress_.wait_until(overlap_from);
+  while (in_flight_.size() >= kMostInFlight) co_await progress_.wait();
 }
 
 Task<> Writer::await_all_landed() {
-  while (!in_flight_.empty()) co_await settled_.wait();
+  while (!in_flight_.empty()) co_await progress_.wait();
 }
 
 void Writer::move_to(ChunkId next) {
@@ -276,7 +276,7 @@ Task<> Writer::vouch_when_quiet() {
     return !is_vouched_for_ || written_floor_ < space_.floor() || has_marks_to_write();
   };
   while (true) {
-    while (!is_due()) co_await settled_.wait_until(env_.now() + 250ms);
+    while (!is_due()) co_await progress_.wait_until(env_.now() + 250ms);
     const uint64_t before = distance();
     co_await env_.sleep(kVouchAfter);
     if (distance() != before || !in_flight_.empty() || !is_due()) continue;
@@ -307,11 +307,11 @@ Task<> Writer::write_batches() {
     } else {
       blocked = batch.overflows && in_flight_.empty();
       co_await await_all_landed();
-      mark_settled(batch);
+      mark_finished(batch);
     }
     if (wanted) {
       batch_wanted_ = false;
-      settled_.notify_all();
+      progress_.notify_all();
     }
     if (blocked) {
       probe("log.waited_for_preparation");

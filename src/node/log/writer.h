@@ -45,7 +45,7 @@ class Writer {
   // it.
   void submit(const pb::Mark& mark);
   // Returns once all that had been submitted is durable and indexed, or has been refused.
-  Task<> settle();
+  Task<> drain();
 
   // Space::distance of the next batch.
   uint64_t distance() const { return space_.distance(head_.position); }
@@ -87,18 +87,18 @@ class Writer {
   struct Lane {
     std::deque<Append> queue;
     uint64_t submitted = 0;
-    uint64_t settled = 0;
+    uint64_t finished = 0;
   };
   struct Batch {
     std::vector<Append> appends;
     std::vector<Append> refused;
     std::vector<Listing> marks;
     uint64_t data_bytes = 0;
-    Generation floor = 0;                    // in its header
-    bool overflows = false;                  // something is waiting for the next chunk
-    bool stays_empty = false;                // so that the chunk which it closes is free at once
-    std::array<uint64_t, kLanes> settled{};  // each lane's count, once it has landed
-    std::vector<Listing> placed;             // its appends and then its marks, with their places
+    Generation floor = 0;                     // in its header
+    bool overflows = false;                   // something is waiting for the next chunk
+    bool stays_empty = false;                 // so that the chunk which it closes is free at once
+    std::array<uint64_t, kLanes> finished{};  // each lane's count, once it has landed
+    std::vector<Listing> placed;              // its appends and then its marks, with their places
 
     uint64_t listings() const { return appends.size() + marks.size(); }
   };
@@ -117,7 +117,7 @@ class Writer {
   std::optional<ChunkId> choose_next(const Batch& batch) const;
   Window lay_out(Batch& batch, std::optional<ChunkId> next);
   Task<> write(Batch batch, Window window);
-  void mark_settled(const Batch& batch);
+  void mark_finished(const Batch& batch);
   Task<> await_room();
   Task<> await_all_landed();
   void move_to(ChunkId next);
@@ -144,7 +144,7 @@ class Writer {
   uint64_t queued_bytes_ = 0;
   Time shared_until_;  // small appends have been arriving
   Condition arrived_;
-  Condition settled_;
+  Condition progress_;
   TaskGroup tasks_;
 };
 

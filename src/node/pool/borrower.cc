@@ -112,10 +112,10 @@ Task<> Borrower::reconcile() {
   if (store_.unsettled().empty()) co_return;
   const Pins missing =
       co_await lender_.call_once_served(env_, [](Lender& lender) { return lender.missing(); });
-  if (const size_t hollow = store_.note_hollow(missing); hollow > 0) {
-    probe("poolstore.hollow_found");
+  if (const size_t incomplete = store_.note_incomplete(missing); incomplete > 0) {
+    probe("poolstore.incomplete_found");
     spdlog::warn("{} no longer holds the blocks of {} segments: they are copied from other nodes",
-                 log_path_, hollow);
+                 log_path_, incomplete);
   }
   co_await open_log();
 }
@@ -146,15 +146,15 @@ Task<> Borrower::find_sound_blocks(File& log, Name name, std::vector<uint64_t>& 
 }
 
 Task<> Borrower::keep_sound_blocks() {
-  std::vector<Name> hollow;
+  std::vector<Name> incomplete;
   for (const auto& [name, flaw] : store_.flaws()) {
-    if (flaw.is_hollow) hollow.push_back(name);
+    if (flaw.is_incomplete) incomplete.push_back(name);
   }
-  if (hollow.empty()) co_return;
+  if (incomplete.empty()) co_return;
   const Result<std::unique_ptr<File>> log = co_await attempt(env_.open_to_read(log_path_));
   if (!log) co_return;
   std::vector<uint64_t> positions;
-  for (const Name& name : hollow) {
+  for (const Name& name : incomplete) {
     while (!co_await attempt(find_sound_blocks(**log, name, positions))) co_await env_.sleep(1s);
   }
   co_await attempt(lender_.call(

@@ -26,13 +26,19 @@ pb::ChangesReply Feed::answer(const pb::ChangesRequest& request, const BootId& b
   reply.set_through(count_);
   if (request.boot() != boot || count_ - request.since() > changes_.size()) return reply;
   reply.set_known(true);
-  absl::btree_map<pool::StoredSegment, bool> fates;
+  absl::btree_map<pool::StoredSegment, Change> fates;
   for (size_t i = changes_.size() - (count_ - request.since()); i < changes_.size(); ++i) {
-    fates[changes_[i].segment] = changes_[i].added;
+    const Change& change = changes_[i];
+    fates.try_emplace(change.segment, change).first->second.is_there = change.is_there;
   }
   std::vector<pool::StoredSegment> added;
   std::vector<pool::StoredSegment> erased;
-  for (const auto& [segment, is_there] : fates) (is_there ? added : erased).push_back(segment);
+  std::vector<pool::StoredSegment> as_before;
+  for (const auto& [segment, fate] : fates) {
+    (fate.is_there ? added : erased).push_back(segment);
+    if (fate.is_there == fate.was_there) as_before.push_back(segment);
+  }
+  reply.set_as_before(pool::encode_segments(as_before));
   reply.set_added(pool::encode_segments(added));
   reply.set_erased(pool::encode_segments(erased));
   return reply;

@@ -10,15 +10,18 @@ namespace millpond::poolstore {
 
 class Feed {
  public:
-  void note_added(const pool::StoredSegment& segment) { note({segment, true}); }
-  void note_erased(const pool::StoredSegment& segment) { note({segment, false}); }
+  void note_added(const pool::StoredSegment& segment, bool replaces) {
+    note({segment, replaces, true});
+  }
+  void note_erased(const pool::StoredSegment& segment) { note({segment, true, false}); }
 
   pb::ChangesReply answer(const pb::ChangesRequest& request, const BootId& boot) const;
 
  private:
   struct Change {
     pool::StoredSegment segment;
-    bool added = false;
+    bool was_there = false;
+    bool is_there = false;
   };
 
   void note(const Change& change);

@@ -4,13 +4,16 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 
 #include "protocol/pool/seal.h"
 
 namespace millpond::poolstore {
 
-inline constexpr uint16_t kFormatVersion = 4;
+inline constexpr uint16_t kFormatVersion = 5;
+// A pool has at most this one until it is given a key table.
+inline constexpr uint16_t kPackedVersion = 4;
 // A pool has this one until its first packed segment, so that an upgrade can be taken back.
 inline constexpr uint16_t kPlainVersion = 3;
 inline constexpr uint64_t kMinPoolBytes = 8 * kMiB;
@@ -37,6 +40,11 @@ inline constexpr std::array<uint64_t, 2> kSuperblockHomes{3, 0};
 inline constexpr uint64_t kFirstIndexBlock = 4;
 constexpr uint64_t index_block(uint64_t page, uint64_t side) {
   return kFirstIndexBlock + 2 * page + side;
+}
+
+// The last pages of the index, which the key table takes from version 5 on.
+constexpr uint64_t key_table_pages(const Superblock& superblock) {
+  return std::clamp<uint64_t>(superblock.index_pages / 8, 1, 1024);
 }
 
 // Consecutive blocks of the device.
@@ -72,6 +80,7 @@ enum class Form : uint8_t {
   kMark,             // no segment, and no runs: the segment of this name has a bad block
   kPacked,           // a table, then blocks of any size, end to end
   kPackedScattered,  // the same without the blocks whose pieces the log holds
+  kExtent,           // no segment: one run, lent to the copy of the metadata's history
 };
 
 constexpr bool is_packed(Form form) {

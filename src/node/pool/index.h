@@ -22,7 +22,8 @@ class Index {
       : env_(env),
         device_(device),
         key_(superblock.node ^ superblock.salt),
-        max_pages_(superblock.index_pages) {}
+        max_pages_(superblock.index_pages -
+                   (superblock.version > kPackedVersion ? key_table_pages(superblock) : 0)) {}
 
   // Reads the pages that have ever been used. Every slot counts as taken until it is released.
   Task<> load();
@@ -39,6 +40,9 @@ class Index {
   }
   uint64_t capacity() const { return max_pages_ * kEntriesPerPage; }
   uint64_t taken() const { return size() - free_.size(); }
+
+  // Keeps it from growing past that many pages. Throws kNoSpace if it has.
+  Task<> confine(uint64_t pages);
 
   // Throws kNoSpace, or kIo if the table cannot grow.
   Task<Slots> take(size_t count);

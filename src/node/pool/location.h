@@ -7,6 +7,7 @@
 
 #include "node/pool/format.h"
 #include "runtime/io/env.h"
+#include "runtime/io/sync.h"
 
 namespace millpond::poolstore {
 
@@ -19,6 +20,8 @@ struct Location {
   pool::Seal only_seal;  // of a segment of one block
   // Kept by the first read, so that later ones need only their data. Up to 36 bytes for each block.
   mutable Bytes table;
+  // So that the steps of one request do not each read the table. Made by the first that needs it.
+  mutable std::shared_ptr<Semaphore> reading_table{};
 };
 
 struct Files {

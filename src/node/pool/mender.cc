@@ -19,12 +19,8 @@ constexpr Duration kLeastRetryPause = 1s;
 // Retries that go through many segments in vain should leave the drives to others.
 constexpr int kRestPerRetry = 9;
 
-constexpr uint64_t kBusyRequestsPerSecond = 200;
-constexpr uint64_t kBusyBytesPerSecond = 48 * kMiB;
-constexpr uint64_t kIdleBytesPerSecond = 512 * kMiB;
+constexpr Duration kPingPatience = 500ms;
 constexpr uint64_t kMinScrubBytesPerSecond = kMiB;
-// A small transfer costs a device about as much as one of this size.
-constexpr uint64_t kMinTransferBytes = 32 * kKiB;
 
 // Mending says nothing of who is in a group, and the record's version may be from metadata that has
 // gone back and leapt. The newest would then never let the node drop the group.
@@ -44,7 +40,7 @@ struct Mender::Slice {
 };
 
 // What has been gathered of one segment.
-struct Mender::Haul {
+struct Mender::CopyState {
   pool::SealedBlocks blocks;
   bool had_copy = false;
   bool gained = false;
@@ -58,21 +54,21 @@ Mender::Mender(Store& store, pool::Peers& peers, meta::Client meta, Audit audit_
       peers_(peers),
       groups_(peers.directory(), meta),
       copies_(peers, groups_),
-      pacer_(peers.env(), 1ms),
-      counting_since_(peers.env().now()),
+      pace_(peers.env(), std::bind_front(&Mender::ping, this)),
       tasks_(peers.env()) {
   tasks_.spawn(mend_suspects());
   tasks_.spawn(retry_flaws());
 }
 
-Task<> Mender::pace(uint64_t bytes) {
-  if (const Duration elapsed = peers_.env().now() - counting_since_; elapsed >= 250ms) {
-    busy_ = guest_requests_ > kBusyRequestsPerSecond * (elapsed / 1ms) / 1000;
-    guest_requests_ = 0;
-    counting_since_ += elapsed;
+Task<> Mender::ping(NodeId node) {
+  if (node == store_.id()) {
+    co_await store_.drive().read(0, kBlockBytes);
+    co_return;
   }
-  return pacer_.pass(std::max(bytes, kMinTransferBytes),
-                     busy_ ? kBusyBytesPerSecond : kIdleBytesPerSecond);
+  pb::PoolPingRequest request;
+  request.set_node(node);
+  request.set_reads_drive(true);
+  co_await peers_.caller(node, pool::Lane::kSmall).call(pool::kPing, request, kPingPatience);
 }
 
 Task<uint64_t> Mender::audit() {
@@ -89,7 +85,7 @@ Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
   while (blocks.size() < count) {
     const auto slot = static_cast<uint32_t>(blocks.size());
     const uint32_t size = std::min(kMendBlocks, count - slot);
-    co_await pace(bytes * size / count);
+    co_await pace_.pass(bytes * size / count);
     std::optional<pool::SealedBlocks> piece = co_await store_.read(name.address(slot), size);
     if (!piece) co_return pool::SealedBlocks();
     std::ranges::move(*piece, std::back_inserter(blocks));
@@ -98,28 +94,30 @@ Task<pool::SealedBlocks> Mender::read_own(const Name& name, uint32_t count) {
 }
 
 // Fills in what the sources have of the blocks that are lacking.
-Task<> Mender::fetch(const Order& order, Haul& haul) {
-  for (uint32_t slot = 0; slot < order.blocks && !haul.is_gone; slot += kMendBlocks) {
-    const auto first = haul.blocks.begin() + slot;
+Task<> Mender::fetch(const Order& order, CopyState& copy_state) {
+  pool::Nodes involved = order.sources;
+  involved.push_back(store_.id());
+  for (uint32_t slot = 0; slot < order.blocks && !copy_state.is_gone; slot += kMendBlocks) {
+    const auto first = copy_state.blocks.begin() + slot;
     pool::SealedBlocks piece(first, first + std::min(kMendBlocks, order.blocks - slot));
     if (is_complete(piece)) continue;
-    co_await pace(piece.size() * order.block_bytes);
+    co_await pace_.pass_copy(piece.size() * order.block_bytes, involved);
     const pool::CopyReader::Answers answers = co_await copies_.ask(
         order.sources, order.name.address(slot), piece, pool::Purpose::kUpkeep);
     if (!is_complete(piece)) {
       if (!answers.all_answered) throw Error(Code::kUnavailable, "a partner does not answer");
-      haul.source_unreadable |= !answers.unreadable.empty();
-      haul.is_gone = !haul.had_copy && answers.damaged.empty();
+      copy_state.source_unreadable |= !answers.unreadable.empty();
+      copy_state.is_gone = !copy_state.had_copy && answers.damaged.empty();
       // It is from an earlier boot, so it is not on its way to that partner.
-      if (store_.is_hollow(order.name) && answers.proved_absent) {
-        probe("poolstore.hollow_was_deleted");
+      if (store_.is_incomplete(order.name) && answers.proved_absent) {
+        probe("poolstore.incomplete_was_deleted");
         co_await store_.erase({order.name});
-        haul.is_gone = true;
+        copy_state.is_gone = true;
       }
     }
     for (size_t i = 0; i < piece.size(); ++i) {
-      haul.gained |= haul.blocks[slot + i].data.empty() && !piece[i].data.empty();
-      haul.blocks[slot + i] = std::move(piece[i]);
+      copy_state.gained |= copy_state.blocks[slot + i].data.empty() && !piece[i].data.empty();
+      copy_state.blocks[slot + i] = std::move(piece[i]);
     }
   }
 }
@@ -127,13 +125,13 @@ Task<> Mender::fetch(const Order& order, Haul& haul) {
 // Keeps the good blocks of the node's own copy, if it has one, and fetches the rest.
 Task<Mender::Outcome> Mender::restore(Order order) {
   const std::shared_ptr<const Location> own = store_.locate(order.name);
-  Haul haul{.blocks = pool::SealedBlocks(order.blocks), .had_copy = own != nullptr};
+  CopyState copy_state{.blocks = pool::SealedBlocks(order.blocks), .had_copy = own != nullptr};
   if (own) {
-    haul.blocks = co_await read_own(order.name, order.blocks);
-    if (haul.blocks.empty()) co_return Outcome::kGone;
+    copy_state.blocks = co_await read_own(order.name, order.blocks);
+    if (copy_state.blocks.empty()) co_return Outcome::kGone;
     const bool has_bad_table = co_await store_.has_bad_table(order.name);
-    if (is_complete(haul.blocks) && !store_.is_hollow(order.name) && !has_bad_table) {
-      if (!has_lost_sectors(haul.blocks)) {
+    if (is_complete(copy_state.blocks) && !store_.is_incomplete(order.name) && !has_bad_table) {
+      if (!has_lost_sectors(copy_state.blocks)) {
         store_.forget_flaw(order.name);
         co_return Outcome::kWhole;
       }
@@ -145,27 +143,28 @@ Task<Mender::Outcome> Mender::restore(Order order) {
     }
     co_await store_.note_flaw(order.name);
   }
-  co_await fetch(order, haul);
+  co_await fetch(order, copy_state);
   const std::shared_ptr<const Location> now = store_.locate(order.name);
-  if (haul.is_gone || (own && (!now || now->serial != own->serial))) co_return Outcome::kGone;
+  if (copy_state.is_gone || (own && (!now || now->serial != own->serial))) co_return Outcome::kGone;
 
-  const bool complete = is_complete(haul.blocks);
-  const bool is_partial = has_lost_sectors(haul.blocks);
-  const bool own_unreadable = pool::any_unreadable(haul.blocks);
+  const bool complete = is_complete(copy_state.blocks);
+  const bool is_partial = has_lost_sectors(copy_state.blocks);
+  const bool own_unreadable = pool::any_unreadable(copy_state.blocks);
   const bool is_worth_storing =
-      own ? haul.gained && !own_unreadable
-          : order.accept_damage && !(haul.source_unreadable && order.awaits_unreadable);
+      own ? copy_state.gained && !own_unreadable
+          : order.accept_damage && !(copy_state.source_unreadable && order.awaits_unreadable);
   if (complete || is_worth_storing) {
     co_await store_.put({.name = order.name,
                          .group_version = order.group_version,
-                         .blocks = std::move(haul.blocks),
+                         .blocks = std::move(copy_state.blocks),
                          .fill_limit = order.fill_limit,
-                         .replace = haul.had_copy,
+                         .replace = copy_state.had_copy,
                          .is_upkeep = true});
     repaired_bytes_ += store_.describe(order.name).bytes();
   }
   if (complete) co_return is_partial ? Outcome::kPartial : Outcome::kRestored;
-  co_return own_unreadable || haul.source_unreadable ? Outcome::kUnreadable : Outcome::kDamaged;
+  co_return own_unreadable || copy_state.source_unreadable ? Outcome::kUnreadable
+                                                           : Outcome::kDamaged;
 }
 
 // The next segments that the sources hold, and the node itself when it scrubs.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "node/pool/repair_pace.h"
 #include "node/pool/store.h"
 #include "storage/pool/copy_reader.h"
 
@@ -29,7 +30,7 @@ class Mender {
   uint64_t repaired_bytes() const { return repaired_bytes_; }
 
   // Upkeep slows down while guests keep the node busy.
-  void count_guest_request(uint64_t count = 1) { guest_requests_ += count; }
+  void count_guest_request(uint64_t count = 1) { pace_.count_guest_requests(count); }
 
  private:
   // kPartial: every block is as it was written, but some were written with lost sectors.
@@ -45,16 +46,16 @@ class Mender {
     bool accept_damage = false;
     bool awaits_unreadable = false;
   };
-  struct Haul;
+  struct CopyState;
   struct Slice;
 
   Task<std::vector<pool::StoredSegment>> list_all(const pb::CatchUpRequest& request, Slice& slice);
   Task<> catch_up_on(const pb::CatchUpRequest& request, pool::StoredSegment segment, Slice& slice);
   Task<Outcome> restore(Order order);
-  Task<> fetch(const Order& order, Haul& haul);
+  Task<> fetch(const Order& order, CopyState& copy_state);
   Task<pool::SealedBlocks> read_own(const Name& name, uint32_t count);
   Task<uint64_t> audit();
-  Task<> pace(uint64_t bytes);
+  Task<> ping(NodeId node);
   Task<> mend_suspects();
   Task<> retry_flaws();
   Task<> mend(Name name);
@@ -64,13 +65,10 @@ class Mender {
   pool::Peers& peers_;
   pool::GroupRecords groups_;
   pool::CopyReader copies_;
-  Pacer pacer_;
+  RepairPace pace_;
   Semaphore window_{16 * kMiB};
 
   uint64_t repaired_bytes_ = 0;
-  uint64_t guest_requests_ = 0;
-  Time counting_since_;
-  bool busy_ = false;
 
   std::set<Name> suspects_;
   Condition suspected_;

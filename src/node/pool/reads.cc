@@ -1,7 +1,12 @@
 #include "node/pool/reads.h"
 
 #include "node/pool/mender.h"
+<<<<<<< HEAD
 #include "node/pool/weights.h"
+||||||| 47984c8f
+=======
+#include "protocol/pool/shard_of.h"
+>>>>>>> theirs
 #include "storage/pool/cached_reader.h"
 
 namespace millpond::poolstore {
@@ -9,12 +14,41 @@ namespace {
 
 constexpr uint32_t kScannedAtOnce = 64;
 constexpr size_t kStepsReadAtOnce = 32;
+constexpr uint32_t kBlocksReadPast = 6;
 
 Task<pool::SealedRuns> or_zeros(Task<pool::SealedRuns> read, uint32_t count) {
   Result<pool::SealedRuns> runs = co_await attempt(std::move(read));
   if (runs && !runs->empty()) co_return std::move(*runs);
   co_return {
       pool::SealedRun{Bytes::zeros(count * sizeof(pool::Seal)), Bytes::zeros(count * kBlockBytes)}};
+}
+
+// In order. Steps that lie close together become one, and so cost one read of the drive.
+std::vector<pool::Step> spans_of(std::vector<pool::Step> steps) {
+  std::ranges::sort(steps, {}, &pool::Step::address);
+  std::vector<pool::Step> spans;
+  for (const pool::Step& step : steps) {
+    if (spans.empty() ||
+        step.address > spans.back().address + spans.back().count + kBlocksReadPast ||
+        step.address.slot / pool::kShardRangeBlocks !=
+            spans.back().address.slot / pool::kShardRangeBlocks) {
+      spans.push_back(step);
+    }
+    pool::Step& span = spans.back();
+    span.count = std::max(span.count, step.address.slot + step.count - span.address.slot);
+  }
+  return spans;
+}
+
+void append_part(pool::SealedRuns& to, const pool::SealedRuns& runs, uint32_t skip,
+                 uint32_t count) {
+  for (const pool::SealedRun& run : runs) {
+    const uint32_t first = std::min(skip, run.count());
+    const uint32_t taken = std::min(count, run.count() - first);
+    if (taken > 0) to.push_back(part_of(run, first, taken));
+    skip -= first;
+    count -= taken;
+  }
 }
 
 // Readers take "no such segment" for proof.
@@ -26,13 +60,19 @@ void require_knowledge_of(const Store& store, const Name& name) {
 }  // namespace
 
 Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest request) {
+  const std::vector<pool::Step> steps = pool::decode_steps(request.steps());
+  const std::vector<pool::Step> spans = spans_of(steps);
   std::vector<Task<pool::SealedRuns>> reads;
-  for (const pool::Step& step : pool::decode_steps(request.steps())) {
-    reads.push_back(or_zeros(reader(request.node(), step.address, step.count), step.count));
+  reads.reserve(spans.size());
+  for (const pool::Step& span : spans) {
+    reads.push_back(or_zeros(reader(request.node(), span.address, span.count), span.count));
   }
+  const auto found = co_await gather(env, std::move(reads), kStepsReadAtOnce);
   pool::SealedRuns all;
-  for (pool::SealedRuns& runs : co_await gather(env, std::move(reads), kStepsReadAtOnce)) {
-    std::ranges::move(runs, std::back_inserter(all));
+  for (const pool::Step& step : steps) {
+    const auto span = std::ranges::upper_bound(spans, step.address, {}, &pool::Step::address) - 1;
+    append_part(all, found[span - spans.begin()], step.address.slot - span->address.slot,
+                step.count);
   }
   Rope answer;
   append_runs(answer, all);

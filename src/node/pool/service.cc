@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "node/pool/borrower.h"
+#include "node/pool/copies.h"
+#include "node/pool/grants.h"
+#include "node/pool/layer_listing.h"
 #include "node/pool/leaving.h"
 #include "node/pool/mender.h"
 #include "node/pool/settler.h"
@@ -22,7 +25,7 @@ namespace {
 
 constexpr uint64_t kMaxQueuedBytes = 256 * kMiB;
 constexpr uint32_t kPieceBlocks = 64;
-constexpr size_t kMostHollowReported = 256;
+constexpr size_t kMostIncompleteReported = 256;
 constexpr Duration kLongestLogStart = 20s;
 
 // The requests of one run of Service::serve.
@@ -40,7 +43,8 @@ class Handlers {
         mender_(store, peers_, meta, options.audit_rest),
         versions_(meta),
         reads_(env_, store, mender_, boot_, options.shards),
-        reads_home_(options.reads, env_, reads_) {
+        reads_home_(options.reads, env_, reads_),
+        copies_(peers_, meta, store, mender_, router_) {
     reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
     route(pool::kWriteStraight, &Handlers::write);
@@ -48,9 +52,11 @@ class Handlers {
     route(pool::kPing, &Handlers::ping);
     route(pool::kInventory, &Handlers::inventory);
     route(pool::kChanges, &Handlers::changes);
+    route(pool::kListLayers, &Handlers::layers);
     route(pool::kErase, &Handlers::erase);
     route(pool::kMend, &Handlers::mend);
     route(pool::kCatchUp, &Handlers::catch_up);
+    require_grants(router_, meta);
   }
 
   rpc::Router& router() { return router_; }
@@ -106,6 +112,7 @@ class Handlers {
     check_addressee(request.node());
     if (store_.drive().is_stalled())
       throw Error(Code::kUnavailable, "the pool's device has stalled");
+    if (request.reads_drive()) co_await store_.drive().read(0, kBlockBytes);
     pb::PoolPingReply reply;
     reply.set_backlogged(is_backlogged());
     co_return reply;
@@ -129,6 +136,11 @@ class Handlers {
   Task<pb::ChangesReply> changes(pb::ChangesRequest request) {
     check_addressee(request.node());
     co_return store_.feed().answer(request, boot_);
+  }
+
+  Task<pb::ListLayersReply> layers(pb::ListLayersRequest request) {
+    check_addressee(request.node());
+    co_return list_layers(store_, request);
   }
 
   Task<pb::PoolDone> erase(pb::EraseRequest request) {
@@ -165,6 +177,7 @@ class Handlers {
   Reads reads_;
   Remote<Reads>::Home reads_home_;
   rpc::Router router_;
+  Copies copies_;
 };
 
 Task<> wipe_once_hosts_pack(Store& store, cluster::Directory& directory) {
@@ -195,6 +208,7 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
 }
 
 drive::WatchedFile& Service::drive() const { return state_->store->drive(); }
+Store& Service::store() const { return *state_->store; }
 NodeId Service::id() const { return state_->store->id(); }
 uint64_t Service::salt() const { return state_->store->salt(); }
 logstore::Pins Service::pins() const { return state_->store->pins(); }
@@ -222,6 +236,7 @@ pb::PoolReport Service::report() const {
   report.set_node(store.id());
   report.set_boot(state_->boot);
   report.set_used_bytes(store.used_bytes());
+  report.set_segments(store.segment_count());
   report.set_capacity_bytes(store.capacity_bytes());
   report.set_size_bytes(store.size_bytes());
   report.set_unsettled_bytes(store.unsettled_bytes());
@@ -233,7 +248,7 @@ pb::PoolReport Service::report() const {
   for (const auto& [id, group] : store.groups()) {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
-  std::vector<pool::StoredSegment> hollow;
+  std::vector<pool::StoredSegment> incomplete;
   std::vector<pool::StoredSegment> hopeless;
   for (const auto& [name, flaw] : store.flaws()) {
     if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
@@ -242,12 +257,12 @@ pb::PoolReport Service::report() const {
     if (flaw.is_hopeless && hopeless.size() < pool::kMostHopelessReported) {
       hopeless.push_back(store.describe(name));
     }
-    if (flaw.is_hollow && hollow.size() < kMostHollowReported) {
-      hollow.push_back(store.describe(name));
+    if (flaw.is_incomplete && incomplete.size() < kMostIncompleteReported) {
+      incomplete.push_back(store.describe(name));
     }
   }
   report.set_hopeless(pool::encode_segments(hopeless));
-  report.set_hollow(pool::encode_segments(hollow));
+  report.set_incomplete(pool::encode_segments(incomplete));
   return report;
 }
 
@@ -275,12 +290,14 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   handlers.router().on(cluster::kTryDrive, std::bind_front(&drive::WatchedFile::try_now, &drive()));
   handlers.router().on(keys::kOfferKeystore,
                        std::bind_front(&Store::offer_keystore, state.store.get()));
+  handlers.router().on(keys::kMergeKeyTable,
+                       std::bind_front(&Store::merge_key_table, state.store.get()));
   if (route_rest) route_rest(handlers.router());
   handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();
-    figures.mutable_pool()->clear_hollow();
+    figures.mutable_pool()->clear_incomplete();
     figures.mutable_pool()->clear_hopeless();
     figures.mutable_pool()->clear_flawed_bytes();
     figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());

@@ -32,6 +32,8 @@ struct Options {
   std::function<Task<uint64_t>()> audit_rest = {};
 };
 
+class Store;
+
 class Service {
  public:
   // Opens the pool, or formats it if it is blank. Throws kInvalid if it holds something else.
@@ -43,6 +45,7 @@ class Service {
   // Tells it from other pools that have had its id.
   uint64_t salt() const;
   drive::WatchedFile& drive() const;
+  Store& store() const;
   pb::PoolReport report() const;
   // See Settler::finish. Throws kUnavailable unless it serves.
   Task<> finish_settling() const;

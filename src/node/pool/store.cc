@@ -19,13 +19,13 @@ constexpr uint64_t kDiscardBlocks = 64 * kMiB / kBlockBytes;
 }  // namespace
 
 uint64_t Store::data_blocks() const {
-  return superblock_.blocks - index_block(superblock_.index_pages, 0);
+  return superblock_.blocks - index_block(superblock_.index_pages, 0) - extent_blocks_;
 }
 
 // A pool of tiny segments runs out of slots first, and so counts as that full.
 uint64_t Store::used_bytes() const {
-  const auto by_slots =
-      static_cast<uint64_t>(__uint128_t{index_.taken()} * data_blocks() / index_.capacity());
+  const auto by_slots = static_cast<uint64_t>(__uint128_t{index_.taken() - extents_.size()} *
+                                              data_blocks() / index_.capacity());
   const uint64_t by_blocks =
       data_blocks() - space_.free_blocks() - discarding_blocks_ + reserved_blocks_;
   return std::max(by_blocks, by_slots) * kBlockBytes;
@@ -35,9 +35,10 @@ uint64_t Store::capacity_bytes() const {
   uint64_t blocks = data_blocks() - (is_confined() ? space_.cold.blocks() : 0);
   // After a start all free space passes for warm, holes included.
   if (const std::optional<uint64_t> taken = file_->confined_to()) {
-    const uint64_t index = index_block(index_.size() / kEntriesPerPage, 0);
+    const uint64_t index = index_block(index_.size() / kEntriesPerPage, 0) + extent_blocks_;
     blocks = std::min(blocks, std::max(*taken / kBlockBytes, index) - index);
   }
+  blocks -= std::min(blocks, blocks_set_aside());
   // To the cluster, a capacity of zero is one that has not been reported yet.
   return std::max<uint64_t>(blocks, 1) * kBlockBytes;
 }
@@ -98,7 +99,6 @@ void Store::add_to_catalog(Slots slots, uint64_t reserved_blocks, Pins pins) {
     reserved_blocks_ += reserved_blocks;
   }
   groups_[entry.group].bytes += counted_for(slots) * kBlockBytes;
-  feed_.note_added(describe(slots));
   catalog_.emplace(entry.name(), std::move(slots));
 }
 
@@ -159,7 +159,7 @@ Task<std::optional<pool::SealedBlocks>> Store::read(pool::Address address, uint3
       if (intact || is_intact(address + i, run.seal(i), run.block(i))) {
         blocks[i] = {run.seal(i), run.slice(i)};
       } else {
-        blocks[i].seal = is_hollow(name) ? pool::kUnreadableSeal : run.seal(i);
+        blocks[i].seal = is_incomplete(name) ? pool::kUnreadableSeal : run.seal(i);
       }
     }
     co_return blocks;
@@ -209,11 +209,11 @@ Task<> Store::put(NewSegment segment) {
 Task<> Store::update_superblock(bool raises_version) {
   const Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
   Superblock wanted = superblock_;
-  if (raises_version) wanted.version = kFormatVersion;
-  wanted.is_wiped = wanted.version == kFormatVersion && is_wiped_ ? 1 : 0;
+  if (raises_version) wanted.version = std::max(wanted.version, kPackedVersion);
+  wanted.is_wiped = wanted.version >= kPackedVersion && is_wiped_ ? 1 : 0;
   if (wanted.version == superblock_.version && wanted.is_wiped == superblock_.is_wiped) co_return;
   // A write that fails may still land.
-  superblock_.is_wiped |= superblock_.version == kFormatVersion ? wanted.is_wiped : 0;
+  superblock_.is_wiped |= superblock_.version >= kPackedVersion ? wanted.is_wiped : 0;
   co_await write_superblock(*file_, wanted, keystore_);
   superblock_ = wanted;
 }
@@ -224,7 +224,7 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   try {
     if (segment.has_holes() || has_lost_sectors(segment.blocks)) co_await mark_flaw(segment.name);
     const bool is_plain = segment.has_plain_data();
-    const bool is_first = superblock_.version < kFormatVersion && is_packed(segment.form());
+    const bool is_first = superblock_.version < kPackedVersion && is_packed(segment.form());
     if (is_plain) note_plain(segment.name, {static_cast<uint16_t>(segment.counted())});
     if (is_plain || is_first) co_await update_superblock(is_first);
     slots = co_await index_.take(ceil_div(runs.size(), kRunsPerEntry));
@@ -238,14 +238,16 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
     } else {
       for (const Run& run : runs) space_.cold.add(run);
     }
-    if (error.code() == Code::kNoSpace) {
-      file_system_full_until_ = env_.now() + kFullFileSystemRetry;
-    }
-    spdlog::warn("cannot write to the pool in {}: {}", path_, error.what());
+    note_failed_write(error);
     throw;
   }
   co_await barrier();
   co_return slots;
+}
+
+void Store::note_failed_write(const Error& error) {
+  if (error.code() == Code::kNoSpace) file_system_full_until_ = env_.now() + kFullFileSystemRetry;
+  spdlog::warn("cannot write to the pool in {}: {}", path_, error.what());
 }
 
 // Writers turn to other nodes after an error, so only this can tell whether it was a passing one.
@@ -297,8 +299,10 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       probe("poolstore.erased_while_replaced");
       remove({Taken{std::move(slots)}});
     } else {
-      if (!replaced.slots.empty()) remove({std::move(replaced)});
+      const bool replaces = !replaced.slots.empty();
+      if (replaces) remove({std::move(replaced)});
       add_to_catalog(std::move(slots), reserved, std::exchange(segment.pins, {}));
+      feed_.note_added(describe(segment.name), replaces);
       if (!is_flawed) forget_flaw(segment.name);
     }
     done.set();
@@ -333,9 +337,7 @@ Task<> Store::erase(std::vector<Name> names) {
     }
   }
   for (const Name& name : names) {
-    if (const uint32_t blocks = blocks_in(name)) {
-      feed_.note_erased({name.segment, name.group, blocks});
-    }
+    if (blocks_in(name) != 0) feed_.note_erased(describe(name));
   }
   co_await erase_now(names);
 }

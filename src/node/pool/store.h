@@ -21,11 +21,13 @@
 #include "node/pool/feed.h"
 #include "node/pool/free_space.h"
 #include "node/pool/index.h"
+#include "node/pool/key_table.h"
 #include "node/pool/location.h"
 #include "node/pool/reads.h"
 #include "node/pool/superblock.h"
 #include "node/pool/table.h"
 #include "protocol/keys/keystore.pb.h"
+#include "protocol/keys/table.pb.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::poolstore {
@@ -49,7 +51,7 @@ class Store {
   // What is known of a segment that has a bad block.
   struct Flaw {
     std::optional<Slot> mark = {};  // the entry by which the next start knows
-    bool is_hollow = false;         // the log did not have all its blocks at the start
+    bool is_incomplete = false;     // the log did not have all its blocks at the start
     bool is_hopeless = false;       // every copy has been read, and some block is wrong in all
   };
 
@@ -58,7 +60,12 @@ class Store {
                                            Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
+<<<<<<< HEAD
   uint64_t salt() const { return superblock_.salt; }
+||||||| 47984c8f
+=======
+  uint64_t cluster() const { return superblock_.cluster; }
+>>>>>>> theirs
   bool has_older_format() const { return superblock_.version < kPlainVersion; }
   // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
   // another cluster.
@@ -66,6 +73,8 @@ class Store {
 
   // Answers keys::kOfferKeystore. Call it after join_cluster.
   Task<pb::KeystoreCopy> offer_keystore(pb::KeystoreCopy offer);
+  // Likewise, keys::kMergeKeyTable.
+  Task<pb::KeyTableCopy> merge_key_table(pb::KeyTableOffer offer);
 
   // Returns once the segment is durable, also if it was there already. Throws kNoSpace or kIo.
   Task<> put(NewSegment segment);
@@ -107,8 +116,8 @@ class Store {
 
   const std::map<Name, Flaw>& flaws() const { return flaws_; }
   // Gives a flaw to the segments with one of these pins, which the log lacks. Returns how many.
-  size_t note_hollow(const Pins& missing);
-  bool is_hollow(const Name& name) const;
+  size_t note_incomplete(const Pins& missing);
+  bool is_incomplete(const Name& name) const;
   // Whether the next start would not find a scattered segment's pins, though its blocks may be
   // sound.
   Task<bool> has_bad_table(Name name);
@@ -116,6 +125,16 @@ class Store {
   Task<> note_flaw(Name name);
   void set_hopeless(const Name& name, bool is_hopeless);
   void forget_flaw(const Name& name);
+
+  // Runs that are lent to the copy of the metadata's history. They are no part of the capacity.
+  Runs extents() const;
+  uint64_t extent_blocks() const { return extent_blocks_; }
+  // Nor are so many blocks in all, even before they are taken.
+  void set_aside_for_extents(uint64_t blocks) { least_extent_blocks_ = blocks; }
+  // So many of that size, or more and smaller ones, full of zeros. It must not be cancelled while
+  // the store goes on. Throws kNoSpace or kIo.
+  Task<Runs> take_extents(uint64_t count, uint64_t blocks);
+  void give_back_extent(Run run);
 
   // Reads what only a start would: the superblocks and the index. Writes again from memory what is
   // bad, and returns how much was. Throws kIo.
@@ -128,6 +147,7 @@ class Store {
   // Until cancelled. It would be in vain while hosts still send plain blocks.
   Task<> keep_wiped();
 
+  uint64_t segment_count() const { return catalog_.size(); }
   uint64_t used_bytes() const;
   // No more than the file has already and its file system can give it.
   uint64_t capacity_bytes() const;
@@ -159,8 +179,13 @@ class Store {
 
   Task<> recover();
   Task<> write_keystore(std::string keystore);
+  Task<pb::KeyTableCopy> write_key_table(pb::KeyTableOffer offer);
+  Task<> open_key_table();
+  Task<> create_key_table();
+  Task<uint64_t> audit_key_table();
   bool adopt(const Slots& slots);
   bool adopt_mark(Slot slot);
+  bool adopt_extent(Slot slot);
   Task<uint64_t> audit_pages(uint64_t& first);
   Task<> mark_flaw(Name name);
   Task<> load_pins(Name name);
@@ -178,6 +203,7 @@ class Store {
 
   Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
   Task<Slots> write_data(const NewSegment& segment, const Runs& runs);
+  void note_failed_write(const Error& error);
   Task<> write_again(Runs runs, std::vector<Bytes> image);
   Promise<> remove(const std::vector<Taken>& segments);
   Task<> release_when_durable(Taken all, Runs runs, Promise<> done);
@@ -198,6 +224,9 @@ class Store {
   Task<> wipe_free_space(uint64_t spoiled);
 
   uint64_t data_blocks() const;
+  uint64_t blocks_set_aside() const {
+    return least_extent_blocks_ - std::min(least_extent_blocks_, extent_blocks_);
+  }
   bool is_confined() const {
     return file_->file_system_is_full() || env_.now() < file_system_full_until_;
   }
@@ -208,6 +237,8 @@ class Store {
   std::unique_ptr<File> log_;
   Superblock superblock_;
   std::string keystore_;
+  std::unique_ptr<KeyTableFile> key_table_;  // once it has been read or made
+  Semaphore key_table_at_rest_;
   Device device_;
   Index index_;
   Allocator space_;
@@ -221,6 +252,10 @@ class Store {
   std::map<Name, Flaw> flaws_;
   Pins spare_pins_;
   Condition pins_spared_;
+
+  std::map<uint64_t, Slot> extents_;  // by first block
+  uint64_t extent_blocks_ = 0;
+  uint64_t least_extent_blocks_ = 0;
 
   std::map<Name, Promise<>> writing_;
   uint64_t queued_bytes_ = 0;

@@ -18,22 +18,22 @@ Task<> audit_unused_pages(Index& index) {
 }  // namespace
 
 // It needs no mark: the next start misses the same pins, or has the right log again.
-size_t Store::note_hollow(const Pins& missing) {
+size_t Store::note_incomplete(const Pins& missing) {
   const absl::flat_hash_set<uint64_t> gone(missing.begin(), missing.end());
   size_t count = 0;
   for (const auto& [name, segment] : unsettled_) {
     if (std::ranges::none_of(segment.pins, [&](uint64_t pin) { return gone.contains(pin); })) {
       continue;
     }
-    flaws_[name].is_hollow = true;
+    flaws_[name].is_incomplete = true;
     ++count;
   }
   return count;
 }
 
-bool Store::is_hollow(const Name& name) const {
+bool Store::is_incomplete(const Name& name) const {
   const auto found = flaws_.find(name);
-  return found != flaws_.end() && found->second.is_hollow;
+  return found != flaws_.end() && found->second.is_incomplete;
 }
 
 Task<bool> Store::has_bad_table(Name name) {
@@ -131,6 +131,7 @@ Task<uint64_t> Store::audit() {
   Semaphore::Permit alone = co_await superblock_at_rest_.acquire();
   uint64_t mended = co_await audit_superblock(*file_, superblock_, keystore_);
   alone = {};
+  mended += co_await audit_key_table();
   for (uint64_t next = 0; next * kEntriesPerPage < index_.size();) {
     // Once for each side, and once to see that it has worked.
     const uint64_t first = next;

@@ -130,6 +130,7 @@ Pins Store::pins() const {
 // False if the entries are not a whole segment, or a newer one has its name or its space.
 bool Store::adopt(const Slots& slots) {
   const Location location = location_of(slots);
+  if (location.form == Form::kExtent) return slots.size() == 1 && adopt_extent(slots.front());
   const uint64_t stored = blocks_of(location.runs);
   const uint64_t settled = stored_blocks(location.blocks);
   bool whole = stored >= table_blocks(location.form, location.blocks);

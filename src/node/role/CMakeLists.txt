@@ -1,1 +1,1 @@
-millpond_library(node_role node_log node_shard)
+millpond_library(node_role node_history node_log node_shard)

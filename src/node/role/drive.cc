@@ -6,6 +6,7 @@
 #include "node/pool/service.h"
 #include "node/role/blank_log.h"
 #include "node/role/division.h"
+#include "node/role/early_copy.h"
 #include "node/role/inheritance.h"
 #include "node/role/ports.h"
 #include "node/role/succession.h"
@@ -20,6 +21,8 @@ namespace {
 
 // At the metadata, before a stop. The managers may be stopping too.
 constexpr Duration kLastLook = 200ms;
+// A drive that is up alone may release nothing, and must register all the same.
+constexpr Duration kCatchUpPatience = 500ms;
 constexpr Duration kBlankLogPause = 250ms;
 
 BootId draw_boot(Env& env) {
@@ -179,18 +182,29 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .log_path = plan.options.log_path,
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
+<<<<<<< HEAD
   Witness witness(service->drive(), place.meta, plan.cleared);
   co_await witness.recall();
+||||||| 47984c8f
+  Witness witness(service->drive(), place.meta, plan.cleared);
+=======
+  history::Copy copy(env, service->store());
+  Witness witness(service->drive(), copy, place.meta, plan.cleared);
+>>>>>>> theirs
   // Opening the log raises its format, and another cluster could then not take the drive back.
   if (service->has_older_format()) co_await service->join(place.directory);
   OpenPool open{*service, listener->address(), witness};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
+  co_await serve_only_copy(place.network, *listener, copy, place.directory);
   // Until the witness runs, the log releases nothing, and the drive does not register.
   co_await service->join(place.directory);
   TaskGroup witnessing(env);
   witnessing.spawn(witness.run());
   co_await service->serve(std::move(listener), place.directory, {env, store},
-                          std::bind_front(&Witness::route, &witness));
+                          [&](rpc::Router& router) {
+                            witness.route(router);
+                            copy.route(router);
+                          });
 }
 
 Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
@@ -274,7 +288,9 @@ Task<> Drive::announce() {
   // If the log or the pool ends meanwhile, it is its own error that should stop the drive.
   const auto cleared = [](OpenPool& pool) { return pool.witness.until_cleared(); };
   while (!co_await attempt(pool_.call_once_served(env_, cleared))) co_await env_.sleep(1s);
-  const auto catch_up = [](OpenLog& log) { return log.service.catch_up(log.meta); };
+  const auto catch_up = [](OpenLog& log) {
+    return log.service.catch_up({log.meta.env, log.meta.store, kCatchUpPatience});
+  };
   while (!co_await attempt(log_.call_once_served(env_, catch_up))) co_await env_.sleep(1s);
   co_await surroundings_.uplink.register_node(record_);
   registered_ = true;
@@ -312,10 +328,18 @@ Task<bool> Drive::works_again() const {
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {
+<<<<<<< HEAD
   if (unopened_pool_.node() != 0) co_return unopened_pool_;
   co_return co_await pool_.call(env_, [](OpenPool& pool) {
     pb::PoolReport report = pool.service.report();
     *report.mutable_sight() = pool.witness.sight();
+||||||| 47984c8f
+  return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
+=======
+  return pool_.call(env_, [](OpenPool& pool) {
+    pb::PoolReport report = pool.service.report();
+    report.set_address(pool.address);
+>>>>>>> theirs
     return report;
   });
 }

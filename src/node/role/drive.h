@@ -4,11 +4,15 @@
 
 #include <set>
 
-#include "node/role/data_thread.h"
 #include "node/role/node.h"
 #include "node/shard/shards.h"
+#include "protocol/cluster/data_thread.h"
+#include "protocol/cluster/uplink.h"
 
 namespace millpond::node {
+
+using cluster::DataThread;
+using cluster::Workplace;
 
 // What the drives of a process share.
 struct Surroundings {

@@ -6,7 +6,7 @@
 #include <map>
 #include <ranges>
 
-#include "node/role/bay.h"
+#include "node/role/drive_slot.h"
 #include "node/role/ports.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/wording.h"
@@ -28,11 +28,11 @@ Task<> serve_shard(const shard::Shards& shards, uint32_t index, const std::strin
                       std::move(router));
 }
 
-Task<> settle_or_warn(const Bay& bay) {
-  const std::string name = bay.options().name;
+Task<> settle_or_warn(const DriveSlot& drive_slot) {
+  const std::string name = drive_slot.options().name;
   std::string why = "it has failed";
-  if (!bay.has_failed()) {
-    const Result<> settled = co_await attempt(bay.drive()->finish_settling());
+  if (!drive_slot.has_failed()) {
+    const Result<> settled = co_await attempt(drive_slot.drive()->finish_settling());
     if (settled) co_return;
     why = settled.error().what();
   }
@@ -47,7 +47,7 @@ class Process final : public Controls {
         options_(std::move(options)),
         shards_(options_.shards, options_.cache_bytes, options_.commit_memory),
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
-        uplink_home_(remote_uplink_, env_, uplink_) {}
+        store_home_(remote_store_, env_, uplink_.meta().store) {}
 
   Task<> run(Remote<Controls> controls) {
     tasks_.spawn(relay(uplink_.fail_if_rewound(), failure_));
@@ -56,12 +56,13 @@ class Process final : public Controls {
   }
 
   void set_drives(const std::vector<DriveOptions>& drives) override {
-    std::erase_if(bays_, [&](const auto& each) {
-      const Bay& bay = each.second;
-      if (std::ranges::count(drives, bay.options()) != 0 && !bay.has_failed()) return false;
-      spdlog::info("stopping drive {}", bay.options().name);
-      failed_pools_.erase(bay.options().pool_path);
-      if (bay.has_failed()) failed_pools_.insert(bay.options().pool_path);
+    std::erase_if(drive_slots_, [&](const auto& each) {
+      const DriveSlot& drive_slot = each.second;
+      if (std::ranges::count(drives, drive_slot.options()) != 0 && !drive_slot.has_failed())
+        return false;
+      spdlog::info("stopping drive {}", drive_slot.options().name);
+      failed_pools_.erase(drive_slot.options().pool_path);
+      if (drive_slot.has_failed()) failed_pools_.insert(drive_slot.options().pool_path);
       return true;
     });
     std::erase_if(numbers_, [&](const auto& each) {
@@ -69,10 +70,11 @@ class Process final : public Controls {
     });
     for (const DriveOptions& drive : drives) {
       const auto runs_it = [&](const auto& each) { return each.second.options() == drive; };
-      if (std::ranges::any_of(bays_, runs_it)) continue;
+      if (std::ranges::any_of(drive_slots_, runs_it)) continue;
       // A drive that starts again has the same ports and threads.
       const uint32_t number = numbers_.try_emplace(drive.name, free_number()).first->second;
-      bays_.try_emplace(number, surroundings_, drive, number, threads_for(number), drive_stopped_);
+      drive_slots_.try_emplace(number, surroundings_, drive, number, threads_for(number),
+                               drive_stopped_);
     }
   }
 
@@ -80,15 +82,16 @@ class Process final : public Controls {
 
   Task<> prepare_to_stop() override {
     std::vector<Task<>> drives;
-    drives.reserve(bays_.size());
-    for (const auto& [number, bay] : bays_) drives.push_back(settle_or_warn(bay));
+    drives.reserve(drive_slots_.size());
+    for (const auto& [number, drive_slot] : drive_slots_)
+      drives.push_back(settle_or_warn(drive_slot));
     co_await run_all(env_, std::move(drives));
   }
 
   std::vector<pb::Node> records() const override {
     std::vector<pb::Node> records;
-    for (const auto& [number, bay] : bays_) {
-      const Drive* drive = bay.drive();
+    for (const auto& [number, drive_slot] : drive_slots_) {
+      const Drive* drive = drive_slot.drive();
       if (drive != nullptr && !drive->record().log_address().empty()) {
         records.push_back(drive->record());
       }
@@ -97,15 +100,16 @@ class Process final : public Controls {
   }
 
   std::optional<Error> stopped_by(const std::string& drive) const override {
-    for (const auto& [number, bay] : bays_) {
-      if (bay.options().name == drive && bay.stopped_by() != nullptr) return *bay.stopped_by();
+    for (const auto& [number, drive_slot] : drive_slots_) {
+      if (drive_slot.options().name == drive && drive_slot.stopped_by() != nullptr)
+        return *drive_slot.stopped_by();
     }
     return std::nullopt;
   }
 
  private:
   DataThread& add_thread(std::string name) {
-    return threads_.emplace_back(network_, std::move(name), remote_uplink_, failure_);
+    return threads_.emplace_back(network_, std::move(name), remote_store_, failure_);
   }
 
   uint32_t free_number() const {
@@ -114,7 +118,7 @@ class Process final : public Controls {
     return number;
   }
 
-  Bay::Threads threads_for(uint32_t number) {
+  DriveSlot::Threads threads_for(uint32_t number) {
     const uint32_t pair = number % options_.thread_pairs;
     if (pair == pairs_.size()) {
       pairs_.push_back(
@@ -143,17 +147,17 @@ class Process final : public Controls {
     set_drives(options_.drives);
     const Remote<Controls>::Home home(controls, env_, *this);
     const auto has_stopped = [](const auto& each) { return each.second.cannot_start(); };
-    while (options_.awaits_more_drives || !std::ranges::all_of(bays_, has_stopped)) {
+    while (options_.awaits_more_drives || !std::ranges::all_of(drive_slots_, has_stopped)) {
       co_await drive_stopped_.wait();
     }
-    if (bays_.empty()) throw Error(Code::kInvalid, "node {} has no drive", options_.name);
-    throw Error(*bays_.begin()->second.stopped_by());
+    if (drive_slots_.empty()) throw Error(Code::kInvalid, "node {} has no drive", options_.name);
+    throw Error(*drive_slots_.begin()->second.stopped_by());
   }
 
   // Every pool is read through every shard, so none is reported while a shard is stuck.
   Task<pb::Heartbeat> heartbeat() {
     const auto round = std::make_shared<Round>();
-    for (auto& [number, bay] : bays_) bay.ask(round);
+    for (auto& [number, drive_slot] : drive_slots_) drive_slot.ask(round);
     for (size_t i = 0; i < shard_polls_.size(); ++i) {
       shard_polls_[i].ask(shards_[i].call(env_, [](shard::Shard&) { return true; }), round);
     }
@@ -163,7 +167,7 @@ class Process final : public Controls {
       return poll.unanswered_for() < cluster::kPulseInterval;
     });
     pb::Heartbeat heartbeat;
-    for (auto& [number, bay] : bays_) bay.report(heartbeat, shards_answer);
+    for (auto& [number, drive_slot] : drive_slots_) drive_slot.report(heartbeat, shards_answer);
     co_return heartbeat;
   }
 
@@ -173,19 +177,29 @@ class Process final : public Controls {
   shard::Shards shards_;
   std::vector<std::string> shard_addresses_;
   cluster::Uplink uplink_;
+<<<<<<< HEAD
   Remote<cluster::Uplink> remote_uplink_;
   Remote<cluster::Uplink>::Home uplink_home_;
   std::set<std::string> failed_pools_;
   Surroundings surroundings_{env_,    network_,         options_,     uplink_,
                              shards_, shard_addresses_, failed_pools_};
+||||||| 47984c8f
+  Remote<cluster::Uplink> remote_uplink_;
+  Remote<cluster::Uplink>::Home uplink_home_;
+  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
+=======
+  Remote<meta::Store> remote_store_;
+  Remote<meta::Store>::Home store_home_;
+  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
+>>>>>>> theirs
   Promise<> failure_;
 
   std::deque<DataThread> threads_;
-  std::vector<Bay::Threads> pairs_;
+  std::vector<DriveSlot::Threads> pairs_;
   std::deque<Poll<bool>> shard_polls_;
   std::map<std::string, uint32_t> numbers_;  // by name, of every listed drive
   Condition drive_stopped_;
-  std::map<uint32_t, Bay> bays_;
+  std::map<uint32_t, DriveSlot> drive_slots_;
   TaskGroup tasks_{env_};
 };
 

@@ -104,6 +104,7 @@ pb::Sight decode(const Bytes& block) {
 
 Task<pb::Sight> read_note(File& pool) {
   const Result<Bytes> block =
+<<<<<<< HEAD
       co_await attempt(pool.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   co_return block ? decode(*block) : pb::Sight();
 }
@@ -118,6 +119,21 @@ Task<> Witness::recall() {
 Task<> Witness::run() {
   is_running_ = true;
   if (sight_.cluster() == 0) clear();
+||||||| 47984c8f
+      co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
+  sight_ = block ? decode(*block) : pb::Sight();
+  if (sight_->cluster() == 0) clear();
+  changed_.notify_all();
+=======
+      co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
+  const Result<pb::HistoryState> held = co_await attempt(copy_.describe());
+  sight_ = block ? decode(*block) : pb::Sight();
+  if (held && !meta::is_as_late(*sight_, held->sight())) {
+    sight_ = meta::with_restores_of(*sight_, held->sight());
+  }
+  if (sight_->cluster() == 0) clear();
+  changed_.notify_all();
+>>>>>>> theirs
   for (;;) {
     co_await attempt(look());
     if (is_wanted_) continue;
@@ -210,6 +226,7 @@ Task<> Witness::keep(pb::Sight sight, bool is_passing) {
 
 Task<pb::ReadReply> ClearedStore::read(pb::ReadRequest request) {
   if (!*cleared_) throw Error(Code::kUnavailable, "the metadata may have gone back in time");
+  request.set_needs_copy(true);
   co_return co_await store_.read(std::move(request));
 }
 

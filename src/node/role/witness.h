@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "node/drive/watched_file.h"
+#include "node/history/copy.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/io/sync.h"
 #include "runtime/rpc/connection.h"
@@ -21,8 +22,8 @@ class Witness {
   // Set once the store has been compared with what the drive remembered. Any thread may read it.
   using Cleared = std::shared_ptr<std::atomic<bool>>;
 
-  Witness(drive::WatchedFile& pool, meta::Client meta, Cleared cleared)
-      : pool_(pool), meta_(meta), cleared_(std::move(cleared)) {}
+  Witness(drive::WatchedFile& pool, history::Copy& copy, meta::Client meta, Cleared cleared)
+      : pool_(pool), copy_(copy), meta_(meta), cleared_(std::move(cleared)) {}
 
   // Reads what the drive remembers. It comes before all else.
   Task<> recall();
@@ -40,6 +41,7 @@ class Witness {
   void clear();
 
   drive::WatchedFile& pool_;
+  history::Copy& copy_;
   meta::Client meta_;
   Cleared cleared_;
   Condition changed_;

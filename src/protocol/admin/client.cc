@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
+#include "protocol/admin/bulk.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -15,6 +17,8 @@ namespace {
 
 constexpr Duration kHelloTimeout = 5s;
 constexpr Duration kWaitForBetter = 300ms;
+// For this long, a manager that has missed that wait is asked but not waited for.
+constexpr Duration kLatenessCounts = 5s;
 constexpr Duration kPingInterval = 500ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRetryPause = 200ms;
@@ -29,6 +33,7 @@ constexpr Duration kNoLimit = 24h * 365;
 struct Poll {
   std::vector<std::pair<std::string, pb::HelloReply>> alive;
   std::vector<std::string> failures;
+  std::set<std::string> awaited;
   size_t refusals = 0;  // of the key
   Condition changed;
 };
@@ -41,6 +46,7 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
     poll.failures.push_back(fmt::format("{}: {}", manager, reply.error().what()));
     if (reply.error().code() == Code::kDenied) ++poll.refusals;
   }
+  poll.awaited.erase(manager);
   poll.changed.notify_all();
 }
 
@@ -104,13 +110,24 @@ Error explained(const Error& refusal) {
           refusal.what()};
 }
 
+pb::Intent& own_identity() {
+  static pb::Intent identity;
+  return identity;
+}
+
 }  // namespace
+
+void set_own_identity(const std::string& actor, const std::string& source) {
+  own_identity().set_actor(actor);
+  own_identity().set_source(source);
+}
 
 Task<Client::Answer> Client::send(uint16_t method, bool changes,
                                   std::function<Rope(const pb::Intent&)> encode) {
   Env& env = network_.env();
-  pb::Intent intent;
+  pb::Intent intent = own_identity();
   intent.set_id(env.random() | 1);
+  intent.set_can_wait(can_wait);
   if (changes) intent.set_asker(intent.id());
   Attempts attempts(network_, patience_);
   bool begun = false;      // an attempt may have done some of the work
@@ -143,6 +160,8 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
       co_return Answer{co_await call_while_alive(manager, method, encode(intent), intent), begun};
     } catch (const Error& error) {
       const Code code = error.code();
+      // Each of its pings has begun the window for cuts again.
+      if (sent && method == kSnapshotEach.id) greeted = env.now();
       // The intent's revision has been compacted, so this attempt did nothing.
       if (code == Code::kStale && sent && begun) {
         throw left_open(Error(Code::kUndecided, "a manager failed during the command"));
@@ -201,17 +220,25 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
   pb::HelloRequest hello;
   hello.set_intent(intent);
   hello.set_want_revision(want_revision);
+  hello.set_can_wait(can_wait);
   Poll poll;
   TaskGroup greetings(network_.env());
   for (const std::string& manager : managers_) {
+    const auto late = late_at_.find(manager);
+    if (late == late_at_.end() || network_.env().now() > late->second + kLatenessCounts) {
+      poll.awaited.insert(manager);
+    }
     greetings.spawn(greet(network_, manager, hello, poll));
   }
   const auto gaps_of = [](const auto& answer) { return answer.second.gaps(); };
   Time deadline = kNever;
   while (poll.alive.size() + poll.failures.size() < managers_.size() &&
          std::ranges::count(poll.alive, 0U, gaps_of) == 0) {
+    if (!poll.alive.empty() && poll.awaited.empty()) break;
     if (!poll.alive.empty()) deadline = std::min(deadline, network_.env().now() + kWaitForBetter);
-    if (!co_await poll.changed.wait_until(deadline)) break;
+    if (co_await poll.changed.wait_until(deadline)) continue;
+    for (const std::string& manager : poll.awaited) late_at_[manager] = deadline;
+    break;
   }
   if (poll.alive.empty()) {
     std::ranges::sort(poll.failures);
@@ -229,12 +256,14 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
 Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope request,
                                      pb::Intent intent) {
   pb::HelloRequest ping;
-  ping.set_asker(intent.asker());
+  // A check has no intent, and its run tells the manager that it is still wanted.
+  ping.set_asker(method == kCheck.id ? rpc::decode<pb::CheckRequest>(flatten(request)).run()
+                                     : intent.asker());
   ping.set_clock_ns(intent.clock_ns());
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());
   rpc::Caller& caller = network_.peer(manager);
-  tasks.spawn(relay(caller.call_bytes(method, std::move(request), kNoLimit), answer));
+  tasks.spawn(relay(caller.call_bytes({method}, std::move(request), kNoLimit), answer));
   tasks.spawn(watch(network_, manager, ping, answer));
   Bytes reply = co_await answer.get();
   rpc::check_intact(reply);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,6 +38,9 @@ class Client {
       if constexpr (kChanges) {
         *request.mutable_intent() = intent;
         request.mutable_intent()->MergeFrom(chosen);
+      } else if constexpr (requires { request.actor(); }) {
+        request.set_actor(intent.actor());
+        request.set_source(intent.source());
       }
       return rpc::encode(request);
     };
@@ -55,6 +59,12 @@ class Client {
   // For a caller that has cancelled its only call: makes sure that nothing more of it happens.
   // Throws kUnavailable if no manager can see to that.
   Task<> withdraw();
+
+  // For a client with many commands. Managers take many urgent requests for a failover, and hold
+  // back all else, such as destages. Its commands then wait for a real one instead.
+  bool can_wait = false;
+
+  Env& env() const { return network_.env(); }
 
  private:
   struct Contact {
@@ -80,7 +90,12 @@ class Client {
   std::vector<std::string> managers_;
   Duration patience_;
   std::optional<int64_t> last_era_;  // of an attempt at a change
+  std::map<std::string, Time> late_at_;
 };
+
+// Who the audit log says has given this process's commands, unless their intents name another. Call
+// it before any thread starts.
+void set_own_identity(const std::string& actor, const std::string& source);
 
 // Throws the first failure among `outcomes`, if there is one.
 void require_success(const pb::Outcomes& outcomes);

@@ -9,7 +9,8 @@
 namespace millpond::admin {
 
 // Shows that a manager is alive and, if it is asked for a revision, that it reaches etcd.
-inline constexpr rpc::Method<pb::HelloRequest, pb::HelloReply> kHello{0x0601};
+inline constexpr rpc::Method<pb::HelloRequest, pb::HelloReply> kHello{0x0601,
+                                                                      rpc::kFromCheckedHosts};
 // Starts a new era, so that no earlier attempt at any command can still commit.
 inline constexpr rpc::Method<pb::HelloRequest, pb::HelloReply> kStartEra{0x0602};
 

@@ -8,7 +8,7 @@
 
 namespace millpond::cluster {
 
-inline constexpr rpc::Method<pb::FiguresRequest, pb::Figures> kFigures{0x0210};
+inline constexpr rpc::Method<pb::FiguresRequest, pb::Figures> kFigures{0x0210, rpc::kToHosts};
 
 // Adds one thread's figures to those of others. `part` may have only unsigned numbers, text, and
 // rows of those. Rows that begin with the same text are added up.

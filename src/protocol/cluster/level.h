@@ -20,8 +20,10 @@ inline constexpr uint32_t kRacksLevel = 4;
 inline constexpr uint32_t kLastingLevel = 5;
 // A second master key, and every other form that 0.8.1 cannot read.
 inline constexpr uint32_t kSecondKeyLevel = 6;
+// Tenants, and every other form that 0.8.4 cannot read.
+inline constexpr uint32_t kTenantsLevel = 7;
 
-inline constexpr uint32_t kOwnLevel = kSecondKeyLevel;
+inline constexpr uint32_t kOwnLevel = kTenantsLevel;
 
 // For meta::add_snapshot. Older programs know a snapshot only by its layer.
 inline uint64_t new_snapshot_id(Env& env, uint32_t level) {

@@ -21,6 +21,11 @@ constexpr Duration kSilenceToAbandon = 1s;
 constexpr Duration kCatchUpInterval = 50ms;
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kShunTime = 30s;
+// All hosts together have at most this many calls under way that are not urgent, so that a
+// manager's queue is shorter than their patience. One host has from 8 to 256.
+constexpr uint64_t kCallsOfAllHosts = 4096;
+constexpr uint32_t kFewestHostsCounted = 16;
+constexpr uint32_t kMostHostsCounted = 512;
 
 // Heartbeats and urgent calls never queue behind a long listing.
 constexpr int kUrgentLane = 0;
@@ -44,7 +49,10 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
 
 Managers::Managers(rpc::Network& network, const std::vector<std::string>& addresses,
                    std::function<Task<pb::Heartbeat>()> report)
-    : network_(network), report_(std::move(report)), tasks_(network.env()) {
+    : network_(network),
+      report_(std::move(report)),
+      turns_(kCallsOfAllHosts),
+      tasks_(network.env()) {
   if (addresses.empty()) throw Error(Code::kInvalid, "the configuration names no manager");
   for (const std::string& address : addresses) managers_.push_back({.address = address});
   // Until they answer, all are presumed to reach the store, so the fastest does not win everyone.
@@ -78,6 +86,13 @@ Task<pb::CommitReply> ManagerCalls::commit(pb::CommitRequest request) {
 
 Task<pb::DerivedKeys> ManagerCalls::derive_keys(pb::KeyNames names) {
   return call(kDeriveKeys, std::move(names), true);
+}
+
+Task<std::optional<pb::Casualties>> ManagerCalls::find_casualties(pb::CasualtiesQuery query) {
+  Result<pb::Casualties> found = co_await attempt(call(kFindCasualties, std::move(query), false));
+  if (!found && std::string_view(found.error().what()).ends_with(rpc::kNotServed))
+    co_return std::nullopt;
+  co_return unwrap(std::move(found));
 }
 
 Task<> Managers::beat() {
@@ -198,6 +213,9 @@ bool Managers::has_wrong_key() const {
 }
 
 void Managers::take_view(const pb::Pulse& sent, pb::PulseReply& reply) {
+  for (const pb::Revocation& revocation : reply.view().revocations()) {
+    network_.handshake().trust().revoke(revocation.host(), revocation.through());
+  }
   if (directory_.is_ahead_of(reply.view())) return;
   // Revisions from before a leap mean something else.
   if (reply.view().leap() != directory_.view().leap() &&
@@ -259,7 +277,17 @@ Time Managers::time_to_abandon(const Manager& manager, Time waiting_since) const
   return std::max(waiting_since, heard) + kSilenceToAbandon;
 }
 
+Task<Semaphore::Permit> Managers::take_turn() {
+  const uint32_t share =
+      std::clamp(directory_.view().hosts(), kFewestHostsCounted, kMostHostsCounted);
+  if (turns_.held() + share <= kCallsOfAllHosts) return turns_.acquire(share);
+  probe("cluster.call_waited_for_turn");
+  return with_timeout(network_.env(), kCallTimeout, turns_.acquire(share));
+}
+
 Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
+  Semaphore::Permit turn;
+  if (!urgent) turn = co_await take_turn();
   Manager& manager = urgent ? *chosen_ : choose_for_normal_call();
   rpc::Caller& peer = network_.peer(manager.address, urgent ? kUrgentLane : kNormalLane);
   std::optional<Result<Bytes>> answer;
@@ -267,7 +295,8 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   const absl::Cleanup leave = [&] { calls_.erase(changed); };
   TaskGroup call(network_.env());
   const Time asked = network_.env().now();
-  call.spawn(deliver(peer.call_bytes(method, std::move(request), kCallTimeout), answer, *changed));
+  call.spawn(deliver(peer.call_bytes({method, rpc::kWithPermits}, std::move(request), kCallTimeout),
+                     answer, *changed));
   while (!answer) {
     // Its silence may have begun before this call did.
     const Time since = std::min(asked, manager.silence_counts_from);
@@ -278,8 +307,11 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   if (has_wrong_key()) {
     const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
     const bool is_old = rpc::is_of_old_release(refuser.refusal);
-    throw Error(Code::kDenied, "{}{}", refuser.refusal,
-                is_old ? "" : "; copy the cluster's key to this machine");
+    const char* remedy =
+        network_.handshake().self().is_host()
+            ? "; `millpond invite --host-only` issues another credential, for `join --keys`"
+            : "; copy the cluster's key to this machine";
+    throw Error(Code::kDenied, "{}{}", refuser.refusal, is_old ? "" : remedy);
   }
   if (answer && !*answer && answer->error().code() == Code::kDenied) {
     answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));

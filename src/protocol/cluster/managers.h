@@ -11,6 +11,7 @@
 #include "protocol/cluster/directory.h"
 #include "protocol/cluster/node_changes.h"
 #include "protocol/meta/store.h"
+#include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
@@ -22,6 +23,7 @@ class ManagerCalls : public meta::Store {
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
   Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
+  Task<std::optional<pb::Casualties>> find_casualties(pb::CasualtiesQuery query) override;
 
   // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
   // another serves. It throws kDenied only if no manager has ever taken this process's key, and
@@ -91,6 +93,7 @@ class Managers : public ManagerCalls {
   void learn_of_managers(const pb::PulseReply& reply);
   void learn_of(const std::string& address);
   bool has_wrong_key() const;
+  Task<Semaphore::Permit> take_turn();
   void choose();
   Manager& choose_for_normal_call();
   void shun(Manager& manager, const Error& error);
@@ -106,6 +109,7 @@ class Managers : public ManagerCalls {
   bool comparing_ =
       false;  // the others are being asked whether they stand as the chosen one now does
   std::list<Condition> calls_;  // in flight; each wakes when a manager's usefulness changes
+  Semaphore turns_;
 
   Directory directory_;
   NodeList nodes_;  // as they were sent, under that tag

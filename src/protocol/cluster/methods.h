@@ -13,13 +13,19 @@ namespace millpond::cluster {
 inline constexpr Duration kPulseInterval = 250ms;
 
 // The calls of meta::Store.
-inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kRead{0x0101};
-inline constexpr rpc::Method<pb::CommitRequest, pb::CommitReply> kCommit{0x0102};
-inline constexpr rpc::Method<pb::KeyNames, pb::DerivedKeys> kDeriveKeys{0x0188};
+inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kRead{0x0101, rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::CommitRequest, pb::CommitReply> kCommit{0x0102,
+                                                                         rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::KeyNames, pb::DerivedKeys> kDeriveKeys{0x0188,
+                                                                        rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::CasualtiesQuery, pb::Casualties> kFindCasualties{
+    0x0ad0, rpc::kFromCheckedHosts};
 
-inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201};
-inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202};
-inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203};
+inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201, rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202,
+                                                                                rpc::kFromAnyHost};
+inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203,
+                                                                           rpc::kFromAnyHost};
 
 // From another manager.
 inline constexpr rpc::Method<pb::ChangeQuery, pb::ChangeList> kLedger{0x0204};
@@ -33,13 +39,13 @@ inline constexpr rpc::Method<pb::Sight, pb::Sight> kRemember{0x0230};
 inline constexpr Duration kRememberWithin = 2s;
 
 // From a host to a log or a pool.
-inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211};
+inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211, rpc::kFromAnyHost};
 
 // From a manager to a log or a pool: answered once a write to its drive is durable.
 inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};
 // From a manager to a host: it calls every node that is up, but for those in the request, and
 // names the ones that give no answer within seconds.
-inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232};
+inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232, rpc::kToHosts};
 
 // From a manager to a host, or to a node's shard.
 inline constexpr rpc::Method<pb::Introduction, pb::Echo> kIntroduce{0x0250};

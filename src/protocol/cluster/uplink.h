@@ -8,14 +8,12 @@
 
 #include "protocol/cluster/directory.h"
 #include "protocol/cluster/echo.pb.h"
+#include "protocol/cluster/managers.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::cluster {
-
-class ManagerCalls;
-class Managers;
 
 // Sends a heartbeat to the managers a few times a second, keeps a Directory from the answers, and
 // reaches the metadata store through whichever manager responds.
@@ -57,6 +55,11 @@ class Uplink {
   Task<bool> is_running(BootId boot);
   // See former_pool.proto. Throws if no manager answers, or the one that does is too old.
   Task<bool> needs_former_pool(NodeId node, bool runs_without);
+  // One attempt, at whichever manager serves.
+  template <class Request, class Reply>
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
+    return calls_.call(method, std::move(request), /*urgent=*/false);
+  }
 
  private:
   class Relay;

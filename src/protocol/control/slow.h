@@ -6,7 +6,7 @@
 
 namespace millpond::control {
 
-inline constexpr rpc::Method<pb::SlowQuery, pb::SlowRequests> kSlowRequests{0x0540};
+inline constexpr rpc::Method<pb::SlowQuery, pb::SlowRequests> kSlowRequests{0x0540, rpc::kToHosts};
 
 // The one queue that is on a manager, which its step names by its address.
 inline constexpr std::string_view kMetadataQueue = "metadata";

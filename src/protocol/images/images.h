@@ -32,12 +32,14 @@ inline void erase_boot(meta::Transaction& transaction, pb::Image& image, int ind
 }
 
 // To a manager: makes an image of each of these layers that has many clones.
-inline constexpr rpc::Method<pb::FindImagesRequest, pb::ImagesDone> kFind{0x0901};
+inline constexpr rpc::Method<pb::FindImagesRequest, pb::ImagesDone> kFind{0x0901,
+                                                                          rpc::kFromAnyHost};
 // To a manager: makes an image of a snapshot, unless it is one.
 inline constexpr rpc::Method<pb::NameImageRequest, pb::Image> kName{0x0902};
 // To a host, which answers at once. Repeat it every second until the host has finished.
-inline constexpr rpc::Method<pb::WarmOrder, pb::WarmProgress> kWarm{0x0903};
-// To another host of a squad. The answer is as that of pool::kReadSteps.
-inline constexpr rpc::Method<pb::ShareRequest, rpc::Raw> kShare{0x0910};
+inline constexpr rpc::Method<pb::WarmOrder, pb::WarmProgress> kWarm{0x0903, rpc::kToHosts};
+// To another host of a swarm. The answer is as that of pool::kReadSteps.
+inline constexpr rpc::Method<pb::ShareRequest, rpc::Raw> kShare{0x0910,
+                                                                rpc::kToHosts | rpc::kFromAnyHost};
 
 }  // namespace millpond::images

@@ -10,22 +10,22 @@
 
 namespace millpond::images {
 
-// Each member connects to all the others, and the nodes send a boot set once for each squad.
-inline constexpr size_t kLargestSquad = 16;
+// Each member connects to all the others, and the nodes send a boot set once for each swarm.
+inline constexpr size_t kLargestSwarm = 16;
 
-// One for each host, in their order. The squads are of even size.
+// One for each host, in their order. The swarms are of even size.
 inline std::vector<pb::WarmOrder> warm_orders(LayerId layer, std::span<const std::string> hosts,
-                                              size_t largest_squad = kLargestSquad) {
+                                              size_t largest_swarm = kLargestSwarm) {
   std::vector<pb::WarmOrder> orders;
   orders.reserve(hosts.size());
-  const size_t squads = ceil_div(hosts.size(), largest_squad);
-  for (size_t squad = 0; squad < squads; ++squad) {
-    const size_t first = hosts.size() * squad / squads;
-    const size_t end = hosts.size() * (squad + 1) / squads;
+  const size_t swarms = ceil_div(hosts.size(), largest_swarm);
+  for (size_t swarm = 0; swarm < swarms; ++swarm) {
+    const size_t first = hosts.size() * swarm / swarms;
+    const size_t end = hosts.size() * (swarm + 1) / swarms;
     for (size_t host = first; host < end; ++host) {
       pb::WarmOrder& order = orders.emplace_back();
       order.set_layer(layer);
-      order.mutable_squad()->Add(&hosts[first], hosts.data() + end);
+      order.mutable_swarm()->Add(&hosts[first], hosts.data() + end);
       order.set_place(host - first);
     }
   }

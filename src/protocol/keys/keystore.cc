@@ -10,8 +10,6 @@
 namespace millpond::keys {
 namespace {
 
-using Wrapped = std::array<uint8_t, sizeof(Secret) + 8>;
-
 // AES key wrap, of RFC 3394. False if it unwraps with another key.
 bool run_key_wrap(const Secret& key, bool wraps, ByteSpan from, Wrapped& to) {
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(
@@ -34,11 +32,25 @@ uint64_t fingerprint_of(const Secret& master) {
   return load<uint64_t>(derive(master, "fingerprint")) | 1;
 }
 
+Wrapped wrap_key(const Secret& master, uint32_t tenant, const Secret& key) {
+  Wrapped wrapped;
+  CHECK(run_key_wrap(wrapping_key(master, tenant), true, key, wrapped));
+  return wrapped;
+}
+
+std::optional<Secret> unwrap_key(const Secret& master, uint32_t tenant, ByteSpan wrapped) {
+  Wrapped plain;
+  if (wrapped.size() != plain.size() ||
+      !run_key_wrap(wrapping_key(master, tenant), false, wrapped, plain)) {
+    return std::nullopt;
+  }
+  return load<Secret>(plain);
+}
+
 std::string wrap_keys(const Secret& master, const TenantKeys& tenants) {
   pb::Keystore keystore;
   for (const auto& [tenant, secret] : tenants) {
-    Wrapped wrapped;
-    CHECK(run_key_wrap(wrapping_key(master, tenant), true, secret, wrapped));
+    const Wrapped wrapped = wrap_key(master, tenant, secret);
     pb::WrappedKey& entry = *keystore.add_keys();
     entry.set_tenant(tenant);
     entry.set_master(fingerprint_of(master));
@@ -52,11 +64,8 @@ TenantKeys unwrap_keys(const Secret& master, const std::string& keystore) {
   TenantKeys tenants;
   if (!parsed.ParseFromString(keystore)) return tenants;
   for (const pb::WrappedKey& entry : parsed.keys()) {
-    Wrapped plain;
-    if (entry.master() == fingerprint_of(master) && entry.wrapped().size() == plain.size() &&
-        run_key_wrap(wrapping_key(master, entry.tenant()), false, bytes_in(entry.wrapped()),
-                     plain)) {
-      tenants[entry.tenant()] = load<Secret>(plain);
+    if (const auto key = unwrap_key(master, entry.tenant(), bytes_in(entry.wrapped()))) {
+      tenants[entry.tenant()] = *key;
     }
   }
   return tenants;
@@ -66,6 +75,7 @@ std::string first_keystore(const Secret& master) {
   return wrap_keys(master, {{packing::kDefaultTenant, derive(master, "default tenant")}});
 }
 
+<<<<<<< HEAD
 std::string second_keystore(const Secret& former, const Secret& master) {
   const std::string first = first_keystore(former);
   TenantKeys tenants = unwrap_keys(former, first);
@@ -83,10 +93,19 @@ std::string first_part_of(const std::string& keystore) {
 }
 
 pb::KeystoreRecord record_of(const std::string& keystore) {
+||||||| 47984c8f
+pb::KeystoreRecord record_of(const std::string& keystore) {
+=======
+std::string digest_of(std::string_view bytes) {
+>>>>>>> theirs
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
-  SHA256(bytes_in(keystore).data(), keystore.size(), digest.data());
+  SHA256(bytes_in(bytes).data(), bytes.size(), digest.data());
+  return {digest.begin(), digest.end()};
+}
+
+pb::KeystoreRecord record_of(const std::string& keystore) {
   pb::KeystoreRecord record;
-  record.set_digest(digest.data(), digest.size());
+  record.set_digest(digest_of(keystore));
   pb::Keystore parsed;
   if (parsed.ParseFromString(keystore) && !parsed.keys().empty()) {
     record.set_master(parsed.keys().rbegin()->master());

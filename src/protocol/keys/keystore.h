@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "protocol/keys/secret.h"
@@ -14,6 +15,12 @@ using TenantKeys = std::map<uint32_t, Secret>;
 // Names a master key, and tells nothing of it. Never zero.
 uint64_t fingerprint_of(const Secret& master);
 
+using Wrapped = std::array<uint8_t, sizeof(Secret) + 8>;
+
+Wrapped wrap_key(const Secret& master, uint32_t tenant, const Secret& key);
+// Nothing if it is another master key's, or another tenant's.
+std::optional<Secret> unwrap_key(const Secret& master, uint32_t tenant, ByteSpan wrapped);
+
 // The same arguments give the same bytes.
 std::string wrap_keys(const Secret& master, const TenantKeys& tenants);
 // Those that `master` opens. Nothing if the bytes are no keystore.
@@ -23,6 +30,7 @@ TenantKeys unwrap_keys(const Secret& master, const std::string& keystore);
 // the recovery key gives it even if every copy is lost.
 std::string first_keystore(const Secret& master);
 
+<<<<<<< HEAD
 // The one that follows if `master` replaces `former`: the first, and after it both tenants' keys
 // under `master`. So neither master key loses anything that it opened.
 std::string second_keystore(const Secret& former, const Secret& master);
@@ -33,6 +41,14 @@ inline bool extends(std::string_view later, std::string_view earlier) {
 }
 
 // What the metadata keeps of it. `master` is the latest, or zero if the bytes are no keystore.
+||||||| 47984c8f
+// What the metadata keeps of it. `master` is zero if the bytes are no keystore.
+=======
+// SHA-256.
+std::string digest_of(std::string_view bytes);
+
+// What the metadata keeps of it. `master` is zero if the bytes are no keystore.
+>>>>>>> theirs
 pb::KeystoreRecord record_of(const std::string& keystore);
 
 }  // namespace millpond::keys

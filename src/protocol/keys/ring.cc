@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kPatience = 5s;
 constexpr int kMostInOneCall = 2048;
 
+Error tenant_was_erased(packing::KeyName name) {
+  return {Code::kNoKey, "{} cannot be had: that tenant was erased", describe(name)};
+}
+
 }  // namespace
 
 Ring::Ring(meta::Client meta) : meta_{meta.env, meta.store, kPatience}, fetching_(meta.env) {}
@@ -20,6 +24,7 @@ const packing::Key* Ring::find(packing::KeyName name) const {
 }
 
 bool Ring::want(packing::KeyName name) {
+  if (erased_.contains(name.tenant)) return false;
   if (find(name) != nullptr) return true;
   if (wanted_.empty()) fetching_.spawn(fetch_wanted());
   wanted_.try_emplace(name);
@@ -29,12 +34,24 @@ bool Ring::want(packing::KeyName name) {
 Task<packing::Keys> Ring::get(std::vector<packing::KeyName> names) {
   std::vector<Promise<>> awaited;
   for (const packing::KeyName name : names) {
-    if (!want(name)) awaited.push_back(wanted_.at(name));
+    if (!erased_.contains(name.tenant) && !want(name)) awaited.push_back(wanted_.at(name));
   }
   for (const Promise<>& arrival : awaited) co_await arrival.get();
   packing::Keys keys;
-  for (const packing::KeyName name : names) keys.add(*find(name));
+  for (const packing::KeyName name : names) {
+    if (erased_.contains(name.tenant)) throw tenant_was_erased(name);
+    keys.add(*find(name));
+  }
   co_return keys;
+}
+
+void Ring::forget(uint32_t tenant) {
+  if (tenant == packing::kDefaultTenant || !erased_.insert(tenant).second) return;
+  std::array<uint64_t, 4> noise{};
+  std::ranges::generate(noise, std::ref(meta_.env));
+  for (auto& [name, key] : keys_) {
+    if (name.tenant == tenant) key.secret = std::bit_cast<packing::Secret>(noise);
+  }
 }
 
 Task<> Ring::fetch_wanted() {
@@ -68,6 +85,7 @@ Task<pb::DerivedKeys> Ring::ask(pb::KeyNames names) {
 
 Result<> Ring::keep(const pb::KeyName& asked, const pb::DerivedKey& given) {
   packing::Key key{.name = name_of(asked)};
+  if (erased_.contains(key.name.tenant)) return std::unexpected(tenant_was_erased(key.name));
   if (name_of(given.name()) != key.name || given.secret().size() != key.secret.size()) {
     return std::unexpected(
         Error(Code::kNoKey, "{} cannot be had: {}", describe(key.name), given.refusal()));

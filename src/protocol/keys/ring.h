@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/meta/client.h"
@@ -14,15 +15,21 @@
 
 namespace millpond::keys {
 
-// It keeps them in memory and never drops one, so that open disks outlast the managers.
+// It keeps them in memory until their tenant is erased, so that open disks outlast the managers.
 class Ring {
  public:
   explicit Ring(meta::Client meta);
 
+<<<<<<< HEAD
   // Before any other call. From now on each has every key that the other fetches, on any thread.
   void share_keys(const Ring& other) { known_ = other.known_; }
 
   // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
+||||||| 47984c8f
+  // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
+=======
+  // Null unless it has been fetched. The key lasts as long as the ring.
+>>>>>>> theirs
   const packing::Key* find(packing::KeyName name) const;
   // Whether it has the key. If not, it begins to fetch it.
   bool want(packing::KeyName name);
@@ -31,6 +38,10 @@ class Ring {
   // repeated. Throws kUnavailable if no manager can answer for some seconds, and kNoKey if one of
   // the keys is missing or wrong.
   Task<packing::Keys> get(std::vector<packing::KeyName> names);
+
+  // Writes over that tenant's keys, and takes none again. `find` then gives a useless key, since
+  // none would have a disk write plain blocks.
+  void forget(uint32_t tenant);
 
  private:
   struct Known {
@@ -45,6 +56,7 @@ class Ring {
   meta::Client meta_;
   std::shared_ptr<Known> known_ = std::make_shared<Known>();
   std::map<packing::KeyName, Promise<>> wanted_;
+  std::set<uint32_t> erased_;
   TaskGroup fetching_;
 };
 

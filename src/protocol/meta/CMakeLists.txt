@@ -1,1 +1,1 @@
-millpond_library(protocol_meta runtime_io absl::strings)
+millpond_library(protocol_meta runtime_io absl::strings absl::time)

@@ -7,6 +7,7 @@
 
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/mix.h"
 
@@ -147,6 +148,7 @@ bool may_have_written(const pb::Attachment& attachment, LastRecord last) {
 }
 
 pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment) {
+  refuse_standby(disk);
   const pb::Attachment::Kind kind = attachment.kind();
   for (const bool awaited : {false, true}) {
     const auto is_spare = [&](const pb::Attachment& each) {

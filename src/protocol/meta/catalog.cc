@@ -8,7 +8,9 @@
 
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/receipts.h"
+#include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::meta {
 namespace {
@@ -44,8 +46,7 @@ void check_name(std::string_view name) {
 
 Path parse_path(std::string_view text) {
   const size_t at = text.find('@');
-  Path path{.disk = std::string(text.substr(0, at))};
-  check_name(path.disk);
+  Path path{.disk = parse_full_name(text.substr(0, at))};
   if (at != std::string_view::npos) {
     path.snapshot = text.substr(at + 1);
     check_name(path.snapshot);
@@ -83,7 +84,8 @@ std::string with_token(std::string_view disk, uint64_t token) {
 }
 
 Path parse_sibling(const Path& path, std::string_view text) {
-  return parse_path(text.contains('@') ? std::string(text) : fmt::format("{}@{}", path.disk, text));
+  return parse_path(text.contains('@') ? full_name(tenant_of(path.disk), text)
+                                       : fmt::format("{}@{}", path.disk, text));
 }
 
 Error no_such_disk(std::string_view name) {
@@ -95,6 +97,7 @@ Error disk_exists(std::string_view name) {
 }
 
 Task<Versioned<pb::Disk>> find_disk(Reader& reader, std::string name) {
+  name = parse_full_name(name);
   if (const auto ref = co_await reader.get(disk_names() / name)) {
     if (auto disk = co_await reader.get(disks() / ref->record.disk())) co_return std::move(*disk);
   }
@@ -116,6 +119,7 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
   pb::Layer layer;
   layer.set_id(new_id(env));
   layer.set_disk(disk);
+  layer.set_made_for(disk);
   layer.set_term(1);
   if (parent == nullptr) return layer;
   layer.set_parent(parent->id());
@@ -127,6 +131,17 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
     }
   }
   return layer;
+}
+
+pb::Layer new_layer(Env& env, const pb::Disk& disk, const pb::Layer* parent) {
+  pb::Layer layer = new_layer(env, disk.id(), parent);
+  layer.set_tenant(disk.tenant());
+  return layer;
+}
+
+bool is_being_imported(const pb::Disk& disk) {
+  return disk.made_temporary() &&
+         local_name(tenant_of(disk.name()), disk.name()).starts_with("importing-");
 }
 
 void take_name(Transaction& transaction, pb::Disk& disk,
@@ -173,7 +188,8 @@ void next_term(pb::Layer& layer) {
 
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
                        const std::string& name, uint64_t id, uint64_t intent,
-                       Provenance provenance) {
+                       Provenance provenance, LayerId next_id) {
+  refuse_standby(disk);
   pb::Snapshot snapshot;
   snapshot.set_name(name);
   snapshot.set_id(id);
@@ -186,6 +202,7 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   snapshot.set_number(disk.snapshots_taken());
   // Not the layer's id, which a restore of the metadata would give to other contents again.
   snapshot.set_identity(provenance.identity != 0 ? provenance.identity : new_id(env));
+  *snapshot.mutable_ancestry() = disk.ancestry();
   pb::Origin& origin = *snapshot.mutable_origin();
   origin.set_path(disk.origin());
   origin.set_layer(disk.origin_layer());
@@ -203,7 +220,8 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   transaction.expect(snapshots(disk.id()) / name, 0);
   transaction.put(snapshots(disk.id()) / name, snapshot);
 
-  pb::Layer next = new_layer(env, disk.id(), &top);
+  pb::Layer next = new_layer(env, disk, &top);
+  if (next_id != 0) next.set_id(next_id);
   transaction.put(layers() / next.id(), next);
   disk.set_layer(next.id());
   return next;

@@ -8,7 +8,7 @@
 
 namespace millpond::meta {
 
-// "DISK", or "DISK@SNAPSHOT".
+// "DISK", or "DISK@SNAPSHOT". DISK is a full name: see tenants.h.
 struct Path {
   std::string disk;
   std::string snapshot;
@@ -32,7 +32,7 @@ Path parse_path(std::string_view text);
 ExportName parse_export_name(std::string_view text);
 std::string with_token(std::string_view disk, uint64_t token);
 std::string with_id(std::string_view disk, std::string_view id);
-// A snapshot: DISK@SNAPSHOT, or just SNAPSHOT for one of the disk of `path`.
+// A snapshot in the tenant of `path`: DISK@SNAPSHOT, or just SNAPSHOT for one of the same disk.
 Path parse_sibling(const Path& path, std::string_view text);
 
 // For the user.
@@ -50,15 +50,15 @@ uint64_t new_id(Env& env);
 // the nearest few and ever sparser further ones, as in a skip list: a reader that fetches the hints
 // of every layer that it has so far loads a chain in a logarithmic number of rounds.
 pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
+// The same, and billed to the disk's tenant.
+pb::Layer new_layer(Env& env, const pb::Disk& disk, const pb::Layer* parent);
 
 // Has `transaction` give `disk` the name in its record, which it expects to be free. The disk
 // inherits `former`, the name's entry among pins(). The caller puts the record.
 void take_name(Transaction& transaction, pb::Disk& disk,
                const std::optional<Versioned<pb::Pins>>& former);
 
-inline bool is_being_imported(const pb::Disk& disk) {
-  return disk.made_temporary() && disk.name().starts_with("importing-");
-}
+bool is_being_imported(const pb::Disk& disk);
 
 // Has `transaction`, which creates the disk or else that snapshot of it, mark it as temporary.
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
@@ -84,9 +84,10 @@ struct Provenance {
 // Adds a snapshot of `disk`, whose writable layer is `top`, to `transaction`: puts the snapshot's
 // record, which it expects to be absent, and a new writable layer, which it returns and sets in
 // `disk`. The caller expects and puts `disk` and `top`, having frozen `top` or recorded its cut.
+// The layer gets `next_id`, unless that is zero.
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
                        const std::string& name, uint64_t id = 0, uint64_t intent = 0,
-                       Provenance provenance = {});
+                       Provenance provenance = {}, LayerId next_id = 0);
 
 // What tells a snapshot from its namesakes, in printed names, pins and stamps. A layer's id will
 // not do for a new one, since metadata that goes back gives it to other contents.

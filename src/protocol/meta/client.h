@@ -148,12 +148,14 @@ class Reader {
 // every key that it puts or erases unless an expected record guards that key. A later put or erase
 // of a key replaces an earlier one.
 //
-// It is applied at most once because it changes a record whose revision it expects: its witness.
+// It is applied at most once because it changes a record whose revision it expects: its sentinel.
 // If it only creates records, which could all be gone again when a late copy of it arrives, it
-// first stores a ticket to be the witness. That takes one of its kMaxOperations.
+// first stores a ticket to be the sentinel. That takes one of its kMaxOperations.
 class Transaction {
  public:
   explicit Transaction(Client client, Urgency urgency = Urgency::kNormal);
+
+  uint64_t id() const { return id_; }
 
   // A revision of zero expects the key to be absent.
   template <class Record>
@@ -183,10 +185,10 @@ class Transaction {
   void add_erase(const std::string& key);
   void forget_change(const std::string& key);
 
-  std::optional<pb::Compare> find_witness() const;
+  std::optional<pb::Compare> find_sentinel() const;
   Task<pb::Compare> take_ticket();
-  Task<> spoil(pb::Compare witness);
-  Task<std::optional<Revision>> find_in_history(pb::Compare witness);
+  Task<> spoil(pb::Compare sentinel);
+  Task<std::optional<Revision>> find_in_history(pb::Compare sentinel);
 
   Client client_;
   Urgency urgency_;

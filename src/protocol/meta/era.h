@@ -13,12 +13,17 @@
 
 namespace millpond::meta {
 
+// What each commit that a host makes for a command must carry.
+struct CommandEra {
+  Revision number = 0;
+  std::string audit = {};  // an AuditEntry; empty from a manager before 0.9.0
+};
 // Empty for work that no command asked for.
-using Era = std::optional<Revision>;
+using Era = std::optional<CommandEra>;
 
 template <class Order>
 Era era_of(const Order& order) {
-  return order.has_era() ? Era(order.era()) : std::nullopt;
+  return order.has_era() ? Era({order.era(), order.audit()}) : std::nullopt;
 }
 
 inline constexpr uint32_t kCalendars = 128;
@@ -30,7 +35,8 @@ inline Revision revision_of(Revision era) { return era & ((Revision{1} << kRevis
 Task<Revision> current_era(Reader& reader, uint32_t calendar);
 Task<Revision> start_era(Client client, uint32_t calendar);
 
-void expect_era(Transaction& transaction, Era era);
+// It also puts the command's entry in the audit log.
+void expect_era(Transaction& transaction, const Era& era);
 // Throws kStale if it is over.
 Task<> check_era(Reader& reader, Era era);
 

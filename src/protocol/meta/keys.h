@@ -38,6 +38,8 @@ inline Prefix<pb::Layer> layers() { return {"layer/"}; }       // by id
 
 inline Prefix<pb::Pins> pins() { return {"former/"}; }  // by name
 
+inline Prefix<pb::Allowance> allowances() { return {"allowance/"}; }  // by host
+
 inline Prefix<pb::Ticket> tickets() { return {"ticket/"}; }  // by commit
 
 inline Prefix<pb::Temporary> temporaries() { return {"temporary/"}; }  // by intent

@@ -114,7 +114,7 @@ Task<bool> refute(Client client, pb::Sight sight) {
   probe("node.metadata_refuted");
   spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
                 sight.revision());
-  record.set_refuted(sight.leap());
+  record = with_refutation(lineage, sight.leap());
   // If it was accepted once, this is not a restore that leapt too short.
   if ((sight.origin() != 0 && sight.origin() == record.origin()) ||
       find_restore(sight, record.restore()) != nullptr) {
@@ -132,6 +132,16 @@ Task<bool> went_back_unasked(Reader& reader) {
   if (!cluster || !cluster->record.deletion_stopped()) co_return false;
   const auto lineage = co_await reader.get(lineage_key());
   co_return lineage && lineage->record.unasked();
+}
+
+// A node's copy may get this commit too, and must still show where its history branched off.
+pb::Lineage with_refutation(Versioned<pb::Lineage> lineage, uint32_t leap) {
+  auto& starts = *lineage.record.mutable_starts();
+  if (!starts.empty() && starts.rbegin()->revision() == 0) {
+    starts.rbegin()->set_revision(lineage.revision);
+  }
+  lineage.record.set_refuted(leap);
+  return std::move(lineage.record);
 }
 
 pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id) {

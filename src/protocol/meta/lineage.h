@@ -67,7 +67,8 @@ Task<bool> refute(Client client, pb::Sight sight);
 // state may still be put back.
 Task<bool> went_back_unasked(Reader& reader);
 
-// For a commit that expects the record's revision.
+// These two are for a commit that expects the record's revision.
+pb::Lineage with_refutation(Versioned<pb::Lineage> lineage, uint32_t leap);
 pb::Lineage with_start(Versioned<pb::Lineage> lineage, uint64_t id);
 
 }  // namespace millpond::meta

@@ -140,6 +140,7 @@ Task<Pages> Mirror::pages_of(Reader& reader, std::string prefix) {
 
 Task<> Mirror::scan(Reader& reader, std::string prefix,
                     const std::function<void(const pb::Entry&)>& visit) {
+  probe("meta.mirror_scanned");
   const Pages pages = co_await pages_of(reader, std::move(prefix));
   for (const auto& page : pages) {
     for (const Shared& entry : page->entries) visit(*entry);

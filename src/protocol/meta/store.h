@@ -33,10 +33,23 @@ class Store {
     co_return std::nullopt;
   }
 
+  // Some of the revisions that follow `after`, of which the caller knows that there are some. Only
+  // managers are told. Throws kStale if they are no longer kept. etcd may leave some out.
+  virtual Task<pb::Changes> changes(int64_t /*after*/) {
+    throw Error(Code::kStale, "this store keeps no history");
+    co_return {};
+  }
+
   // The keys that records name, for keys::Ring. A manager derives them: etcd never sees one.
   virtual Task<pb::DerivedKeys> derive_keys(pb::KeyNames /*names*/) {
     throw Error(Code::kNoKey, "only hosts and managers are given keys");
     co_return {};
+  }
+
+  // Has a manager run casualties_to_remove, since a host may not read every record that it needs.
+  // Nothing if there is no manager to do that.
+  virtual Task<std::optional<pb::Casualties>> find_casualties(pb::CasualtiesQuery /*query*/) {
+    co_return std::nullopt;
   }
 
   struct Member {
@@ -46,6 +59,29 @@ class Store {
   };
   // Asks each of the servers behind the store, if it knows them. Throws nothing.
   virtual Task<std::vector<Member>> members() { co_return {}; }
+};
+
+// For a store that adds something to the reads or commits of another.
+class ForwardingStore : public Store {
+ public:
+  explicit ForwardingStore(Store& store) : store_(store) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    return store_.read(std::move(request));
+  }
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    return store_.commit(std::move(request));
+  }
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
+    return store_.changed_keys(std::move(query));
+  }
+  Task<pb::Changes> changes(int64_t after) override { return store_.changes(after); }
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
+    return store_.derive_keys(std::move(names));
+  }
+
+ private:
+  Store& store_;
 };
 
 }  // namespace millpond::meta

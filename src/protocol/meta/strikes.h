@@ -10,14 +10,14 @@
 namespace millpond::meta {
 
 inline constexpr Duration kProbation = 10s;
-inline constexpr Duration kLongestHold = 5min;  // before it is spread out
+inline constexpr Duration kLongestBackoff = 5min;  // before it is spread out
 
 // Spread out by `chance`, so that the disks which only kept it company part from it.
 inline Duration hold_after(uint32_t strikes, uint64_t chance) {
   constexpr uint32_t kFreeStrikes = 1;
   if (strikes <= kFreeStrikes) return 0s;
   const uint32_t doublings = std::min(strikes - kFreeStrikes - 1, 10U);
-  const auto hold = std::min<Duration>(10s * (1 << doublings), kLongestHold);
+  const auto hold = std::min<Duration>(10s * (1 << doublings), kLongestBackoff);
   return hold + Duration(chance % hold.count());
 }
 

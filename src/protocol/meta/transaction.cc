@@ -9,7 +9,7 @@ namespace millpond::meta {
 namespace {
 
 struct Answer {
-  pb::CommitReply reply;
+  Result<pb::CommitReply> reply;  // or why the last copy was refused
   bool repeated = false;  // an earlier copy went unanswered, and may have been or yet be applied
 };
 
@@ -20,7 +20,8 @@ Task<Answer> send(Client client, Urgency urgency, pb::CommitRequest request) {
     const Result<pb::CommitReply> reply = co_await attempt(client.store.commit(request));
     if (reply) co_return Answer{*reply, repeated};
     // Any other error can follow a commit that was applied: etcd's full quota, a garbled reply.
-    if (reply.error().code() == Code::kInvalid) throw Error(reply.error());
+    const Code code = reply.error().code();
+    if (code == Code::kInvalid || code == Code::kNotGiven) co_return Answer{reply, repeated};
     co_await retry.after(Error(Code::kUnavailable, "{}", reply.error().what()));
   }
 }
@@ -33,25 +34,25 @@ bool holds(const pb::Compare& compare, const std::optional<pb::Entry>& entry) {
   return entry && entry->revision() == compare.revision();
 }
 
-// The revision at which `witness` stopped holding, which it has by `changed`. Throws kStale if the
+// The revision at which `sentinel` stopped holding, which it has by `changed`. Throws kStale if the
 // store no longer knows.
-Task<Revision> find_change(Client client, Urgency urgency, pb::Compare witness, Revision changed) {
-  Revision held = witness.revision();
+Task<Revision> find_change(Client client, Urgency urgency, pb::Compare sentinel, Revision changed) {
+  Revision held = sentinel.revision();
   bool forgotten = false;  // `held` is only the point where the kept history begins
   // The last change is usually the only one, so every other step looks just before it.
   for (bool step_back = true; changed - held > 1; step_back = !step_back) {
     const Revision at = step_back ? changed - 1 : held + (changed - held) / 2;
     Reader reader(client, urgency, at);
-    const auto entry = co_await attempt(read_key(reader, witness.key()));
+    const auto entry = co_await attempt(read_key(reader, sentinel.key()));
     if (!entry && entry.error().code() != Code::kStale) throw Error(entry.error());
-    if (!entry || holds(witness, *entry)) {
+    if (!entry || holds(sentinel, *entry)) {
       held = at;
       forgotten = !entry;
     } else {
       changed = *entry ? (*entry)->revision() : at;
     }
   }
-  if (forgotten) throw Error(Code::kStale, "the history of {} has been compacted", witness.key());
+  if (forgotten) throw Error(Code::kStale, "the history of {} has been compacted", sentinel.key());
   co_return changed;
 }
 
@@ -102,13 +103,14 @@ void Transaction::forget_change(const std::string& key) {
 
 Task<std::optional<Revision>> Transaction::commit() {
   const bool changes = !request_.puts().empty() || !request_.erases().empty();
-  std::optional<pb::Compare> witness = find_witness();
-  const bool ticketed = changes && !witness;
-  if (ticketed) witness = co_await take_ticket();
+  std::optional<pb::Compare> sentinel = find_sentinel();
+  const bool ticketed = changes && !sentinel;
+  if (ticketed) sentinel = co_await take_ticket();
 
   const Answer answer = co_await send(client_, urgency_, request_);
-  if (answer.reply.applied()) co_return answer.reply.revision();
+  if (answer.reply && answer.reply->applied()) co_return answer.reply->revision();
   const bool in_doubt = changes && answer.repeated;
+  if (!answer.reply && !in_doubt) throw Error(answer.reply.error());
   // Mostly it was applied. Under an overload thousands ask at once, so that must be cheap to find.
   if (in_doubt && !request_.puts().empty()) {
     Reader reader(client_, urgency_);
@@ -118,11 +120,14 @@ Task<std::optional<Revision>> Transaction::commit() {
       co_return entry->revision();
     }
   }
-  if (in_doubt || ticketed) co_await spoil(*witness);
-  co_return in_doubt ? co_await find_in_history(*witness) : std::nullopt;
+  if (in_doubt || ticketed) co_await spoil(*sentinel);
+  if (!in_doubt) co_return std::nullopt;
+  const std::optional<Revision> applied = co_await find_in_history(*sentinel);
+  if (!applied && !answer.reply) throw Error(answer.reply.error());
+  co_return applied;
 }
 
-std::optional<pb::Compare> Transaction::find_witness() const {
+std::optional<pb::Compare> Transaction::find_sentinel() const {
   for (const pb::Compare& compare : request_.compares()) {
     if (compare.revision() != 0 &&
         (std::ranges::count(request_.puts(), compare.key(), &pb::Entry::key) != 0 ||
@@ -138,46 +143,50 @@ Task<pb::Compare> Transaction::take_ticket() {
   const Key<pb::Ticket> key = tickets() / id_;
   Transaction ticket(client_, urgency_);
   ticket.put(key, {});
-  const Answer answer = co_await send(client_, urgency_, ticket.request_);
-  expect(key, answer.reply.revision());
+  Answer answer = co_await send(client_, urgency_, ticket.request_);
+  expect(key, unwrap(std::move(answer.reply)).revision());
   erase(key);
   co_return *request_.compares().rbegin();
 }
 
-// Makes sure that the witness no longer holds. The expectation that failed may be one of absence,
+// Makes sure that the sentinel no longer holds. The expectation that failed may be one of absence,
 // which can come true again while a copy of the commit is still on its way.
-Task<> Transaction::spoil(pb::Compare witness) {
+Task<> Transaction::spoil(pb::Compare sentinel) {
   Reader reader = Reader::certain(client_, urgency_);
-  const std::optional<pb::Entry> entry = co_await read_key(reader, witness.key());
-  if (!holds(witness, entry)) co_return;
+  const std::optional<pb::Entry> entry = co_await read_key(reader, sentinel.key());
+  if (!holds(sentinel, entry)) co_return;
   pb::CommitRequest request;
-  *request.add_compares() = witness;
-  if (witness.key() == (tickets() / id_).text) {
-    request.add_erases(witness.key());
+  *request.add_compares() = sentinel;
+  if (sentinel.key() == (tickets() / id_).text) {
+    request.add_erases(sentinel.key());
   } else {
-    probe("meta.witness_spoiled");
+    probe("meta.sentinel_spoiled");
     pb::Entry& put = *request.add_puts();
-    put.set_key(witness.key());
+    put.set_key(sentinel.key());
     put.set_value(restamped(*entry, 0));
   }
-  co_await send(client_, urgency_, std::move(request));
+  const Answer answer = co_await send(client_, urgency_, std::move(request));
+  if (!answer.reply) {
+    throw Error(Code::kUnavailable, "the commit to {} may yet be applied: {}", sentinel.key(),
+                answer.reply.error().what());
+  }
 }
 
-// If the commit was applied, that was the witness's first change, and its puts carry its id.
-Task<std::optional<Revision>> Transaction::find_in_history(pb::Compare witness) {
+// If the commit was applied, that was the sentinel's first change, and its puts carry its id.
+Task<std::optional<Revision>> Transaction::find_in_history(pb::Compare sentinel) {
   const bool stamps = !request_.puts().empty();
-  const std::string stamped = stamps ? request_.puts(0).key() : witness.key();
+  const std::string stamped = stamps ? request_.puts(0).key() : sentinel.key();
   const auto ours = [&](const std::optional<pb::Entry>& entry) {
     return entry && commit_of(*entry) == id_;
   };
   try {
     Reader now = Reader::certain(client_, urgency_);
-    const auto latest = co_await now.get_entries({stamped, witness.key()});
+    const auto latest = co_await now.get_entries({stamped, sentinel.key()});
     std::optional<pb::Entry> entry = latest[0];
     if (!ours(entry)) {
       probe("meta.history_searched");
       const Revision changed = latest[1] ? latest[1]->revision() : now.revision();
-      Reader then(client_, urgency_, co_await find_change(client_, urgency_, witness, changed));
+      Reader then(client_, urgency_, co_await find_change(client_, urgency_, sentinel, changed));
       entry = co_await read_key(then, stamped);
     }
     if (ours(entry)) {
@@ -189,7 +198,7 @@ Task<std::optional<Revision>> Transaction::find_in_history(pb::Compare witness) 
     if (error.code() != Code::kStale) throw;
   }
   probe("meta.undecided");
-  throw Error(Code::kUndecided, "whether the commit to {} was applied is unknown", witness.key());
+  throw Error(Code::kUndecided, "whether the commit to {} was applied is unknown", sentinel.key());
 }
 
 }  // namespace millpond::meta

@@ -15,10 +15,11 @@ constexpr char kChecksummed = 2;
 // The same, for the record of a cluster from that level on, so that older managers cannot use it.
 constexpr char kFromLevel5 = 4;
 constexpr char kFromLevel6 = 7;
+constexpr char kFromLevel7 = 8;
 
 bool is_checksummed(std::string_view value) {
   return value.starts_with(kChecksummed) || value.starts_with(kFromLevel5) ||
-         value.starts_with(kFromLevel6);
+         value.starts_with(kFromLevel6) || value.starts_with(kFromLevel7);
 }
 
 struct [[gnu::packed]] ValueHeader {
@@ -86,7 +87,8 @@ void add_checksum(pb::Entry& entry) {
   if (value.size() < sizeof(ValueHeader) || value.front() != kPlain) return;
   pb::Cluster cluster;
   if (entry.key() == cluster_key().text) decode_value(entry, cluster);
-  value.front() = cluster.level() >= 6   ? kFromLevel6
+  value.front() = cluster.level() >= 7   ? kFromLevel7
+                  : cluster.level() == 6 ? kFromLevel6
                   : cluster.level() == 5 ? kFromLevel5
                                          : kChecksummed;
   const std::string_view whole = value;

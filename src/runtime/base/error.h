@@ -27,6 +27,8 @@ enum class Code : uint8_t {
   kDamaged = 11,  // a checksum or a format is wrong
   kIo = 12,       // the operating system reported a failure
   kNoKey = 13,    // a key to encrypted blocks is missing or wrong. The blocks are not damaged
+  kOverQuota = 14,
+  kNotGiven = 20,  // no manager has given that disk to the host that asks
 };
 
 class Error : public std::runtime_error {

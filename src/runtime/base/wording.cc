@@ -21,4 +21,12 @@ std::string count_text(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string seconds_text(uint64_t seconds) {
+  for (const auto& [length, unit] : {std::pair(86400UL, "d"), {3600UL, "h"}, {60UL, "min"}}) {
+    if (seconds >= 2 * length || seconds == length)
+      return fmt::format("{} {}", seconds / length, unit);
+  }
+  return fmt::format("{} s", seconds);
+}
+
 }  // namespace millpond

@@ -14,5 +14,7 @@ inline constexpr std::string_view kSizePrefixes = "KMGTPE";
 std::string human_size(uint64_t bytes);
 // "1 disk", "2 disks".
 std::string count_text(uint64_t count, std::string_view noun);
+// Rounded down: "45 s", "90 min", "26 h", "7 d".
+std::string seconds_text(uint64_t seconds);
 
 }  // namespace millpond

@@ -47,7 +47,7 @@ class Penalty {
     return true;
   }
   // The peer has done well. Its past is forgotten once it has been back for a while.
-  void pardon(Time now) {
+  void note_success(Time now) {
     if (now >= probation_ends_) backoff_.reset();
   }
 

@@ -33,7 +33,7 @@ struct Awaited<Task<T>> {
 
 template <class Object>
 class Remote {
-  struct Errand;
+  struct Invocation;
   struct Shared;
 
  public:
@@ -47,7 +47,7 @@ class Remote {
       CHECK(shared_->home == nullptr);
       shared_->home = this;
       shared_->mailbox = env.mailbox();
-      for (const auto& errand : std::exchange(shared_->waiting, {})) send(*shared_, errand);
+      for (const auto& invocation : std::exchange(shared_->waiting, {})) send(*shared_, invocation);
     }
     ~Home() {
       const std::lock_guard lock(shared_->mutex);
@@ -89,7 +89,7 @@ class Remote {
   }
 
  private:
-  struct Errand : Mailbox::Letter {
+  struct Invocation : Mailbox::Letter {
     std::shared_ptr<Mailbox> to;
   };
 
@@ -97,18 +97,18 @@ class Remote {
     std::mutex mutex;
     Home* home = nullptr;
     std::shared_ptr<Mailbox> mailbox;
-    std::vector<std::shared_ptr<Errand>> waiting;  // for a Home
+    std::vector<std::shared_ptr<Invocation>> waiting;  // for a Home
   };
 
   // Needs the mutex. False if there is no Home.
-  static bool send(Shared& shared, const std::shared_ptr<Errand>& errand) {
-    errand->to = shared.mailbox;
-    return shared.mailbox != nullptr && shared.mailbox->post(errand);
+  static bool send(Shared& shared, const std::shared_ptr<Invocation>& invocation) {
+    invocation->to = shared.mailbox;
+    return shared.mailbox != nullptr && shared.mailbox->post(invocation);
   }
 
   // One letter, which goes to the Home and then back.
   template <class Work, class T>
-  struct Call final : Errand {
+  struct Call final : Invocation {
     // Posts the call back, however its task ends.
     struct Return {
       void operator()(Call* call) const {

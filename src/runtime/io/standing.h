@@ -28,7 +28,7 @@ class Standing {
     succeeded(now);
     return false;
   }
-  void succeeded(Time now) { penalty_.pardon(now); }
+  void succeeded(Time now) { penalty_.note_success(now); }
 
  private:
   Penalty penalty_;

@@ -13,9 +13,9 @@ namespace millpond {
 template <class T = std::monostate>
 class Promise {
  public:
-  void set(T value = {}) const { settle(std::move(value)); }
-  void fail(Error error) const { settle(std::unexpected(std::move(error))); }
-  bool settled() const { return state_->result.has_value(); }
+  void set(T value = {}) const { complete(std::move(value)); }
+  void fail(Error error) const { complete(std::unexpected(std::move(error))); }
+  bool is_ready() const { return state_->result.has_value(); }
 
   // Throws the Error, or kUnavailable if `deadline` passes first. Gives each caller a copy, or
   // gives a move-only value to the one caller.
@@ -27,8 +27,8 @@ class Promise {
     Condition arrived;
   };
 
-  void settle(Result<T> result) const {
-    if (settled()) return;
+  void complete(Result<T> result) const {
+    if (is_ready()) return;
     state_->result.emplace(std::move(result));
     state_->arrived.notify_all();
   }
@@ -47,7 +47,7 @@ class Promise {
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };
 
-// Settles `promise` with what becomes of `task`. Spawn it to wait for the first of several tasks,
+// Completes `promise` with what becomes of `task`. Spawn it to wait for the first of several tasks,
 // or for one that must outlive its caller.
 template <class T, class Value>
 Task<> relay(Task<T> task, Promise<Value> promise) {

@@ -23,7 +23,8 @@ enum class Queue : uint8_t {
   kPace = 9,
   kCredits = 10,
   kRoom = 11,
-  kTail = 12,  // too much of a disk is unacknowledged or not yet destaged, or it is paused
+  kTail = 12,        // too much of a disk is unacknowledged or not yet destaged, or it is paused
+  kImageFetch = 13,  // another loop of the host, which fetches the blocks of images
 };
 
 struct Wait {

@@ -28,7 +28,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
 
   // After a large read, this many small ones must follow before a standing receive is worth the
   // risk that it swallows the next large one.
-  static constexpr uint8_t kSmallReadsToSettle = 16;
+  static constexpr uint8_t kSmallReadsInARow = 16;
 
   template <void (UringSocket::*kHandler)(int, uint32_t)>
   struct Slot final : Ring::Operation {
@@ -70,16 +70,16 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
     ring_.start(receiver_, [this](io_uring_sqe* entry) {
       if (inbox_.wants_bulk()) {
         receive_ = Receive::kDirect;
-        unsettled_ = kSmallReadsToSettle;
+        small_reads_left_ = kSmallReadsInARow;
         const std::span<uint8_t> gap = inbox_.open_gap();
         io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
         // A unix socket holds about 200 KB, and its sender would wait for two wake-ups each time.
         if (strain_.wants_help_with(gap.size()) && !is_unix_) entry->flags |= IOSQE_ASYNC;
         return;
       }
-      if (unsettled_ > 0) {
+      if (small_reads_left_ > 0) {
         receive_ = Receive::kOnce;
-        --unsettled_;
+        --small_reads_left_;
         io_uring_prep_recv(entry, fd(), nullptr, 0, 0);
       } else {
         receive_ = Receive::kStanding;
@@ -106,7 +106,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
   Slot<&UringSocket::finish_send> sender_;
   Slot<&UringSocket::finish_receive> receiver_;
   Receive receive_ = Receive::kNone;
-  uint8_t unsettled_ = 0;
+  uint8_t small_reads_left_ = 0;
 };
 
 // An operation that a coroutine waits for. It keeps itself alive until the kernel is done with it.

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "runtime/base/probe.h"
 #include "runtime/rpc/inquiry.h"
 #include "runtime/rpc/old_release.h"
@@ -22,6 +24,13 @@ constexpr size_t kHopelessBacklogBytes = 512 * kMiB;
 // A ping tells a slow handler from a peer that has gone, which TCP would take minutes to do.
 constexpr Duration kPingAfter = 1s;
 constexpr Duration kPongWithin = 3s;
+
+// A notice that holds one Grant.
+constexpr uint16_t kGrant = 0x00fe;
+
+Error revoked(const Identity& identity) {
+  return {Code::kDenied, "the credential of host {} has been revoked", identity.host};
+}
 
 Error broken() { return {Code::kUnavailable, "the connection was lost"}; }
 
@@ -47,13 +56,13 @@ struct Channel::Call {
   std::shared_ptr<Channel> channel;
   uint32_t id;
   std::optional<Result<Bytes>> result;
-  Condition settled;
+  Condition completed;
 };
 
-Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout) {
+Task<Bytes> Channel::call_bytes(Procedure method, Rope request, Duration timeout) {
   if (total_size(request) > kMaxMessageBytes) throw Error(Code::kInvalid, "a request is too large");
   Call call(shared_from_this());
-  const TimedWait timed(env_, {.queue = Queue::kCall, .method = method, .peer = peer_});
+  const TimedWait timed(env_, {.queue = Queue::kCall, .method = method.id, .peer = peer_});
   Time now = timed.began();
   const auto timeout_after = [timeout](Time time) {
     return time + std::min(timeout, kNever - time);
@@ -66,11 +75,13 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
     co_await with_timeout(env_, deadline - now, stream_->drain(kBacklogBytes));
     now = env_.now();
   }
+  if (is_host_ || identity_.is_host()) prepare_call(method);
   if (!open_) throw broken();
 
   if (bulk_) stream_->pace(bulk_->admit(now, total_size(request), backlog()));
-  send(Kind::kCall, method, call.id, std::move(request));
-  while (!call.result && !co_await call.settled.wait_until(std::min(deadline, now + kPingAfter))) {
+  send(Kind::kCall, method.id, call.id, std::move(request));
+  while (!call.result &&
+         !co_await call.completed.wait_until(std::min(deadline, now + kPingAfter))) {
     now = env_.now();
     unanswered_since_ = std::min(unanswered_since_, now);
     check_silence(now);
@@ -81,6 +92,65 @@ Task<Bytes> Channel::call_bytes(uint16_t method, Rope request, Duration timeout)
     }
   }
   co_return unwrap(std::move(*call.result));
+}
+
+void Channel::prepare_call(Procedure method) {
+  if (identity_.is_host()) {
+    if (is_revoked()) return close();
+    // Or a host that took a manager's or a node's address could speak for it.
+    if ((method.hosts & kToHosts) != 0) return;
+    throw Error(Code::kUnavailable, "the host {} may not answer method {:#06x}", identity_.host,
+                method.id);
+  }
+  if ((method.hosts & kWithPermits) == 0) return;
+  for (const Grant& permit : handshake_.trust().permits_after(permits_shown_)) {
+    notify_bytes(kGrant, bytes_of(permit), {});
+  }
+}
+
+bool Channel::is_revoked() {
+  const uint64_t revocations = handshake_.trust().revocations();
+  if (revocations == revocations_checked_) return false;
+  if (handshake_.trust().is_revoked(identity_)) return true;
+  revocations_checked_ = revocations;
+  return false;
+}
+
+void Channel::vouch(Right right) {
+  if (is_host_ == identity_.is_host()) return;
+  if (!is_host_) {
+    const Grant grant{right, handshake_.sign(signed_text(right, identity_.host))};
+    return notify_bytes(kGrant, bytes_of(grant), {});
+  }
+  if (granted(right.name()) >= right.term) return;
+  const std::optional<Grant> grant = handshake_.trust().find(right.name());
+  if (grant && granted(right.name()) != grant->right.term) {
+    shown_[right.name()] = grant->right.term;
+    notify_bytes(kGrant, bytes_of(*grant), {});
+  }
+}
+
+std::optional<uint32_t> Channel::granted(Right::Name name) const {
+  const auto found = shown_.find(name);
+  return found == shown_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<uint64_t> Channel::all_granted(Right::Kind kind) const {
+  std::vector<uint64_t> subjects;
+  for (const auto& [name, term] : shown_) {
+    if (name.first == kind) subjects.push_back(name.second);
+  }
+  std::ranges::sort(subjects);
+  return subjects;
+}
+
+void Channel::take_grant(const Bytes& body) {
+  if (is_host_ == identity_.is_host()) return;
+  const auto grant = load<Grant>(body);
+  if (is_host_) return handshake_.trust().keep(grant);
+  if (!handshake_.is_signed(signed_text(grant.right, identity_.host), grant.signature)) return;
+  uint32_t& term = shown_[grant.right.name()];
+  term = std::max(term, grant.right.term);
 }
 
 Time Channel::last_progress(uint32_t call) const {
@@ -142,7 +212,7 @@ void Channel::send_failure(uint32_t call, const Error& error) {
 void Channel::close() {
   if (!std::exchange(open_, false)) return;
   stream_->close();
-  for (const auto& [id, call] : calls_) settle(id, std::unexpected(broken()));
+  for (const auto& [id, call] : calls_) complete(id, std::unexpected(broken()));
   handler_ended_.notify_all();
   ended_.notify_all();
 }
@@ -180,6 +250,10 @@ Task<> Channel::receive() {
       while (open_ && handling_ >= kHandlingBytes) co_await handler_ended_.wait();
       if (backlog() > kBacklogBytes) co_await stream_->drain(kBacklogBytes);
     }
+    if (identity_.is_host() && is_revoked()) {
+      if (header.kind == Kind::kCall) send_failure(header.call, revoked(identity_));
+      co_return co_await with_timeout(env_, kPongWithin, stream_->finish());
+    }
     // Whoever closed the channel may have destroyed the router since.
     if (open_) dispatch(header, std::move(body), self);
   }
@@ -191,16 +265,11 @@ void Channel::dispatch(const FrameHeader& header, Bytes body,
     case Kind::kCall:
       return start_handler(header, std::move(body));
     case Kind::kReply:
-      return settle(header.call, std::move(body));
+      return complete(header.call, std::move(body));
     case Kind::kFailure:
-      return settle(header.call, std::unexpected(decode_failure(header, body)));
+      return complete(header.call, std::unexpected(decode_failure(header, body)));
     case Kind::kNotice:
-      // A newer peer may send notices that this build does not know.
-      if (router_ == nullptr) return;
-      if (const auto it = router_->notices.find(header.subject); it != router_->notices.end()) {
-        it->second(self, std::move(body));
-      }
-      return;
+      return take_notice(header.subject, std::move(body), self);
     case Kind::kPing:
       return send(Kind::kPong, 0, 0, {});
     case Kind::kPong:
@@ -209,11 +278,36 @@ void Channel::dispatch(const FrameHeader& header, Bytes body,
   throw Error(Code::kDamaged, "a frame is of unknown kind {}", std::to_underlying(header.kind));
 }
 
-void Channel::settle(uint32_t call, Result<Bytes> result) {
+void Channel::take_notice(uint16_t notice, Bytes body, const std::shared_ptr<Connection>& self) {
+  if (notice == kGrant) return take_grant(body);
+  // A newer peer may send notices that this build does not know.
+  if (router_ == nullptr) return;
+  if (identity_.is_host() && !router_->open_to_hosts.contains(notice)) return;
+  if (const auto it = router_->notices.find(notice); it != router_->notices.end()) {
+    it->second(self, std::move(body));
+  }
+}
+
+Task<Rope> Channel::handler_for(uint16_t method, Bytes request) {
+  if (router_ != nullptr && router_->is_partial && !router_->calls.contains(method)) {
+    throw Error(Code::kUnavailable, "it does not serve yet");
+  }
+  if (router_ == nullptr || !router_->calls.contains(method)) {
+    throw Error(Code::kInvalid, "method {:#06x} {}", method, kNotServed);
+  }
+  if (!identity_.is_host() || router_->open_to_hosts.contains(method)) {
+    return router_->calls.at(method)(std::move(request));
+  }
+  const auto checked = router_->hosts_calls.find(method);
+  if (checked != router_->hosts_calls.end()) return checked->second(*this, std::move(request));
+  throw forbid(identity_, "call for this: give commands on a machine that has the cluster's key");
+}
+
+void Channel::complete(uint32_t call, Result<Bytes> result) {
   const auto it = calls_.find(call);
   if (it == calls_.end() || it->second->result) return;
   it->second->result.emplace(std::move(result));
-  it->second->settled.notify_all();
+  it->second->completed.notify_all();
 }
 
 void Channel::start_handler(const FrameHeader& header, Bytes request) {
@@ -221,11 +315,8 @@ void Channel::start_handler(const FrameHeader& header, Bytes request) {
     if (header.subject == kInquire.id) {
       return send(Kind::kReply, 0, header.call, testify(env_, request));
     }
-    if (router_ == nullptr || !router_->calls.contains(header.subject)) {
-      throw Error(Code::kInvalid, "method {:#06x} {}", header.subject, kNotServed);
-    }
     const size_t cost = std::max(request.size(), kLeastHandlerCost);
-    Task<Rope> handler = router_->calls.at(header.subject)(std::move(request));
+    Task<Rope> handler = handler_for(header.subject, std::move(request));
     handling_ += cost;
     handlers_.spawn(
         answer(shared_from_this(), header.subject, header.call, cost, std::move(handler)));

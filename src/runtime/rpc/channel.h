@@ -14,15 +14,23 @@
 #include "runtime/rpc/bulk_pace.h"
 #include "runtime/rpc/connection.h"
 #include "runtime/rpc/frame.h"
+#include "runtime/rpc/network.h"
 
 namespace millpond::rpc {
 
 class Channel final : public Connection, public std::enable_shared_from_this<Channel> {
  public:
   // Calls that arrive are handled in `handlers`. `router` may be null. `peer` is for the WaitLog.
-  Channel(Env& env, std::unique_ptr<Stream> stream, const Router* router, TaskGroup& handlers,
-          uint64_t peer = 0)
-      : env_(env), stream_(std::move(stream)), router_(router), handlers_(handlers), peer_(peer) {}
+  Channel(Env& env, const Handshake& handshake, Proved proved, const Router* router,
+          TaskGroup& handlers, uint64_t peer = 0)
+      : env_(env),
+        handshake_(handshake),
+        is_host_(handshake.self().is_host()),
+        stream_(std::move(proved.stream)),
+        identity_(std::move(proved.peer)),
+        router_(router),
+        handlers_(handlers),
+        peer_(peer) {}
 
   // Reads and dispatches until the channel closes. Cancelling it closes the channel.
   static Task<> run(std::shared_ptr<Channel> channel);
@@ -32,7 +40,11 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
     if (!stream_->is_local()) bulk_.emplace(env_.now());
   }
 
-  Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override;
+  Task<Bytes> call_bytes(Procedure method, Rope request, Duration timeout) override;
+  void vouch(Right right) override;
+  const Identity& peer() const override { return identity_; }
+  std::optional<uint32_t> granted(Right::Name name) const override;
+  std::vector<uint64_t> all_granted(Right::Kind kind) const override;
   Time last_answered() override;
   void notify_bytes(uint16_t notice, ByteSpan head, Rope rest) override;
   size_t backlog() const override { return stream_->backlog(); }
@@ -48,7 +60,12 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   void start_handler(const FrameHeader& header, Bytes request);
   static Task<> answer(std::shared_ptr<Channel> channel, uint16_t method, uint32_t call,
                        size_t cost, Task<Rope> handler);
-  void settle(uint32_t call, Result<Bytes> result);
+  Task<Rope> handler_for(uint16_t method, Bytes request);
+  void take_notice(uint16_t notice, Bytes body, const std::shared_ptr<Connection>& self);
+  void take_grant(const Bytes& body);
+  void prepare_call(Procedure method);
+  bool is_revoked();
+  void complete(uint32_t call, Result<Bytes> result);
 
   void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
   void send_failure(uint32_t call, const Error& error);
@@ -59,7 +76,14 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   Time last_progress(uint32_t call) const;
 
   Env& env_;
+  const Handshake& handshake_;
+  const bool is_host_;  // this end
   std::unique_ptr<Stream> stream_;
+  const Identity identity_;  // of the other
+  // The terms of the grants that the host has shown on it, whichever end that is.
+  absl::flat_hash_map<Right::Name, uint32_t> shown_;
+  uint64_t permits_shown_ = 0;
+  uint64_t revocations_checked_ = 0;
   const Router* router_;
   TaskGroup& handlers_;
   uint64_t peer_;

@@ -19,7 +19,7 @@ bool Dialler::must_wait(const std::string& address) const {
          (retrying_.contains(address) || retrying_.size() >= kMostRetries);
 }
 
-Task<std::unique_ptr<Stream>> Dialler::dial(std::string address) {
+Task<Proved> Dialler::dial(std::string address) {
   for (const Time deadline = env_.now() + kConnectTimeout; must_wait(address);) {
     if (co_await retry_ended_.wait_until(deadline)) continue;
     probe("rpc.dial_put_off");
@@ -33,7 +33,7 @@ Task<std::unique_ptr<Stream>> Dialler::dial(std::string address) {
   };
   // A greeting that is damaged on its way fails just as a wrong key does, but not each time.
   for (int tries = 1;; ++tries) {
-    Result<std::unique_ptr<Stream>> stream = co_await attempt(try_once(address));
+    Result<Proved> stream = co_await attempt(try_once(address));
     if (stream || stream.error().code() != Code::kDenied || tries == kHandshakeTries) {
       co_return unwrap(std::move(stream));
     }
@@ -42,11 +42,11 @@ Task<std::unique_ptr<Stream>> Dialler::dial(std::string address) {
 
 // Only the handshake gets more patience. TCP tries ever more seldom, so to wait longer for a
 // machine that is cut off would be to find it later.
-Task<std::unique_ptr<Stream>> Dialler::try_once(std::string address) {
+Task<Proved> Dialler::try_once(std::string address) {
   std::unique_ptr<Stream> wire =
       co_await with_timeout(env_, kConnectTimeout, env_.connect(address));
   const Duration patience = late_.contains(address) ? late_.at(address) : kConnectTimeout;
-  Result<std::unique_ptr<Stream>> stream =
+  Result<Proved> stream =
       co_await attempt(with_timeout(env_, patience, handshake_.as_client(std::move(wire))));
   if (stream || stream.error().code() != Code::kUnavailable) {
     late_.erase(address);

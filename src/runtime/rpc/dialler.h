@@ -24,11 +24,11 @@ class Dialler {
   Dialler(Env& env, const Handshake& handshake) : env_(env), handshake_(handshake) {}
 
   // A stream whose ends have proved themselves. Throws kUnavailable or kDenied.
-  Task<std::unique_ptr<Stream>> dial(std::string address);
+  Task<Proved> dial(std::string address);
 
  private:
   bool must_wait(const std::string& address) const;
-  Task<std::unique_ptr<Stream>> try_once(std::string address);
+  Task<Proved> try_once(std::string address);
 
   Env& env_;
   const Handshake& handshake_;

@@ -11,7 +11,7 @@ namespace millpond::rpc {
 
 // Two readings of the answerer's clock, and the method that was waited for. The answer is a
 // Testimony.
-inline constexpr Method<Raw, Raw> kInquire{0x00ff};
+inline constexpr Method<Raw, Raw> kInquire{0x00ff, kFromAnyHost | kToHosts};
 
 struct Testimony {
   static constexpr size_t kQueues = static_cast<size_t>(Queue::kHandler) + 1;

@@ -9,18 +9,34 @@
 
 namespace millpond::rpc {
 
+// What a host that has only its own credential has to do with a method: nothing, unless it says so.
+inline constexpr uint8_t kFromAnyHost = 1;
+inline constexpr uint8_t kFromCheckedHosts = 2;  // they reach only the handler of Router::for_hosts
+inline constexpr uint8_t kToHosts = 4;           // one may answer it
+inline constexpr uint8_t kWithPermits = 8;       // the caller first shows those that it has
+
+// A method, without its types.
+struct Procedure {
+  uint16_t id = 0;
+  uint8_t hosts = 0;
+};
+
 // A call with an answer. Each side is a protobuf message, or Raw on the data path. The high byte of
 // an id names the module that declares it: 1 meta, 2 cluster, 3 log, 4 pool, 5 host, 6 manager,
 // 7 cleaner, 8 etcd.
 template <class Request, class Reply>
 struct Method {
-  uint16_t id;
+  uint16_t id = 0;
+  uint8_t hosts = 0;
+
+  Procedure untyped() const { return {id, hosts}; }
 };
 
 // A one-way message. Notices on one connection are handled in order.
 template <class Message>
 struct Notice {
-  uint16_t id;
+  uint16_t id = 0;
+  uint8_t hosts = 0;  // with kFromCheckedHosts, its handler checks them
 };
 
 // Bytes in a fixed format, with checksums of their own. Sent as a Rope, and received as Bytes.

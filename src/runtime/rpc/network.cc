@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "runtime/io/lobby.h"
+#include "runtime/io/pre_auth_queue.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/channel.h"
 #include "runtime/rpc/dialler.h"
@@ -17,20 +17,27 @@ namespace {
 constexpr uint64_t kMaxHandshakes = 512;
 constexpr Duration kWarningInterval = 10s;
 
+}  // namespace
+
 // Calls share one attempt to connect. After it has failed they fail at once with its reason, until
 // the next attempt is due.
-class Peer final : public Caller {
+class Network::Peer final : public Caller {
  public:
   Peer(Network& network, std::string address, Traffic traffic)
       : network_(network), env_(network.env()), address_(std::move(address)), traffic_(traffic) {}
 
-  Task<Bytes> call_bytes(uint16_t method, Rope request, Duration timeout) override {
+  Task<Bytes> call_bytes(Procedure method, Rope request, Duration timeout) override {
     if (!connected()) {
       const Time start = env_.now();
       co_await reconnect(start + std::min(timeout, kNever - start));
       timeout -= env_.now() - start;
     }
     co_return co_await connection_->call_bytes(method, std::move(request), timeout);
+  }
+
+  void vouch(Right right) override {
+    if (connected()) return connection_->vouch(right);
+    unvouched_.push_back(right);
   }
 
   Time last_answered() override { return connected() ? connection_->last_answered() : Time::min(); }
@@ -53,15 +60,17 @@ class Peer final : public Caller {
 
   Task<> try_to_connect() {
     Result<std::shared_ptr<Connection>> result =
-        co_await attempt(network_.connect(address_, nullptr, traffic_));
+        co_await attempt(network_.connect_to_any(address_, nullptr, traffic_));
     if (result) {
       connection_ = std::move(*result);
+      for (const Right right : unvouched_) connection_->vouch(right);
       failure_.reset();
       backoff_.reset();
     } else {
       failure_.emplace(result.error());
       next_attempt_ = env_.now() + backoff_.next();
     }
+    unvouched_ = {};
     attempted_.notify_all();
   }
 
@@ -70,14 +79,13 @@ class Peer final : public Caller {
   std::string address_;
   Traffic traffic_;
   std::shared_ptr<Connection> connection_;
+  std::vector<Right> unvouched_;  // by the calls that wait for it
   std::optional<Error> failure_;
   Time next_attempt_ = Time::min();
   Backoff backoff_{10ms, 200ms};
   Condition attempted_;
   TaskGroup dialling_{env_};
 };
-
-}  // namespace
 
 struct Network::State {
   State(Env& env, const Handshake& handshake) : dialler(env, handshake), tasks(env) {}
@@ -96,14 +104,23 @@ Network::~Network() { state_->tasks.cancel(); }
 
 Task<std::shared_ptr<Connection>> Network::connect(std::string address, const Router* router,
                                                    Traffic traffic) {
-  Result<std::unique_ptr<Stream>> stream = co_await attempt(state_->dialler.dial(address));
+  std::shared_ptr<Connection> connection = co_await connect_to_any(address, router, traffic);
+  if (!connection->peer().is_host()) co_return connection;
+  throw Error(Code::kUnavailable, "cannot reach {}: the host {} answers there", address,
+              connection->peer().host);
+}
+
+Task<std::shared_ptr<Connection>> Network::connect_to_any(std::string address, const Router* router,
+                                                          Traffic traffic) {
+  Result<Proved> stream = co_await attempt(state_->dialler.dial(address));
   if (!stream) {
     throw Error(stream.error().code(), "cannot reach {}: {}", address, stream.error().what());
   }
   std::vector<std::string>& known = state_->addresses;
   const size_t number = std::ranges::find(known, address) - known.begin();
   if (number == known.size()) known.push_back(address);
-  auto channel = std::make_shared<Channel>(env_, std::move(*stream), router, state_->tasks, number);
+  auto channel = std::make_shared<Channel>(env_, handshake_, std::move(*stream), router,
+                                           state_->tasks, number);
   if (traffic == Traffic::kBulk) channel->pace_by_backlog();
   state_->tasks.spawn(Channel::run(channel));
   // The caller's references are counted apart from the reader's, and the last of them closes it.
@@ -119,17 +136,17 @@ std::string Network::address_of(uint64_t peer) const { return state_->addresses.
 
 struct Server::State {
   Task<> accept_all() {
-    Lobby lobby(
+    PreAuthQueue pre_auth_queue(
         network.env(), kMaxHandshakes, kHandshakeTimeout,
         [this](std::unique_ptr<Stream> stream) { return vet(std::move(stream)); },
         [this](const Error& error) { warn(error); });
-    co_await lobby.receive_from(*listener);
+    co_await pre_auth_queue.receive_from(*listener);
   }
 
   Task<> vet(std::unique_ptr<Stream> stream) {
-    std::unique_ptr<Stream> trusted = co_await network.handshake().as_server(std::move(stream));
-    tasks.spawn(
-        Channel::run(std::make_shared<Channel>(network.env(), std::move(trusted), &router, tasks)));
+    Proved trusted = co_await network.handshake().as_server(std::move(stream));
+    tasks.spawn(Channel::run(std::make_shared<Channel>(network.env(), network.handshake(),
+                                                       std::move(trusted), &router, tasks)));
   }
 
   void warn(const Error& error) {

@@ -10,13 +10,26 @@
 
 namespace millpond::rpc {
 
-// Proves both ends of a new stream to each other, and returns the stream to use from then on.
-// Throws kDenied. Shared by all threads.
+struct Proved {
+  std::unique_ptr<Stream> stream;  // to use from then on
+  Identity peer{};
+};
+
+// Proves both ends of a new stream to each other, or throws kDenied. Shared by all threads.
 class Handshake {
  public:
   virtual ~Handshake() = default;
-  virtual Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const = 0;
-  virtual Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const = 0;
+  virtual Task<Proved> as_client(std::unique_ptr<Stream> stream) const = 0;
+  virtual Task<Proved> as_server(std::unique_ptr<Stream> stream) const = 0;
+
+  virtual Identity self() const { return {}; }
+  // Only a member can do these.
+  virtual Signature sign(std::string_view /*text*/) const { return {}; }
+  virtual bool is_signed(std::string_view /*text*/, const Signature& /*by*/) const { return false; }
+  Trust& trust() const { return trust_; }
+
+ private:
+  mutable Trust trust_;
 };
 
 // Bulk is spread over time, so that it leaves no queue in the network for prompt traffic to wait
@@ -35,7 +48,8 @@ class Network {
   Extras& extras() { return extras_; }
 
   // A connection of the caller's own, open until close() or until its last reference is dropped.
-  // `router` handles what the other end sends. Gives up after a few seconds.
+  // `router` handles what the other end sends. Gives up after a few seconds. Only a member may
+  // answer.
   Task<std::shared_ptr<Connection>> connect(std::string address, const Router* router = nullptr,
                                             Traffic traffic = Traffic::kPrompt);
 
@@ -48,6 +62,10 @@ class Network {
 
  private:
   struct State;
+  class Peer;
+
+  Task<std::shared_ptr<Connection>> connect_to_any(std::string address, const Router* router,
+                                                   Traffic traffic);
 
   Env& env_;
   const Handshake& handshake_;

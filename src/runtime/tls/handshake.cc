@@ -1,5 +1,6 @@
 #include "runtime/tls/handshake.h"
 
+#include <algorithm>
 #include <array>
 
 #include "runtime/os/os.h"
@@ -46,17 +47,35 @@ bool allows_plain(const Terms& terms, bool is_direct) {
          (terms.plain == Terms::Plain::kIfDirect && is_direct);
 }
 
-}  // namespace
-
-Handshake::Handshake(const Key& key, Encryption encryption)
-    : context_(key, "millpond-cluster"), encryption_(encryption) {}
-
-Task<std::unique_ptr<Stream>> Handshake::as_client(std::unique_ptr<Stream> stream) const {
-  co_return co_await agree(co_await context_.connect(std::move(stream)), true);
+rpc::Signature signature_by(const Key& key, std::string_view text) {
+  return load<rpc::Signature>(bytes_of(key.derive("grant", text)));
 }
 
-Task<std::unique_ptr<Stream>> Handshake::as_server(std::unique_ptr<Stream> stream) const {
-  co_return co_await agree(co_await context_.accept(std::move(stream)), false);
+}  // namespace
+
+Handshake::Handshake(const Keyring& keys, Encryption encryption)
+    : keys_(keys), context_(keys.proofs()), encryption_(encryption) {}
+
+Task<rpc::Proved> Handshake::as_client(std::unique_ptr<Stream> stream) const {
+  Proof proof;
+  stream = co_await agree(co_await context_.connect(std::move(stream), &proof), true);
+  co_return {std::move(stream), keys_.identify(proof)};
+}
+
+Task<rpc::Proved> Handshake::as_server(std::unique_ptr<Stream> stream) const {
+  Proof proof;
+  stream = co_await agree(co_await context_.accept(std::move(stream), &proof), false);
+  co_return {std::move(stream), keys_.identify(proof)};
+}
+
+rpc::Signature Handshake::sign(std::string_view text) const {
+  return signature_by(keys_.cluster.at(0), text);
+}
+
+bool Handshake::is_signed(std::string_view text, const rpc::Signature& by) const {
+  return std::ranges::any_of(keys_.cluster, [&](const Key& key) {
+    return CRYPTO_memcmp(signature_by(key, text).data(), by.data(), by.size()) == 0;
+  });
 }
 
 Task<std::unique_ptr<Stream>> Handshake::agree(std::unique_ptr<Session> session,

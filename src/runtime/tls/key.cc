@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
@@ -27,13 +29,27 @@ Key Key::from_hex(std::string_view text) {
   return key;
 }
 
-Key Key::load(const std::filesystem::path& path) {
+Key Key::load(const std::filesystem::path& path) { return load_all(path).front(); }
+
+std::vector<Key> Key::load_all(const std::filesystem::path& path) {
   const std::string text = os::read_private_file(path);
   try {
-    return from_hex(text);
+    const std::vector<std::string> lines = absl::StrSplit(absl::StripAsciiWhitespace(text), '\n');
+    std::vector<Key> keys;
+    std::ranges::transform(lines, std::back_inserter(keys), from_hex);
+    return keys;
   } catch (const Error& error) {
     throw Error(error.code(), "{} holds no key: {}", path.native(), error.what());
   }
+}
+
+Key Key::derive(std::string_view purpose, std::string_view subject) const {
+  const std::string text = fmt::format("millpond {}\n{}", purpose, subject);
+  Key derived;
+  CHECK(HMAC(EVP_sha256(), bytes.data(), bytes.size(),
+             reinterpret_cast<const uint8_t*>(text.data()), text.size(), derived.bytes.data(),
+             nullptr) != nullptr);
+  return derived;
 }
 
 std::string Key::hex() const {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace millpond::tls {
 
@@ -16,6 +17,13 @@ struct Key {
   // Throws kNotFound, kInvalid, or kDenied if anyone but its owner may read the file.
   static Key load(const std::filesystem::path& path);
 
+  // As load, for a file that may have a line for each of several keys.
+  static std::vector<Key> load_all(const std::filesystem::path& path);
+
+  // HMAC with SHA-256. Each use has its own `purpose`.
+  Key derive(std::string_view purpose, std::string_view subject = {}) const;
+  // Names it, and gives nothing away.
+  std::string fingerprint() const { return derive("fingerprint").hex().substr(0, 16); }
   std::string hex() const;
   // Throws kExists rather than replace a file.
   void save(const std::filesystem::path& path) const;

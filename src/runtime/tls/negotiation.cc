@@ -79,9 +79,10 @@ Task<> negotiate(Ssl ssl, Stream& wire, Secrets& secrets) {
     ERR_clear_error();
     const int result = SSL_do_handshake(ssl.get());
     // OpenSSL counts a session that rests on a pre-shared key as reused.
-    if (result == 1 && SSL_session_reused(ssl.get()) == 1 && wiring.secrets_known == 2) {
-      co_return;
-    }
+    const bool is_proved =
+        SSL_session_reused(ssl.get()) == 1 || (SSL_get0_peer_certificate(ssl.get()) != nullptr &&
+                                               SSL_get_verify_result(ssl.get()) == X509_V_OK);
+    if (result == 1 && is_proved && wiring.secrets_known == 2) co_return;
     if (SSL_get_error(ssl.get(), result) != SSL_ERROR_WANT_READ) break;
     wiring.unread = co_await wire.read(wiring.lacking);
   }

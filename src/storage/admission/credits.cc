@@ -18,6 +18,13 @@ constexpr double kTabRememberedSeconds = 4;  // while credits are not short
 constexpr double kShortTabSeconds = 8;
 constexpr double kShortTabBursts = 3;
 
+constexpr Duration kLoadMeasuredOver = 150ms;
+constexpr double kBusyFrom = 0.8;  // of its share
+// A boost is worked out for the disks that were busy. If a hundred more took it at once, they would
+// fill the log before it had heard of them.
+constexpr double kBoostRise = 3;
+constexpr double kBoostSavedSeconds = 0.1;
+
 }  // namespace
 
 double Credits::earned(Time now) const {
@@ -44,6 +51,53 @@ void Credits::set_grant(NodeId node, Grant grant) {
   changed_.notify_all();
 }
 
+double Credits::boost_of(uint32_t tenant) const {
+  const auto found = boosts_.find(tenant);
+  return found == boosts_.end() ? 1 : found->second;
+}
+
+void Credits::set_boosts(NodeId node, const pb::RenewRequest& request,
+                         const pb::RenewReply& reply) {
+  if (!is_lowest(node) || (boosts_.empty() && reply.boosts().empty())) return;
+  boosts_.clear();
+  for (int i = 0; i < std::min(request.tenants_size(), reply.boosts_size()); ++i) {
+    if (reply.boosts(i) > 1) boosts_[request.tenants(i).tenant()] = reply.boosts(i);
+  }
+  for (Account* account : accounts_) {
+    account->boost_ = std::min(boost_of(account->tenant_), account->most_boost_);
+  }
+  changed_.notify_all();
+}
+
+void Credits::add_loads(pb::RenewRequest& request, bool log_has_tenants) {
+  if (!log_has_tenants && std::ranges::none_of(accounts_, &Account::tenant_)) return;
+  if (const Time now = env_.now(); now >= measured_at_ + kLoadMeasuredOver) {
+    const double seconds = in_seconds(now - std::exchange(measured_at_, now));
+    loads_.clear();
+    for (Account* account : accounts_) account->measure(seconds, loads_[account->tenant_]);
+  }
+  for (const auto& [tenant, load] : loads_) *request.add_tenants() = load;
+}
+
+// A disk counts for the part of its share that it uses: without its tenant's boost, and with it.
+void Account::measure(double seconds, pb::TenantLoad& load) {
+  load.set_tenant(tenant_);
+  load.set_weight(tenant_weight_);
+  speed_ -= (std::exchange(spent_, 0) / seconds - speed_) * std::expm1(-seconds);
+  const bool waits = std::exchange(has_waited_, false) || queue_.held() > 0;
+  const double share = static_cast<double>(credits_.lowest_.share) * weight_;
+  if (share == 0) {
+    boost_ = most_boost_ = 1;
+    return;
+  }
+  const double boost = credits_.boost_of(tenant_);
+  const double used = waits ? boost : speed_ / share;
+  load.set_plain_shares(load.plain_shares() + static_cast<float>(std::min(used, 1.0) * weight_));
+  load.set_boosted_shares(load.boosted_shares() +
+                          static_cast<float>(std::min(used / boost, 1.0) * weight_));
+  most_boost_ = used >= kBusyFrom ? kBoostRise * boost_ : 1;
+}
+
 void Account::set_weight(uint32_t weight) {
   weight = std::max(weight, 1U);
   if (weight == weight_) return;
@@ -63,7 +117,10 @@ void Account::collect(double waiting_for) {
   if (std::exchange(shortage_, credits_.shortage_) != credits_.shortage_) {
     balance_ = burst * kOpeningPart;
   } else {
-    balance_ = std::min(balance_ + (earned - collected_) * weight_, burst + waiting_for);
+    const double more_saved =
+        static_cast<double>(credits_.lowest_.share) * weight_ * (boost_ - 1) * kBoostSavedSeconds;
+    balance_ = std::min(balance_ + (earned - collected_) * weight_ * boost_,
+                        burst + more_saved + waiting_for);
   }
   collected_ = earned;
 }
@@ -95,6 +152,7 @@ Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
   const Semaphore::Permit turn = co_await queue_.acquire();
   Env& env = credits_.env_;
   const auto price = static_cast<double>(credits);
+  spent_ += price;
   collect(0);
   if (spend_as_light(price) && balance_ < price) {
     probe("admission.passed_as_light");
@@ -108,12 +166,19 @@ Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
     while (balance_ < deposit && credits_.lowest_.share != 0 && !closed_) {
       if (gives_up && gives_up()) co_return;
       probe("admission.waited_for_credit");
-      const double speed = static_cast<double>(credits_.lowest_.share) * weight_;
+      const double speed = static_cast<double>(credits_.lowest_.share) * weight_ * boost_;
       const std::chrono::duration<double> wait((deposit - balance_) / speed);
       co_await credits_.changed_.wait_until(
           env.now() + std::clamp(std::chrono::ceil<Duration>(wait), kShortestWait, kLongestWait));
       collect(price);
+<<<<<<< HEAD
       tab_paid_until_ = env.now();
+||||||| 47984c8f
+      heavy_until_ = env.now() + kHeavyAfterWait;
+=======
+      has_waited_ = true;
+      heavy_until_ = env.now() + kHeavyAfterWait;
+>>>>>>> theirs
     }
   }
   balance_ -= price;

@@ -4,14 +4,30 @@
 // disks that want more get the same, whatever their depth, their request size or their host, and
 // one that wants less always has some saved and never waits.
 //
+<<<<<<< HEAD
 // Every write also adds to a tab, which the light rate pays off while the disk is not waiting. One
 // whose tab is short goes on whatever its balance, so a share that dips stops only the heavy disks.
 // The tab is kept between shortages too, since it tells the two apart when one begins.
+||||||| 47984c8f
+// A second balance earns the light rate, and pays for every write too. A disk that has not had to
+// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
+=======
+// A second balance earns the light rate, and pays for every write too. A disk that has not had to
+// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
+//
+// A busy disk's earnings are also multiplied by its tenant's boost: see tenant_shares.h.
+>>>>>>> theirs
 #pragma once
 
+<<<<<<< HEAD
 #include <functional>
+||||||| 47984c8f
+=======
+#include <list>
+>>>>>>> theirs
 #include <map>
 
+#include "protocol/log/log.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
@@ -19,12 +35,18 @@
 
 namespace millpond::admission {
 
+class Account;
+
 class Credits {
  public:
   explicit Credits(Env& env) : env_(env) {}
 
   // Replaces the node's last grant. One with no share withdraws it.
   void set_grant(NodeId node, Grant grant);
+  // The same for its boosts, which count while its grant is the lowest.
+  void set_boosts(NodeId node, const pb::RenewRequest& request, const pb::RenewReply& reply);
+  // Adds nothing if neither this host nor the log has a tenant but `default`.
+  void add_loads(pb::RenewRequest& request, bool log_has_tenants);
   bool are_waited_for() const { return changed_.has_waiters(); }
   bool is_lowest(NodeId node) const {
     const auto found = grants_.find(node);
@@ -38,6 +60,7 @@ class Credits {
 
   // What a unit of weight has earned since the present shortage began.
   double earned(Time now) const;
+  double boost_of(uint32_t tenant) const;
 
   Env& env_;
   std::map<NodeId, Grant> grants_;
@@ -47,15 +70,30 @@ class Credits {
   Time earned_at_;
   uint64_t weight_ = 0;
   Condition changed_;
+
+  std::list<Account*> accounts_;
+  std::map<uint32_t, pb::TenantLoad> loads_;
+  Time measured_at_;
+  std::map<uint32_t, double> boosts_;
 };
 
 class Account {
  public:
-  explicit Account(Credits& credits) : credits_(credits) { credits.weight_ += weight_; }
+  explicit Account(Credits& credits)
+      : credits_(credits), place_(credits.accounts_.insert(credits.accounts_.end(), this)) {
+    credits.weight_ += weight_;
+  }
   Account(const Account&) = delete;
-  ~Account() { credits_.weight_ -= weight_; }
+  ~Account() {
+    credits_.weight_ -= weight_;
+    credits_.accounts_.erase(place_);
+  }
 
   void set_weight(uint32_t weight);
+  void set_tenant(uint32_t tenant, uint32_t weight) {
+    tenant_ = tenant;
+    tenant_weight_ = weight;
+  }
   // Lets every write through from now on.
   void close();
 
@@ -67,11 +105,15 @@ class Account {
   Task<> spend(uint64_t credits, std::function<bool()> gives_up = {});
 
  private:
+  friend class Credits;
+
+  void measure(double seconds, pb::TenantLoad& load);
   void collect(double waiting_for);
   double take_seconds_for_tab();
   bool spend_as_light(double price);
 
   Credits& credits_;
+  const std::list<Account*>::iterator place_;
   uint32_t weight_ = 1;
   bool closed_ = false;
   uint64_t shortage_ = 0;
@@ -80,6 +122,14 @@ class Account {
   double tab_ = 0;
   Time tab_paid_until_;
   Semaphore queue_;
+
+  uint32_t tenant_ = 0;
+  uint32_t tenant_weight_ = 0;
+  double spent_ = 0;  // since it was last measured
+  double speed_ = 0;
+  bool has_waited_ = false;  // likewise
+  double boost_ = 1;
+  double most_boost_ = 1;
 };
 
 }  // namespace millpond::admission

@@ -47,8 +47,8 @@ constexpr double kIntakeSmoothingSeconds = 0.3;
 constexpr Duration kTally = 1s;
 // The share answers a large and lasting error in a few times the delay with which a grant reaches
 // the hosts, and a small one slowly, since the log can absorb it.
-constexpr double kFastSettlingSeconds = 0.8;
-constexpr double kSlowSettlingSeconds = 3;
+constexpr double kFastResponseSeconds = 0.8;
+constexpr double kSlowResponseSeconds = 3;
 constexpr double kSmallError = 0.25;
 constexpr double kErrorSmoothingSeconds = 0.4;
 
@@ -140,6 +140,7 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
   return live + dead_part_;
 }
 
+<<<<<<< HEAD
 // One modest disk takes much of a tiny log in a second. Room that was kept from it would be kept
 // for nobody.
 bool Governor::is_one_disks(const LogState& log) const {
@@ -152,6 +153,15 @@ double Governor::coming_fill(const LogState& log, double elapsed) {
   past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
   const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
   return log.fill < kOnset || is_one_disks(log) ? log.fill : log.fill + rise * kLookAheadSeconds;
+||||||| 47984c8f
+=======
+// A release frees no room while its chunks are pinned or shared, so a log can fill at a speed that
+// its releases seem to allow. Light disks need some room to be left until chunks do come free.
+double Governor::coming_fill(const LogState& log, double elapsed) {
+  past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
+  const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
+  return log.fill < kOnset ? log.fill : log.fill + rise * kLookAheadSeconds;
+>>>>>>> theirs
 }
 
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
@@ -202,15 +212,23 @@ void Governor::update(Time now, const LogState& log) {
                           .queued_credits = log.queued_credits,
                           .credits = intake,
                           .records = std::exchange(records_, 0) / elapsed,
-                          .writers = std::max<uint64_t>(writers_, tally_.size()),
+                          .writers = std::max<uint64_t>(writers_, tally_.size()) +
+                                     static_cast<uint64_t>(log.boosts),
                           .is_waited_for = now <= waited_at_ + kWaitingRemembered});
   const double room = static_cast<double>(log.room_bytes);
   const double released = release_speed(log);
   const double corrected =
       released *
       correction(steady_fill(log, elapsed), coming_fill(log, elapsed), turn_seconds(log, released));
+<<<<<<< HEAD
   const double onset = is_one_disks(log) ? kBrakeFrom : kOnset;
   const double wanted = std::max({corrected, (onset - log.fill) * room / kShortestRushSeconds,
+||||||| 47984c8f
+      released * correction(steady_fill(log, elapsed), log.fill, turn_seconds(log, released));
+  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
+=======
+  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
+>>>>>>> theirs
                                   (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
   const double target = steady_target(wanted, released, log, elapsed);
 
@@ -218,7 +236,7 @@ void Governor::update(Time now, const LogState& log) {
   // savings, and while none is near it, as when another node's grant is the lower.
   const double weight = static_cast<double>(std::max<uint64_t>(log.weight, 1));
   most_saved_ = std::min(kPartSaved * room / weight, kMostSaved);
-  const double least = std::max(1 / weight, least_fraction(log, best_release_));
+  const double least = std::max(1 / (weight + log.boosts), least_fraction(log, best_release_));
   const double usual_most = std::max(2 * busiest / target, 2 * least);
   const double most = log.fill < kSetPoint ? most_fraction(now, usual_most, elapsed) : usual_most;
   // Disks that wait, for this log or another, would spend a whole log in a moment if let go.
@@ -242,7 +260,7 @@ void Governor::update(Time now, const LogState& log) {
   error_ += (std::max(1 - intake / target, -4.0) - error_) *
             std::min(elapsed / kErrorSmoothingSeconds, 1.0);
   const double large = error_ - std::clamp(error_, -kSmallError, kSmallError);
-  const double change = error_ / kSlowSettlingSeconds + large / kFastSettlingSeconds;
+  const double change = error_ / kSlowResponseSeconds + large / kFastResponseSeconds;
   fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 

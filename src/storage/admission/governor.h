@@ -25,6 +25,7 @@ struct LogState {
   uint64_t spare_weight = 0;  // of those whose hosts send nothing here
   Duration lag{};             // of its thread
   double queued_credits = 0;  // of the records that wait to be written
+  double boosts = 0;          // how many shares they add: see TenantShares
 };
 
 class Governor {
@@ -56,7 +57,11 @@ class Governor {
 
   double release_speed(const LogState& log);
   double steady_fill(const LogState& log, double elapsed);
+<<<<<<< HEAD
   bool is_one_disks(const LogState& log) const;
+||||||| 47984c8f
+=======
+>>>>>>> theirs
   double coming_fill(const LogState& log, double elapsed);
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double most_fraction(Time now, double usual_most, double elapsed) const;

@@ -18,6 +18,15 @@ constexpr Duration kGraceAfterReturn = 15s;
 // Longer than a quiet disk keeps its records in the log, where the cleaner cannot see what they
 // free.
 constexpr Duration kCleaningGrace = 3min;
+// At the line, data goes at a speed at which the allowance would last this long. The slack then
+// stays well above what the cleaner borrows and gives back from one moment to the next.
+constexpr double kAllowanceLastsSeconds = 6;
+// Unless that is less than this, or a pool with nothing to clean would take for ever to fill.
+constexpr double kLeastPacedBytesPerSecond = 2 * kMiB;
+// What is left of the allowance lasts this long in any case.
+constexpr double kRestLastsSeconds = 0.3;
+constexpr Duration kUnpacedBurst = 50ms;
+constexpr Duration kLongestPacedGap = 50ms;
 
 }  // namespace
 
@@ -40,6 +49,9 @@ void PoolGuard::look() {
   if (!room) return;
   if (polled_at_ <= directory_.confirmed_at()) polled_.reset();
   wants_destage_ = room->wants_destage();
+  scarcity_ = std::clamp(
+      1 - 8 * static_cast<double>(room->slack()) / static_cast<double>(room->capacity + 1), 0.0,
+      1.0);
   const uint32_t hosts = std::max(view.hosts(), 1U);
   for (const Need need : {Need::kData, Need::kHiding, Need::kPatching}) {
     Line& line = lines_.at(std::to_underlying(need));
@@ -95,6 +107,24 @@ bool PoolGuard::has_room(Need need) {
   return line.queue.held() == 0 && is_within(line);
 }
 
+bool PoolGuard::is_early(Need need) const {
+  return need == Need::kData && env_.now() < unseen_.paced_until_.load();
+}
+
+void PoolGuard::pace(uint64_t pool_bytes, Need need) {
+  if (need != Need::kData || scarcity_ == 0) return;
+  const auto allowance = static_cast<double>(lines_.at(std::to_underlying(need)).allowance);
+  const double left = std::max(allowance - static_cast<double>(unseen_.bytes_), 1.0);
+  const double speed = std::min(
+      std::max(allowance / (scarcity_ * kAllowanceLastsSeconds), kLeastPacedBytesPerSecond),
+      left / kRestLastsSeconds);
+  const auto gap =
+      std::chrono::duration_cast<Duration>(1s * (static_cast<double>(pool_bytes) / speed));
+  const std::lock_guard lock(unseen_.mutex_);
+  unseen_.paced_until_ = std::max(unseen_.paced_until_.load(), env_.now() - kUnpacedBurst) +
+                         std::min(gap, kLongestPacedGap);
+}
+
 void PoolGuard::count(uint64_t pool_bytes) {
   const Time now = env_.now();
   const std::lock_guard lock(unseen_.mutex_);
@@ -109,13 +139,14 @@ void PoolGuard::count(uint64_t pool_bytes) {
 // A rebuild or a node's loss can take the reserve at a stroke. Records that store no block still
 // have half the margin then.
 bool PoolGuard::try_take(uint64_t pool_bytes, Need need) {
-  if (!has_room(need)) {
+  if (!has_room(need) || is_early(need)) {
     const std::lock_guard lock(unseen_.mutex_);
     if (pool_bytes >= kSectorBytes || unseen_.overdraft_.value_or(UINT64_MAX) < pool_bytes)
       return false;
     if (unseen_.overdraft_) *unseen_.overdraft_ -= pool_bytes;
   }
   count(pool_bytes);
+  pace(pool_bytes, need);
   return true;
 }
 
@@ -135,6 +166,7 @@ Task<> PoolGuard::take(uint64_t pool_bytes, Need need) {
   if (try_take(pool_bytes, need)) co_return;
   Line& line = lines_.at(std::to_underlying(need));
   const Semaphore::Permit turn = co_await line.queue.acquire();
+  if (is_early(need)) co_await env_.sleep_until(unseen_.paced_until_);
   while (!is_within(line)) {
     if (refuses(need)) {
       probe("admission.no_space");
@@ -144,6 +176,7 @@ Task<> PoolGuard::take(uint64_t pool_bytes, Need need) {
     co_await env_.sleep_until(look_again_);
   }
   count(pool_bytes);
+  pace(pool_bytes, need);
 }
 
 }  // namespace millpond::admission

@@ -4,6 +4,9 @@
 // late. So each host lets through no more than its part of that slack until the view has had time
 // to show it. Writes therefore slow down as the pool fills, and all hosts together cannot
 // overshoot. Past the line at which writes stop lies a reserve, which zeroings share likewise.
+//
+// In the last eighth of the pool, data is also paced. Otherwise guests would use up that part at
+// once, and then all wait for the view, or for the cleaner's next round.
 #pragma once
 
 #include <array>
@@ -29,9 +32,10 @@ class Unseen {
     uint64_t bytes = 0;
   };
 
-  std::atomic<uint64_t> bytes_ = 0;    // taken, or pledged
-  Mutex mutex_;                        // guards the rest
-  std::deque<Taken> taken_;            // oldest first
+  std::atomic<uint64_t> bytes_ = 0;              // taken, or pledged
+  std::atomic<Time> paced_until_ = Time::min();  // before which no more data is let through
+  Mutex mutex_;                                  // guards the rest
+  std::deque<Taken> taken_;                      // oldest first
   std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
 };
 
@@ -70,7 +74,9 @@ class PoolGuard {
 
   void look();
   bool is_within(const Line& line);
+  bool is_early(Need need) const;
   void count(uint64_t pool_bytes);
+  void pace(uint64_t pool_bytes, Need need);
 
   Env& env_;
   cluster::Directory& directory_;
@@ -80,6 +86,7 @@ class PoolGuard {
   std::set<NodeId> awaited_;
   Time returned_at_ = Time::min();  // the last of those
   bool wants_destage_ = false;
+  double scarcity_ = 0;  // from 0, with an eighth of the pool left, to 1 with none
   std::array<Line, std::to_underlying(Need::kNone)> lines_;
   Unseen& unseen_;
 };

@@ -17,8 +17,24 @@ uint64_t room_for(const log::RecordHeader& header) {
 }  // namespace
 
 void Turnstile::set_limits(const pb::Limits& limits) {
-  limiter_.set_limits(limits.operations_per_second(), limits.bytes_per_second());
+  limits_ = limits;
+  apply_limits();
   account_.set_weight(limits.weight());
+}
+
+void Turnstile::set_tenant(uint32_t tenant, TenantTerms terms) {
+  account_.set_tenant(tenant, terms.weight);
+  read_gate_.set_weight(terms.weight);
+  write_gate_.set_weight(terms.weight);
+  if (std::exchange(terms_, terms) != terms) apply_limits();
+}
+
+void Turnstile::apply_limits() {
+  const auto lower = [](uint64_t a, uint64_t b) {
+    return a == 0 || b == 0 ? a + b : std::min(a, b);
+  };
+  limiter_.set_limits(lower(limits_.operations_per_second(), terms_.operations_per_second),
+                      lower(limits_.bytes_per_second(), terms_.bytes_per_second));
 }
 
 void Turnstile::close() {
@@ -57,8 +73,16 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
   }
 }
 
+Task<> Turnstile::await_window(WindowGate::Request& request) {
+  const TimedWait wait = timed(Queue::kTail);
+  co_await request.wait();
+}
+
 Task<> Turnstile::take_room(log::RecordHeader header, Need need) {
   const TimedWait wait = timed(Queue::kRoom);
+  // Disks take turns, so that one with a deep queue does not hold up the others.
+  Semaphore::Permit turn;
+  if (need == Need::kData) turn = co_await in_line_for_room_.acquire();
   co_await pool_.take(room_for(header), need);
   account_.note_write(credits_for(header.unpacked_bytes()));
 }

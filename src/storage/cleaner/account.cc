@@ -9,16 +9,23 @@ bool needs_weighing(const pool::StoredSegment& segment, uint32_t live) {
 
 }  // namespace
 
-uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time now) {
+uint64_t Account::restock(LayerId layer, std::span<const pool::StoredSegment> segments, Time now) {
   absl::btree_map<pool::StoredSegment, Origin> stock;
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
+<<<<<<< HEAD
     if (known == stock_.end()) {
       fresh += size_of(segment, segment.blocks);
       // The last scan may have named it before any node did.
       if (needs_weighing(segment, live_in(segment))) next_weighing_ = now;
     }
+||||||| 47984c8f
+    if (known == stock_.end()) fresh += size_of(segment, segment.blocks);
+=======
+    if (known == stock_.end() && segment.id.layer == layer)
+      fresh += size_of(segment, segment.blocks);
+>>>>>>> theirs
     stock.emplace_hint(stock.end(), segment,
                        known == stock_.end() ? Origin{.time = now} : known->second);
   }
@@ -27,13 +34,13 @@ uint64_t Account::restock(std::span<const pool::StoredSegment> segments, Time no
 }
 
 uint32_t Account::live_in(const pool::StoredSegment& segment) const {
-  if (!scan_ || !is_settled(scan_->record, segment.id)) return segment.blocks;
+  if (!scan_ || !is_final(scan_->record, segment.id)) return segment.blocks;
   const auto use = scan_->tally.segments.find(segment.id);
   return use == scan_->tally.segments.end() ? 0 : std::min(use->second.blocks, segment.blocks);
 }
 
 uint32_t Account::weight_of(const pool::StoredSegment& segment) const {
-  if (!scan_ || !is_settled(scan_->record, segment.id)) return 0;
+  if (!scan_ || !is_final(scan_->record, segment.id)) return 0;
   const auto use = scan_->tally.segments.find(segment.id);
   return use == scan_->tally.segments.end() ? 0 : use->second.size;
 }
@@ -42,7 +49,7 @@ std::optional<uint64_t> Account::drift(const Census::Layer& layer, Time now) con
   if (scan_ && scan_->revision == layer.revision && !wants_weighing(now)) return std::nullopt;
   uint64_t believed = 0;
   for (const auto& [segment, origin] : stock_) {
-    if (is_settled(layer.record, segment.id)) believed += live_in(segment);
+    if (is_final(layer.record, segment.id)) believed += live_in(segment);
   }
   const uint64_t counted = layer.record.data_blocks() + page_blocks();
   const uint64_t surely_live = counted - std::min(counted, overcount(layer.record));
@@ -86,7 +93,7 @@ void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
 std::vector<pool::StoredSegment> Account::take_dead() {
   std::vector<pool::StoredSegment> dead;
   for (const auto& [segment, origin] : stock_) {
-    if (scan_ && is_settled(scan_->record, segment.id) &&
+    if (scan_ && is_final(scan_->record, segment.id) &&
         !scan_->tally.segments.contains(segment.id)) {
       dead.push_back(segment);
     }
@@ -98,18 +105,18 @@ std::vector<pool::StoredSegment> Account::take_dead() {
 std::vector<LayerId> Account::spent_layers(const Census::Layer& layer) const {
   std::vector<LayerId> spent;
   for (const LayerId id : layer.record.absorbed()) {
-    if (!scan_ || !is_settled(scan_->record, {.layer = id})) continue;
+    if (!scan_ || !is_final(scan_->record, {.layer = id})) continue;
     const auto named = scan_->tally.segments.lower_bound({.layer = id});
     if (named == scan_->tally.segments.end() || named->first.layer != id) spent.push_back(id);
   }
   return spent;
 }
 
-bool Account::has_unsettled(const Census::Layer& layer, Time time) const {
+bool Account::has_pending(const Census::Layer& layer, Time time) const {
   return std::ranges::any_of(stock_, [&](const auto& entry) {
-    // No order can settle a segment of a later term, which only a restored record could face.
+    // No order can finalize a segment of a later term, which only a restored record could face.
     return entry.second.time < time && entry.first.id.term == layer.record.term() &&
-           !is_settled(layer.record, entry.first.id);
+           !is_final(layer.record, entry.first.id);
   });
 }
 
@@ -143,15 +150,15 @@ bool Account::has_unconverted() const {
 bool Account::wants_search(const Census::Layer& layer, Time now) const {
   return now >= next_search_ && std::ranges::any_of(stock_, [&](const auto& entry) {
            const pool::StoredSegment& segment = entry.first;
-           return segment.has_plain_blocks() && is_settled(layer.record, segment.id) &&
-                  !(scan_ && is_settled(scan_->record, segment.id));
+           return segment.has_plain_blocks() && is_final(layer.record, segment.id) &&
+                  !(scan_ && is_final(scan_->record, segment.id));
          });
 }
 
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
   for (const auto& [segment, origin] : stock_) {
-    if (is_settled(layer.record, segment.id) && now >= origin.spared_until) {
+    if (is_final(layer.record, segment.id) && now >= origin.spared_until) {
       holding.segments.push_back(
           {segment, live_in(segment), now - origin.time, origin.survivors, weight_of(segment)});
     }
@@ -161,6 +168,7 @@ Holding Account::holding(const Census::Layer& layer, Time now) const {
 
 void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
                               Time now) {
+  cleaned_at = now;
   for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
   for (const pb::Segment& segment : cleaned.out_of_reach())
     stock_[from_message(segment)].spared_until = now + 5s;

@@ -12,8 +12,8 @@ namespace millpond::cleaner {
 // One layer's segments, with those of the layers that it has absorbed.
 class Account {
  public:
-  // Returns the size of the segments that were not there before.
-  uint64_t restock(std::span<const pool::StoredSegment> segments, Time now);
+  // Returns the size of the segments that were not there before, and that no merge has brought.
+  uint64_t restock(LayerId layer, std::span<const pool::StoredSegment> segments, Time now);
 
   // The most blocks that can have died since the last scan, by the layer's counts, and so about the
   // most room that they can take. Nothing if another scan would tell nothing new.
@@ -29,7 +29,7 @@ class Account {
   // The absorbed layers that the last scan proves to have no live segment.
   std::vector<LayerId> spent_layers(const Census::Layer& layer) const;
   // Whether a segment has been waiting for its commit since before `time`.
-  bool has_unsettled(const Census::Layer& layer, Time time) const;
+  bool has_pending(const Census::Layer& layer, Time time) const;
   bool has_many_small() const;
   // What the last scan found live, and all that has come since.
   Sample believed_live() const;
@@ -40,13 +40,15 @@ class Account {
   // Whether to scan in search of those. Pages of maps are plain too, so the gaps grow.
   bool wants_search(const Census::Layer& layer, Time now) const;
 
-  // The settled segments that can be moved. One that has not been scanned counts as all live.
+  // The final segments that can be moved. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;
   size_t size() const { return stock_.size(); }
   uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
 
   void record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned, Time now);
 
+  Time opened_at{};
+  Time cleaned_at = Time::min();
   Time rest_until{};      // after a failure
   uint64_t editions = 0;  // a hash of those of the shelves that it was last stocked from
 

@@ -11,6 +11,8 @@ namespace millpond::cleaner {
 namespace {
 
 constexpr size_t kLayersInFlight = 8;
+constexpr size_t kMostLayersExamined = 1024;
+constexpr size_t kMaxProblems = 100;
 constexpr Duration kPatienceIfUnlisted = 2s;
 constexpr int kMostLooks = 8;
 
@@ -33,7 +35,7 @@ using Findings = std::map<LayerId, Found>;
 // The floor says nothing here. It stays below a batch that is still being written, and the batch
 // before may have committed segments above it.
 bool may_name(const pb::Layer& layer, pool::SegmentId segment) {
-  if (is_settled(layer, segment)) return true;
+  if (is_final(layer, segment)) return true;
   return segment.layer == layer.id() && segment.writer_term() <= layer.term();
 }
 
@@ -280,6 +282,7 @@ Task<Names> read_names(meta::Client meta, Revision revision) {
   co_return names;
 }
 
+<<<<<<< HEAD
 struct Look {
   Findings findings;
   uint64_t layers = 0;
@@ -318,12 +321,50 @@ Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const S
   co_return look;
 }
 
+||||||| 47984c8f
+struct Look {
+  Findings findings;
+  uint64_t layers = 0;
+  Names names;  // only in a second look
+};
+
+// Examines the layers in use, or only those with `earlier` findings.
+Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const Suspects& suspects,
+                       Scope scope, const Findings* earlier) {
+  Look look;
+  // In this order, a committed segment is absent only if it has been deleted.
+  const Census census = co_await take_census(tools.meta);
+  if (earlier != nullptr) look.names = co_await read_names(tools.meta, census.revision);
+  std::optional<Inventory> inventory;
+  if (scope == Scope::kAll) inventory = co_await take_inventory(tools, directory);
+  std::set<const Census::Layer*> heirs;
+  for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
+
+  // With a cache of its own, every page comes from the pool.
+  PagesWithinReach source(tools, inventory);
+  map::PageCache pages(tools.meta.env, source, 16 * kMiB, pool::Purpose::kUpkeep);
+  Examination examination({tools.pool, pages, tools.meta}, census,
+                          inventory ? &*inventory : nullptr, suspects);
+  std::vector<Task<>> tasks;
+  for (const auto& [id, layer] : census.layers) {
+    if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;
+    if (scope == Scope::kAll || heirs.contains(&layer)) tasks.push_back(examination.examine(id));
+  }
+  look.layers = tasks.size();
+  co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
+  look.findings = examination.take_findings();
+  co_return look;
+}
+
+=======
+>>>>>>> theirs
 void keep_worst(Harm& known, const Harm& harm) {
   if (harm.kind > known.kind || (harm.kind == known.kind && harm.offset < known.offset)) {
     known = harm;
   }
 }
 
+<<<<<<< HEAD
 void add_to(MapReport& report, Names& names, LayerId id, std::string_view what,
             const Harms& victims, Harm::Kind at_worst) {
   report.problems.push_back(fmt::format("layer {:016x}: {}", id, what));
@@ -336,7 +377,87 @@ void add_to(MapReport& report, Names& names, LayerId id, std::string_view what,
 }
 
 }  // namespace
+||||||| 47984c8f
+}  // namespace
+=======
+class Audit {
+ public:
+  Audit(Tools tools, Stock& stock, const Suspects& suspects, Scope scope, MapReport& report)
+      : tools_(tools), stock_(stock), suspects_(suspects), scope_(scope), report_(report) {}
 
+  Task<> run() {
+    co_await taker_.update();
+    choose_all();
+    report_.layers = report_.sound_layers;
+    while (!left_.empty()) {
+      const LayerSet layers = take_some();
+      const Findings first = co_await examine(layers);
+      if (!first.empty() || !left_.empty()) co_await taker_.update();
+      if (!first.empty()) co_await confirm(first);
+      report_.layers += layers.size();
+      report_.layers_left -= std::min<uint64_t>(report_.layers_left, layers.size());
+      if (!report_.problems.empty() || left_.empty()) continue;
+      report_.sound_below = *left_.begin();
+      report_.sound_layers = report_.layers;
+    }
+    if (omitted_ > 0)
+      report_.problems.push_back(fmt::format("and {} more faults in maps", omitted_));
+  }
+
+ private:
+  const Census& census() const { return taker_.census(); }
+
+  void choose_all() {
+    for (const auto& [segment, suspect] : suspects_) left_.insert(segment.layer);
+    if (scope_ == Scope::kSuspects) return;
+    for (const auto& [id, layer] : census().layers) {
+      if (!layer.in_use) continue;
+      for (const LayerId name : names_of(layer.record)) {
+        if (name >= report_.sound_below) left_.insert(name);
+      }
+      if (id >= report_.sound_below) ++report_.layers_left;
+    }
+  }
+
+  LayerSet take_some() {
+    LayerSet layers;
+    for (uint64_t segments = 0; !left_.empty() && layers.size() < kMostLayersExamined &&
+                                segments < stock_.segments_at_once();) {
+      const Census::Layer* heir = census().heir_of(left_.extract(left_.begin()).value());
+      if (heir == nullptr || !heir->in_use) continue;
+      for (const LayerId name : names_of(heir->record)) left_.erase(name);
+      layers.insert(heir->record.id());
+      segments += std::max(stock_.totals_of(heir->record).count,
+                           heir->record.data_blocks() / pool::kMaxSegmentBlocks);
+    }
+    return layers;
+  }
+
+  // The census is the older, so a committed segment is absent only if it has been deleted.
+  Task<Findings> examine(LayerSet layers) {
+    std::optional<Inventory> inventory;
+    if (scope_ == Scope::kAll) {
+      LayerSet names;
+      for (const LayerId id : layers) {
+        for (const LayerId name : names_of(census().find(id)->record)) names.insert(name);
+      }
+      pool::Peers& peers = stock_.peers();
+      inventory = co_await take_inventory(peers, nodes_up(peers.directory()), ranges_of(names));
+    }
+    // With a cache of its own, every page comes from the pool.
+    PagesWithinReach source(tools_, inventory);
+    map::PageCache pages(tools_.meta.env, source, 16 * kMiB, pool::Purpose::kUpkeep);
+    Examination examination({tools_.pool, pages, tools_.meta}, census(),
+                            inventory ? &*inventory : nullptr, suspects_);
+    std::vector<Task<>> tasks;
+    tasks.reserve(layers.size());
+    for (const LayerId id : layers) tasks.push_back(examination.examine(id));
+    co_await run_all(tools_.meta.env, std::move(tasks), kLayersInFlight);
+    co_return examination.take_findings();
+  }
+>>>>>>> theirs
+
+<<<<<<< HEAD
 Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
                            const Suspects& suspects, Scope scope) {
   constexpr size_t kMaxProblems = 100;
@@ -357,11 +478,50 @@ Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
                  finding.victims, Harm::kOutOfReach);
         } else if (verdict == Evidence::kUndecided) {
           undecided->insert(id);
+||||||| 47984c8f
+Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
+                           const Suspects& suspects, Scope scope) {
+  constexpr size_t kMaxProblems = 100;
+  // What a cleaner deleted after the first census, no map names by the second.
+  Look first = co_await examine_all(tools, directory, suspects, scope, nullptr);
+  MapReport report{.layers = first.layers};
+  if (first.findings.empty()) co_return report;
+  Look second = co_await examine_all(tools, directory, suspects, scope, &first.findings);
+  for (const auto& [id, findings] : second.findings) {
+    for (const auto& [problem, victims] : findings) {
+      if (!first.findings[id].contains(problem)) continue;
+      report.problems.push_back(problem);
+      for (const auto& [layer, harm] : victims) {
+        if (harm.kind == Harm::kNone) continue;
+        for (const std::string& name : second.names[layer]) keep_worst(report.victims[name], harm);
+=======
+  // What a cleaner deleted after the first census, no map names by the second.
+  Task<> confirm(const Findings& first) {
+    LayerSet layers;
+    for (const auto& [id, findings] : first) {
+      const Census::Layer* layer = census().find(id);
+      // One that has been merged is looked at in its heir.
+      (layer != nullptr && layer->in_use ? layers : left_).insert(id);
+    }
+    Names names = co_await read_names(tools_.meta, census().revision);
+    for (const auto& [id, findings] : co_await examine(std::move(layers))) {
+      for (const auto& [problem, victims] : findings) {
+        if (!first.at(id).contains(problem)) continue;
+        if (report_.problems.size() < kMaxProblems) {
+          report_.problems.push_back(problem);
+        } else {
+          ++omitted_;
+        }
+        for (const auto& [layer, harm] : victims) {
+          if (harm.kind == Harm::kNone) continue;
+          for (const std::string& name : names[layer]) keep_worst(report_.victims[name], harm);
+>>>>>>> theirs
         }
       }
     }
     for (const auto& [id, found] : look.findings) evidence.add(found);
   }
+<<<<<<< HEAD
   std::ranges::sort(report.problems);
   report.problems.erase(std::ranges::unique(report.problems).begin(), report.problems.end());
   if (const size_t count = report.problems.size(); count > kMaxProblems) {
@@ -369,6 +529,32 @@ Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
     report.problems.push_back(fmt::format("and {} more faults in maps", count - kMaxProblems));
   }
   co_return report;
+||||||| 47984c8f
+  if (const size_t count = report.problems.size(); count > kMaxProblems) {
+    report.problems.resize(kMaxProblems);
+    report.problems.push_back(fmt::format("and {} more faults in maps", count - kMaxProblems));
+  }
+  co_return report;
+=======
+
+  Tools tools_;
+  Stock& stock_;
+  const Suspects& suspects_;
+  const Scope scope_;
+  MapReport& report_;
+  CensusTaker taker_{tools_.meta};
+  // The layers in segments' names. A merge may give those to a layer that has had its turn.
+  LayerSet left_;
+  size_t omitted_ = 0;
+};
+
+}  // namespace
+
+Task<> audit_maps(Tools tools, Stock& stock, const Suspects& suspects, Scope scope,
+                  MapReport& report) {
+  Audit audit(tools, stock, suspects, scope, report);
+  co_await audit.run();
+>>>>>>> theirs
 }
 
 }  // namespace millpond::cleaner

@@ -6,12 +6,10 @@
 
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
-#include "runtime/io/task_group.h"
 
 namespace millpond::cleaner {
 namespace {
 
-constexpr size_t kInventoriesInFlight = 8;
 constexpr size_t kEntriesAtOnce = 500;
 
 LayerId layer_in(const std::string& key) {
@@ -25,6 +23,15 @@ Record decode(const pb::Entry& entry) {
   return record;
 }
 
+pb::Layer links_and_size(const pb::Layer& whole) {
+  pb::Layer record;
+  record.set_id(whole.id());
+  record.set_parent(whole.parent());
+  record.set_disk(whole.disk());
+  record.set_data_blocks(whole.data_blocks());
+  return record;
+}
+
 // Heartbeats must not wait for all of them.
 Task<> visit_all(Env& env, const std::vector<pb::Entry>& entries,
                  std::function<void(const pb::Entry&)> visit) {
@@ -32,13 +39,6 @@ Task<> visit_all(Env& env, const std::vector<pb::Entry>& entries,
     std::ranges::for_each(piece, visit);
     if (piece.size() == kEntriesAtOnce) co_await env.sleep(0ns);
   }
-}
-
-Task<> add_group(pool::Client& pool, GroupId group, Inventory& inventory) {
-  const auto segments = co_await attempt(pool.inventory(group));
-  if (!segments) co_return;
-  inventory.segments.insert(inventory.segments.end(), segments->begin(), segments->end());
-  inventory.answered.insert(group);
 }
 
 }  // namespace
@@ -97,6 +97,13 @@ Task<> CensusTaker::read_all(meta::Reader& reader) {
   for (const auto& [id, absorber] : census_.absorbers) touched_.insert(id);
   census_ = {};
   users_.clear();
+<<<<<<< HEAD
+||||||| 47984c8f
+  addresses_.clear();
+=======
+  clones_.clear();
+  addresses_.clear();
+>>>>>>> theirs
   const auto take = [this](auto method) { return std::bind_front(method, this); };
   co_await reader.scan_entries(meta::layers().text, take(&CensusTaker::put_layer));
   co_await reader.scan_entries(meta::hosts().text, take(&CensusTaker::take_host));
@@ -134,13 +141,16 @@ Census::Layer* CensusTaker::touch(LayerId id) {
 
 void CensusTaker::put_layer(const pb::Entry& entry) {
   auto record = decode<pb::Layer>(entry);
+  if (detail_ == Detail::kLinksAndSizes) record = links_and_size(record);
   Census::Layer& layer = census_.layers[record.id()];
   touched_.insert(record.id());
   forget_absorbed(layer.record);
   for (const LayerId absorbed : record.absorbed()) census_.absorbers[absorbed] = record.id();
   if (!layer.is_top) layer.can_clean = record.disk() == 0;
+  layer.readers += int{record.is_held()} - int{layer.record.is_held()};
   layer.record = std::move(record);
   layer.revision = entry.revision();
+  if (layer.record.is_held()) relink(layer.record.id());
 }
 
 void CensusTaker::erase_layer(LayerId id) {
@@ -174,6 +184,7 @@ void CensusTaker::take_disk(const pb::Entry& entry) {
   const auto disk = decode<pb::Disk>(entry);
   User user{.reads = {disk.layer()},
             .top = disk.layer(),
+            .origin = disk.origin_layer(),
             .host = disk.owner(),
             .has_cuts = !disk.cuts().empty()};
   // The layer of a cut is an ancestor of the writable one, unless the disk is on a detour.
@@ -196,6 +207,8 @@ bool CensusTaker::take_host(const pb::Entry& entry) {
 // The new readers are counted first, so that a layer which keeps its reader stays linked.
 void CensusTaker::replace_user(const std::string& key, std::optional<User> user) {
   const auto count = [this](const User& each, int change) {
+    if (each.origin != 0) clones_[each.origin] += change;
+    if (clones_of(each.origin) == 0) clones_.erase(each.origin);
     for (const LayerId id : each.reads) {
       if (Census::Layer* layer = touch(id)) layer->readers += change;
       relink(id);
@@ -243,25 +256,25 @@ void CensusTaker::relink(LayerId id) {
   }
 }
 
+LayerId CensusTaker::top_of(DiskId disk) const {
+  const auto user = users_.find((meta::disks() / disk).text);
+  return user == users_.end() ? 0 : user->second.top;
+}
+
+std::vector<LayerId> CensusTaker::snapshots_of(DiskId disk) const {
+  const std::string prefix = meta::snapshots(disk).text;
+  std::vector<LayerId> layers;
+  for (auto at = users_.lower_bound(prefix); at != users_.end() && at->first.starts_with(prefix);
+       ++at) {
+    layers.push_back(at->second.reads.front());
+  }
+  return layers;
+}
+
 Task<Census> take_census(meta::Client meta) {
   CensusTaker taker(meta);
   co_await taker.update();
   co_return std::move(taker.census_);
-}
-
-Task<Inventory> take_inventory(Tools tools, const cluster::Directory& directory) {
-  Inventory inventory;
-  std::vector<Task<>> calls;
-  for (const pb::GroupView& view : directory.view().groups()) {
-    calls.push_back(add_group(tools.pool, view.group().id(), inventory));
-  }
-  co_await run_all(tools.meta.env, std::move(calls), kInventoriesInFlight);
-  inventory.segments =
-      co_await compute(tools.meta.env, [all = std::move(inventory.segments)]() mutable {
-        std::ranges::sort(all);
-        return std::move(all);
-      });
-  co_return inventory;
 }
 
 }  // namespace millpond::cleaner

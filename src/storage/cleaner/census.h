@@ -1,6 +1,7 @@
 // The tree of layers at one revision, and what the pool holds.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -55,7 +56,11 @@ using LayerSet = std::set<LayerId>;
 // Keeps a Census, and brings it up to date for the price of the records that have changed.
 class CensusTaker {
  public:
-  explicit CensusTaker(meta::Client meta) : meta_(meta) {}
+  // What is kept of each layer's record.
+  enum class Detail : uint8_t { kAll, kLinksAndSizes };
+
+  explicit CensusTaker(meta::Client meta, Detail detail = Detail::kAll)
+      : meta_(meta), detail_(detail) {}
 
   // Of no use after an update that threw, until the next that does not.
   const Census& census() const { return census_; }
@@ -64,6 +69,13 @@ class CensusTaker {
   // The layers of which anything in the census has changed since the last call, or that have gone.
   LayerSet take_touched() { return std::exchange(touched_, {}); }
 
+  LayerId top_of(DiskId disk) const;  // zero if there is no such disk
+  std::vector<LayerId> snapshots_of(DiskId disk) const;
+  // How many disks are clones of the snapshot that has, or had, that layer.
+  uint32_t clones_of(LayerId layer) const {
+    return clones_.contains(layer) ? clones_.at(layer) : 0;
+  }
+
   friend Task<Census> take_census(meta::Client meta);
 
  private:
@@ -71,6 +83,7 @@ class CensusTaker {
   struct User {
     std::vector<LayerId> reads;
     LayerId top = 0;
+    LayerId origin = 0;
     std::string host;
     bool has_cuts = false;
   };
@@ -94,21 +107,25 @@ class CensusTaker {
   std::string find_broken_link() const;
 
   meta::Client meta_;
+  Detail detail_;
   meta::Bookmark taken_at_;
   Census census_;
   LayerSet touched_;
+<<<<<<< HEAD
   bool has_missed_ = false;                       // a layer that was looked for, in this update
   absl::flat_hash_map<std::string, User> users_;  // by key
+||||||| 47984c8f
+  bool has_missed_ = false;                       // a layer that was looked for, in this update
+  absl::flat_hash_map<std::string, User> users_;  // by key
+  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
+=======
+  bool has_missed_ = false;                   // a layer that was looked for, in this update
+  absl::btree_map<std::string, User> users_;  // by key
+  absl::flat_hash_map<LayerId, uint32_t> clones_;
+  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
+>>>>>>> theirs
 };
 
 Task<Census> take_census(meta::Client meta);
-
-struct Inventory {
-  std::vector<pool::StoredSegment> segments;  // sorted
-  std::set<GroupId> answered;
-};
-
-// Leaves out the groups that cannot be reached.
-Task<Inventory> take_inventory(Tools tools, const cluster::Directory& directory);
 
 }  // namespace millpond::cleaner

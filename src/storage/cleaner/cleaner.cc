@@ -3,10 +3,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/cluster/data_thread.h"
+#include "protocol/keys/ring.h"
 #include "storage/cleaner/audit.h"
 #include "storage/cleaner/collector.h"
+<<<<<<< HEAD
 #include "storage/cleaner/rekeying.h"
+||||||| 47984c8f
+=======
+#include "storage/cleaner/flattener.h"
+>>>>>>> theirs
 #include "storage/cleaner/reshaper.h"
+#include "storage/cleaner/rotation.h"
+#include "storage/cleaner/usage.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -29,7 +38,26 @@ constexpr Pace kUntilQuiet{30s, 200};
 // A node that was away may hold what was deleted meanwhile, and no record says so.
 constexpr Pace kBetweenSweeps{45s, 2000};
 
-constexpr int kAttemptsToCount = 5;
+// A smaller tree is read whole in milliseconds.
+constexpr size_t kLayersWorthFollowing = 500;
+
+// Scans read every map. The writer needs only those that it is changing.
+constexpr uint64_t kWritersPartOfCache = 8;
+
+Task<> serve_writer(Remote<LayerWriter> remote, uint64_t cache_bytes, cluster::Workplace place) {
+  pool::Client pool(place.network, place.directory, place.meta, 0);
+  map::PageCache pages(place.meta.env, pool, cache_bytes, pool::Purpose::kUpkeep);
+  LayerWriter writer({pool, pages, place.meta});
+  const Remote<LayerWriter>::Home home(remote, place.meta.env, writer);
+  Condition never;
+  co_await never.wait();
+}
+
+Task<> report_failure(Promise<> thread) {
+  if (const auto ended = co_await attempt(thread.get()); !ended) {
+    spdlog::error("snapshots and images cannot be cleaned: {}", ended.error().what());
+  }
+}
 
 }  // namespace
 
@@ -37,25 +65,45 @@ struct Cleaner::State {
   State(rpc::Network& network, cluster::Directory& cluster, meta::Client meta,
         const Options& options)
       : env(network.env()),
+        network(network),
+        writers_cache_bytes(options.page_cache_bytes / kWritersPartOfCache),
         directory(cluster),
         is_mine(options.is_mine),
         has_data_to_convert(options.has_data_to_convert),
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
+<<<<<<< HEAD
         stock(network, cluster, tools),
         scales(network, cluster),
+||||||| 47984c8f
+        stock(network, cluster, tools),
+=======
+        stock(network, cluster, tools, options.open_segments),
+>>>>>>> theirs
         taker(meta),
         images(env, cluster, options.images),
-        executor(tools, network, std::bind_front(&ImageLayout::is_of_image, &images)),
+        executor(tools, network, writer,
+                 {std::bind_front(&ImageLayout::is_of_image, &images), options.trusted_hosts}),
+        flattener(meta, cluster, executor, options.is_mine),
         reshaper(tools, executor, options.is_mine),
+<<<<<<< HEAD
         rekeyer(env, executor, options.is_mine),
         collector(tools, executor, scales, cluster, options.is_mine, images) {}
+||||||| 47984c8f
+        collector(tools, executor, cluster, options.is_mine, images) {}
+=======
+        accounts(tools, options.is_mine, images),
+        rotation(env, stock, accounts, images, options.open_segments),
+        relocator(tools, accounts, images),
+        collector(tools, executor, cluster, accounts, relocator) {}
+>>>>>>> theirs
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
+<<<<<<< HEAD
     const bool converts = has_data_to_convert();
     collector.set_converting(converts);
     const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
@@ -63,6 +111,17 @@ struct Cleaner::State {
         collector.has_images_to_move()) {
       last_change = env.now();
     }
+||||||| 47984c8f
+    const bool converts = has_data_to_convert();
+    collector.set_converting(converts);
+    if (reader.revision() != revision || converts || collector.has_surplus() ||
+        collector.has_images_to_move()) {
+      last_change = env.now();
+    }
+=======
+    relocator.set_converting(has_data_to_convert());
+    if (reader.revision() != revision || relocator.has_work()) last_change = env.now();
+>>>>>>> theirs
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
@@ -79,18 +138,24 @@ struct Cleaner::State {
     survey = std::min(took, 2 * survey + 10ms);
     const Census& census = taker.census();
     LayerSet touched = taker.take_touched();
-    executor.herald().note(touched);
+    executor.change_notifier().note(touched);
     reshaper.note(touched);
+<<<<<<< HEAD
     rekeyer.note(census, touched);
+||||||| 47984c8f
+=======
+    stock.note_records(read_all ? LayerSet() : touched);
+>>>>>>> theirs
     touched.merge(stock.take_touched());
-    collector.note(touched);
-    revision = census.revision;
+    accounts.note(touched);
+    if (std::exchange(revision, census.revision) != census.revision) flattener.wake();
     broken_link = census.broken_link;
     if (census.deletion_stopped) co_return false;
-    co_await executor.herald().begin_round(census, is_mine);
+    co_await executor.change_notifier().begin_round(census, is_mine);
 
     // Reshaping changes records, after which this census would plan work that cannot be done.
-    const bool collected = co_await collector.collect(stock, census, kSlice.after(survey));
+    bool collected = co_await collector.collect(stock, census, kSlice.after(survey));
+    collected |= rotation.turn(census, relocator.has_work());
     const bool reshaped = co_await reshaper.reshape(census, env.now() + kSlice.after(survey));
     const bool rekeyed =
         rekeys && !collector.is_behind() &&
@@ -114,6 +179,8 @@ struct Cleaner::State {
   }
 
   Env& env;
+  rpc::Network& network;
+  uint64_t writers_cache_bytes;
   cluster::Directory& directory;
   std::function<bool(LayerId)> is_mine;
   std::function<bool()> has_data_to_convert;
@@ -123,10 +190,20 @@ struct Cleaner::State {
   Stock stock;
   Scales scales;
   CensusTaker taker;
+  Usage usage{tools};
   ImageLayout images;
+  Remote<LayerWriter> writer;
   Executor executor;
+  Flattener flattener;
   Reshaper reshaper;
+<<<<<<< HEAD
   Rekeyer rekeyer;
+||||||| 47984c8f
+=======
+  Accounts accounts;
+  Rotation rotation;
+  Relocator relocator;
+>>>>>>> theirs
   Collector collector;
 
   Revision revision = 0;
@@ -143,6 +220,19 @@ Cleaner::Cleaner(rpc::Network& network, cluster::Directory& directory, meta::Cli
 Cleaner::~Cleaner() = default;
 
 Task<> Cleaner::run() {
+  const Remote<meta::Store> store;
+  const Remote<meta::Store>::Home home(store, state_->env, state_->tools.meta.store);
+  const Promise<> failure;
+  cluster::DataThread thread(state_->network, "maps", store, failure);
+  TaskGroup beside(state_->env);
+  beside.spawn(report_failure(failure));
+  beside.spawn(relay(thread.show(state_->directory), failure));
+  beside.spawn(
+      relay(thread.run(std::bind_front(serve_writer, state_->writer, state_->writers_cache_bytes)),
+            failure));
+  beside.spawn(state_->flattener.run());
+  beside.spawn(state_->usage.keep_up(
+      [this] { return state_->taker.census().layers.size() > kLayersWorthFollowing; }));
   while (true) {
     const Result<bool> worked = co_await attempt(state_->round());
     if (!worked) spdlog::debug("a round of cleaning failed: {}", worked.error().what());
@@ -150,7 +240,13 @@ Task<> Cleaner::run() {
   }
 }
 
-void Cleaner::set_surplus(Surplus surplus) { state_->collector.set_surplus(std::move(surplus)); }
+void Cleaner::set_surplus(Surplus surplus) { state_->relocator.set_surplus(std::move(surplus)); }
+
+Task<> Cleaner::forget_tenant(uint32_t tenant) {
+  state_->pool.keys().forget(tenant);
+  return state_->writer.call_once_served(
+      state_->env, [tenant](LayerWriter& there) { there.keys().forget(tenant); });
+}
 
 uint64_t Cleaner::cleaned_bytes() const { return state_->executor.cleaned_bytes(); }
 
@@ -160,6 +256,7 @@ std::optional<ImageCopies> Cleaner::copies_of_image(LayerId layer) const {
 
 const std::string& Cleaner::broken_link() const { return state_->broken_link; }
 
+<<<<<<< HEAD
 std::optional<size_t> Cleaner::layers_to_rekey() const {
   return state_->revision == 0 ? std::nullopt : std::optional(state_->rekeyer.layers_left());
 }
@@ -178,12 +275,39 @@ Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers
     }
   }
   co_return bytes;
+||||||| 47984c8f
+Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
+  std::vector<uint64_t> bytes;
+  // Cleaning may delete the pages of a census's maps: then go on with a new one.
+  for (int failures = 0; bytes.size() < layers.size();) {
+    const Census census = co_await take_census(state_->tools.meta);
+    while (bytes.size() < layers.size()) {
+      const Result<uint64_t> blocks =
+          co_await attempt(count_exclusive(state_->pages, census, layers[bytes.size()]));
+      if (!blocks && blocks.error().code() == Code::kStale && ++failures < kAttemptsToCount) break;
+      bytes.push_back(unwrap(blocks) * kBlockBytes);
+      failures = 0;
+    }
+  }
+  co_return bytes;
+=======
+Usage& Cleaner::usage() { return state_->usage; }
+
+std::optional<uint64_t> Cleaner::stored_bytes(const pb::Layer& layer) const {
+  if (!state_->stock.has_listed_all()) return std::nullopt;
+  return state_->stock.totals_of(layer).bytes;
+>>>>>>> theirs
 }
 
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
-  MapReport report = co_await audit_maps(state_->tools, state_->directory, suspects, scope);
-  if (scope == Scope::kAll) last_victims_ = report.victims;
+  MapReport report;
+  co_await check_maps(std::move(suspects), scope, report);
   co_return report;
+}
+
+Task<> Cleaner::check_maps(Suspects suspects, Scope scope, MapReport& report) {
+  co_await audit_maps(state_->tools, state_->stock, suspects, scope, report);
+  if (scope == Scope::kAll) last_victims_ = report.victims;
 }
 
 }  // namespace millpond::cleaner

@@ -19,13 +19,23 @@
 
 namespace millpond::cleaner {
 
+class Usage;
+
+// The segments that a manager holds in memory, beside those of images. Each takes about 200 bytes.
+inline constexpr uint64_t kOpenSegments = 500'000;
+
 struct Options {
   // A hint: whether this manager should look after that layer now.
   std::function<bool(LayerId)> is_mine;
   uint64_t page_cache_bytes = 256 * kMiB;
+  uint64_t open_segments = kOpenSegments;
   ImageOptions images = {};
   // Whether every machine reads packed blocks, and some node still has plain ones of guests.
   std::function<bool()> has_data_to_convert = [] { return false; };
+  // The addresses of the hosts that are serving, and may be given any key.
+  std::function<std::vector<std::string>()> trusted_hosts = [] {
+    return std::vector<std::string>();
+  };
 };
 
 // What a fault means to a disk or a snapshot.
@@ -53,6 +63,10 @@ struct MapReport {
   uint64_t layers = 0;
   std::vector<std::string> problems = {};
   std::map<std::string, Harm> victims = {};  // as "disk a" or "snapshot a@b"
+  uint64_t layers_left = 0;
+  // All layers with lower ids are done, and sound: there were so many.
+  LayerId sound_below = 0;
+  uint64_t sound_layers = 0;
 };
 
 class Cleaner {
@@ -66,6 +80,8 @@ class Cleaner {
 
   // It holds until the next call.
   void set_surplus(Surplus surplus);
+  // Drops the keys of a tenant that is being erased.
+  Task<> forget_tenant(uint32_t tenant);
 
   // The bytes, of one copy, that this manager's own cleaning has written. Owners count theirs.
   uint64_t cleaned_bytes() const;
@@ -78,12 +94,15 @@ class Cleaner {
   // How many may have blocks of the tenant `default`. Nothing before the first Census.
   std::optional<size_t> layers_to_rekey() const;
 
-  // For each of `layers`, the layer of one disk or snapshot: the bytes, of one copy, that it reads
-  // and nothing else does. Removing it alone frees them.
-  Task<std::vector<uint64_t>> exclusive_bytes(std::vector<LayerId> layers);
+  Usage& usage();
+  // What the pool holds of a layer, and of those that it has absorbed: one copy, as stored, with
+  // its garbage. Nothing until the pool has been listed.
+  std::optional<uint64_t> stored_bytes(const pb::Layer& layer) const;
 
   // Reads the map of every layer in use, and looks for every segment that one names.
   Task<MapReport> check_maps(Suspects suspects = {}, Scope scope = Scope::kAll);
+  // Likewise, from `report.sound_below`. The report grows as it goes on.
+  Task<> check_maps(Suspects suspects, Scope scope, MapReport& report);
   // Those that the last such check of all maps named.
   const std::map<std::string, Harm>& last_victims() const { return last_victims_; }
 

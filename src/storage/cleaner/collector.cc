@@ -1,26 +1,23 @@
 #include "storage/cleaner/collector.h"
 
-#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
-#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "storage/admission/pool_guard.h"
-#include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
 namespace {
 
 // The pool is idle once guests have written no more than a trickle for this long.
 constexpr Duration kIdleAfter = 8s;
-constexpr double kTrickleBlocksPerSecond = 16;
-constexpr double kTrickleShareOfLive = 1e-5;
 // From the moment when garbage appears until it has been found, moved and deleted, and the hosts
-// have heard of the room. With less, guests wait for room while the cleaner sees no need for more.
-constexpr double kReactionSeconds = 2.5;
+// have heard of the room, and then as long as hosts make their room last. With less, guests are
+// slowed down while the cleaner sees no need for more.
+constexpr double kReactionSeconds = 8;
 
+<<<<<<< HEAD
 // A layer is scanned again once this share of its stored bytes may have died, so scans cost a
 // bounded amount for each block that they find dead. The share is smaller when the result is
 // needed.
@@ -30,46 +27,24 @@ constexpr size_t kScansInFlight = 16;
 
 constexpr Duration kRestAfterFailure = 2s;
 constexpr Duration kRestAfterDamage = 1min;
+||||||| 47984c8f
+// A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
+// block that they find dead. The share is smaller when the result is needed.
+constexpr uint64_t kScanDivisorAtLeisure = 8;
+constexpr uint64_t kScanDivisorWhenShort = 64;
+constexpr size_t kScansInFlight = 16;
+
+constexpr Duration kRestAfterFailure = 2s;
+constexpr Duration kRestAfterDamage = 1min;
+=======
+>>>>>>> theirs
 // A segment that has waited this long for its commit will not get one.
 constexpr Duration kAbandonedAfter = 15s;
-// Beyond this many absorbed layers, the smallest are emptied, to keep the layer's record small.
-constexpr size_t kMaxAbsorbed = 64;
 
-// An owner does not destage while it carries out an order.
-constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 // Small segments that were moved one to an order would never merge, and so be moved for ever.
 constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
-// In one round. While guests write, groups are split an order at a time, unless a rebuild waits.
-constexpr uint64_t kMostSurplusBytes = 4 * kGiB;
-constexpr uint64_t kMostSurplusBytesWhenBusy = kMaxOrderBlocks * kBlockBytes;
-constexpr uint64_t kMostMisplacedBytes = 256 * kMiB;
-// Plain blocks are converted this many to a round or, while guests write, an order a second.
-constexpr uint64_t kMostConvertedBlocks = 16 * kMaxOrderBlocks;
-constexpr Duration kBusyConversionInterval = 1s;
-
-using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
-
-Shelves shelves_of(const Stock& stock, const pb::Layer& layer) {
-  std::vector<LayerId> ids(layer.absorbed().begin(), layer.absorbed().end());
-  ids.push_back(layer.id());
-  std::ranges::sort(ids);
-  Shelves shelves;
-  for (const LayerId id : ids) {
-    const auto shelf = stock.shelves().find(id);
-    if (shelf != stock.shelves().end()) shelves.push_back(&shelf->second);
-  }
-  return shelves;
-}
-
-std::vector<pool::StoredSegment> segments_on(const Shelves& shelves) {
-  std::vector<pool::StoredSegment> segments;
-  for (const Stock::Shelf* shelf : shelves) {
-    segments.insert(segments.end(), shelf->segments.begin(), shelf->segments.end());
-  }
-  return segments;
-}
 
 // The segments of the absorbed layers that are too many, those with the least to move first.
 std::vector<Candidate> crowding_segments(const Holding& holding) {
@@ -127,10 +102,11 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   round.space.room = room.value_or(0);
   round.space.overdrawn =
       room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
+<<<<<<< HEAD
   std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
   const bool was_behind = is_behind();
   if (room) urgency_ = set_own_goal(round.space, total_.own_live, round.own_garbage).urgency;
-  executor_.herald().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
+  executor_.change_notifier().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
   if (!dead.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(dead));
 
@@ -163,18 +139,55 @@ Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Ro
   round.space.live = total_.live;
   round.space.garbage = total_.garbage;
   round.own_garbage = total_.own_garbage;
-  watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
+||||||| 47984c8f
+  executor_.change_notifier().set_room_needed(is_behind() || round.space.overdrawn);
+  std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
+  if (!dead.empty()) probe("cleaner.swept");
+  co_await executor_.erase(std::move(dead));
 
-  std::erase_if(orphaned_, [&](LayerId id) {
-    return census.heir_of(id) != nullptr || !stock.shelves().contains(id);
-  });
-  std::vector<pool::StoredSegment> orphans;
-  for (const LayerId id : orphaned_) {
-    if (is_mine_(id)) std::ranges::copy(stock.shelves().at(id).segments, back_inserter(orphans));
-  }
-  co_return orphans;
+  co_await scan_layers(round);
+  if (room) co_await clean_layers(round);
+  co_return round.more;
 }
 
+// Brings up to date the accounts of the layers whose segments have changed, following merges, and
+// sizes up the pool. Returns the segments whose layer is gone.
+Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
+  const Census& census = round.census;
+  notice_new_split(census);
+  note(images_.follow(census));
+  LayerSet due = touched_;
+  for (const LayerId id : std::exchange(touched_, {})) {
+    if (const Census::Layer* heir = census.heir_of(id)) {
+      due.insert(heir->record.id());
+    } else {
+      orphaned_.insert(id);
+    }
+  }
+  uint64_t fresh = 0;
+  for (const LayerId id : due) {
+    fresh += review(stock, census, id);
+    const auto account = accounts_.find(id);
+    const size_t segments = account == accounts_.end() ? 0 : account->second.size();
+    if (tools_.pages.tired(8 + 4 * segments)) co_await tools_.pages.rest();
+  }
+  round.space.live = total_.live;
+  round.space.garbage = total_.garbage;
+  round.own_garbage = total_.own_garbage;
+=======
+  executor_.change_notifier().set_room_needed(is_behind() || round.space.overdrawn);
+  const uint64_t fresh = co_await accounts_.restock(stock, census);
+  round.space.live = accounts_.totals().live;
+  round.space.garbage = accounts_.totals().garbage;
+  round.own_garbage = accounts_.totals().own_garbage;
+>>>>>>> theirs
+  watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
+
+  std::vector<pool::StoredSegment> orphans = accounts_.orphans(stock, census);
+  if (!orphans.empty()) probe("cleaner.swept");
+  co_await executor_.erase(std::move(orphans));
+
+<<<<<<< HEAD
 // When a manager comes or goes, any layer may become this one's or cease to be.
 void Collector::notice_new_split(const Census& census) {
   uint64_t split = 0;
@@ -231,7 +244,7 @@ uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id)
     reviewed_.insert(id);
     untidy_.insert(id);
     if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
-        account.has_unsettled(*layer, kNever) || account.has_many_small()) {
+        account.has_pending(*layer, kNever) || account.has_many_small()) {
       pressing_.insert(id);
     }
   }
@@ -253,21 +266,97 @@ void Collector::set_share(LayerId id, Share share) {
   total_.doubt += share.doubt - old.doubt;
   total_.own_garbage += share.own_garbage - old.own_garbage;
   if (share.live + share.garbage == 0) shares_.erase(id);
+||||||| 47984c8f
+// When a manager comes or goes, any layer may become this one's or cease to be.
+void Collector::notice_new_split(const Census& census) {
+  uint64_t split = 0;
+  for (uint64_t bit = 0; bit < 64; ++bit) split |= uint64_t{is_mine_(mix(1, bit))} << bit;
+  if (std::exchange(split_, split) == split) return;
+  for (const auto& [id, layer] : census.layers) touched_.insert(id);
+}
+
+// Works out again all that is kept about one layer. Returns the blocks in segments that are new.
+uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id) {
+  drifts_.erase(id);
+  pressing_.erase(id);
+  unconverted_.erase(id);
+  const Census::Layer* layer = census.find(id);
+  const bool in_use = layer != nullptr && layer->in_use;
+  const bool mine = in_use && is_mine_(id);
+  if (!mine) {
+    accounts_.erase(id);
+    reviewed_.erase(id);
+    untidy_.erase(id);
+  }
+  if (!in_use) {
+    set_share(id, {});
+    images_.forget(id);
+    return 0;
+  }
+
+  uint64_t stored = 0;
+  Sample sample;
+  uint64_t editions = 1;
+  const Shelves shelves = shelves_of(stock, layer->record);
+  for (const Stock::Shelf* shelf : shelves) {
+    stored += shelf->footprint;
+    sample = {sample.slots + shelf->contents.slots, sample.size + shelf->contents.size};
+    editions = mix(editions, shelf->edition);
+  }
+  images_.count(layer->record, shelves, mine);
+  uint64_t fresh = 0;
+  uint64_t live = layer->record.data_blocks();
+  if (mine) {
+    Account& account = accounts_[id];
+    if (std::exchange(account.editions, editions) != editions) {
+      fresh = account.restock(segments_on(shelves), tools_.meta.env.now());
+    }
+    live += account.page_blocks();
+    sample = account.believed_live();
+    if (account.has_unconverted()) unconverted_.insert(id);
+    if (const std::optional<uint64_t> drift = account.drift(*layer)) drifts_[id] = *drift;
+    reviewed_.insert(id);
+    untidy_.insert(id);
+    if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
+        account.has_pending(*layer, kNever) || account.has_many_small()) {
+      pressing_.insert(id);
+    }
+  }
+  live = sample.size_of(live);
+  const uint64_t garbage = stored - std::min(stored, live);
+  set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
+  return fresh;
+}
+
+void Collector::set_share(LayerId id, Share share) {
+  const Share old = std::exchange(shares_[id], share);
+  total_.live += share.live - old.live;
+  total_.garbage += share.garbage - old.garbage;
+  total_.own_garbage += share.own_garbage - old.own_garbage;
+  if (share.live + share.garbage == 0) shares_.erase(id);
+=======
+  round.more = co_await accounts_.scan(census, round.space, relocator_.is_converting(), slice);
+  co_await erase_dead(round);
+  if (room) co_await clean_layers(round);
+  co_return round.more;
+>>>>>>> theirs
 }
 
 void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
   const Time now = tools_.meta.env.now();
   const double elapsed = last_round_ ? in_seconds(now - *last_round_ + 1ms) : 0;
   const double rate = last_round_ ? static_cast<double>(fresh_blocks) / elapsed : 0;
-  const double trickle =
-      kTrickleBlocksPerSecond + kTrickleShareOfLive * static_cast<double>(round.space.live);
+  const double trickle = idle_rate(round.space.live, directory_.view().nodes_size());
   if (!last_round_ || rate > trickle) busy_until_ = now + kIdleAfter;
+  if (last_round_) budget_.earn(fresh_blocks, round.space.live);
+  round.space.budget = budget_.left();
   last_round_ = now;
   inflow_ += (rate - inflow_) * std::min(1.0, elapsed / 4);
   round.space.inflow = static_cast<uint64_t>(inflow_ * kReactionSeconds);
   round.space.idle = now >= busy_until_;
 }
 
+<<<<<<< HEAD
 Task<> Collector::scan_layers(Round& round) {
   Env& env = tools_.meta.env;
   const Goal at_worst =
@@ -295,7 +384,7 @@ Task<> Collector::scan_layers(Round& round) {
 
   std::vector<pool::StoredSegment> dead;
   for (const LayerId id : std::exchange(reviewed_, {})) {
-    if (executor_.herald().spares(id)) {
+    if (executor_.change_notifier().spares(id)) {
       reviewed_.insert(id);
       continue;
     }
@@ -303,6 +392,42 @@ Task<> Collector::scan_layers(Round& round) {
     std::ranges::copy(account.take_dead(), back_inserter(dead));
     if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
   }
+||||||| 47984c8f
+Task<> Collector::scan_layers(Round& round) {
+  Env& env = tools_.meta.env;
+  const uint64_t divisor =
+      set_goal(round.space).blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
+  std::vector<std::pair<uint64_t, const Census::Layer*>> due;
+  for (const auto& [id, drift] : drifts_) {
+    const Census::Layer& layer = *round.census.find(id);
+    if (tools_.pages.tired(8)) co_await tools_.pages.rest();
+    const bool wanted = round.space.idle || round.space.overdrawn ||
+                        drift > layer.record.data_blocks() / divisor ||
+                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
+                        (converts_ && accounts_.at(id).wants_search(layer, env.now()));
+    if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
+  }
+  std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
+  round.deadline = env.now() + round.slice;
+  std::vector<Task<>> scans;
+  scans.reserve(due.size());
+  for (const auto& [drift, layer] : due) scans.push_back(scan(round, *layer));
+  co_await run_all(env, std::move(scans), kScansInFlight);
+
+  std::vector<pool::StoredSegment> dead;
+  for (const LayerId id : std::exchange(reviewed_, {})) {
+    if (executor_.change_notifier().spares(id)) {
+      reviewed_.insert(id);
+      continue;
+    }
+    Account& account = accounts_.at(id);
+    std::ranges::copy(account.take_dead(), back_inserter(dead));
+    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
+  }
+=======
+Task<> Collector::erase_dead(Round& round) {
+  std::vector<pool::StoredSegment> dead = co_await accounts_.take_dead(executor_.change_notifier());
+>>>>>>> theirs
   uint64_t freed = 0;
   for (const pool::StoredSegment& segment : dead) freed += footprint(segment);
   freed = std::min(freed, round.own_garbage);
@@ -312,6 +437,7 @@ Task<> Collector::scan_layers(Round& round) {
   co_await executor_.erase(std::move(dead));
 }
 
+<<<<<<< HEAD
 Task<> Collector::scan(Round& round, const Census::Layer& layer) {
   Env& env = tools_.meta.env;
   if (env.now() > round.deadline) {
@@ -335,6 +461,27 @@ Task<Tally> Collector::read_and_weigh(const Census::Layer& layer) {
   co_return tally;
 }
 
+||||||| 47984c8f
+Task<> Collector::scan(Round& round, const Census::Layer& layer) {
+  Env& env = tools_.meta.env;
+  if (env.now() > round.deadline) {
+    round.more = true;
+    co_return;
+  }
+  const Time began = env.now();
+  Result<Tally> tally = co_await attempt(with_timeout(
+      env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
+  if (tally) {
+    const LayerId id = layer.record.id();
+    accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
+    for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
+  } else {
+    rest(layer.record.id(), tally.error(), began);
+  }
+}
+
+=======
+>>>>>>> theirs
 Task<> Collector::clean_layers(Round& round) {
   Env& env = tools_.meta.env;
   const Goal goal = set_own_goal(round.space, total_.own_live, round.own_garbage);
@@ -344,9 +491,10 @@ Task<> Collector::clean_layers(Round& round) {
 
   const Time began = env.now();
   std::vector<Holding> work = co_await choose_work(
-      round.census, goal, Gaps(directory_.view(), leeway_.of_each_node(), share));
-  co_await add_surplus(round.census, goal, work);
-  add_unconverted(round, add_misplaced(round.census, work), work);
+      round.census, goal, Gaps(directory_.view(), headroom_.of_each_node(), share));
+  const Relocator::Round moves{round.census, round.space, is_behind(),
+                               std::bind_front(&Collector::may_order, this)};
+  co_await relocator_.add_work(moves, work);
   ranking_time_ = env.now() - began;
 
   // Effort is counted in orders of the largest size, and small ones run several to each. Together
@@ -354,9 +502,12 @@ Task<> Collector::clean_layers(Round& round) {
   const auto nodes = std::ranges::count_if(directory_.view().nodes(), &pb::NodeView::up);
   const auto effort = static_cast<uint64_t>(
       1 + static_cast<double>(nodes) *
-              std::max(goal.idle || surplus_.is_urgent ? 1.0 : 0.25, 3 * goal.urgency));
+              std::max(goal.idle || relocator_.is_urgent() ? 1.0 : 0.25, 3 * goal.urgency));
   const uint64_t pool_blocks = round.space.live + round.space.garbage + round.space.room;
   round.order_blocks = std::clamp(pool_blocks / 64 / effort, kMinOrderBlocks, kMaxOrderBlocks);
+  spdlog::debug("cleaning {} layers for {} blocks; live {}, garbage {}, room {}, inflow {}",
+                work.size(), goal.blocks, round.space.live, round.space.garbage, round.space.room,
+                round.space.inflow);
   round.moving.emplace(std::min(effort * round.order_blocks, pool_blocks / 64));
   round.deadline = env.now() + round.slice;
   std::vector<Task<>> tasks;
@@ -369,11 +520,11 @@ Task<> Collector::clean_layers(Round& round) {
 // it changes. Only when some room must be made are the best of all wanted.
 Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goal, Gaps gaps) {
   Env& env = tools_.meta.env;
-  LayerSet layers = pressing_;
-  if (goal.blocks > 0 && (!goal.idle || goal.urgency >= 1)) {
-    for (const auto& [id, account] : accounts_) layers.insert(layers.end(), id);
+  LayerSet layers = accounts_.pressing();
+  if (goal.blocks > 0 && !goal.budget) {
+    for (const auto& [id, account] : accounts_.all()) layers.insert(layers.end(), id);
   } else if (goal.idle) {
-    layers.insert(untidy_.begin(), untidy_.end());
+    layers.insert(accounts_.untidy().begin(), accounts_.untidy().end());
   }
   std::vector<Holding> holdings;
   std::vector<Holding> chores;
@@ -381,11 +532,11 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
     const Account& account = accounts_.at(id);
     const Census::Layer& layer = *census.find(id);
     if (!may_order(layer)) continue;
-    if (goal.idle) untidy_.erase(id);
+    if (goal.budget) accounts_.untidy().erase(id);
     if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
     Holding holding = account.holding(layer, env.now());
     std::vector<Candidate> crowding = crowding_segments(holding);
-    if (!crowding.empty() || account.has_unsettled(layer, env.now() - kAbandonedAfter) ||
+    if (!crowding.empty() || account.has_pending(layer, env.now() - kAbandonedAfter) ||
         account.spent_layers(layer).size() > (goal.idle ? 0 : kMaxAbsorbed / 4)) {
       chores.push_back({id, std::move(crowding)});
     } else {
@@ -398,128 +549,15 @@ Task<std::vector<Holding>> Collector::choose_work(const Census& census, Goal goa
         return choose_victims(std::move(all), goal);
       });
   work.insert(work.begin(), chores.begin(), chores.end());
-  for (const Holding& victims : work) untidy_.insert(victims.layer);
+  for (const Holding& victims : work) accounts_.untidy().insert(victims.layer);
   co_return work;
 }
 
 bool Collector::may_order(const Census::Layer& layer) const {
   const LayerId id = layer.record.id();
-  return layer.can_clean && executor_.takes_orders(layer) &&
-         tools_.meta.env.now() >= accounts_.at(id).rest_until && !executor_.herald().spares(id);
-}
-
-// It frees nothing, so it comes last, and leaves alone the layers that have other work.
-Task<> Collector::add_surplus(const Census& census, Goal goal, std::vector<Holding>& work) {
-  if (!has_surplus() || (is_behind() && !surplus_.is_urgent)) co_return;
-  Surplus left = surplus_;
-  left.room = std::min(left.room,
-                       goal.idle || left.is_urgent ? kMostSurplusBytes : kMostSurplusBytesWhenBusy);
-  LayerSet busy;
-  for (const Holding& victims : work) busy.insert(victims.layer);
-  for (const auto& [id, account] : accounts_) {
-    if (left.bytes.empty() || left.room == 0) break;
-    const Census::Layer& layer = *census.find(id);
-    if (busy.contains(id) || !may_order(layer)) continue;
-    if (tools_.pages.tired(8 + 4 * account.size())) co_await tools_.pages.rest();
-    Holding victims = account.holding(layer, tools_.meta.env.now());
-    left.take_from(victims);
-    if (victims.segments.empty()) continue;
-    probe("cleaner.group_split");
-    work.push_back(std::move(victims));
-  }
-}
-
-// Likewise. It takes no more than one round can move. Returns whether images may move now.
-bool Collector::add_misplaced(const Census& census, std::vector<Holding>& work) {
-  const std::vector<LayerId> due = images_.due(surplus_.for_images);
-  const bool converts_image = converts_ && std::ranges::any_of(unconverted_, [this](LayerId id) {
-                                return images_.is_of_image(id);
-                              });
-  ImageLayout::Excess& excess = images_.excess(due);
-  const uint64_t allowance = images_.allowance(!due.empty() || !excess.empty() || converts_image);
-  uint64_t left = std::min({allowance, surplus_.room, kMostMisplacedBytes});
-  uint64_t left_for_images = surplus_.for_images.at_once;
-  for (const LayerId id : due) {
-    const Census::Layer& layer = *census.find(id);
-    if (left == 0 || is_behind()) break;
-    if (std::ranges::count(work, id, &Holding::layer) > 0 || !may_order(layer)) continue;
-    Holding victims{.layer = id};
-    const Holding all = accounts_.at(id).holding(layer, tools_.meta.env.now());
-    for (const Candidate& each : all.segments) {
-      const uint64_t bytes = each.most_size() * kBlockBytes;
-      const uint64_t growth = images_.is_of_image(id) ? bytes : 0;
-      if (!images_.is_misplaced(id, each.segment.group)) continue;
-      if (bytes > left || growth > left_for_images) break;
-      left -= bytes;
-      left_for_images -= growth;
-      victims.segments.push_back(each);
-    }
-    if (victims.segments.empty()) continue;
-    probe(images_.is_of_image(id) ? "cleaner.image_moved_in" : "cleaner.former_image_moved_out");
-    work.push_back(std::move(victims));
-  }
-  add_excess(census, excess, left, work);
-  return allowance > 0;
-}
-
-void Collector::add_excess(const Census& census, ImageLayout::Excess& excess, uint64_t left,
-                           std::vector<Holding>& work) {
-  for (auto& [id, groups] : excess) {
-    const Census::Layer* layer = census.find(id);
-    if (left == 0 || is_behind()) break;
-    if (layer == nullptr || !accounts_.contains(id)) continue;
-    if (std::ranges::count(work, id, &Holding::layer) > 0 || !may_order(*layer)) continue;
-    Holding victims{.layer = id};
-    const Holding all = accounts_.at(id).holding(*layer, tools_.meta.env.now());
-    bool has_more = false;
-    for (const Candidate& each : all.segments) {
-      const auto group = groups.find(each.segment.group);
-      if (group == groups.end() || group->second == 0) continue;
-      const uint64_t bytes = each.most_size() * kBlockBytes;
-      has_more = bytes > left;
-      if (has_more) break;
-      left -= bytes;
-      group->second -= std::min(group->second, each.segment.bytes());
-      victims.segments.push_back(each);
-    }
-    if (!has_more) groups.clear();
-    if (victims.segments.empty()) continue;
-    probe("cleaner.image_spread");
-    work.push_back(std::move(victims));
-  }
-}
-
-// Blocks that do not compress grow by a hundredth, which comes out of the guests' room.
-void Collector::add_unconverted(const Round& round, bool images_may_move,
-                                std::vector<Holding>& work) {
-  if (!converts_ || is_behind() || round.space.room == 0) return;
-  LayerSet busy;
-  for (Holding& victims : work) {
-    victims.converts = unconverted_.contains(victims.layer);
-    busy.insert(victims.layer);
-  }
-  const Time now = tools_.meta.env.now();
-  const bool idle = round.space.idle;
-  if (!idle && now < next_busy_conversion_) return;
-  next_busy_conversion_ = now + kBusyConversionInterval;
-  uint64_t left = std::min(idle ? kMostConvertedBlocks : kMaxOrderBlocks, 16 * round.space.room);
-  for (const LayerId id : unconverted_) {
-    if (left == 0) break;
-    const Census::Layer& layer = *round.census.find(id);
-    const bool must_wait = images_.is_of_image(id) && !idle && !images_may_move;
-    if (must_wait || busy.contains(id) || !may_order(layer)) continue;
-    const Account& account = accounts_.at(id);
-    Holding victims = account.holding(layer, now);
-    victims.converts = true;
-    std::erase_if(victims.segments, [&](const Candidate& each) {
-      if (left == 0 || !account.is_unconverted(each.segment)) return true;
-      left -= std::min<uint64_t>(left, each.segment.blocks);
-      return false;
-    });
-    if (victims.segments.empty()) continue;
-    probe("cleaner.converted");
-    work.push_back(std::move(victims));
-  }
+  return layer.can_clean && executor_.takes_orders(layer) && accounts_.has_or_wants(id) &&
+         tools_.meta.env.now() >= accounts_.at(id).rest_until &&
+         !executor_.change_notifier().spares(id);
 }
 
 Task<> Collector::clean(Round& round, Holding victims) {
@@ -529,27 +567,28 @@ Task<> Collector::clean(Round& round, Holding victims) {
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
     order.set_converts(victims.converts);
-    for (const LayerId id : accounts_[victims.layer].spent_layers(layer)) order.add_forget(id);
+    for (const LayerId id : accounts_.at(victims.layer).spent_layers(layer)) order.add_forget(id);
     const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
     waiting = waiting.subspan(taken.size());
     uint64_t live = 0;
     for (const Candidate& victim : taken) live += victim.most_size();
     const Semaphore::Permit permit = co_await round.moving->acquire(live);
-    if (!leeway_.allows(taken)) {
-      probe("cleaner.out_of_leeway");
+    if (!headroom_.allows(taken)) {
+      probe("cleaner.out_of_headroom");
       co_return;
     }
 
     const Time began = env.now();
     const Result<pb::Cleaned> cleaned = co_await attempt(executor_.carry_out(layer, order));
-    if (!cleaned) co_return rest(victims.layer, cleaned.error(), began);
+    if (!cleaned) co_return accounts_.rest(victims.layer, cleaned.error(), began);
     round.more = true;
-    leeway_.note(*cleaned);
-    accounts_[victims.layer].record_cleaning(taken, *cleaned, env.now());
+    for (const Candidate& victim : taken) budget_.spend(victim.on_budget ? victim.live_size() : 0);
+    headroom_.note(*cleaned);
+    accounts_.at(victims.layer).record_cleaning(taken, *cleaned, env.now());
     own_page_blocks_ += cleaned->written_blocks();
     for (const pb::Segment& segment : cleaned->survivors()) {
       own_page_blocks_ -= segment.blocks();
-      if (images_.is_misplaced(victims.layer, segment.group())) images_.put_off();
+      relocator_.note_survivor(victims.layer, segment.group());
     }
     if (std::cmp_less(cleaned->emptied_size() + cleaned->out_of_reach_size(), taken.size())) {
       spdlog::warn("layer {:016x} has a block with no good copy: run `millpond check`",
@@ -557,20 +596,6 @@ Task<> Collector::clean(Round& round, Holding victims) {
     }
     if (waiting.empty()) break;
   }
-}
-
-void Collector::rest(LayerId layer, const Error& error, Time began) {
-  const bool damaged = error.code() == Code::kDamaged;
-  spdlog::log(damaged ? spdlog::level::warn : spdlog::level::debug,
-              "cannot clean layer {:016x} now: {}", layer, error.what());
-  // After kStale, the next round's census is all that is needed.
-  if (error.code() == Code::kStale) return;
-  const Time now = tools_.meta.env.now();
-  // Each failure has held up the round, and so the other layers. A late owner will not do so again.
-  const Duration held_up = error.code() == Code::kBusy ? 0s : now - began;
-  accounts_[layer].rest_until =
-      now +
-      (damaged ? kRestAfterDamage : std::clamp(4 * held_up, kRestAfterFailure, kRestAfterDamage));
 }
 
 }  // namespace millpond::cleaner

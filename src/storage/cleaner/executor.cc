@@ -1,11 +1,16 @@
 #include "storage/cleaner/executor.h"
 
+<<<<<<< HEAD
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/last_backup.h"
+||||||| 47984c8f
+#include "protocol/meta/catalog.h"
+=======
+#include "protocol/meta/copied_store.h"
+>>>>>>> theirs
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
-#include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -14,7 +19,14 @@ constexpr size_t kDropsPerCommit = 100;
 // A round waits for its orders, and guests for the next round.
 constexpr Duration kLeastPatience = 2s;
 
-Error overtaken() { return {Code::kStale, "a record changed while it was being cleaned"}; }
+// Cancelling a call does not stop its work, which so needs a limit of its own.
+template <class Job, class Done>
+Task<Done> in_time(Env& env, const Remote<LayerWriter>& writer,
+                   Task<Done> (LayerWriter::*work)(Job), Job job) {
+  return writer.call_once_served(env, [work, job = std::move(job)](LayerWriter& there) {
+    return with_timeout(there.env(), kWorkTimeout, (there.*work)(job));
+  });
+}
 
 }  // namespace
 
@@ -26,11 +38,12 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
     co_await meta::wear_backup(tools_.meta, pb::LastBackup::CONVERTED);
   }
   if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
-  Revision committed = 0;
-  pb::Cleaned cleaned =
-      co_await with_timeout(network_.env(), kWorkTimeout, carry_out_here(order, committed));
+  LayerWriter::Job job{order, options_.is_of_image(order.layer()),
+                       order.converts() ? host_for_keys("") : ""};
+  const auto [cleaned, committed] =
+      co_await in_time(network_.env(), writer_, &LayerWriter::carry_out, std::move(job));
   cleaned_bytes_ += cleaned.written_bytes();
-  if (!cleaned.emptied().empty()) co_await herald_.announce(order.layer(), committed);
+  if (!cleaned.emptied().empty()) co_await change_notifier_.announce(order.layer(), committed);
   co_await erase_emptied(cleaned);
   co_return cleaned;
 }
@@ -42,23 +55,29 @@ bool Executor::takes_orders(const Census::Layer& layer) const {
 }
 
 Task<pb::Cleaned> Executor::send_to_owner(std::string owner, pb::Cleaning order) {
-  const auto errand = std::make_shared<Errand>();
-  orders_.spawn(run_errand(owner, std::move(order), errand));
-  co_await errand->done.wait_until(network_.env().now() + kLeastPatience + 4 * usual_);
-  if (!errand->result) {
+  const auto pending_order = std::make_shared<PendingOrder>();
+  orders_.spawn(run_pending_order(owner, std::move(order), pending_order));
+  co_await pending_order->done.wait_until(network_.env().now() + kLeastPatience + 4 * usual_);
+  if (!pending_order->result) {
     probe("cleaner.order_left_running");
-    errand->is_late = true;
+    pending_order->is_late = true;
     late_owners_.insert(std::move(owner));
     throw Error(Code::kBusy, "its owner is late with an order");
   }
-  co_return unwrap(std::move(*errand->result));
+  co_return unwrap(std::move(*pending_order->result));
 }
 
-Task<> Executor::run_errand(std::string owner, pb::Cleaning order, std::shared_ptr<Errand> errand) {
+Task<> Executor::run_pending_order(std::string owner, pb::Cleaning order,
+                                   std::shared_ptr<PendingOrder> pending_order) {
   Env& env = network_.env();
   const Time began = env.now();
-  Result<pb::Cleaned> cleaned =
-      co_await attempt(network_.peer(owner, kOrderLane).call(kClean, order, kWorkTimeout));
+  rpc::Caller& host = network_.peer(owner, kOrderLane);
+  if (order.absorb() != 0) host.vouch({rpc::Right::Kind::kAbsorb, 0, order.absorb()});
+  if (order.new_parent() != 0) {
+    host.vouch(
+        {rpc::Right::Kind::kFlatten, static_cast<uint32_t>(order.disk()), order.new_parent()});
+  }
+  Result<pb::Cleaned> cleaned = co_await attempt(host.call(kClean, order, kWorkTimeout));
   const Duration took = env.now() - began;
   if (cleaned) {
     probe("cleaner.by_owner");
@@ -67,13 +86,13 @@ Task<> Executor::run_errand(std::string owner, pb::Cleaning order, std::shared_p
     if (const Result<> erased = co_await attempt(erase_emptied(*cleaned)); !erased) {
       cleaned = std::unexpected(erased.error());
     }
-  } else if (errand->is_late) {
+  } else if (pending_order->is_late) {
     std::erase_if(resting_until_, [&](const auto& each) { return each.second <= env.now(); });
     resting_until_[order.layer()] = env.now() + took;
   }
-  if (errand->is_late) late_owners_.erase(late_owners_.find(owner));
-  errand->result = std::move(cleaned);
-  errand->done.notify_all();
+  if (pending_order->is_late) late_owners_.erase(late_owners_.find(owner));
+  pending_order->result = std::move(cleaned);
+  pending_order->done.notify_all();
 }
 
 Task<> Executor::erase_emptied(const pb::Cleaned& cleaned) {
@@ -82,45 +101,15 @@ Task<> Executor::erase_emptied(const pb::Cleaned& cleaned) {
   return erase(std::move(emptied));
 }
 
-Task<meta::Versioned<pb::Layer>> Executor::take_term(LayerId id) {
-  meta::Reader reader(tools_.meta);
-  std::optional<meta::Versioned<pb::Layer>> layer = co_await reader.get(meta::layers() / id);
-  if (!layer) throw Error(Code::kStale, "layer {:016x} is gone", id);
-
-  meta::Transaction transaction(tools_.meta);
-  if (const DiskId filler = layer->record.disk(); filler != 0) {
-    const auto disk = co_await reader.get(meta::disks() / filler);
-    if (!disk || !disk->record.owner().empty() || disk->record.layer() != id) {
-      throw Error(Code::kStale, "layer {:016x} is not a detached disk's", id);
-    }
-    transaction.expect(meta::disks() / filler, disk->revision);
-  }
-  meta::next_term(layer->record);
-  transaction.expect(meta::layers() / id, layer->revision);
-  transaction.put(meta::layers() / id, layer->record);
-  const std::optional<Revision> revision = co_await transaction.commit();
-  if (!revision) throw overtaken();
-  co_return {std::move(layer->record), *revision};
+// A host keeps the keys that it is given, so it must be trusted with all or else own the disk.
+std::string Executor::host_for_keys(const std::string& owner) const {
+  const std::vector<std::string> hosts = options_.trusted_hosts();
+  return hosts.empty() ? owner : hosts[network_.env().random() % hosts.size()];
 }
 
-// An attach, or another manager, takes the next term, and so makes this commit fail.
-Task<pb::Cleaned> Executor::carry_out_here(pb::Cleaning order, Revision& committed) {
-  const auto [record, revision] = co_await take_term(order.layer());
-  pool::SegmentId next{record.id(), record.term(), record.floor()};
-  pool::Writer writer(tools_.pool, next, pool::Purpose::kUpkeep);
-  if (is_of_image_(record.id())) writer.prefer_image_groups();
-  meta::Transaction transaction(tools_.meta);
-  auto [layer, cleaned] = co_await rewrite(tools_, record, std::move(order), writer, transaction);
-  writer.prepare_commit(transaction, layer);
-  transaction.expect(meta::layers() / layer.id(), revision);
-  transaction.put(meta::layers() / layer.id(), layer);
-  committed = (co_await transaction.commit()).value_or(0);
-  if (committed == 0) {
-    writer.discard();
-    throw overtaken();
-  }
-  probe("cleaner.by_manager");
-  co_return cleaned;
+Task<LayerWriter::Filled> Executor::fill(LayerWriter::Filling job) {
+  job.host = host_for_keys(job.host);
+  return in_time(network_.env(), writer_, &LayerWriter::fill, std::move(job));
 }
 
 Task<> Executor::drop(std::vector<const Census::Layer*> layers) {
@@ -144,6 +133,7 @@ Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
     }
     if (tools_.pages.tired(segment.blocks / 4)) co_await tools_.pages.rest();
   }
+  co_await meta::await_copy(tools_.meta);
   meta::Reader reader(tools_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster || cluster->record.deletion_stopped()) co_return;

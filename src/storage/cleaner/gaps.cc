@@ -6,7 +6,7 @@
 
 namespace millpond::cleaner {
 
-Gaps::Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& leeway, double share) {
+Gaps::Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& headroom, double share) {
   const pool::Takers takers = pool::takers_in(view);
   std::set<NodeId> taking;
   std::set<NodeId> awaited = admission::down_together(view);
@@ -28,7 +28,7 @@ Gaps::Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& leeway
     if (on_takers == members.size()) continue;
     const auto spare = [&](const pb::NodeView& node) {
       const NodeId id = node.node().id();
-      return std::ranges::count(members, id) > 0 ? node.pool_capacity_bytes() : leeway.at(id);
+      return std::ranges::count(members, id) > 0 ? node.pool_capacity_bytes() : headroom.at(id);
     };
     gaps_[listed.group().id()] = {
         .freeing = static_cast<double>(on_takers) / members.size(),

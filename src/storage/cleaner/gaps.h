@@ -11,8 +11,8 @@ namespace millpond::cleaner {
 
 class Gaps {
  public:
-  // `share` is this manager's part of all the cleaning. `leeway` is from Leeway::of_each_node.
-  Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& leeway, double share);
+  // `share` is this manager's part of all the cleaning. `headroom` is from Headroom::of_each_node.
+  Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& headroom, double share);
 
   // Leaves only candidates that can all be emptied without taking room for good, from the pool or
   // from the reserve of any one node. The exception is a group that has to move, and does not fit

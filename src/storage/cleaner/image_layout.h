@@ -33,6 +33,7 @@ class ImageLayout {
 
   // Returns the layers that have become part of an image, or have ceased to be.
   LayerSet follow(const Census& census);
+  const LayerSet& layers() const { return layers_; }
   bool is_of_image(LayerId layer) const { return layers_.contains(layer); }
   // To be told of those layers, and of every one whose segments have changed.
   void count(const pb::Layer& layer, std::span<const Stock::Shelf* const> shelves, bool is_mine);

@@ -1,5 +1,7 @@
 #include "storage/cleaner/liveness.h"
 
+#include "storage/map/boot_list.h"
+
 namespace millpond::cleaner {
 namespace {
 
@@ -106,7 +108,8 @@ Task<std::map<pool::SegmentId, Uses>> find_uses(map::PageCache& pages, pb::Layer
                                                 std::set<pool::SegmentId> segments) {
   std::map<pool::SegmentId, Uses> uses;
   co_await walk(pages, layer, [&](const pool::Address& address, map::BlockRange blocks) {
-    if (!segments.contains(address.segment)) return;
+    if (!segments.contains(address.segment) || intersect(blocks, map::kBootListBlocks).count > 0)
+      return;
     if (blocks.count == 0) {
       uses[address.segment].page_slots.insert(address.slot);
     } else {

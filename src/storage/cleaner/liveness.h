@@ -37,7 +37,8 @@ struct Uses {
   std::set<uint32_t> slots() const;  // of both
 };
 
-// Reads the whole map. Leaves out the segments that it does not name.
+// Reads the whole map. Leaves out the segments that it does not name, and the boot list, whose
+// loss harms nobody.
 Task<std::map<pool::SegmentId, Uses>> find_uses(map::PageCache& pages, pb::Layer layer,
                                                 std::set<pool::SegmentId> segments);
 

@@ -3,6 +3,7 @@
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/copier.h"
 #include "storage/pool/reach.h"
 
 namespace millpond::cleaner {
@@ -12,6 +13,7 @@ namespace {
 constexpr uint32_t kReadBlocks = 128;
 constexpr size_t kLookupsInFlight = 16;
 constexpr size_t kLeastApartBlocks = 16;
+constexpr Duration kBootListPatience = 500ms;
 
 bool has_second_key(const pool::Block& block) {
   return pool::is_packed(block.data) &&
@@ -20,9 +22,27 @@ bool has_second_key(const pool::Block& block) {
 
 }  // namespace
 
+Task<> Mover::learn_boot_order() {
+  map::Extents extents = co_await map_.lookup(map::kBootListBlocks);
+  if (extents.empty()) co_return;
+  const Result<map::BootList> list = co_await attempt(with_timeout(
+      tools_.meta.env, kBootListPatience, map::read_boot_list(tools_.pool, std::move(extents))));
+  if (list) boot_order_ = BootOrder(*list);
+}
+
 Task<> Mover::empty(const Victims& victims) {
   if (survivors_.size() >= kLeastApartBlocks) co_await write_survivors();
-  for (const pb::Segment& victim : victims) co_await empty(from_message(victim));
+  for (const pb::Segment& victim : victims) {
+    const bool is_silent = tools_.pool.reach().is_silent(victim.group());
+    Result<> done;
+    if (!is_silent) done = co_await attempt(empty(from_message(victim)));
+    if (is_silent || (remote_ != nullptr && !done && done.error().code() == Code::kUnavailable)) {
+      probe("cleaner.victim_out_of_reach");
+      *cleaned_.add_out_of_reach() = victim;
+    } else {
+      unwrap(done);
+    }
+  }
 }
 
 Task<map::LayerMap> Mover::finish() {
@@ -36,11 +56,6 @@ Task<map::LayerMap> Mover::finish() {
 }
 
 Task<> Mover::empty(pool::StoredSegment victim) {
-  if (tools_.pool.reach().is_silent(victim.group)) {
-    probe("cleaner.victim_out_of_reach");
-    *cleaned_.add_out_of_reach() = to_message(victim);
-    co_return;
-  }
   for (uint32_t slot = 0; slot < victim.blocks; slot += kReadBlocks) {
     const pool::Address first{victim.id, victim.group, slot};
     const uint32_t count = std::min(kReadBlocks, victim.blocks - slot);
@@ -70,33 +85,45 @@ Task<std::vector<pool::Address>> Mover::find_in_map(pool::Address first, uint32_
   co_return live;
 }
 
-// False if no copy gives some block.
-Task<bool> Mover::try_keep_live(pool::Address first, uint32_t count) {
-  Result<std::vector<pool::Block>> blocks = co_await attempt(tools_.pool.read_blocks(first, count));
-  if (!blocks &&
-      (blocks.error().code() == Code::kDamaged || blocks.error().code() == Code::kUnavailable)) {
-    co_return false;
+// None if no copy gives some block.
+Task<std::vector<Mover::Survivor>> Mover::read(pool::Address first, uint32_t count) {
+  std::vector<Survivor> found;
+  if (remote_ != nullptr) {
+    for (const pool::ListedBlock& block : co_await remote_->read_tags(first, count))
+      found.push_back({block});
+    co_return found;
   }
-  co_await keep_live(first, unwrap(std::move(blocks)));
-  co_return true;
+  Result<std::vector<pool::Block>> result = co_await attempt(tools_.pool.read_blocks(first, count));
+  if (!result && pool::means_no_good_copy(result.error())) co_return found;
+  std::vector<pool::Block> blocks = unwrap(std::move(result));
+  for (pool::Block& block : blocks) {
+    const pool::ListedBlock listed{first + found.size(), block.tag, block.data.size()};
+    found.push_back({listed, std::move(block)});
+  }
+  co_return found;
 }
 
-Task<> Mover::keep_live(pool::Address first, std::vector<pool::Block> blocks) {
-  std::vector<uint8_t> live(blocks.size());
+Task<bool> Mover::try_keep_live(pool::Address first, uint32_t count) {
+  std::vector<Survivor> found = co_await read(first, count);
+  std::vector<uint8_t> live(found.size());
   std::vector<Task<>> lookups;
-  for (size_t i = 0; i < blocks.size(); ++i) {
-    if (blocks[i].tag >= pool::kPageTag) {
+  for (size_t i = 0; i < found.size(); ++i) {
+    if (found[i].listed.tag >= pool::kPageTag) {
       with_pages_.insert(first.segment);
     } else {
-      lookups.push_back(find_out(pool::block_of(blocks[i].tag), first + i, live[i]));
+      lookups.push_back(find_out(found[i].number(), first + i, live[i]));
     }
   }
   co_await run_all(tools_.meta.env, std::move(lookups), kLookupsInFlight);
-  for (size_t i = 0; i < blocks.size(); ++i) {
+  for (size_t i = 0; i < found.size(); ++i) {
     if (live[i] == 0) continue;
-    survivors_.push_back({blocks[i].tag, Bytes::copy(blocks[i].data), blocks[i].checksum});
-    if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_survivors();
+    Survivor& survivor = survivors_.emplace_back(std::move(found[i]));
+    survivor.rank = boot_order_.rank_of(survivor.number());
+    if (remote_ != nullptr) continue;
+    survivor.block.data = Bytes::copy(survivor.block.data);
+    if (survivors_.size() == pool::kMaxSegmentBlocks) co_await write_fuller_kind();
   }
+  co_return !found.empty();
 }
 
 Task<> Mover::find_out(uint64_t block, pool::Address address, uint8_t& live) {
@@ -104,20 +131,26 @@ Task<> Mover::find_out(uint64_t block, pool::Address address, uint8_t& live) {
   live = !found.empty() && found.front().address == address ? 1 : 0;
 }
 
+// Only a segment's worth is held in memory. Boot blocks or the others, whichever are fewer, wait
+// for more of their kind.
+Task<> Mover::write_fuller_kind() {
+  const auto others = std::ranges::partition(survivors_, BootOrder::is_of_boot, &Survivor::rank);
+  const bool of_boot = 2 * others.size() < survivors_.size();
+  const auto from = of_boot ? survivors_.begin() : others.begin();
+  const auto to = of_boot ? others.begin() : survivors_.end();
+  std::ranges::sort(from, to, {}, &Survivor::rank);
+  co_await write_segment({from, to});
+  survivors_.erase(from, to);
+}
+
 Task<> Mover::write_survivors() {
-  if (survivors_.empty()) co_return;
-  std::vector<pool::Block> blocks = std::exchange(survivors_, {});
-  const auto block_of = [](const pool::Block& block) { return pool::block_of(block.tag); };
-  std::ranges::sort(blocks, {}, block_of);
-  if (conversion_) {
-    blocks =
-        co_await compute(tools_.meta.env, [all = std::move(blocks), how = *conversion_]() mutable {
-          for (pool::Block& block : all) {
-            if (!pool::is_packed(block.data)) block = pool::pack(block, how.key, how.effort);
-          }
-          return std::move(all);
-        });
+  std::ranges::sort(survivors_, {}, &Survivor::rank);
+  for (std::span<Survivor> left = survivors_; !left.empty();) {
+    const size_t count = std::min<size_t>(left.size(), pool::kMaxSegmentBlocks);
+    co_await write_segment(left.first(count));
+    left = left.subspan(count);
   }
+<<<<<<< HEAD
   // Blocks with a former key will soon be dead, and others must not keep them on the drive.
   const auto later = std::ranges::stable_partition(blocks, std::not_fn(has_second_key));
   std::vector<pool::Block> apart(later.begin(), later.end());
@@ -131,8 +164,41 @@ Task<> Mover::write(std::vector<pool::Block> blocks) {
   const pool::Address first = co_await sink_.write(blocks);
   for (size_t i = 0; i < blocks.size(); ++i) {
     map::append(moves_, {{pool::block_of(blocks[i].tag), 1}, first + i});
+||||||| 47984c8f
+  const pool::Address first = co_await sink_.write(blocks);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    map::append(moves_, {{block_of(blocks[i]), 1}, first + i});
+=======
+  survivors_.clear();
+}
+
+Task<> Mover::write_segment(std::span<Survivor> survivors) {
+  const pool::StoredSegment segment = co_await store(survivors);
+  const pool::Address first{segment.id, segment.group};
+  for (size_t i = 0; i < survivors.size(); ++i) {
+    map::append(moves_, {{survivors[i].number(), 1}, first + i});
+>>>>>>> theirs
   }
-  *cleaned_.add_survivors() = to_message(pool::segment_of(first, blocks));
+  *cleaned_.add_survivors() = to_message(segment);
+}
+
+Task<pool::StoredSegment> Mover::store(std::span<Survivor> survivors) {
+  if (remote_ == nullptr) {
+    std::vector<pool::Block> blocks;
+    for (Survivor& each : survivors) blocks.push_back(std::move(each.block));
+    if (conversion_) blocks = co_await pool::repack(tools_.pool, std::move(blocks), *conversion_);
+    const pool::Address first = co_await sink_.write(blocks);
+    co_return pool::segment_of(first, blocks);
+  }
+  std::vector<pool::ListedBlock> listed;
+  for (const Survivor& each : survivors) listed.push_back(each.listed);
+  std::optional<pb::Repacking> repacking;
+  if (std::ranges::count(listed, kBlockBytes, &pool::ListedBlock::bytes) > 0)
+    repacking = conversion_;
+  const pool::Copied copied = co_await remote_->copy(std::move(listed), std::move(repacking));
+  cleaned_.set_written_blocks(cleaned_.written_blocks() + survivors.size());
+  cleaned_.set_written_bytes(cleaned_.written_bytes() + copied.stored_bytes);
+  co_return copied.segment;
 }
 
 }  // namespace millpond::cleaner

@@ -3,8 +3,9 @@
 
 #include <set>
 
+#include "storage/cleaner/boot_order.h"
 #include "storage/cleaner/rewrite.h"
-#include "storage/pool/unpacking.h"
+#include "storage/pool/remote_copier.h"
 
 namespace millpond::cleaner {
 
@@ -14,11 +15,16 @@ using Victims = google::protobuf::RepeatedPtrField<pb::Segment>;
 // It notes in `cleaned` the victims that it empties, and the segments of their survivors.
 class Mover {
  public:
-  Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pb::Cleaned& cleaned)
-      : tools_(tools), map_(std::move(map)), sink_(sink), cleaned_(cleaned) {}
+  // With `remote`, other machines read and write the blocks.
+  Mover(Tools tools, map::LayerMap map, pool::SegmentSink& sink, pool::RemoteCopier* remote,
+        pb::Cleaned& cleaned)
+      : tools_(tools), map_(std::move(map)), sink_(sink), remote_(remote), cleaned_(cleaned) {}
 
   // Plain blocks are packed from now on. Packed ones are moved as they are, which needs no key.
-  void convert(const packing::Key& key, packing::Effort effort) { conversion_ = {key, effort}; }
+  void convert(const pb::Repacking& how) { conversion_ = how; }
+  // The blocks of the layer's boot list are then put together, in its order. Others follow by
+  // number.
+  Task<> learn_boot_order();
   // Their survivors share segments with no others, unless they are too few to be worth one. A
   // victim with a live block that cannot be read is not emptied.
   Task<> empty(const Victims& victims);
@@ -26,25 +32,37 @@ class Mover {
   Task<map::LayerMap> finish();
 
  private:
-  struct Conversion {
-    packing::Key key;
-    packing::Effort effort;
+  struct Survivor {
+    pool::ListedBlock listed;
+    pool::Block block = {};  // unless another machine is to copy it
+    uint64_t rank = 0;
+
+    uint64_t number() const { return pool::block_of(listed.tag); }
   };
 
   Task<> empty(pool::StoredSegment victim);
   Task<std::vector<pool::Address>> find_in_map(pool::Address first, uint32_t count);
+  Task<std::vector<Survivor>> read(pool::Address first, uint32_t count);
   Task<bool> try_keep_live(pool::Address first, uint32_t count);
-  Task<> keep_live(pool::Address first, std::vector<pool::Block> blocks);
   Task<> find_out(uint64_t block, pool::Address address, uint8_t& live);
+  Task<> write_fuller_kind();
   Task<> write_survivors();
+<<<<<<< HEAD
   Task<> write(std::vector<pool::Block> blocks);
+||||||| 47984c8f
+=======
+  Task<> write_segment(std::span<Survivor> survivors);
+  Task<pool::StoredSegment> store(std::span<Survivor> survivors);
+>>>>>>> theirs
 
   Tools tools_;
   map::LayerMap map_;
   pool::SegmentSink& sink_;
+  pool::RemoteCopier* remote_;
   pb::Cleaned& cleaned_;
-  std::optional<Conversion> conversion_;
-  std::vector<pool::Block> survivors_;
+  std::optional<pb::Repacking> conversion_;
+  BootOrder boot_order_;
+  std::vector<Survivor> survivors_;
   std::vector<map::Extent> moves_;  // in the order of writing
   std::set<pool::SegmentId> with_pages_;
 };

@@ -8,12 +8,16 @@ namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
-// An idle pool ends with at most 8/7 of its live blocks.
+// About what victims hold when garbage is kept to half of the live data, so taking them early costs
+// no more than waiting would.
+constexpr double kMostUseWithoutBudget = 0.4;
+// An idle pool ends with at most 8/7 of its live blocks, if the budget lasts.
 constexpr double kMostUseWhenIdle = 0.875;
 constexpr double kMostUseWhenBusy = 0.9;
 constexpr double kMostUseWhenFull = 0.97;
 // The garbage that this leaves must be less than half the reserve for zeroings, which wait for it.
 constexpr double kMostUseWhenOverdrawn = 0.993;
+constexpr double kUrgencyWhenPaced = 0.75;
 // A rewrite leaves a page or two of garbage itself: one that frees no more would never end.
 constexpr uint64_t kLeastGain = 6;
 // An order costs a commit and a page, so a chosen layer also gives up segments nearly as good.
@@ -23,15 +27,23 @@ constexpr double kNearlyAsGood = 0.64;
 constexpr Duration kMergeAgeWhenBusy = 10min;
 constexpr ptrdiff_t kMergeCountWhenIdle = 8;
 
+<<<<<<< HEAD
 // So that a roomy pool does not look full.
 uint64_t most_garbage_for(uint64_t live) { return live / 2; }
+||||||| 47984c8f
+=======
+bool is_worth_moving(const Candidate& candidate, const Goal& goal) {
+  return candidate.on_budget ||
+         candidate.use() <= (goal.budget ? kMostUseWithoutBudget : goal.most_use);
+}
+>>>>>>> theirs
 
 // The least rank among the best candidates that together free `goal.blocks`.
 double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Ranking& ranking) {
   std::vector<std::pair<double, uint64_t>> ranked;
   for (const Holding& holding : holdings) {
     for (const Candidate& candidate : holding.segments) {
-      if (candidate.use() <= goal.most_use)
+      if (is_worth_moving(candidate, goal))
         ranked.emplace_back(ranking(candidate), candidate.gain());
     }
   }
@@ -45,7 +57,34 @@ double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Rank
   return rank;
 }
 
+// Marks the candidates that need the budget and fit in it. The emptiest come first.
+void share_budget(std::vector<Holding>& holdings, double most_use, uint64_t budget) {
+  std::vector<Candidate*> costly;
+  for (Holding& holding : holdings) {
+    for (Candidate& each : holding.segments) {
+      if (each.use() > kMostUseWithoutBudget && each.use() <= most_use) costly.push_back(&each);
+    }
+  }
+  std::ranges::stable_sort(costly, {}, &Candidate::use);
+  for (Candidate* each : costly) {
+    if (each->live_size() > budget) break;
+    budget -= each->live_size();
+    each->on_budget = true;
+  }
+}
+
 }  // namespace
+
+// It holds a few days' earnings, so that a long busy time does not end in a flood of copying.
+void Budget::earn(uint64_t written, uint64_t live) {
+  eighths_ = std::min(eighths_ + written, 8 * std::max(kAtFirst, live / 128));
+}
+
+double idle_rate(uint64_t live, uint64_t drives) {
+  constexpr uint64_t kLeast = 16;
+  constexpr uint64_t kMostForEachDrive = kMiB / kBlockBytes;
+  return static_cast<double>(kLeast + std::min(live / 100'000, drives * kMostForEachDrive));
+}
 
 Goal set_goal(const Space& space) {
   // Garbage that waits grows, and so gets cheaper to collect: it may take most of the spare space.
@@ -57,11 +96,16 @@ Goal set_goal(const Space& space) {
             .most_use = kMostUseWhenBusy,
             .idle = space.idle};
   goal.urgency = static_cast<double>(goal.blocks) / static_cast<double>(spare - allowed + 1);
+  // Guests are being paced, so a small shortfall says only that they have slowed down to match.
+  if (goal.blocks > 0 && space.room < std::min(space.inflow, (space.live + spare) / 8)) {
+    goal.urgency = std::max(goal.urgency, kUrgencyWhenPaced);
+  }
   if (space.room < space.live / 100) {
     goal.blocks = std::max(goal.blocks, space.live / 100 - space.room);
     goal.most_use = space.overdrawn ? kMostUseWhenOverdrawn : kMostUseWhenFull;
     goal.urgency = 1;
-  } else if (space.idle) {
+  } else if (space.idle && goal.blocks == 0) {
+    goal.budget = space.budget;
     goal.blocks = UINT64_MAX;
     goal.most_use = kMostUseWhenIdle;
   }
@@ -85,9 +129,10 @@ double benefit_for_cost(const Candidate& candidate) {
 
 std::vector<Holding> choose_victims(std::vector<Holding> holdings, const Goal& goal,
                                     const Ranking& ranking) {
+  if (goal.budget) share_budget(holdings, goal.most_use, *goal.budget);
   const double least_rank = cutoff(holdings, goal, ranking);
   const auto rank = [&](const Candidate& candidate) {
-    return candidate.use() <= goal.most_use ? ranking(candidate) : -kInfinity;
+    return is_worth_moving(candidate, goal) ? ranking(candidate) : -kInfinity;
   };
   const auto is_small = [&](const Candidate& candidate) {
     return candidate.live < kSmallBlocks && (goal.idle || candidate.age >= kMergeAgeWhenBusy);

@@ -12,6 +12,8 @@ namespace millpond::cleaner {
 // Segments with fewer live blocks are merged, once a layer has enough of them.
 inline constexpr uint32_t kSmallBlocks = 128;
 inline constexpr ptrdiff_t kMergeCountWhenBusy = 256;
+// An owner does not destage while it carries out an order.
+inline constexpr uint64_t kMaxOrderBlocks = 16 * kMiB / kBlockBytes;
 
 // The blocks that a segment takes on a node, with its checksums.
 inline uint64_t footprint(const pool::StoredSegment& segment) {
@@ -40,7 +42,12 @@ struct Candidate {
   uint32_t live = 0;  // slots, or fewer
   Duration age{};
   bool survivors = false;  // the cleaner wrote it
+<<<<<<< HEAD
   uint32_t weight = 0;     // the size of the live slots, if a node has told it
+||||||| 47984c8f
+=======
+  bool on_budget = false;  // it is a victim only because the budget allows
+>>>>>>> theirs
 
   // The room that they are likely to take, and about the most that they can.
   uint64_t live_size() const { return weight == 0 ? size_of(segment, live) : most_size(); }
@@ -60,6 +67,7 @@ struct Space {
   uint64_t garbage = 0;
   uint64_t room = 0;    // before guests are refused
   uint64_t inflow = 0;  // that guests will write before cleaning begun now has freed anything
+  uint64_t budget = 0;  // see Budget
   bool idle = false;
   bool overdrawn = false;  // zeroings are on the last of their reserve
 };
@@ -69,7 +77,25 @@ struct Goal {
   double most_use = 0;  // no fuller segment is worth moving
   double urgency = 0;   // from 0, at leisure, to 1, when guests are about to be refused
   bool idle = false;
+  // If no room is needed: the most blocks to copy out of segments that are not mostly garbage.
+  std::optional<uint64_t> budget = std::nullopt;
 };
+
+// The blocks that may be copied for room that nobody needs yet: a small part of what guests write.
+class Budget {
+ public:
+  uint64_t left() const { return eighths_ / 8; }
+  void earn(uint64_t written, uint64_t live);
+  void spend(uint64_t copied) { eighths_ -= std::min(eighths_, 8 * copied); }
+
+ private:
+  static constexpr uint64_t kAtFirst = 64 * kMiB / kBlockBytes;
+
+  uint64_t eighths_ = 8 * kAtFirst;
+};
+
+// The most blocks a second that guests may write to a pool that counts as idle.
+double idle_rate(uint64_t live, uint64_t drives);
 
 Goal set_goal(const Space& space);
 // One manager's part of that goal, if its own layers have this much live data and garbage.

@@ -125,7 +125,7 @@ Task<bool> Rekeyer::advance(const Census& census, uint64_t room, Time deadline) 
     if (began > deadline) break;
     if (!is_mine_(id) || !layer.in_use || !layer.can_clean || began < rest_until ||
         std::min<uint64_t>(layer.record.data_blocks(), kRekeyedBlocks) > room ||
-        executor_.herald().spares(id)) {
+        executor_.change_notifier().spares(id)) {
       continue;
     }
     pb::Cleaning order;

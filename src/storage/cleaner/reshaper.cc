@@ -14,11 +14,13 @@ constexpr size_t kMergesInFlight = 4;
 constexpr size_t kUnreadRangesPerOrder = 65536;
 // Searches under descendants that keep changing take at most about a tenth of the time.
 constexpr int kRestFactor = 10;
-constexpr Duration kLeastRest = 3s;
+constexpr Duration kLeastRestOfSearch = 3s;
 
-bool is_mergeable(const Census::Layer* layer) {
+// A layer never takes in another tenant's blocks, so flattening can free it of that tenant's keys.
+bool is_mergeable(const Census& census, const Census::Layer* layer) {
   return layer != nullptr && layer->is_unnamed() && layer->children.size() == 1 &&
-         layer->record.whole_size() == 0;
+         layer->record.whole_size() == 0 &&
+         census.find(layer->children.front())->record.tenant() == layer->record.tenant();
 }
 
 Task<bool> shows_any(map::PageCache& pages, const Census& census, LayerId from, LayerId ancestor,
@@ -93,8 +95,8 @@ Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
     const Census::Layer& layer = *census.find(id);
     if (!layer.in_use) {
       unused.push_back(&layer);
-    } else if (is_mergeable(&layer)) {
-      if (!is_mergeable(census.find(layer.record.parent()))) {
+    } else if (is_mergeable(census, &layer)) {
+      if (!is_mergeable(census, census.find(layer.record.parent()))) {
         merges.push_back(leave_failure(env, merge_line(pass, id)));
       }
     } else if (layer.is_unnamed() && layer.record.data_blocks() > 0) {
@@ -122,7 +124,7 @@ Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
 
 // From the oldest on, so that each merge costs only what the younger layer holds.
 Task<> Reshaper::merge_line(Pass& pass, LayerId oldest) {
-  for (const Census::Layer* parent = pass.census.find(oldest); is_mergeable(parent);) {
+  for (const Census::Layer* parent = pass.census.find(oldest); is_mergeable(pass.census, parent);) {
     const Census::Layer& child = *pass.census.find(parent->children.front());
     if (!child.can_clean || tools_.meta.env.now() > pass.deadline) break;
     pb::Cleaning order;
@@ -183,7 +185,7 @@ Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
   }
   progress.spent += env.now() - start;
   if (progress.next_block == 0) {
-    progress.not_before = env.now() + std::max(kLeastRest, progress.spent * kRestFactor);
+    progress.not_before = env.now() + std::max(kLeastRestOfSearch, progress.spent * kRestFactor);
   }
   searches_[id] = progress;
 }

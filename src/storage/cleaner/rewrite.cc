@@ -13,9 +13,15 @@ namespace {
 
 // Merging a child's entries into its parent in batches of this many bounds the memory.
 constexpr size_t kMergeExtents = 65536;
+<<<<<<< HEAD
 // An owner does not destage during a merge, so a larger map is only sampled.
 constexpr size_t kMostPagesTried = 4096;
 constexpr size_t kPagesInFlight = 32;
+||||||| 47984c8f
+=======
+// For a smaller order, reading the boot list could cost more than all the rest.
+constexpr uint64_t kLeastBlocksToArrange = 256;
+>>>>>>> theirs
 
 class CountingSink : public pool::SegmentSink {
  public:
@@ -107,6 +113,29 @@ Task<> absorb(Tools tools, pb::Layer& layer, pool::SegmentSink& sink,
   probe("cleaner.absorbed");
 }
 
+// Once the copy is no longer held, it may be merged away or deleted.
+Task<> replace_parent(Tools tools, pb::Layer& layer, const pb::Cleaning& order,
+                      meta::Transaction& transaction) {
+  const meta::Key<pb::Layer> key = meta::layers() / order.new_parent();
+  meta::Reader reader(tools.meta);
+  const auto copy = co_await reader.get(key);
+  if (layer.parent() != order.old_parent() || !copy || !copy->record.is_held()) {
+    throw Error(Code::kStale, "layer {:016x} cannot take that parent any more", layer.id());
+  }
+  layer.set_parent(order.new_parent());
+  layer.clear_ancestors();
+  transaction.expect(key, copy->revision);
+  probe(layer.disk() == 0 ? "cleaner.flattened_frozen" : "cleaner.flattened_writable");
+}
+
+uint64_t blocks_in_victims(const pb::Cleaning& order) {
+  uint64_t blocks = 0;
+  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
+    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
+  }
+  return blocks;
+}
+
 // They become zeros, not gaps: views rely on a layer keeping an entry for every block that had one.
 map::Extents zeros_for_unread(const pb::Cleaning& order) {
   map::Extents zeros;
@@ -137,31 +166,55 @@ void check_order(const pb::Layer& layer, const pb::Cleaning& order) {
     if (!seen.insert(id).second || victim.blocks() == 0) {
       throw Error(Code::kInvalid, "an order names a victim twice, or an empty one");
     }
-    if (!is_settled(layer, id)) {
-      throw Error(Code::kStale, "a victim is not a settled segment of layer {:016x}", layer.id());
+    if (!is_final(layer, id)) {
+      throw Error(Code::kStale, "a victim is not a final segment of layer {:016x}", layer.id());
     }
   }
 }
 
 Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning order,
-                                  pool::SegmentSink& sink, meta::Transaction& transaction) {
+                                  pool::SegmentSink& sink, meta::Transaction& transaction,
+                                  pool::RemoteCopier* remote) {
   check_order(layer, order);
   pb::Cleaned cleaned;
   CountingSink counting(sink, cleaned);
   if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
+<<<<<<< HEAD
   if (order.rekeys()) co_await rekey(tools, layer, counting, cleaned);
+||||||| 47984c8f
+=======
+  if (order.new_parent() != 0) co_await replace_parent(tools, layer, order, transaction);
+>>>>>>> theirs
 
   const map::LayerMap map(tools.pages, layer);
-  Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, cleaned);
+  Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, remote,
+              cleaned);
   if (order.converts()) {
+<<<<<<< HEAD
     meta::Reader reader(tools.meta);
     const auto cluster = co_await reader.get(meta::cluster_key());
     const packing::KeyName name{layer.id(), cluster ? cluster->record.keystore().tenant() : 0};
     const packing::Keys found = co_await tools.pool.keys().get({name});
     mover.convert(*found.find(name),
                   layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
+||||||| 47984c8f
+    // Plain data is from before there were other tenants.
+    const packing::KeyName name{.owner = layer.id()};
+    const packing::Keys found = co_await tools.pool.keys().get({name});
+    mover.convert(*found.find(name),
+                  layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
+=======
+    // Plain data is from before there were other tenants.
+    const packing::KeyName name{.owner = layer.id()};
+    pb::Repacking conversion;
+    *conversion.mutable_key() = keys::stored(name);
+    conversion.set_only_plain(true);
+    conversion.set_thorough(layer.disk() == 0);
+    mover.convert(conversion);
+>>>>>>> theirs
     keys::add_to(layer, name);
   }
+  if (blocks_in_victims(order) >= kLeastBlocksToArrange) co_await mover.learn_boot_order();
   co_await mover.empty(order.victims());
   co_await mover.empty(order.cold_victims());
   (co_await mover.finish()).store_in(layer);
@@ -177,24 +230,33 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
 }  // namespace
 
 Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
-                        meta::Transaction& transaction) {
+                        meta::Transaction& transaction, pool::RemoteCopier* remote) {
   return tools.pool.reach().unless_stuck(
-      rewrite_patiently(tools, std::move(layer), std::move(order), sink, transaction));
+      rewrite_patiently(tools, std::move(layer), std::move(order), sink, transaction, remote));
 }
 
 uint64_t memory_for(const pb::Cleaning& order) {
   // An extent is in a list or two, and then in a row of a page.
   constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
+<<<<<<< HEAD
   uint64_t blocks = order.rekeys() ? kRekeyedBlocks : 0;
   for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
     for (const pb::Segment& victim : *victims) blocks += victim.blocks();
   }
+||||||| 47984c8f
+  uint64_t blocks = 0;
+  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
+    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
+  }
+=======
+  const uint64_t blocks = blocks_in_victims(order);
+>>>>>>> theirs
   return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * pool::kMostStoredBytes *
              (order.converts() || order.rekeys() ? 2 : 1) +
          (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
 }
 
-bool is_settled(const pb::Layer& layer, pool::SegmentId segment) {
+bool is_final(const pb::Layer& layer, pool::SegmentId segment) {
   if (segment.layer != layer.id()) return std::ranges::count(layer.absorbed(), segment.layer) > 0;
   if (segment.is_straight()) {
     // A layer that no disk fills has no records in any log.

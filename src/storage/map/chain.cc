@@ -13,6 +13,8 @@ bool Chain::try_lookup(BlockRange range, Extents& found) const {
   return !top_ || top_->try_lookup(range, found);
 }
 
+Task<BlockRange> Chain::next_range(uint64_t first) const { return Link::next_range(top_, first); }
+
 Task<> Chain::prepare_to_replace(Chain other) const {
   if (!other.top_) co_return;
   for (const uint64_t block : other.top_->viewed()) co_await lookup({block, 1});
@@ -32,6 +34,11 @@ Chain Chain::from(LayerId layer) const {
 
 Task<Chain::Difference> Chain::compare(const Chain& other, BlockRange range) const {
   return Link::compare(top_, other.top_, range);
+}
+
+uint64_t Chain::distance_from(const Chain& other) const {
+  return Link::blocks_apart(top_.get(), other.top_.get()) +
+         Link::blocks_apart(other.top_.get(), top_.get());
 }
 
 bool Chain::predates(const std::map<LayerId, Revision>& layers) const {

@@ -18,6 +18,8 @@ class Chain {
   Task<Extents> lookup(BlockRange range) const;
   // The same at once, into `found`, which must be empty. False if a page or a view is not cached.
   bool try_lookup(BlockRange range, Extents& found) const;
+  // As LayerMap::next_range, for each of its layers.
+  Task<BlockRange> next_range(uint64_t first) const;
   // Builds the views that `other` has lately needed, for a chain that is to take its place.
   Task<> prepare_to_replace(Chain other) const;
 
@@ -36,6 +38,8 @@ class Chain {
   // reads no map that they share. They may be of different revisions, at each of which its top
   // layer was named.
   Task<Difference> compare(const Chain& other, BlockRange range) const;
+  // About how many blocks that would find in all, from the records alone.
+  uint64_t distance_from(const Chain& other) const;
 
   // Whether both have the same layers, each at the same revision.
   bool operator==(const Chain&) const = default;

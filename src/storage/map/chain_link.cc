@@ -23,6 +23,7 @@ Chain::Link::Link(std::shared_ptr<Chains::Registry> registry, std::shared_ptr<co
       id_(layer.record.id()),
       revision_(layer.revision),
       depth_(parent_ ? parent_->depth_ + 1 : 0),
+      data_blocks_(layer.record.data_blocks()),
       map_(registry_->pages, layer.record),
       has_patches_(map_.has_patches() || (parent_ && parent_->has_patches_)) {
   Chains::Registry::Path& path = registry_->paths[path_key()];
@@ -149,6 +150,14 @@ Task<Extents> Chain::Link::lookup(std::shared_ptr<const Link> top, BlockRange ra
   co_return found;
 }
 
+Task<BlockRange> Chain::Link::next_range(std::shared_ptr<const Link> top, uint64_t first) {
+  BlockRange range{first, kAllBlocks.end() - first};
+  for (const Link* link = top.get(); link != nullptr; link = link->parent()) {
+    range = intersect(range, co_await link->map_.next_range(first));
+  }
+  co_return range;
+}
+
 bool Chain::Link::try_lookup(BlockRange range, Extents& found) const {
   if (depth_ == 0) return map_.try_lookup(range, found);
   for (uint64_t block = range.first; block < range.end();) {
@@ -172,6 +181,12 @@ std::vector<const Chain::Link*> Chain::Link::apart(const Link* top, const Link* 
     links.push_back(top);
   }
   return links;
+}
+
+uint64_t Chain::Link::blocks_apart(const Link* top, const Link* other) {
+  uint64_t blocks = 0;
+  for (const Link* link : apart(top, other)) blocks += link->data_blocks_ + 1;
+  return blocks;
 }
 
 // The cleaner cannot hide a change from this. A merge keeps the entries of both layers, and never

@@ -42,9 +42,12 @@ class Chain::Link {
   std::vector<uint64_t> viewed() const { return viewed_; }
 
   static Task<Extents> lookup(std::shared_ptr<const Link> top, BlockRange range);
+  static Task<BlockRange> next_range(std::shared_ptr<const Link> top, uint64_t first);
   bool try_lookup(BlockRange range, Extents& found) const;
   static Task<Difference> compare(std::shared_ptr<const Link> one,
                                   std::shared_ptr<const Link> other, BlockRange range);
+  // In the layers from `top` down that `other` lacks, and one more for each of those.
+  static uint64_t blocks_apart(const Link* top, const Link* other);
 
  private:
   Chains::Registry::PathKey path_key() const { return {parent_ ? parent_->view_id_ : 0, id_}; }
@@ -67,6 +70,7 @@ class Chain::Link {
   LayerId id_;
   Revision revision_;
   uint32_t depth_;
+  uint64_t data_blocks_;
   LayerMap map_;
   bool has_patches_;
   std::vector<packing::KeyName> keys_;

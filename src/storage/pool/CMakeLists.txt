@@ -1,1 +1,1 @@
-millpond_library(storage_pool protocol_keys protocol_pool absl::node_hash_map)
+millpond_library(storage_pool protocol_keys protocol_log protocol_pool absl::node_hash_map)

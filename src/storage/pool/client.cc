@@ -48,25 +48,32 @@ Task<> greet(Peers& peers, NodeId node) {
   if (!co_await attempt(peers.ping(node, 2s))) probe("pool.greeting_lost");
 }
 
+void append_data(Rope& data, SealedRuns& runs) {
+  for (SealedRun& run : runs) data.push_back(std::move(run.data));
+}
+
+<<<<<<< HEAD
+// What is garbage on an unheard node need not be copied from it.
+std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory) {
+||||||| 47984c8f
+// What is garbage on an unheard node need not be copied from it.
+std::set<NodeId> keepers_of(const pb::Group& group) {
+=======
+}  // namespace
+
+std::set<NodeId> keepers_of(const pb::Group& group) {
+>>>>>>> theirs
+  std::set<NodeId> nodes(group.nodes().begin(), group.nodes().end());
+  for (const NodeId node : unheard_in(group, directory)) nodes.insert(node);
+  return nodes;
+}
+
 void check_range(Address address, uint32_t count) {
   if (!address.can_start(count)) {
     throw Error(Code::kDamaged, "{} cannot have {} blocks from slot {}", describe(address.segment),
                 count, address.slot);
   }
 }
-
-void append_data(Rope& data, SealedRuns& runs) {
-  for (SealedRun& run : runs) data.push_back(std::move(run.data));
-}
-
-// What is garbage on an unheard node need not be copied from it.
-std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory) {
-  std::set<NodeId> nodes(group.nodes().begin(), group.nodes().end());
-  for (const NodeId node : unheard_in(group, directory)) nodes.insert(node);
-  return nodes;
-}
-
-}  // namespace
 
 void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
   for (const SealedRun& run : runs) {
@@ -100,9 +107,10 @@ Task<SealedRun> Client::State::load_local(Address address, uint32_t count) {
 
 Task<SealedRun> Client::State::load(Address address, uint32_t count) {
   SealedRun run;
-  if (local != nullptr && local->holds(address)) run = co_await load_local(address, count);
+  if (is_local(address)) run = co_await load_local(address, count);
   counts.from_local_copies += run.count();
   if (run.count() > 0) co_return run;
+  ++counts.requests;
   run = co_await copies.read(address, count, Purpose::kGuest);
   counts.from_nodes += count;
   co_return co_await unpack(address, std::move(run));
@@ -122,6 +130,8 @@ Client::~Client() = default;
 ExtentCache& Client::cache() { return state_->cached.cache(); }
 
 keys::Ring& Client::keys() { return state_->keys; }
+
+Peers& Client::peers() { return state_->peers; }
 
 Reach& Client::reach() { return state_->reach; }
 
@@ -156,12 +166,6 @@ Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag,
   co_return data;
 }
 
-Task<SealedRuns> Client::read_sealed(Address address, uint32_t count) {
-  check_range(address, count);
-  state_->counts.all += count;
-  return read_cached(address, count, Favour::kNo);
-}
-
 bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {
   SealedRuns runs;
   if (cache().find(address, count, runs) < count) return false;
@@ -176,6 +180,7 @@ bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data)
 
 Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
   check_range(address, count);
+  if (purpose == Purpose::kPage) ++state_->counts.requests;
   SealedRun run =
       co_await state_->reach.note(address.group, state_->copies.read(address, count, purpose));
   check_tags(address, {run}, tag);
@@ -184,7 +189,7 @@ Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag
 
 Task<> Client::read_ahead(Address address, uint32_t count) {
   check_range(address, count);
-  if (state_->local != nullptr && state_->local->holds(address)) co_return;
+  if (state_->is_local(address)) co_return;
   const auto loader = std::bind_front(&State::load_ahead, state_.get());
   co_await state_->cached.load_ahead(loader, address, count);
 }

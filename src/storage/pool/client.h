@@ -13,6 +13,7 @@
 
 namespace millpond::pool {
 
+class Peers;
 class Reach;
 
 // Blocks that are kept nearer than the nodes, outside the cache.
@@ -32,6 +33,7 @@ class SharedReads {
 
   virtual bool is_shared(const SegmentId& segment) const = 0;
   virtual Task<SealedRuns> read(Address address, uint32_t count, Favour favour) = 0;
+  virtual Task<std::vector<SealedRuns>> read_all(std::vector<Step> steps, Favour favour) = 0;
 };
 
 // Blocks that guests have read, and how many of them had to be brought from where.
@@ -39,8 +41,12 @@ struct ReadCounts {
   uint64_t all = 0;
   uint64_t from_local_copies = 0;
   uint64_t from_nodes = 0;
-  uint64_t ahead = 0;  // from nodes too, before any guest asked
+  uint64_t ahead = 0;     // from nodes too, before any guest asked
+  uint64_t requests = 0;  // for those that guests waited for, and for pages of maps
 };
+
+// Throws kDamaged unless the blocks have the tags from `tag` upward.
+void check_tags(Address address, const SealedRuns& runs, uint64_t tag);
 
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
 class Client : public BlockSource {
@@ -51,9 +57,11 @@ class Client : public BlockSource {
 
   Task<Rope> read(Address address, uint32_t count, uint64_t tag, Purpose purpose) override;
   Task<Rope> read_for_guest(Address address, uint32_t count, uint64_t tag, Favour favour);
-  // The same with their seals, whatever their tags.
-  Task<SealedRuns> read_sealed(Address address, uint32_t count);
-  // As that, for a caller that counts them.
+  // The same with their seals, whatever their tags, for each of many steps of any length. The short
+  // ones share their requests to nodes.
+  Task<std::vector<SealedRuns>> read_all(std::vector<Step> steps, Favour favour = Favour::kNo);
+  // As that, for many or for one, and for a caller that counts them.
+  Task<std::vector<SealedRuns>> read_all_cached(std::vector<Step> steps, Favour favour);
   Task<SealedRuns> read_cached(Address address, uint32_t count, Favour favour);
   // As read_for_guest at once, appended to `data`, if the cache has them all. The caller counts
   // them.
@@ -76,6 +84,7 @@ class Client : public BlockSource {
   // Before any read. It uses another client's cache in place of its own.
   void share_cache(ExtentCache& cache, SharedReads& shared);
   keys::Ring& keys();
+  Peers& peers();
   // It knows of the reads that go past the cache.
   Reach& reach();
   ReadCounts& counts();
@@ -119,8 +128,12 @@ class Client : public BlockSource {
 
   friend class Writer;
   struct State;
+  class Turn;
   std::unique_ptr<State> state_;
   SharedReads* shared_ = nullptr;
 };
+
+// What is garbage on an unheard node need not be copied from it.
+std::set<NodeId> keepers_of(const pb::Group& group);
 
 }  // namespace millpond::pool

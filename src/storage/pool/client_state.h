@@ -19,6 +19,8 @@ struct Client::State {
   Task<SealedRun> load_local(Address address, uint32_t count);
   Task<SealedRun> load_ahead(Address address, uint32_t count);
   Task<SealedRun> unpack(Address address, SealedRun run);
+  Task<std::vector<SealedRun>> unpack_all(std::vector<Step> steps, std::vector<SealedRun> runs);
+  bool is_local(Address address) const { return local != nullptr && local->holds(address); }
 
   keys::Ring keys;
   Peers peers;
@@ -33,7 +35,7 @@ struct Client::State {
   TaskGroup tidying;  // greets nodes, and deletes what failed writes left behind
 };
 
-// Throws kDamaged unless the blocks have the tags from `tag` upward.
-void check_tags(Address address, const SealedRuns& runs, uint64_t tag);
+// Throws kDamaged if no segment can have these blocks.
+void check_range(Address address, uint32_t count);
 
 }  // namespace millpond::pool

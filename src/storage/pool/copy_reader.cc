@@ -25,19 +25,16 @@ constexpr uint32_t kMaxHints = 16;
 
 }  // namespace
 
-struct CopyReader::Round {
-  Lane lane() const {
-    if (purpose == Purpose::kUpkeep) return Lane::kBackground;
-    return count <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
-  }
+Lane CopyReader::Ask::lane() const {
+  if (purpose == Purpose::kUpkeep) return Lane::kBackground;
+  return count <= kSmallBlocks ? Lane::kSmall : Lane::kLongRead;
+}
 
-  Address address;
-  uint32_t count;
+struct CopyReader::Round : Ask {
   SealedBlocks& blocks;
-  Purpose purpose;
   const Nodes& nodes;
-  Answers answers;
-  Nodes waited_for;
+  Answers answers{};
+  Nodes waited_for{};
   size_t answered = 0;
   bool complete = false;
 };
@@ -110,11 +107,9 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
                                           SealedBlocks& blocks, Purpose purpose) {
   Env& env = peers_.env();
   rank(nodes, address);
-  Round round{
-      .address = address, .count = count, .blocks = blocks, .purpose = purpose, .nodes = nodes};
-  const int64_t long_blocks = round.lane() == Lane::kLongRead ? count : 0;
-  long_blocks_asked_ += long_blocks;
-  const absl::Cleanup answered = [&] { long_blocks_asked_ -= long_blocks; };
+  Round round{{address, count, purpose}, blocks, nodes};
+  long_blocks_asked_ += round.long_blocks();
+  const absl::Cleanup answered = [&] { long_blocks_asked_ -= round.long_blocks(); };
   HedgedCalls calls(env, hedging_);
   for (size_t i = 0; i < nodes.size() && !round.complete; ++i) {
     round.waited_for.push_back(nodes[i]);
@@ -126,8 +121,15 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
     for (Time since = asked; !has_ended;) {
       has_ended = co_await calls.wait_for_turn(extra_patience(round));
       if (has_ended || round.waited_for.size() != waiting) break;
+<<<<<<< HEAD
       note_wait(round.lane(), nodes[i], asked);
       if (!is_in_a_queue(round, nodes[i + 1], asked, std::exchange(since, env.now()))) break;
+||||||| 47984c8f
+      if (!is_in_a_queue(round, asked, std::exchange(since, env.now()))) break;
+=======
+      if (!is_in_a_queue(round, round.waited_for.back(), asked, std::exchange(since, env.now())))
+        break;
+>>>>>>> theirs
     }
     if (!has_ended && !round.complete) probe("pool.hedged_read");
   }
@@ -142,34 +144,35 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
   co_return std::move(round.answers);
 }
 
-std::optional<NodeId> CopyReader::first_choice(Address address) {
+Nodes CopyReader::choices(Address address) {
   const pb::GroupView* view = groups_.find(address.group);
-  if (view == nullptr || view->group().nodes().empty()) return std::nullopt;
+  if (view == nullptr) return {};
   Nodes nodes(view->group().nodes().begin(), view->group().nodes().end());
   rank(nodes, address);
-  return nodes.front();
+  return nodes;
 }
 
 void CopyReader::rank(Nodes& nodes, Address address) {
   if (nodes.empty()) return;
   address.slot /= kStretchBlocks;
   std::rotate(nodes.begin(), nodes.begin() + hash_of(address) % nodes.size(), nodes.end());
-  const Time now = peers_.env().now();
-  const auto doubt = [&](NodeId node) {
-    return int{!peers_.is_up(node)} + int{!peers_.is_sound(node)} +
-           3 * int{peers_.health(node).reads.is_avoided(now)};
-  };
   for (auto rest = nodes.begin(); rest + 1 < nodes.end(); ++rest) {
-    const auto best = std::ranges::min_element(rest, nodes.end(), {}, doubt);
+    const auto best =
+        std::ranges::min_element(rest, nodes.end(), {}, std::bind_front(&CopyReader::doubt, this));
     std::rotate(rest, best, best + 1);
   }
 }
 
-Duration CopyReader::extra_patience(const Round& round) const {
-  if (round.purpose == Purpose::kUpkeep) return kUpkeepPatience;
+int CopyReader::doubt(NodeId node) {
+  return int{!peers_.is_up(node)} + int{!peers_.is_sound(node)} +
+         3 * int{peers_.health(node).reads.is_avoided(peers_.env().now())};
+}
+
+Duration CopyReader::extra_patience(const Ask& ask) const {
+  if (ask.purpose == Purpose::kUpkeep) return kUpkeepPatience;
   // A stream's reads wait for each other, and a second copy would only lengthen that queue.
-  const int64_t others = round.lane() == Lane::kLongRead ? long_blocks_asked_ - round.count : 0;
-  return kPatiencePerBlock * (round.count + std::min(others, kMostBlocksAhead));
+  const int64_t others = ask.lane() == Lane::kLongRead ? long_blocks_asked_ - ask.count : 0;
+  return kPatiencePerBlock * (ask.count + std::min(others, kMostBlocksAhead));
 }
 
 void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
@@ -180,6 +183,7 @@ void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
 
 // With the budget spent, a read is not late if its connection has brought answers `since` the last
 // look, or if others of its kind have just taken about as long. The link is full, and a second copy
+<<<<<<< HEAD
 // would only cross it too. But if the `next` copy's node keeps no read waiting, the fault is one
 // node's.
 bool CopyReader::is_in_a_queue(const Round& round, NodeId next, Time asked, Time since) {
@@ -190,6 +194,20 @@ bool CopyReader::is_in_a_queue(const Round& round, NodeId next, Time asked, Time
   const Time heard =
       peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
   const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
+||||||| 47984c8f
+// would only cross it too.
+bool CopyReader::is_in_a_queue(const Round& round, Time asked, Time since) {
+  if (hedging_.has_credit() || !peers_.is_up(round.waited_for.back())) return false;
+  const Time heard =
+      peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
+  const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
+=======
+// would only cross it too.
+bool CopyReader::is_in_a_queue(const Ask& ask, NodeId node, Time asked, Time since) {
+  if (hedging_.has_credit() || !peers_.is_up(node)) return false;
+  const Time heard = peers_.reader(node, ask.address, ask.lane()).last_answered();
+  const auto& [at, took] = last_answers_.at(std::to_underlying(ask.lane()));
+>>>>>>> theirs
   return heard > since ||
          (at + took / 2 > asked && peers_.env().now() < std::max(asked, heard) + 2 * took);
 }
@@ -206,7 +224,7 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
     ++round.answered;
-    note_answer(round, node, start);
+    note_answer(round, round.nodes, node, start);
   } catch (const Error&) {
     peers_.health(node).reads.failed(peers_.env().now());
   }
@@ -253,19 +271,29 @@ void CopyReader::take_answer(Round& round, NodeId node, const Bytes& answer) {
   }
 }
 
-void CopyReader::note_answer(const Round& round, NodeId node, Time asked) {
+void CopyReader::note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Time asked) {
   const Time now = peers_.env().now();
   Health& health = peers_.health(node);
   health.late_reads = 0;
-  last_answers_.at(std::to_underlying(round.lane())) = {now, now - asked};
-  if (round.lane() != Lane::kSmall) return health.reads.succeeded(now);
+  last_answers_.at(std::to_underlying(ask.lane())) = {now, now - asked};
+  if (ask.lane() != Lane::kSmall || nodes.empty()) return health.reads.succeeded(now);
   hedging_.note_answer(now, now - asked);
   // One stall would otherwise hide another copy's slowness for dozens of reads.
   health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
+<<<<<<< HEAD
   const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
   const Health& rival = peers_.health(other);
   if (rival.read_latency > 0ns &&
       health.reads.answered(now, now - asked, rival.read_latency, rival.reads.slow_share())) {
+||||||| 47984c8f
+  const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
+  const Duration rival = peers_.health(other).read_latency;
+  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
+=======
+  const NodeId other = nodes.front() == node ? nodes.back() : nodes.front();
+  const Duration rival = peers_.health(other).read_latency;
+  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
+>>>>>>> theirs
     probe("pool.slow_node_avoided");
   }
 }

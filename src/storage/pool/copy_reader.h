@@ -9,8 +9,13 @@
 #include "runtime/io/task_group.h"
 #include "storage/pool/group_records.h"
 #include "storage/pool/peers.h"
+#include "storage/pool/steps.h"
 
 namespace millpond::pool {
+
+// One kReadSteps. A step that has a bad or missing block gives an empty run.
+Task<std::vector<SealedRun>> read_steps(Peers& peers, NodeId node, std::vector<Step> steps,
+                                        Lane lane, Duration timeout);
 
 class CopyReader {
  public:
@@ -35,11 +40,25 @@ class CopyReader {
     return ask(std::move(nodes), address, static_cast<uint32_t>(blocks.size()), blocks, purpose);
   }
 
-  // The node that read would ask first, if the group is known.
-  std::optional<NodeId> first_choice(Address address);
+  // For a guest: checked blocks for each step, with few requests, which it adds to `requests`. It
+  // throws nothing, and gives an empty run for a step that is a job for read.
+  Task<std::vector<SealedRun>> try_read_all(std::span<const Step> steps, uint64_t& requests);
+
+  // In the order in which read would ask them. None if the group is not known.
+  Nodes choices(Address address);
 
  private:
+  // What decides how a request travels, and when it is late.
+  struct Ask {
+    Lane lane() const;
+    int64_t long_blocks() const { return lane() == Lane::kLongRead ? count : 0; }
+
+    Address address;
+    uint32_t count;
+    Purpose purpose;
+  };
   struct Round;
+  struct Batch;
   struct LastAnswer {
     Time at = Time::min();
     Duration took{};
@@ -50,12 +69,24 @@ class CopyReader {
                     Purpose purpose);
   void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
   void rank(Nodes& nodes, Address address);
+<<<<<<< HEAD
   Duration extra_patience(const Round& round) const;
   void note_wait(Lane lane, NodeId node, Time asked);
   bool is_in_a_queue(const Round& round, NodeId next, Time asked, Time since);
+||||||| 47984c8f
+  Duration extra_patience(const Round& round) const;
+  bool is_in_a_queue(const Round& round, Time asked, Time since);
+=======
+  int doubt(NodeId node);
+  Duration extra_patience(const Ask& ask) const;
+  bool is_in_a_queue(const Ask& ask, NodeId node, Time asked, Time since);
+>>>>>>> theirs
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
-  void note_answer(const Round& round, NodeId node, Time asked);
+  Task<> ask_next_copies(Batch& batch, std::span<const size_t> wanted);
+  Task<> ask_or_hedge(Batch& batch, NodeId node, std::span<const size_t> wanted);
+  Task<> ask_for_steps(Ask ask, NodeId node, std::vector<Step> steps, std::vector<SealedRun>& runs);
+  void note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Time asked);
   void note_late(NodeId node);
   void request_mending(const Answers& answers, Address address);
   Task<> send_hint(NodeId node, Address address);

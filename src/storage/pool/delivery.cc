@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/log/protocol.h"
 #include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -20,7 +21,7 @@ constexpr int kLooksPerPing = 2;
 
 using WriteMethod = rpc::Method<rpc::Raw, pb::PoolDone>;
 
-struct Parcel {
+struct WriteRequest {
   const std::vector<Block>& blocks;
   SealedBlocks sealed;
   const Origin* origin;
@@ -56,7 +57,7 @@ bool is_slow_itself(Peers& peers, NodeId id) {
 
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
-                                        const Rope& body, const Parcel& parcel) {
+                                        const Rope& body, const WriteRequest& write_request) {
   Rope message{encode_transfer(transfer)};
   message.insert(message.end(), body.begin(), body.end());
   const bool is_awaited = transfer.purpose == Purpose::kGuest;
@@ -66,10 +67,14 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   Condition done;
   TaskGroup call(peers.env());
   const bool was_sound = !is_slow_itself(peers, transfer.node);
+  caller.vouch(right_to(transfer.address.segment));
+  if (method.id == kWriteByReference.id)
+    caller.vouch(log::right_to(write_request.origin->disk, UINT32_MAX));
   call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
   for (int looks = 1; !result; ++looks) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter / kLooksPerPing)) {
-      if (!result && peers.env().now() >= parcel.overdue_at && parcel.may_leave(transfer.node)) {
+      if (!result && peers.env().now() >= write_request.overdue_at &&
+          write_request.may_leave(transfer.node)) {
         probe("pool.overdue_write_given_up");
         peers.extras().spend();
         throw Error(Code::kUnavailable, "the node is far slower than another");
@@ -88,9 +93,10 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
 }
 
 Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rope body,
-                        const Parcel& parcel) {
+                        const WriteRequest& write_request) {
   while (true) {
-    Result<pb::PoolDone> result = co_await send_watched(peers, method, transfer, body, parcel);
+    Result<pb::PoolDone> result =
+        co_await send_watched(peers, method, transfer, body, write_request);
     if (result || result.error().code() != Code::kBusy) co_return unwrap(std::move(result));
     probe("pool.write_backlogged");
     do {
@@ -99,19 +105,19 @@ Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rop
   }
 }
 
-Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
-  ByReference message{.disk = parcel.origin->disk};
+Rope name_blocks(const WriteRequest& write_request, const std::vector<bool>& named) {
+  ByReference message{.disk = write_request.origin->disk};
   absl::flat_hash_map<uint32_t, uint32_t> numbers;
   const auto renumber = [&](uint32_t& record) {
     const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
-    if (is_new) message.records.push_back(parcel.origin->records[record]);
+    if (is_new) message.records.push_back(write_request.origin->records[record]);
     record = number->second;
   };
   message.slots.reserve(named.size());
   for (size_t slot = 0; slot < named.size(); ++slot) {
-    message.slots.push_back({std::nullopt, parcel.sealed[slot]});
+    message.slots.push_back({std::nullopt, write_request.sealed[slot]});
     if (!named[slot]) continue;
-    Source& source = message.slots.back().source.emplace(*parcel.blocks[slot].source);
+    Source& source = message.slots.back().source.emplace(*write_request.blocks[slot].source);
     renumber(source.record);
     if (source.second) renumber(*source.second);
   }
@@ -119,10 +125,10 @@ Rope name_blocks(const Parcel& parcel, const std::vector<bool>& named) {
 }
 
 // Which blocks `log` holds.
-std::vector<bool> held_by(const Origin::Log& log, const Parcel& parcel) {
+std::vector<bool> held_by(const Origin::Log& log, const WriteRequest& write_request) {
   std::vector<bool> held;
-  held.reserve(parcel.blocks.size());
-  for (const Block& block : parcel.blocks) {
+  held.reserve(write_request.blocks.size());
+  for (const Block& block : write_request.blocks) {
     const std::optional<Source>& source = block.source;
     held.push_back(source && log.holds[source->record] &&
                    (!source->second || log.holds[*source->second]));
@@ -130,22 +136,24 @@ std::vector<bool> held_by(const Origin::Log& log, const Parcel& parcel) {
   return held;
 }
 
-bool is_worth_naming(const Parcel& parcel, const std::vector<bool>& named) {
+bool is_worth_naming(const WriteRequest& write_request, const std::vector<bool>& named) {
   uint64_t bytes = 0;
-  for (size_t i = 0; i < named.size(); ++i) bytes += named[i] ? parcel.blocks[i].data.size() : 0;
+  for (size_t i = 0; i < named.size(); ++i)
+    bytes += named[i] ? write_request.blocks[i].data.size() : 0;
   return bytes >= kLeastReferencedBytes &&
          std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences);
 }
 
 // False if the copy must be sent by value after all.
-Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parcel) {
+Task<bool> send_by_reference(Peers& peers, Transfer transfer, const WriteRequest& write_request) {
   Health& health = peers.health(transfer.node);
-  const Origin::Log* log = parcel.origin ? parcel.origin->log_of(transfer.node) : nullptr;
+  const Origin::Log* log =
+      write_request.origin ? write_request.origin->log_of(transfer.node) : nullptr;
   if (log == nullptr) co_return false;
-  std::vector<bool> named = held_by(*log, parcel);
-  while (peers.env().now() >= health.by_value_until && is_worth_naming(parcel, named)) {
-    const pb::PoolDone answer =
-        co_await send(peers, kWriteByReference, transfer, name_blocks(parcel, named), parcel);
+  std::vector<bool> named = held_by(*log, write_request);
+  while (peers.env().now() >= health.by_value_until && is_worth_naming(write_request, named)) {
+    const pb::PoolDone answer = co_await send(peers, kWriteByReference, transfer,
+                                              name_blocks(write_request, named), write_request);
     if (answer.log_is_full()) {
       probe("pool.references_refused");
       health.by_value_until = peers.env().now() + kByValueFor;
@@ -161,22 +169,22 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const Parcel& parc
   co_return false;
 }
 
-Task<> send_copy(Peers& peers, Transfer transfer, Parcel& parcel,
+Task<> send_copy(Peers& peers, Transfer transfer, WriteRequest& write_request,
                  std::optional<WriteQueue::Entry>& entry) {
   Env& env = peers.env();
   Health& health = peers.health(transfer.node);
   const absl::Cleanup ended = [&] { entry.reset(); };
   const Time began = env.now();
   try {
-    if (!co_await send_by_reference(peers, transfer, parcel)) {
+    if (!co_await send_by_reference(peers, transfer, write_request)) {
       Rope body;
-      append_blocks(body, parcel.sealed);
+      append_blocks(body, write_request.sealed);
       const WriteMethod method = transfer.address.segment.is_straight() ? kWriteStraight : kWrite;
-      co_await send(peers, method, transfer, std::move(body), parcel);
+      co_await send(peers, method, transfer, std::move(body), write_request);
     }
     health.writes.succeeded(env.now());
-    parcel.overdue_at =
-        std::min(parcel.overdue_at, began + kOverdueAtTimesTheFirst * (env.now() - began));
+    write_request.overdue_at =
+        std::min(write_request.overdue_at, began + kOverdueAtTimesTheFirst * (env.now() - began));
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) {
       health.full_until = env.now() + 250ms;
@@ -203,12 +211,12 @@ Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBl
   }
   const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
   const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;
-  Parcel parcel{*blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all), origin,
-                may_leave};
+  WriteRequest write_request{
+      *blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all), origin, may_leave};
   std::vector<Task<Result<>>> copies;
   for (const NodeId node : nodes) {
     transfer.node = node;
-    copies.push_back(attempt(send_copy(peers, transfer, parcel, entries[copies.size()])));
+    copies.push_back(attempt(send_copy(peers, transfer, write_request, entries[copies.size()])));
   }
   bool stored = true;
   for (const Result<>& copy : co_await gather(peers.env(), std::move(copies))) {

@@ -169,7 +169,8 @@ Slab* ExtentCache::place_for(const Claim& claim) {
   if (main_open_ != nullptr && main_open_->room() > 0) return main_open_;
   if (growing) return main_open_ = &arena_.take();
 
-  if (claim.favour == Favour::kNo && clock_ < next_search_at_) return nullptr;
+  uint64_t& next_search_at = next_search_at_[claim.favour == Favour::kYes ? 1 : 0];
+  if (clock_ < next_search_at) return nullptr;
   size_t searched = 0;
   const bool deserving = claim.favour == Favour::kYes && room_to_favour() > capacity_bytes() / 16;
   const auto leaves = [&](const Slab::Extent& extent) { return yields(extent, claim); };
@@ -190,7 +191,8 @@ Slab* ExtentCache::place_for(const Claim& claim) {
     thin(slab, leaves);
     return main_open_ = &slab;
   }
-  next_search_at_ = clock_ + searched / kExtentsSearchedForABlock;
+  probe("pool.cache_had_no_room");
+  next_search_at = clock_ + searched / kExtentsSearchedForABlock;
   return nullptr;
 }
 

@@ -103,7 +103,7 @@ class ExtentCache {
   size_t main_slabs_;  // its first
   size_t main_hand_ = 0;
   size_t ring_hand_ = 0;
-  uint64_t next_search_at_ = 0;  // by the clock, for blocks that are not favoured
+  std::array<uint64_t, 2> next_search_at_{};  // by the clock: for other blocks, and favoured ones
   Slab* main_open_ = nullptr;
   Slab* ring_open_ = nullptr;
   uint64_t clock_ = 0;  // counts the blocks that were found or inserted

@@ -12,31 +12,22 @@ namespace {
 constexpr size_t kRereadsAtOnce = 16;
 
 // A read, and where its blocks go.
-struct Errand {
+struct PlacedRead {
   Step step;
   SealedRun* blocks;
 };
 
-Task<> run_errands(Peers& peers, NodeId node, std::span<const Errand> errands, Purpose purpose) {
+Task<> run_placed_reads(Peers& peers, NodeId node, std::span<const PlacedRead> placed_reads,
+                        Purpose purpose) {
   std::vector<Step> steps;
-  steps.reserve(errands.size());
-  uint32_t total = 0;
-  for (const Errand& errand : errands) total += steps.emplace_back(errand.step).count;
-  pb::ReadStepsRequest request;
-  request.set_node(node);
-  request.set_steps(encode_steps(steps));
+  steps.reserve(placed_reads.size());
+  for (const PlacedRead& placed_read : placed_reads) steps.push_back(placed_read.step);
   const bool awaited = purpose == Purpose::kDestage;
   try {
-    const SealedRun all = decode_run(
-        co_await peers
-            .shard(node, steps.front().address, awaited ? Lane::kLongRead : Lane::kBackground)
-            .call(kReadSteps, std::move(request), awaited ? 500ms : 2s),
-        total);
-    uint32_t first = 0;
-    for (const auto& [step, blocks] : errands) {
-      SealedRun run = part_of(all, std::exchange(first, first + step.count), step.count);
-      if (is_intact(step.address, run)) *blocks = std::move(run);
-    }
+    std::vector<SealedRun> runs =
+        co_await read_steps(peers, node, std::move(steps),
+                            awaited ? Lane::kLongRead : Lane::kBackground, awaited ? 500ms : 2s);
+    for (size_t i = 0; i < runs.size(); ++i) *placed_reads[i].blocks = std::move(runs[i]);
   } catch (const Error&) {
     // Nobody waits, and a node that is this busy should not be asked for each block instead.
     if (awaited) co_return;
@@ -45,26 +36,26 @@ Task<> run_errands(Peers& peers, NodeId node, std::span<const Errand> errands, P
   }
 }
 
-Task<> reread(CopyReader& copies, Errand errand, Purpose purpose) {
+Task<> reread(CopyReader& copies, PlacedRead placed_read, Purpose purpose) {
   probe("pool.scattered_reread");
-  *errand.blocks = co_await copies.read(errand.step.address, errand.step.count, purpose);
+  *placed_read.blocks =
+      co_await copies.read(placed_read.step.address, placed_read.step.count, purpose);
 }
 
 }  // namespace
 
 Task<std::vector<SealedRun>> Client::fetch(std::vector<Step> steps, Purpose purpose) {
   std::vector<SealedRun> runs(steps.size());
-  std::map<NodeId, std::vector<Errand>> by_node;
+  std::map<NodeId, std::vector<PlacedRead>> by_node;
   for (size_t i = 0; i < steps.size(); ++i) {
     if (!steps[i].is_valid()) continue;
-    if (const auto node = state_->copies.first_choice(steps[i].address)) {
-      by_node[*node].push_back({steps[i], &runs[i]});
-    }
+    const Nodes nodes = state_->copies.choices(steps[i].address);
+    if (!nodes.empty()) by_node[nodes.front()].push_back({steps[i], &runs[i]});
   }
   std::vector<Task<>> requests;
-  for (const auto& [node, errands] : by_node) {
-    for (const auto piece : in_pieces(errands, kMostStepsAtOnce)) {
-      requests.push_back(run_errands(state_->peers, node, piece, purpose));
+  for (const auto& [node, placed_reads] : by_node) {
+    for (const auto piece : in_pieces(placed_reads, kMostStepsAtOnce)) {
+      requests.push_back(run_placed_reads(state_->peers, node, piece, purpose));
     }
   }
   co_await run_all(state_->peers.env(), std::move(requests));

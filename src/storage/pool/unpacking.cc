@@ -9,6 +9,22 @@ namespace {
 // Fewer are unpacked in about the time that it takes to hand them to another thread and back.
 constexpr uint32_t kLeastBlocksForWorkers = 24;
 
+void add_keys(const SealedRun& run, std::vector<packing::KeyName>& names) {
+  for (uint32_t i = 0; i < run.count(); ++i) {
+    if (is_packed(run.block(i))) packing::list_keys(run.block(i), names);
+  }
+}
+
+std::vector<SealedRun> unpack_each(const packing::Keys& keys, std::span<const Step> steps,
+                                   std::span<const SealedRun> runs) {
+  std::vector<SealedRun> plain;
+  plain.reserve(runs.size());
+  for (size_t i = 0; i < runs.size(); ++i) {
+    plain.push_back(runs[i].is_plain() ? runs[i] : unpack(keys, steps[i].address, runs[i]));
+  }
+  return plain;
+}
+
 }  // namespace
 
 Block pack(const Block& plain, const packing::Key& key, packing::Effort effort) {
@@ -21,9 +37,7 @@ Block pack(const Block& plain, const packing::Key& key, packing::Effort effort) 
 
 std::vector<packing::KeyName> keys_for(const SealedRun& run) {
   std::vector<packing::KeyName> names;
-  for (uint32_t i = 0; i < run.count(); ++i) {
-    if (is_packed(run.block(i))) packing::list_keys(run.block(i), names);
-  }
+  add_keys(run, names);
   return names;
 }
 
@@ -45,14 +59,26 @@ SealedRun unpack(const packing::Keys& keys, Address address, const SealedRun& ru
 
 Task<SealedRun> Client::State::unpack(Address address, SealedRun run) {
   if (run.is_plain()) co_return run;
+  const Step step{address, run.count()};
+  co_return std::move((co_await unpack_all({step}, {std::move(run)})).front());
+}
+
+Task<std::vector<SealedRun>> Client::State::unpack_all(std::vector<Step> steps,
+                                                       std::vector<SealedRun> runs) {
   try {
-    const packing::Keys found = co_await keys.get(keys_for(run));
-    const auto work = [found, address, run] { return pool::unpack(found, address, run); };
-    if (run.count() < kLeastBlocksForWorkers) co_return work();
-    co_return co_await compute_urgently(peers.env(), work);
+    std::vector<packing::KeyName> names;
+    for (const SealedRun& run : runs) add_keys(run, names);
+    if (names.empty()) co_return runs;
+    const packing::Keys found = co_await keys.get(std::move(names));
+    if (blocks_in(steps) < kLeastBlocksForWorkers) co_return unpack_each(found, steps, runs);
+    co_return co_await compute_urgently(
+        peers.env(), [found, steps, runs] { return unpack_each(found, steps, runs); });
   } catch (const Error&) {
-    if (is_intact(address, run)) throw;
-    throw Error(Code::kUnavailable, "a block has changed in this machine's memory");
+    for (size_t i = 0; i < runs.size(); ++i) {
+      if (is_intact(steps[i].address, runs[i])) continue;
+      throw Error(Code::kUnavailable, "a block has changed in this machine's memory");
+    }
+    throw;
   }
 }
 
@@ -67,10 +93,7 @@ Task<Bytes> Client::unpack(Block block) {
 
 Task<std::vector<SealedRun>> Client::fetch_unpacked(std::vector<Step> steps, Purpose purpose) {
   std::vector<SealedRun> runs = co_await fetch(steps, purpose);
-  for (size_t i = 0; i < runs.size(); ++i) {
-    runs[i] = co_await unpack(steps[i].address, std::move(runs[i]));
-  }
-  co_return runs;
+  co_return co_await state_->unpack_all(std::move(steps), std::move(runs));
 }
 
 }  // namespace millpond::pool

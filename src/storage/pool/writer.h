@@ -31,6 +31,11 @@ class Writer : public SegmentSink {
   }
   // With an origin, blocks are not sent again to a node that has logged them.
   Task<Address> write(std::vector<Block> blocks, const Origin* origin);
+  // For a segment that somebody else sends, of `size` blocks of a device. `send` is called with a
+  // new name each time, until it says that every copy is durable.
+  using Send = std::function<Task<bool>(const Placement&, Transfer)>;
+  Task<Address> have_written(uint32_t count, uint32_t size, Send send,
+                             const Origin* origin = nullptr);
 
   // Makes `transaction` expect each group's record as it was when a segment was written there, and
   // sets the floor in `layer`. If that commit fails, the segments must be written again.

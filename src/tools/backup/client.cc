@@ -29,11 +29,14 @@ T checked(T result) {
 }
 
 // NOLINTNEXTLINE(readability-non-const-parameter): the signature is libnbd's
-int collect(void* runs, const char* /*context*/, uint64_t /*offset*/, uint32_t* entries,
-            size_t count, int* /*error*/) {
+int collect(void* runs, const char* context, uint64_t /*offset*/, uint32_t* entries, size_t count,
+            int* /*error*/) {
+  const uint32_t flags = std::string_view(context) == LIBNBD_CONTEXT_BASE_ALLOCATION
+                             ? LIBNBD_STATE_HOLE | LIBNBD_STATE_ZERO
+                             : 1;
   for (size_t i = 0; i + 1 < count; i += 2) {
     static_cast<std::vector<Client::Run>*>(runs)->push_back(
-        {entries[i], (entries[i + 1] & 1) != 0});
+        {entries[i], (entries[i + 1] & flags) == flags});
   }
   return 0;
 }
@@ -83,6 +86,16 @@ void Client::persist(const std::function<void()>& requests) {
         pause_before_reconnecting();
       } while (!connect());
     }
+  }
+}
+
+Client::Client(std::vector<std::string> server) : handle_(nbd_create(), leave) {
+  CHECK(handle_ != nullptr);
+  checked(nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION));
+  std::vector<char*> words(server.size() + 1);
+  for (size_t i = 0; i < server.size(); ++i) words[i] = server[i].data();
+  if (nbd_connect_systemd_socket_activation(handle_.get(), words.data()) < 0) {
+    throw Error(Code::kIo, "{} has failed: {}", server.front(), nbd_get_error());
   }
 }
 

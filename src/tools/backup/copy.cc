@@ -78,6 +78,24 @@ class Saver {
   uint64_t data_bytes_ = 0;
 };
 
+// Adds the runs of blocks in which `wanted` differs from `present`.
+void add_differences(const Change& wanted, const Bytes& present, std::vector<Change>& changes) {
+  enum class Block : uint8_t { kSame, kZeros, kData };
+  const auto kind_at = [&](uint64_t at) {
+    const std::string_view block = wanted.data.text().substr(at, kBlockBytes);
+    if (block == present.text().substr(at, kBlockBytes)) return Block::kSame;
+    return block.find_first_not_of('\0') == std::string_view::npos ? Block::kZeros : Block::kData;
+  };
+  for (uint64_t at = 0, end = 0; at < wanted.length; at = end) {
+    const Block kind = kind_at(at);
+    while (end < wanted.length && kind_at(end) == kind) end += kBlockBytes;
+    const uint64_t length = std::min(end, wanted.length) - at;
+    if (kind == Block::kSame) continue;
+    changes.push_back({wanted.offset + at, length,
+                       kind == Block::kData ? wanted.data.slice(at, length) : Bytes()});
+  }
+}
+
 }  // namespace
 
 uint64_t save(const std::string& uri, const std::string& base, const Label& label,
@@ -129,6 +147,39 @@ uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_prog
   }
   disk.write(batch);
   return data_bytes;
+}
+
+uint64_t write_differences(std::vector<std::string> server, const std::string& uri, uint64_t size,
+                           const OnProgress& on_progress) {
+  Client source(std::move(server));
+  Client disk(uri, LIBNBD_CONTEXT_BASE_ALLOCATION);
+  std::vector<bool> has_data(ceil_div(size, kMaxDataBytes));
+  for (Client* side : {&source, &disk}) {
+    for_each_run(*side, 0, size, [&](uint64_t offset, uint64_t length, bool hole) {
+      const uint64_t end = ceil_div(std::min(offset + length, size), kMaxDataBytes);
+      for (uint64_t part = offset / kMaxDataBytes; !hole && part < end; ++part)
+        has_data[part] = true;
+    });
+  }
+  uint64_t written = 0;
+  for (uint64_t offset = 0; offset < size;) {
+    std::vector<Change> wanted;
+    std::vector<Change> present;
+    for (; offset < size && wanted.size() < kBatchChanges; offset += kMaxDataBytes) {
+      if (!has_data[offset / kMaxDataBytes]) continue;
+      const uint64_t length = std::min(size - offset, kMaxDataBytes);
+      for (auto* batch : {&wanted, &present})
+        batch->push_back({offset, length, Bytes::allocate(length)});
+    }
+    source.read(wanted);
+    disk.read(present);
+    std::vector<Change> changes;
+    for (size_t i = 0; i < wanted.size(); ++i) add_differences(wanted[i], present[i].data, changes);
+    disk.write(changes);
+    for (const Change& change : changes) written += change.length;
+    on_progress(static_cast<double>(std::min(offset, size)) / static_cast<double>(size));
+  }
+  return written;
 }
 
 }  // namespace millpond::backup

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "tools/backup/format.h"
 
@@ -20,5 +21,9 @@ void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnPr
             const std::function<void()>& check);
 // `uri` is a copy of the base, or zeros. A failure leaves it partly changed.
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress);
+// Makes the disk `uri` equal to what `server` serves, by writing only the blocks that differ.
+// Returns how many bytes those are.
+uint64_t write_differences(std::vector<std::string> server, const std::string& uri, uint64_t size,
+                           const OnProgress& on_progress);
 
 }  // namespace millpond::backup

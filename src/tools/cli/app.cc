@@ -5,8 +5,12 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/process/spawn.h"
+#include "tools/cli/bucket_commands.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/lifecycle_commands.h"
 #include "tools/cli/output.h"
+#include "tools/cli/restore_commands.h"
+#include "tools/cli/tenant_commands.h"
 
 namespace millpond::cli {
 namespace {
@@ -26,13 +30,24 @@ void define(CLI::App& app, Context& context) {
   app.fallthrough()->require_subcommand(1);
   add_disk_commands(app, context);
   add_snapshot_commands(app, context);
+  add_schedule_commands(app, context);
   add_image_commands(app, context);
+  add_bucket_commands(app, context);
+  add_restore_commands(*app.get_subcommand("backup"), context);
+  add_tenant_commands(app, context);
+  add_lifecycle_commands(app, context);
   add_cluster_commands(app, context);
   add_top_command(app, context);
   add_slow_command(app, context);
   add_role_commands(app, context);
   add_setup_commands(app, context);
+<<<<<<< HEAD
   add_metadata_commands(app, context);
+||||||| 47984c8f
+=======
+  add_api_commands(app, context);
+  add_audit_command(app, context);
+>>>>>>> theirs
   add_key_commands(app, context);
   add_manual_commands(app, context);
   add_dev_commands(app, context);
@@ -79,6 +94,7 @@ void parse_and_run(CLI::App& app, std::vector<std::string> arguments) {
 int run(std::vector<std::string> arguments) {
   process::reset_inheritance();
   log_to_stderr();
+  introduce_user();
   Context context;
   CLI::App app("Millpond: a shared, log-structured pool of virtual disks, served over NBD.",
                "millpond");
@@ -90,7 +106,7 @@ int run(std::vector<std::string> arguments) {
     explain_usage(app, error);
     return kWrongUsage;
   } catch (const std::exception& error) {
-    complain(error.what());
+    complain(context.scope.text(error.what()));
     return context.conclude(exit_status_for(error.what()));
   }
   return context.conclude(context.exit_status);

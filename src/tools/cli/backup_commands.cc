@@ -2,6 +2,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "protocol/meta/tenants.h"
 #include "runtime/base/wording.h"
 #include "tools/backup/copy.h"
 #include "tools/cli/commands.h"
@@ -22,7 +23,7 @@ struct BackupArguments {
 };
 
 backup::Label label_of(Context& context, const BackupArguments& arguments) {
-  const meta::Path path = meta::parse_path(arguments.name);
+  const meta::Path path = meta::parse_path(context.scope.full(arguments.name));
   if (path.snapshot.empty()) {
     throw Error(Code::kInvalid, "a backup is of a snapshot: take one, and write {}@SNAPSHOT",
                 path.disk);
@@ -35,7 +36,8 @@ backup::Label label_of(Context& context, const BackupArguments& arguments) {
   if (arguments.base.empty()) return label;
   const meta::Path from = meta::parse_sibling(path, arguments.base);
   const pb::SnapshotInfo base = snapshot_info(context, from);
-  label.base = from.disk + "@" + from.snapshot;
+  // A backup names no tenant, so that any can import it.
+  label.base = meta::local_name(meta::tenant_of(from.disk), from.disk) + "@" + from.snapshot;
   label.base_identity = base.identity();
   if (base.size() > snapshot.size()) {
     throw Error(Code::kInvalid, "{} is larger than {}: make a full backup, without --from",
@@ -51,9 +53,10 @@ void export_diff(Context& context, const BackupArguments& arguments) {
   const std::string base =
       label.base.empty() ? "" : attach_as_tool(context, label.base, host).export_name();
   const auto check = [&] {
-    require_same_snapshot(context, meta::parse_path(arguments.name), label.identity);
+    const meta::Path path = meta::parse_path(arguments.name);
+    require_same_snapshot(context, path, label.identity);
     if (label.base.empty()) return;
-    require_same_snapshot(context, meta::parse_path(label.base), label.base_identity);
+    require_same_snapshot(context, meta::parse_sibling(path, label.base), label.base_identity);
   };
   uint64_t bytes = 0;
   const auto save = [&](std::ostream& out) {
@@ -137,29 +140,16 @@ ImportPlan plan_import(Context& context, const std::string& name, const backup::
     context.call(admin::kAdopt, request);
     return {request, request.base()};
   }
-  const std::string base = find_by_identity(context, label.base, label.base_identity);
+  const std::string base = find_by_identity(
+      context, meta::full_name(meta::tenant_of(context.scope.full(name)), label.base),
+      label.base_identity);
   if (!disk && !base.empty()) return {request, base};
   throw lack_of_base(name, label, disk.has_value(), base);
 }
 
-void create_staged(Context& context, const Temporary& staged, const std::string& base,
-                   uint64_t size) {
-  if (base.empty()) {
-    pb::CreateDiskRequest create;
-    create.set_name(staged.name);
-    create.set_size(size);
-    context.call(admin::kCreateDisk, staged.creating(create));
-    return;
-  }
-  pb::CloneRequest clone;
-  clone.set_snapshot(base);
-  clone.set_name(staged.name);
-  context.call(admin::kClone, staged.creating(clone));
-}
-
 void import_diff(Context& context, const BackupArguments& arguments) {
   const Progress whole;
-  meta::check_name(arguments.name);
+  meta::parse_full_name(arguments.name);
   std::ifstream file;
   if (arguments.file != kPipe) {
     file.open(arguments.file, std::ios::binary);
@@ -178,7 +168,7 @@ void import_diff(Context& context, const BackupArguments& arguments) {
     return fmt::print(stderr, "{} is that snapshot already: nothing was imported.\n", had);
   }
   auto [plan, base] = plan_import(context, arguments.name, label);
-  const Temporary staged("importing");
+  const Temporary staged = Temporary::for_import(arguments.name);
   plan.set_staged(staged.name);
   plan.set_made_by(staged.intent);
   const std::string host = local_host(context);

@@ -33,6 +33,7 @@ void add_storm(CLI::App& family, Context& context) {
       ->excludes(hosts);
   add_json(command, context);
   command.callback([&] {
+    if (!context.scope.tenant.empty()) throw CLI::ExcludesError("bench storm", "--tenant");
     const bench::Options& options = given.options;
     const bench::SiteFactory sites =
         given.uris.empty()

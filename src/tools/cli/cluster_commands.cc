@@ -4,7 +4,9 @@
 #include <set>
 
 #include "runtime/base/address.h"
+#include "tools/cli/checking.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/credential_commands.h"
 #include "tools/cli/disk_report.h"
 #include "tools/cli/status_report.h"
 #include "tools/monitor/observer.h"
@@ -28,9 +30,8 @@ void show_status(Context& context) {
   context.json ? print_json(status_json(status)) : print_status(status);
 }
 
-void check(Context& context) {
-  const pb::CheckReport report =
-      context.call(admin::kCheck, {}, "Reading every copy and every map");
+void check(Context& context, bool resumes) {
+  const pb::CheckReport report = run_check(context, resumes);
   if (!report.faults().empty()) context.exit_status = 1;
   if (context.json) {
     return print_json({{"layers", report.layers()},
@@ -232,6 +233,7 @@ void add_host_commands(CLI::App& app, Context& context) {
                                  {"host remove host7"});
   add_operand(*remove.alias("rm"), "NAME", *request.mutable_name(), "The host");
   remove.callback([&] { context.call(admin::kRemoveHost, request); });
+  add_credential_commands(family, context);
 }
 
 }  // namespace
@@ -244,9 +246,12 @@ void add_cluster_commands(CLI::App& app, Context& context) {
 
   CLI::App& check_command = add_command(
       app, "check", "Read every copy and every map, and mend them; exits 1 if a fault remains",
-      {"check"});
+      {"check", "check --resume"});
+  bool& resumes = context.make<bool>();
+  check_command.add_flag("--resume", resumes,
+                         "Go on from where the last check was interrupted, if it was");
   add_json(check_command, context);
-  check_command.callback([&] { check(context); });
+  check_command.callback([&] { check(context, resumes); });
 
   add_command(app, "resume-deletion",
               "After a restore of the metadata, let the cleaner delete what it does not name",

@@ -9,6 +9,8 @@ namespace millpond::cli {
 void add_disk_commands(CLI::App& app, Context& context);
 void add_backup_commands(CLI::App& family, Context& context);  // to `disk`
 void add_snapshot_commands(CLI::App& app, Context& context);
+void add_bulk_commands(CLI::App& family, Context& context);  // to `snapshot`
+void add_schedule_commands(CLI::App& app, Context& context);
 void add_image_commands(CLI::App& app, Context& context);
 // status, check, and `node` and `host` with their subcommands.
 void add_cluster_commands(CLI::App& app, Context& context);
@@ -17,10 +19,19 @@ void add_role_commands(CLI::App& app, Context& context);
 void add_top_command(CLI::App& app, Context& context);
 void add_slow_command(CLI::App& app, Context& context);
 void add_setup_commands(CLI::App& app, Context& context);
+<<<<<<< HEAD
 void add_metadata_commands(CLI::App& app, Context& context);
+||||||| 47984c8f
+=======
+void add_api_commands(CLI::App& app, Context& context);  // `token` and `api`
+void add_audit_command(CLI::App& app, Context& context);
+>>>>>>> theirs
 void add_key_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);
 void add_bench_commands(CLI::App& app, Context& context);
+
+// Names this process's user and machine for the audit log.
+void introduce_user();
 
 }  // namespace millpond::cli

@@ -21,7 +21,7 @@ Task<> with_network(Env& env, const rpc::Handshake& handshake,
   co_await main(network);
 }
 
-Task<> show_activity(Env& env, std::string activity) {
+Task<> show_activity(Env& env, const std::string& activity) {
   Progress progress;
   for (;;) {
     co_await env.sleep(250ms);
@@ -70,10 +70,10 @@ Task<> withdraw_on_signal(Env& env, admin::Client& client, Task<> command) {
   std::raise(number);
 }
 
-Task<> with_client(rpc::Network& network, Context& context, std::string activity, bool withdraws,
-                   const std::function<Task<>(admin::Client&)>& question) {
+Task<> with_client(rpc::Network& network, Context& context, const std::string& activity,
+                   bool withdraws, const std::function<Task<>(admin::Client&)>& question) {
   TaskGroup display(network.env());
-  display.spawn(show_activity(network.env(), std::move(activity)));
+  display.spawn(show_activity(network.env(), activity));
   co_await until_one_is_found(network.env(), context.config().manager_addresses);
   admin::Client client(network, context.config().manager_addresses, context.patience);
   co_await (withdraws ? withdraw_on_signal(network.env(), client, question(client))
@@ -94,7 +94,7 @@ void Context::insist_on_encryption(tls::Encryption least) {
 }
 
 void Context::run(const std::function<Task<>(rpc::Network&)>& main) {
-  const tls::Handshake handshake = config::handshake(config());
+  const tls::Handshake handshake = config::handshake(config(), host);
   os::run([&](Env& env) { return with_network(env, handshake, main); });
 }
 
@@ -108,7 +108,7 @@ void Context::ask(const std::string& activity, OnSignal on_signal,
 int exit_status_for(std::string_view error) { return says_left_open(error) ? 3 : 1; }
 
 void Context::report_failure(const std::string& name, const std::string& error) {
-  complain(error.contains(name) ? error : fmt::format("{}: {}", name, error));
+  complain(scope.text(error.contains(name) ? error : fmt::format("{}: {}", name, error)));
   exit_status = std::max(exit_status, exit_status_for(error));
 }
 

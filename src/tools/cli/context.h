@@ -8,8 +8,10 @@
 #include <vector>
 
 #include "protocol/admin/client.h"
+#include "protocol/admin/noted.h"
 #include "protocol/meta/attachments.h"
 #include "runtime/os/processes.h"
+#include "tools/cli/scope.h"
 #include "tools/config/config.h"
 
 namespace millpond::cli {
@@ -20,6 +22,8 @@ int exit_status_for(std::string_view error);
 class Context {
  public:
   std::string config_flag;
+  Scope scope;
+  std::string host;  // that this process runs, if any
   bool json = false;
   int exit_status = 0;
   Duration patience = 10s;  // with a cluster that does not answer
@@ -33,7 +37,8 @@ class Context {
   // Runs an event loop, with the cluster's key, until `main` ends.
   void run(const std::function<Task<>(rpc::Network&)>& main);
 
-  // Asks a manager, and blocks. If that takes long, shows `activity` on standard error.
+  // Asks a manager, and blocks. If that takes long, shows `activity` on standard error. The request
+  // and the reply have the scope's local names.
   template <class Request, class Reply>
   Reply call(rpc::Method<Request, Reply> method, Request request,
              const std::string& activity = "Waiting for the cluster") {
@@ -43,14 +48,21 @@ class Context {
     }
     OnSignal on_signal = OnSignal::kExit;
     if constexpr (requires { request.mutable_intent(); }) {
-      request.mutable_intent()->set_must_be_noted(must_be_noted(request));
+      request.mutable_intent()->set_must_be_noted(admin::must_be_noted(request));
       // Clones are made all or none, so they go on.
       if (!std::same_as<Request, pb::CloneRequest>) on_signal = OnSignal::kWithdraw;
     }
+    scope.to_full(request);
     Reply reply;
     ask(activity, on_signal,
         [&](admin::Client& client) { return keep(client.call(method, request), reply); });
+    scope.to_local(reply);
     return reply;
+  }
+
+  // For questions that take several calls. They may change `activity` as they go.
+  void ask(const std::string& activity, const std::function<Task<>(admin::Client&)>& question) {
+    ask(activity, OnSignal::kExit, question);
   }
 
   // Both also fail the command. The second reports each failure and warning among `outcomes`.
@@ -69,18 +81,6 @@ class Context {
 
  private:
   enum class OnSignal : uint8_t { kExit, kWithdraw };
-
-  // Not what an operator does about nodes that are gone, or to read what the others still have. If
-  // the metadata lost such a change, no disk would be any different.
-  template <class Request>
-  static bool must_be_noted(const Request& request) {
-    if constexpr (requires { request.temporary(); }) return !request.temporary();
-    if constexpr (std::same_as<Request, pb::RemoveRequest>) return request.made_by() == 0;
-    return !kIsAnyOf<Request, pb::MemberRequest, pb::ResumeDeletionRequest, pb::AttachRequest,
-                     pb::DetachRequest, pb::MigrateRequest, pb::RenewalRequest>;
-  }
-  template <class T, class... Others>
-  static constexpr bool kIsAnyOf = (std::same_as<T, Others> || ...);
 
   template <class Reply>
   static Task<> keep(Task<Reply> call, Reply& reply) {

@@ -1,3 +1,4 @@
+#include "protocol/admin/recovery.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
@@ -23,10 +24,13 @@ void up(Context& context, const std::string& dir, const dev::Layout& layout) {
   const config::Config config = dev::load(dir);
   const std::string file = config.file;
   if (status.health() != "ok") print_problems(stderr, status);
-  if (status.health() != "ok" && status.health() != "degraded") {
+  const bool serves = status.health() == "ok" || status.health() == "degraded";
+  // That is how such a cluster is started for its recovery.
+  if (!serves && !admin::awaits_recovery(status)) {
     throw Error(Code::kUnavailable, "every process runs, but the cluster does not serve");
   }
   if (context.json) return print_json({{"config", file}, {"health", status.health()}});
+  if (!serves) return fmt::print("export MILLPOND_CONFIG={}\n", shell_word(file));
   if (const std::string& page = config.managers.front().page_address; !page.empty()) {
     fmt::print(stderr, "Watch it at http://{}/ or with `millpond top`.\n", page);
   }

@@ -3,6 +3,9 @@
 #include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_report.h"
+#include "tools/cli/flatten_command.h"
+#include "tools/cli/labels.h"
+#include "tools/cli/map_commands.h"
 #include "tools/cli/transfer.h"
 #include "tools/cli/vm_arguments.h"
 #include "tools/libvirt/hook.h"
@@ -40,7 +43,10 @@ void add_sized(CLI::App& command, Context& context, rpc::Method<Request, pb::Adm
   add_operand(command, "NAME", *request.mutable_name(), "The disk");
   add_size(command, "-s,--size", size, "In bytes, or with K, M, G or T; rounded up to 512 bytes")
       ->required();
+  constexpr bool kCreates = std::same_as<Request, pb::CreateDiskRequest>;
+  if constexpr (kCreates) add_labels(command, *request.mutable_labels());
   command.callback([&, method] {
+    if constexpr (kCreates) check_labels(context, request.labels());
     request.set_size(round_up(size, kSectorBytes));
     context.call(method, request);
   });
@@ -68,6 +74,9 @@ void add_transfers(CLI::App& family, Context& context) {
   in.add_option("--with", transfer.consent.files, "A backing file or other part of the image")
       ->type_name("FILE")
       ->allow_extra_args(false);
+  in.add_option("--base", transfer.base,
+                "Make it a clone of this snapshot, and store only what differs")
+      ->type_name("NAME@SNAP");
   in.add_flag("--trust", transfer.consent.any_file,
               "Follow the image to the files that it refers to, wherever they are");
   in.callback([&] { import_disk(context, transfer); });
@@ -88,8 +97,15 @@ void add_listings(CLI::App& family, Context& context) {
   ls.alias("list")
       ->add_option("PREFIX", *list.mutable_prefix(), "Only names that start so")
       ->type_name("");
+  ls.add_flag_callback(
+      "--all-tenants", [&list] { list.set_tenant(std::string(kAllTenants)); },
+      "Those of every tenant, as TENANT:NAME");
+  add_selector(ls, *list.mutable_selector());
   add_json(ls, context);
-  ls.callback([&] { print_disks(context.call(admin::kListDisks, list), context.json); });
+  ls.callback([&] {
+    check_labels(context, list.selector());
+    print_disks(context.call(admin::kListDisks, list), context.json);
+  });
 
   auto& one = context.make<pb::DiskInfoRequest>();
   one.set_freed(true);
@@ -116,9 +132,9 @@ void print_directions(const Context& context, const pb::Outcomes& outcomes, bool
   if (qemu && !context.json && std::ranges::any_of(outcomes.outcomes(), &pb::Outcome::code)) return;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (outcome.code() != 0 || outcome.uri().empty()) continue;
-    const Attachment disk{
-        .name = outcome.export_name().empty() ? outcome.name() : outcome.export_name(),
-        .socket = outcome.socket()};
+    const Attachment disk{.name = outcome.export_name().empty() ? context.scope.full(outcome.name())
+                                                                : outcome.export_name(),
+                          .socket = outcome.socket()};
     Json& entry = json.emplace_back(Json{{"name", outcome.name()},
                                          {"export", disk.name},
                                          {"host", outcome.host()},
@@ -147,8 +163,9 @@ void attach(Context& context, AttachArguments& arguments) {
       call_for_each(context, admin::kAttach, request, arguments.names, "Attaching");
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (arguments.vm.empty() || outcome.code() != 0) continue;
-    libvirt::attach_to_running(config, arguments.vm,
-                               {.name = outcome.name(), .socket = outcome.socket()});
+    libvirt::attach_to_running(
+        config, arguments.vm,
+        {.name = context.scope.full(outcome.name()), .socket = outcome.socket()});
   }
   print_directions(context, outcomes, arguments.qemu, arguments.libvirt, Start::kNew);
 }
@@ -258,7 +275,10 @@ void add_detach_and_remove(CLI::App& family, Context& context) {
                                  {"disk rm alice bob"});
   add_operands(*remove.alias("remove"), "NAME", names, "The disks");
   add_json(remove, context);
-  remove.callback([&] { change_each(context, admin::kRemoveDisks, {}, names, "Removing"); });
+  auto& removal = context.make<pb::RemoveRequest>();
+  remove.add_flag_callback(
+      "--purge", [&removal] { removal.set_skip_trash(true); }, "Keep nothing in the trash");
+  remove.callback([&] { change_each(context, admin::kRemoveDisks, removal, names, "Removing"); });
 }
 
 void add_rename(CLI::App& family, Context& context) {
@@ -299,7 +319,6 @@ void add_restores(CLI::App& family, Context& context) {
 // Thousands of names must not each wait out the same outage.
 Task<> limit_one(admin::Client& client, pb::LimitsRequest request, NamedLimits& disk,
                  std::optional<Error>& outage) {
-  request.set_name(disk.name);
   disk.limits =
       outage ? std::unexpected(*outage) : co_await attempt(client.call(admin::kSetLimits, request));
   if (!disk.limits && disk.limits.error().code() == Code::kUnavailable)
@@ -313,7 +332,10 @@ Task<> limit_all(rpc::Network& network, Context& context, pb::LimitsRequest requ
   std::optional<Error> outage;
   std::vector<Task<>> calls;
   calls.reserve(disks.size());
-  for (NamedLimits& disk : disks) calls.push_back(limit_one(client, request, disk, outage));
+  for (NamedLimits& disk : disks) {
+    request.set_name(context.scope.full(disk.name));
+    calls.push_back(limit_one(client, request, disk, outage));
+  }
   co_await run_all(network.env(), std::move(calls), kAtOnce);
 }
 
@@ -376,6 +398,7 @@ void add_disk_commands(CLI::App& app, Context& context) {
   add_backup_commands(family, context);
   add_listings(family, context);
   add_attach(family, context);
+  add_map_commands(family, context);
   add_migrate(family, context);
   add_disconnect(family, context);
   add_detach_and_remove(family, context);
@@ -384,7 +407,9 @@ void add_disk_commands(CLI::App& app, Context& context) {
             context, admin::kResize);
   add_rename(family, context);
   add_restores(family, context);
+  add_flatten_command(family, context);
   add_limit(family, context);
+  add_label_command(family, context);
   add_accept_loss(family, context);
 }
 

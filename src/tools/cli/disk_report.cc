@@ -6,6 +6,7 @@
 
 #include "protocol/admin/parent.h"
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/labels.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/wording.h"
 
@@ -91,6 +92,16 @@ Json clients_json(const pb::DiskInfo& disk) {
   return clients;
 }
 
+Json standby_json(const pb::DiskInfo& disk) {
+  if (!disk.has_standby()) return nullptr;
+  return {{"snapshot", or_null(disk.standby().snapshot())},
+          {"created", or_null(disk.standby().created())}};
+}
+
+std::string standby_text(const pb::Standby& standby) {
+  return standby.snapshot().empty() ? "no whole point yet" : "at " + standby.snapshot();
+}
+
 Json disk_json(const pb::DiskInfo& disk) {
   const auto is_connected = [](const auto& client) {
     return is_in_use(client) && client.connected();
@@ -106,9 +117,15 @@ Json disk_json(const pb::DiskInfo& disk) {
           {"used_bytes", disk.used_bytes()},
           {"exclusive_bytes", exclusive_json(disk)},
           {"snapshots", disk.snapshots()},
+          {"labels", meta::labels_map(disk.labels())},
           {"created", disk.created()},
           {"id", fmt::format("{:016x}", disk.id())},
           {"limits", limits_json(disk.limits())},
+          {"protected", disk.is_protected()},
+          {"lag_seconds", disk.restore_point_time() == 0 ? Json() : Json(disk.lag_seconds())},
+          {"resets_on_stop", disk.resets_on_stop()},
+          {"next_image", or_null(disk.next_image())},
+          {"standby", standby_json(disk)},
           {"doubtful", disk.doubtful()},
           {"loss", or_null(disk.loss())}};
 }
@@ -123,9 +140,10 @@ void print_disks(const pb::DiskList& list, bool json) {
   }
   Table table({"NAME", ">SIZE", ">USED", ">SNAPSHOTS", "PARENT", "OWNER", "CLIENT"});
   for (const pb::DiskInfo& disk : list.disks()) {
-    table.add({disk.name(), human_size(disk.size()), human_size(disk.used_bytes()),
-               std::to_string(disk.snapshots()), or_dash(admin::parent_text(disk)),
-               or_dash(disk.owner()), clients_text(disk)});
+    table.add(
+        {disk.name(), human_size(disk.size()), human_size(disk.used_bytes()),
+         std::to_string(disk.snapshots()), or_dash(admin::parent_text(disk)), or_dash(disk.owner()),
+         disk.has_standby() ? "standby, " + standby_text(disk.standby()) : clients_text(disk)});
   }
   table.print();
 }
@@ -149,7 +167,17 @@ void print_disk(const pb::DiskInfo& disk, bool json) {
   if (!disk.migrating_to().empty()) table.add({"Migrating to", disk.migrating_to()});
   table.add({"Snapshots", std::to_string(disk.snapshots())});
   table.add({"Limits", limits_text(disk.limits())});
+  if (!disk.labels().empty()) table.add({"Labels", meta::labels_text(disk.labels())});
   table.add({"Created", date_text(disk.created())});
+  if (disk.restore_point_time() != 0) {
+    table.add(
+        {"Lag", fmt::format("{}, since the restore point of {}", seconds_text(disk.lag_seconds()),
+                            date_text(disk.restore_point_time()))});
+  }
+  if (disk.is_protected()) table.add({"Protected", "yes"});
+  if (disk.resets_on_stop()) table.add({"On stop", "reset"});
+  if (!disk.next_image().empty()) table.add({"Next image", disk.next_image()});
+  if (disk.has_standby()) table.add({"Standby", standby_text(disk.standby())});
   if (disk.doubtful()) table.add({"Doubtful", "a last write may be missing"});
   if (!disk.loss().empty()) table.add({"Down", disk.loss()});
   table.print();
@@ -194,6 +222,7 @@ void print_snapshots(const std::string& disk, const pb::SnapshotList& list, bool
                          {"created", snapshot.created()},
                          {"used_bytes", snapshot.used_bytes()},
                          {"exclusive_bytes", exclusive_json(snapshot)},
+                         {"protected", snapshot.is_protected()},
                          {"clones", snapshot.clones()}});
     table.add({disk + "@" + snapshot.name(), date_text(snapshot.created()),
                human_size(snapshot.size()), human_size(snapshot.used_bytes()),

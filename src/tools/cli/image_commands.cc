@@ -33,6 +33,7 @@ struct WarmArguments {
 Task<> warm_host(rpc::Network& network, pb::WarmOrder order, Warming& warming) {
   Env& env = network.env();
   for (Time gained = env.now(); !warming.progress.finished(); co_await env.sleep(kWarmInterval)) {
+    network.peer(warming.address).vouch({rpc::Right::Kind::kChain, 0, order.layer()});
     const auto progress =
         co_await attempt(network.peer(warming.address).call(images::kWarm, order, 5s));
     if (progress && progress->held_bytes() != warming.progress.held_bytes()) gained = env.now();

@@ -38,6 +38,15 @@ void add_libvirt_commands(CLI::App& app, Context& context) {
   add_operand(allow, "VM", vm, "Its name in libvirt. This lapses after ten minutes");
   allow.callback([&] { libvirt::allow_resume(vm); });
 
+  auto& disk = context.make<libvirt::NbdDisk>();
+  CLI::App& plug = add_command(
+      family, "plug", "Attach a disk to a VM that runs here, so that libvirt can plug it in",
+      {"libvirt plug desk-0001 scratch /run/millpond/nbd.sock"});
+  add_operand(plug, "VM", vm, "Its name in libvirt");
+  add_operand(plug, "NAME", disk.name, "The disk, as its XML names it");
+  add_operand(plug, "SOCKET", disk.socket, "The host's socket, likewise");
+  plug.callback([&] { libvirt::attach_to_running(context.config(), vm, disk); });
+
   auto& operation = context.make<std::string>();
   CLI::App& hook = add_command(
       family, "hook", "What libvirt runs at an event of a VM, whose XML is on standard input",

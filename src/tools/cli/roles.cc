@@ -20,9 +20,14 @@
 #include "runtime/os/files.h"
 #include "runtime/os/heap.h"
 #include "runtime/os/os.h"
+#include "tools/api/server.h"
 #include "tools/cli/node_role.h"
 #include "tools/cli/role_startup.h"
 #include "tools/config/host_sizes.h"
+#include "tools/offsite/backup_dispatcher.h"
+#include "tools/offsite/backup_worker.h"
+#include "tools/offsite/expiry.h"
+#include "tools/restore/following.h"
 
 namespace millpond::cli {
 namespace {
@@ -53,7 +58,8 @@ nbd::StartTls load_remote_key(const config::Config& config, const std::string& f
     throw Error(Code::kInvalid, "{} must be one line: a name, a colon and 64 hexadecimal digits",
                 file);
   }
-  if (parsed.bytes == tls::Key::load(config.key_file).bytes) {
+  if (std::ranges::count(config::load_keyring(config).cluster, parsed.bytes, &tls::Key::bytes) !=
+      0) {
     throw Error(Code::kInvalid, "{} holds the cluster's own key: give remote clients another",
                 file);
   }
@@ -109,6 +115,13 @@ Task<> serve_manager(rpc::Network& network, etcd::Options access, manager::Optio
   co_await either(env, stop_request(env), manager::serve(network, *store, std::move(options)));
 }
 
+Task<> serve_api(rpc::Network& network, const config::Config& config, const config::Api& api) {
+  const etcd::ServerCertificate pem = config::api_certificate(api, config.etcd);
+  co_await api::serve(network, {.endpoint = {api.address, pem.certificate, pem.key},
+                                .managers = config.manager_addresses,
+                                .calls_per_second = api.calls_per_second});
+}
+
 Task<std::vector<monitor::Member>> only(monitor::Member member, Env& /*env*/) {
   co_return {std::move(member)};
 }
@@ -142,6 +155,9 @@ void run_node(Context& context, const std::string& name) {
 void run_host(Context& context, const std::string& name) {
   os::share_one_heap();
   host::Options options = assume(context.config(), context.config().hosts, "host", name);
+  context.host = options.name;
+  options.services.emplace_back(
+      std::bind_front(restore::serve_following, options.name, context.config().manager_addresses));
   if (!options.remote_address.empty()) {
     options.start_tls = load_remote_key(context.config(), options.remote_key_file);
   }
@@ -151,6 +167,7 @@ void run_host(Context& context, const std::string& name) {
   make_parent(options.socket);
   options.crashed_at = os::exchange_crash_note(options.socket + ".crashed");
   find_cache(context.config(), options);
+  options.services.emplace_back(offsite::make_backups);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
@@ -163,6 +180,11 @@ void run_manager(Context& context, const std::string& name) {
                                    .name = manager.name,
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
+  const std::filesystem::path mark =
+      std::filesystem::path(config.etcd.credentials.certificate).replace_extension(".founded");
+  manager::Options options = manager.options;
+  options.was_founded = std::filesystem::exists(mark);
+  options.note_founded = [mark] { os::write_private_file(mark, ""); };
   forbid_core_files();
   context.insist_on_encryption(tls::Encryption::kBetweenMachines);
   try {
@@ -172,8 +194,15 @@ void run_manager(Context& context, const std::string& name) {
                  error.what());
   }
   os::prefer_huge_pages();
+  options.services.emplace_back(std::bind_front(offsite::dispatch_backups, config.backup));
+  options.has_bucket = config.backup.has_value();
+  if (config.backup) {
+    options.services.emplace_back(std::bind_front(offsite::keep_expiring, *config.backup));
+  }
+  options.services.emplace_back(std::bind_front(restore::lead_following, config.backup));
   run_monitored(context, monitored, [&](rpc::Network& network) {
-    return serve_manager(network, config.etcd, manager.options);
+    return either(network.env(), serve_manager(network, config.etcd, options),
+                  serve_api(network, config, manager.api));
   });
 }
 

@@ -56,7 +56,9 @@ Task<> ask_host(rpc::Network& network, pb::HostStatus host, const SlowArguments&
     context.exit_status = 1;
     co_return;
   }
-  for (const pb::SlowRequest& request : reply->requests()) {
+  for (pb::SlowRequest request : reply->requests()) {
+    if (!context.scope.includes(request.disk())) continue;
+    context.scope.to_local(request);
     if (!arguments.disk.empty() && request.disk() != arguments.disk) continue;
     found.push_back({host.name(), request});
   }

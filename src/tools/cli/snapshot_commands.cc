@@ -1,5 +1,6 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_report.h"
+#include "tools/cli/labels.h"
 
 namespace millpond::cli {
 namespace {
@@ -60,9 +61,12 @@ void add_clone(CLI::App& app, Context& context) {
                   {"clone golden@v1 alice", "clone golden@v1 desk --count 2000"});
   add_operand(command, "NAME@SNAP", *request.mutable_snapshot(), "The snapshot");
   add_operand(command, "NEW", *request.mutable_name(), "The new disk's name");
-  add_count(command, "--count", count, 1, INT32_MAX, "Make NEW-0001, NEW-0002 and so on");
+  add_count(command, "--count", count, 1, INT32_MAX,
+            "Make NEW-0001, NEW-0002 and so on, except those that are such clones already");
+  add_labels(command, *request.mutable_labels());
   add_json(command, context);
   command.callback([&] {
+    check_labels(context, request.labels());
     request.set_count(count.value_or(0));
     const pb::CloneReply reply = context.call(admin::kClone, request, "Cloning");
     context.note_effect();
@@ -78,6 +82,7 @@ void add_snapshot_commands(CLI::App& app, Context& context) {
   add_create(family, context);
   add_list(family, context);
   add_remove(family, context);
+  add_bulk_commands(family, context);
   add_clone(app, context);
 }
 

@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "protocol/meta/tenants.h"
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
 
@@ -146,7 +147,7 @@ std::optional<pb::DiskInfo> find_disk(Context& context, const std::string& name)
 }
 
 void require_free_name(Context& context, const std::string& name) {
-  meta::check_name(name);
+  meta::parse_full_name(name);
   if (!find_disk(context, name)) return;
   throw Error(Code::kExists, "a disk named {} exists: choose another name, or remove it first",
               name);

@@ -131,6 +131,25 @@ void add_images(Table& table, const pb::ClusterStatus& status) {
                          std::ranges::count_if(status.images(), has_third), status.images_size())});
 }
 
+void add_lags(Table& table, const std::string& title, const pb::LagStatus& lags) {
+  if (lags.disks() == 0) return;
+  table.add(
+      {title, fmt::format("{}, {} late; the longest lag is {}", count_text(lags.disks(), "disk"),
+                          lags.late_disks(), seconds_text(lags.longest_lag_seconds()))});
+}
+
+Json lags_json(const pb::LagStatus& lags) {
+  Json worst = Json::array();
+  for (const pb::DiskLag& disk : lags.worst()) {
+    worst.push_back(
+        {{"name", disk.name()}, {"lag_seconds", disk.lag_seconds()}, {"late", disk.late()}});
+  }
+  return {{"disks", lags.disks()},
+          {"late_disks", lags.late_disks()},
+          {"longest_lag_seconds", lags.longest_lag_seconds()},
+          {"worst", std::move(worst)}};
+}
+
 void add_summary(Table& table, const pb::ClusterStatus& status) {
   uint64_t attached = 0;
   for (const pb::HostStatus& host : status.hosts()) attached += host.disks();
@@ -165,6 +184,8 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   }
   if (status.has_metadata_backup_outdated()) table.add({"Metadata", backup_text(status)});
   add_images(table, status);
+  add_lags(table, "Backups", status.backup());
+  add_lags(table, "Standby", status.standby());
   table.add({"Caches", caches_text(status)});
   table.add({"Totals",
              fmt::format("{} written, {} destaged, {} cleaned", human_size(status.written_bytes()),
@@ -226,6 +247,8 @@ Json status_json(const pb::ClusterStatus& status) {
                {"nodes", Json::array()},
                {"hosts", Json::array()},
                {"images", monitor::images_json(status)},
+               {"backup", lags_json(status.backup())},
+               {"standby", lags_json(status.standby())},
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();
   json["pool"]["unsettled_bytes"] = status.unsettled_bytes();

@@ -82,12 +82,24 @@ void add_extent_options(CLI::App& command, bench::Options& options) {
   command.add_option("--speed", options.speed, "Of a replay, against its recording; else 4")
       ->check(CLI::Range(0.1, 1000.0));
   add_size(command, "--aged", options.aged_bytes, "First scatter this much over each desktop");
+  command.add_flag(
+      "--old", options.old,
+      "First give recorded desktops a month's use, fill the pool, and restart dev's hosts");
 }
 
 void add_storm_options(CLI::App& command, bench::Options& options) {
   add_extent_options(command, options);
   command.add_option("--aged-snapshots", options.aged_snapshots, "Taken while ageing; else 4")
       ->check(CLI::Range(0U, 1000U));
+  command
+      .add_option("--fill", options.fill_percent,
+                  "How full --old makes the pool, in percent; else 70")
+      ->check(CLI::Range(0U, 85U))
+      ->needs("--old");
+  command
+      .add_option("--rewrites", options.overwrites, "How many times over --old writes that; else 3")
+      ->check(CLI::Range(0U, 100U))
+      ->needs("--old");
   command.add_flag("--settle", options.settle,
                    "Wait for the servers to be at rest, before and after");
   command.add_flag("--compressible", options.compressible,

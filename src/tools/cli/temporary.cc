@@ -51,6 +51,25 @@ bool discard(Context& context, const Temporary& temporary) {
 Temporary::Temporary(std::string_view prefix)
     : name(temporary_name(prefix)), intent(random_intent()) {}
 
+Temporary Temporary::for_import(std::string_view disk) {
+  return Temporary(fmt::format("{}importing", disk.substr(0, disk.find(':') + 1)));
+}
+
+void create_staged(Context& context, const Temporary& staged, const std::string& base,
+                   uint64_t size) {
+  if (base.empty()) {
+    pb::CreateDiskRequest create;
+    create.set_name(staged.name);
+    create.set_size(size);
+    context.call(admin::kCreateDisk, staged.creating(create));
+    return;
+  }
+  pb::CloneRequest clone;
+  clone.set_snapshot(base);
+  clone.set_name(staged.name);
+  context.call(admin::kClone, staged.creating(clone));
+}
+
 void with_temporary(Context& context, const Temporary& temporary,
                     const std::function<void()>& create, const std::function<void()>& use) {
   process::defer_interrupts();

@@ -8,6 +8,8 @@ namespace millpond::cli {
 struct Temporary {
   // `prefix` is "importing", or "DISK@exporting".
   explicit Temporary(std::string_view prefix);
+  // The disk that an import fills, in the tenant of `disk`.
+  static Temporary for_import(std::string_view disk);
 
   // Makes `request` the one that creates it.
   template <class Request>
@@ -20,6 +22,10 @@ struct Temporary {
   const std::string name;
   const uint64_t intent;  // tells it from anything else of that name: give it as `made_by`
 };
+
+// As a clone of `base`, or if that is empty, as a disk of that size.
+void create_staged(Context& context, const Temporary& staged, const std::string& base,
+                   uint64_t size);
 
 // Calls `create` and `use`, with interrupts deferred, and keeps the temporary from being reaped
 // meanwhile. Then removes it, unless it is a disk and `use` has succeeded in giving it away.

@@ -34,10 +34,11 @@ Task<> watch(rpc::Network& network, Context& context, Arguments arguments) {
   const bool live = !context.json && !arguments.count && isatty(STDOUT_FILENO) != 0;
   const uint32_t count = arguments.count.value_or(1);
   const Duration interval = from_seconds(arguments.seconds);
-  monitor::Observer observer(network, context.config().manager_addresses);
+  monitor::Observer observer(network, context.config().manager_addresses, context.scope.tenant);
   for (uint32_t shown = 0; live || count == 0 || shown < count; ++shown) {
     if (shown != 0) co_await env.sleep(interval);
-    const monitor::Observer::View view = co_await observer.look(interval + 5s, arguments.disks);
+    monitor::Observer::View view = co_await observer.look(interval + 5s, arguments.disks);
+    context.scope.to_local(view.status);
     if (view.status.nodes().empty() && view.status.health() == "unavailable" && !live) {
       context.exit_status = 1;
     }

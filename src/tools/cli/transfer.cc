@@ -44,12 +44,25 @@ void write_image(const std::string& activity, const Image& from, const fs::path&
   write_whole(file, overwrite, [&](const fs::path& to) { write(to, Target::kNewFile); });
 }
 
+void grow_to_source(Context& context, const Temporary& clone, const Transfer& transfer,
+                    uint64_t size) {
+  pb::ResizeRequest request;
+  request.set_name(clone.name);
+  request.set_size(size);
+  const std::optional<pb::DiskInfo> made = find_disk(context, clone.name);
+  if (made && made->size() > size) {
+    throw Error(Code::kInvalid, "{} is smaller than {}, so it cannot be a clone of that",
+                transfer.file, transfer.base);
+  }
+  context.call(admin::kResize, request);
+}
+
 }  // namespace
 
 void import_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
   require_free_name(context, transfer.name);
-  const Temporary staged("importing");
+  const Temporary staged = Temporary::for_import(transfer.name);
   const std::string host = local_host(context);
   const image::Source source = [&] {
     Progress progress;
@@ -57,15 +70,22 @@ void import_disk(Context& context, const Transfer& transfer) {
                          shown_on(progress, "Reading " + transfer.file));
   }();
   const auto create = [&] {
-    pb::CreateDiskRequest request;
-    request.set_name(staged.name);
-    request.set_size(source.size());
-    context.call(admin::kCreateDisk, staged.creating(request));
+    create_staged(context, staged, transfer.base, source.size());
+    if (!transfer.base.empty()) grow_to_source(context, staged, transfer, source.size());
   };
+  uint64_t differing = 0;
   with_temporary(context, staged, create, [&] {
     fill(context, staged, host, [&](const pb::Outcome& attached) {
       Progress progress;
+<<<<<<< HEAD
       source.copy_to(image_of(attached), shown_on(progress, "Importing " + transfer.name));
+||||||| 47984c8f
+      source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
+=======
+      const auto show = shown_on(progress, "Importing " + transfer.name);
+      if (transfer.base.empty()) return source.copy_to(uri, show);
+      differing = backup::write_differences(source.server(), uri, source.size(), show);
+>>>>>>> theirs
     });
     pb::DetachRequest detach;
     detach.add_names(staged.name);
@@ -76,6 +96,8 @@ void import_disk(Context& context, const Transfer& transfer) {
     rename.set_made_by(staged.intent);
     context.call(admin::kRename, rename);
   });
+  if (!transfer.base.empty())
+    fmt::print(stderr, "{} differ from {}.\n", human_size(differing), transfer.base);
   fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
              human_size(source.size()), source.describe(), whole.elapsed_seconds());
 }

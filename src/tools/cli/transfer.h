@@ -15,6 +15,7 @@ struct Transfer {
   std::string file;
   std::string format;
   std::string sha256;
+  std::string base;  // the snapshot that an import is to be a clone of
   image::Consent consent;
   bool overwrite = false;
 };

@@ -1,4 +1,5 @@
 #include "tools/config/config.h"
+#include "tools/config/backup.h"
 #include "tools/config/etcd_room.h"
 #include "tools/config/host_sizes.h"
 
@@ -43,7 +44,7 @@ class Loader {
   explicit Loader(Examined examined) : examined_(std::move(examined)) {}
 
   Config load(const Section& root, const fs::path& file) {
-    root.allow({"cluster", "etcd", "manager", "node", "host"});
+    root.allow({"cluster", "etcd", "manager", "node", "host", "vault", "backup"});
     if (root.empty())
       root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
@@ -56,8 +57,14 @@ class Loader {
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
 
+    if (root.has("backup")) config_.backup = read_backup(root.table("backup"));
+    if (!examined_.cluster && !root.has("cluster") && !root.has("manager")) {
+      config_.master_key.file = cluster.path("master_key_file", kMasterKeyFile);
+      return std::move(config_);
+    }
     read_etcd(root, cluster);
     read_master_key(cluster);
+    if (root.has("vault")) config_.master_key.vault.emplace(root.table("vault"));
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
     const std::vector<Section> hosts = processes(root, "host");
@@ -148,14 +155,16 @@ class Loader {
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     shared.keep_rebuild_room = cluster.flag("keep_rebuild_room", shared.keep_rebuild_room);
     for (const Section& section : processes(root, "manager")) {
-      section.allow({"address", "metrics_address", "page_address"});
+      section.allow({"address", "metrics_address", "page_address", "api_address", "api_cert_file",
+                     "api_key_file", "api_rate"});
       read_metrics_address(section, "manager", kManagerMetricsPort);
       shared.address = own_address(section, "address");
       shared.full_etcd_members = full_members_beside(shared.address, config_.etcd_members);
       config_.managers.push_back(
           {.name = section.name(),
            .options = shared,
-           .page_address = http_address(section, "page_address", kPagePort, Wildcard::kRefused)});
+           .page_address = http_address(section, "page_address", kPagePort, Wildcard::kRefused),
+           .api = read_api(section)});
       config_.manager_addresses.push_back(shared.address);
     }
     if (config_.managers.empty()) {
@@ -208,7 +217,7 @@ class Loader {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
                    "destage_pace", "remote_address", "remote_key_file", "metrics_address",
-                   "open_by_name", "confirm_reads", "loops"});
+                   "open_by_name", "confirm_reads", "loops", "credential_file"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -220,6 +229,8 @@ class Loader {
                                  host.socket, kMaxSocketPath));
     }
     host.socket_group = section.text("socket_group", "");
+    if (section.has("credential_file"))
+      config_.credential_files[host.name] = section.path("credential_file");
     host.open_by_name = section.flag("open_by_name", false);
     if (section.has("remote_address")) {
       host.remote_address = own_address(section, "remote_address");
@@ -284,8 +295,22 @@ Config parse(std::string_view text, const fs::path& file, Examined examined) {
   }
 }
 
-tls::Handshake handshake(const Config& config) {
-  return tls::Handshake(tls::Key::load(config.key_file), config.encryption);
+tls::Keyring load_keyring(const Config& config, const std::string& host) {
+  std::error_code unknown;
+  const bool lacks_key = !fs::exists(config.key_file, unknown) && !unknown;
+  const auto own = config.credential_files.find(host.empty() && lacks_key ? config.machine : host);
+  if (own == config.credential_files.end()) return {.cluster = tls::Key::load_all(config.key_file)};
+  const auto& [name, file] = *own;
+  tls::Credential credential = tls::Credential::load(file);
+  if (credential.holder.host != name) {
+    throw Error(Code::kInvalid, "{} is the credential of {}, and not of {}", file,
+                credential.holder.host, name);
+  }
+  return {.credential = std::move(credential)};
+}
+
+tls::Handshake handshake(const Config& config, const std::string& host) {
+  return tls::Handshake(load_keyring(config, host), config.encryption);
 }
 
 void require_no_missing_device(const fs::path& path) {

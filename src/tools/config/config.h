@@ -12,6 +12,8 @@
 #include "manager/role/manager.h"
 #include "node/role/node.h"
 #include "runtime/tls/handshake.h"
+#include "tools/bucket/options.h"
+#include "tools/config/api.h"
 #include "tools/config/master_key.h"
 
 namespace millpond::config {
@@ -25,6 +27,7 @@ struct Manager {
   std::string name;
   manager::Options options;
   std::string page_address;  // empty for none
+  Api api;
 };
 
 // Every path is absolute, and every list is in the order of the file.
@@ -38,11 +41,13 @@ struct Config {
   bool commit_memory = false;
   std::vector<std::string> manager_addresses;
   etcd::Options etcd;
+  std::optional<bucket::Options> backup;
 
   std::vector<etcd::MemberOptions> etcd_members;  // none if the operator runs etcd
   std::vector<Manager> managers;
   std::vector<node::Options> nodes;
   std::vector<host::Options> hosts;
+  std::map<std::string, std::string> credential_files;  // of the hosts that have one
   // By role and name. Empty for none.
   std::map<std::pair<std::string, std::string>, std::string> metrics_addresses;
 };
@@ -56,6 +61,7 @@ struct Examined {
   bool drives = true;
   bool caches = true;
   std::set<std::string> named_drives{};  // even without `drives`
+  bool cluster = true;                   // otherwise the file may have nothing but [backup]
 };
 
 // Throws kNotFound, kDenied, or kInvalid with the line of the mistake.
@@ -78,8 +84,11 @@ const Options& find_own(const Config& config, const std::vector<Options>& listed
   throw Error(Code::kNotFound, "{} has no [{}.{}]{}", config.file.string(), role, wanted, names);
 }
 
-// Reads the cluster's key, to make an rpc::Network with.
-tls::Handshake handshake(const Config& config);
+// The credential of `host`, if it has one. Otherwise the cluster's key, or on a machine that lacks
+// that, the credential of its host.
+tls::Keyring load_keyring(const Config& config, const std::string& host = {});
+// With that, to make an rpc::Network with.
+tls::Handshake handshake(const Config& config, const std::string& host = {});
 
 // This machine's host name, without its DNS domain.
 std::string machine_name();

@@ -49,13 +49,17 @@ Duration parse_duration(std::string_view text) {
   if (!text.empty() && absl::ascii_isdigit(text.back())) {
     if (std::ranges::none_of(text, absl::ascii_isalpha)) with_unit += 's';
   }
+  // A day is no unit of Abseil's.
+  const bool is_days = text.ends_with('d') && std::ranges::count_if(text, absl::ascii_isalpha) == 1;
+  if (is_days) with_unit.back() = 'h';
+  const int factor = is_days ? 24 : 1;
   absl::Duration duration;
   if (!absl::ParseDuration(with_unit, &duration) || duration < absl::ZeroDuration() ||
-      duration > absl::Hours(24 * 365)) {
+      duration * factor > absl::Hours(24 * 365)) {
     throw Error(Code::kInvalid, "'{}' is not a duration up to a year: write it like 75s or 10m",
                 text);
   }
-  return absl::ToChronoNanoseconds(duration);
+  return absl::ToChronoNanoseconds(duration * factor);
 }
 
 void require_path(std::string_view text) {

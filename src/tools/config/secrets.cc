@@ -1,5 +1,7 @@
 #include "tools/config/secrets.h"
 
+#include <chrono>
+
 #include "manager/etcd/certificates.h"
 #include "runtime/base/address.h"
 #include "runtime/os/files.h"
@@ -66,6 +68,12 @@ void require_usable(const etcd::MemberOptions& member) {
                 "`millpond invite {2}` issues one that is",
                 member.credentials.certificate, *host, member.name);
   }
+}
+
+uint64_t next_serial() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
+
+std::string issue_credential(const Config& config, const std::string& host) {
+  return tls::Credential::issue(tls::Key::load_all(config.key_file), {host, next_serial()}).text();
 }
 
 std::string random_word() { return tls::Key::generate().hex().substr(0, 12); }

@@ -43,7 +43,8 @@ class Planner {
       draft_.add("manager", name,
                  {{"address", ports_.take()},
                   {"metrics_address", ports_.take()},
-                  {"page_address", ports_.take()}});
+                  {"page_address", ports_.take()},
+                  {"api_address", ports_.take()}});
     }
     plan_nodes();
     plan_hosts();
@@ -174,6 +175,7 @@ class Planner {
                   {"metrics_address", ports_.take()},
                   {"socket", socket_for(name)},
                   {"open_by_name", open_by_name},
+                  {"credential_file", name + ".credential"},
                   {"memory", exact_size(layout_.host_memory_bytes.value_or(memory))}});
       set_cache(name, layout_.host_cache_bytes.value_or(cache));
     }
@@ -226,6 +228,9 @@ config::Config lay_out(const fs::path& dir, const Layout& layout) {
   config::Config config = load(dir);
   config::create_root_secrets(config);
   config::issue_missing_certificates(config);
+  for (const auto& [host, file] : config.credential_files) {
+    if (!fs::exists(file)) os::write_private_file(file, config::issue_credential(config, host));
+  }
   return config;
 }
 

@@ -81,8 +81,11 @@ std::vector<Process> processes(const config::Config& config) {
     const etcd::MemberAddress& member = config.etcd_members[i].members[i];
     add("etcd", member.name, {member.client, member.peer});
   }
-  for (const auto& manager : config.managers)
-    add("manager", manager.name, {manager.options.address, manager.page_address});
+  for (const auto& manager : config.managers) {
+    std::vector addresses{manager.options.address, manager.page_address};
+    if (manager.api.is_chosen) addresses.push_back(manager.api.address);
+    add("manager", manager.name, std::move(addresses));
+  }
   for (const auto& node : config.nodes) {
     const node::DriveOptions& first = node.drives.front();
     std::vector addresses{first.log_address, first.pool_address};

@@ -2,6 +2,8 @@
 
 #include "host/disk/budget.h"
 #include "protocol/admin/client.h"
+#include "protocol/admin/credentials.h"
+#include "protocol/admin/recovery.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/files.h"
 #include "runtime/os/heap.h"
@@ -18,7 +20,7 @@ constexpr Duration kPollInterval = 25ms;
 constexpr Duration kUpLimit = 5min;  // a new log is written from end to end before it serves
 constexpr Duration kStartLimit = 20s;
 constexpr Duration kMistakeShowsWithin = 500ms;
-constexpr Duration kSettlesWithin = 10s;
+constexpr Duration kReadyWithin = 10s;
 // A machine that swaps may never have it all resident.
 constexpr Duration kCommitsWithin = 2min;
 
@@ -46,12 +48,14 @@ class Watch {
     // With no node or member to spare it never becomes ok, and a repair may take long.
     const bool can_be_ok = config_.nodes.size() > config_.managers.front().options.copies &&
                            config_.etcd_members.size() != 2;
-    const Time deadline = network.env().now() + kSettlesWithin;
+    const Time deadline = network.env().now() + kReadyWithin;
     while (network.env().now() < deadline) {
       co_await refresh(network);
+      if (admin::awaits_recovery(status_)) co_return;
       if (is_whole() || (status_.health() == "degraded" && !can_be_ok)) break;
       co_await network.env().sleep(kPollInterval);
     }
+    co_await allow_every_name(network);
   }
 
   const std::string& waiting_for() const { return waiting_for_; }
@@ -94,6 +98,18 @@ class Watch {
         if (resident >= wanted || (resident >= wanted / 10 * 9 && resident == before)) break;
         before = resident;
       }
+    }
+  }
+
+  Task<> allow_every_name(rpc::Network& network) {
+    admin::Client client(network, config_.manager_addresses);
+    for (const host::Options& host : config_.hosts) {
+      if (!host.open_by_name || !config_.credential_files.contains(host.name)) continue;
+      pb::AllowRequest request;
+      request.set_name(host.name);
+      request.add_patterns("*");
+      request.set_if_unset(true);
+      co_await client.call(admin::kAllowHost, std::move(request));
     }
   }
 
@@ -140,7 +156,7 @@ class Watch {
     for (const std::string& address : process.addresses) {
       while (!co_await attempt(env.connect(address))) co_await env.sleep(kPollInterval);
     }
-    while (!is_listed_as_up(process)) {
+    while (!is_listed_as_up(process) && !admin::awaits_recovery(status_)) {
       co_await refresh(network);
       if (!is_listed_as_up(process)) co_await env.sleep(kPollInterval);
     }

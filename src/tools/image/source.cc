@@ -136,7 +136,7 @@ Found unwrap(Found found, const std::string& format, Manifests& manifests,
 }
 
 // The format, on which what the operator says, the name and the contents must not disagree.
-Kind settle_kind(const File& file, const std::string& format) {
+Kind decide_kind(const File& file, const std::string& format) {
   if (format == kRaw.name || (format.empty() && file.is_device())) return kRaw;
   const std::optional<Kind> named =
       format.empty() ? kind_named_by(file.path()) : kind_named_by("disk." + format);
@@ -191,7 +191,7 @@ Source::Source(const std::filesystem::path& path, const std::string& format,
   Manifests manifests(on_unpacking);
   auto [file, members] = unwrap({.file = std::move(given)}, format, manifests, on_unpacking);
   if (file->size() == 0) throw Error(Code::kInvalid, "{} is empty", file->name());
-  const Kind kind = settle_kind(*file, format);
+  const Kind kind = decide_kind(*file, format);
   Chain::Reach reach = consent.any_file ? Chain::Reach::kAnywhere : Chain::Reach::kOwn;
   if (format.empty() && kind_named_by(file->path()) != kind) reach = Chain::Reach::kNowhere;
   if (!members.empty()) reach = Chain::Reach::kArchive;

@@ -73,13 +73,13 @@ std::vector<std::string> awaited(const std::string& vm, const std::vector<std::s
 }
 
 // One paused VM at a time, on a thread of its own, so that none waits for another.
-class Attendant {
+class VmWorker {
  public:
   bool is_busy() const { return work_.valid() && work_.wait_for(0s) != std::future_status::ready; }
   bool is_done() const { return !is_busy() && Clock::now() > last_ + kEpisode; }
 
   void start(const std::string& vm, const std::vector<std::string>& sockets) {
-    work_ = std::async(std::launch::async, &Attendant::attend, this, vm, sockets);
+    work_ = std::async(std::launch::async, &VmWorker::attend, this, vm, sockets);
   }
 
  private:
@@ -125,19 +125,19 @@ class Resumer {
 
  private:
   void look() {
-    std::erase_if(attendants_, [](const auto& entry) { return entry.second.is_done(); });
+    std::erase_if(vm_workers_, [](const auto& entry) { return entry.second.is_done(); });
     for (const std::string& line : lines_of(ask({"list", "--state-paused", "--uuid"}))) {
       const std::string vm = line.substr(0, line.find(' '));
-      if (Attendant& attendant = attendants_[vm]; attendant.is_busy()) {
+      if (VmWorker& vm_worker = vm_workers_[vm]; vm_worker.is_busy()) {
         due_ = std::min(due_, Clock::now() + 1s);
       } else {
-        attendant.start(vm, sockets_);
+        vm_worker.start(vm, sockets_);
       }
     }
   }
 
   const std::vector<std::string> sockets_;
-  std::map<std::string, Attendant> attendants_;  // by UUID
+  std::map<std::string, VmWorker> vm_workers_;  // by UUID
   Clock::time_point due_;
 };
 

@@ -282,6 +282,7 @@ Attached VmDisks::attach(const Memory& memory) const {
   }
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
+    disk.order.set_ends_last_run(memory.boots);
     disk.order.set_migrating(memory.migrating);
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
@@ -322,12 +323,22 @@ void VmDisks::keep(const pb::Process& process) const {
   });
 }
 
+<<<<<<< HEAD
 void VmDisks::note_drives(const Stamp& fresh) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = fresh.process;
     *disk.order.mutable_drives() = summary_of(fresh.drives, fresh.changes);
     return without_reply(send_patiently(network, *disk.host, control::kKeepVm, disk.order));
   });
+||||||| 47984c8f
+void VmDisks::void_all_stamps(pb::Process process) const {
+  process.set_serial(UINT32_MAX);
+  send_once(control::kVoidStamps, process);
+=======
+void VmDisks::void_all_stamps(pb::Process process, bool is_over) const {
+  process.set_serial(UINT32_MAX);
+  send_once(control::kVoidStamps, process, is_over);
+>>>>>>> theirs
 }
 
 void VmDisks::leave(const pb::Process& process) const {
@@ -336,8 +347,17 @@ void VmDisks::leave(const pb::Process& process) const {
   });
 }
 
+<<<<<<< HEAD
 bool VmDisks::keep_stopped(const pb::Process& process) const try {
+||||||| 47984c8f
+void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method,
+                        const pb::Process& resumes) const {
+=======
+void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes,
+                        bool is_over) const {
+>>>>>>> theirs
   for_each([&](rpc::Network& network, Disk disk) {
+<<<<<<< HEAD
     *disk.order.mutable_running() = process;
     return with_timeout(network.env(), kReleaseTimeout,
                         keep_one(network, *disk.host, disk.order, vm_));
@@ -375,6 +395,16 @@ void VmDisks::void_stamps_before(const pb::Process& fresh) const {
 void VmDisks::release() const {
   for_each([&](rpc::Network& network, const Disk& disk) {
     return release_one(network, *disk.host, disk.order);
+||||||| 47984c8f
+    *disk.order.mutable_resumes() = resumes;
+    return without_reply(
+        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
+=======
+    *disk.order.mutable_resumes() = resumes;
+    disk.order.set_ends_last_run(is_over);
+    return without_reply(
+        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
+>>>>>>> theirs
   });
 }
 

@@ -118,7 +118,7 @@ class Watcher {
       // In this order: a VM saves its last status, then has its request made, and then is gone.
       std::vector<RunName> ended;
       if (const auto now = std::chrono::steady_clock::now(); now >= retry) {
-        due_.merge(std::exchange(unsettled_, {}));
+        due_.merge(std::exchange(to_retry_, {}));
         retry = now + 900ms;
       }
       for (const auto& [run, known] : runs_) {
@@ -129,7 +129,7 @@ class Watcher {
       for (const Voucher& request : requests) judge(request);
       for (const RunName& run : ended) runs_.erase(run);
       for (const std::string& name : due_) {
-        if (!attend(name)) unsettled_.insert(name);
+        if (!attend(name)) to_retry_.insert(name);
       }
       deliver_vouchers();
     }
@@ -170,7 +170,7 @@ class Watcher {
   void note(const Status& status, bool after_gap) {
     if (status.process.pid() == 0) return;
     due_.insert(status.domain.name);
-    unsettled_.insert(status.domain.name);  // it may have ended already
+    to_retry_.insert(status.domain.name);  // it may have ended already
     Run& run = runs_[{status.domain.name, status.process.pid()}];
     run.copies.note(status, after_gap);
     run.daemon = status.written_by;
@@ -320,7 +320,7 @@ class Watcher {
   std::map<std::string, Duties> duties_;  // by the VM's name
   std::map<std::filesystem::path, Duty> deliveries_;
   std::set<std::string> due_;
-  std::set<std::string> unsettled_;
+  std::set<std::string> to_retry_;
 };
 
 }  // namespace

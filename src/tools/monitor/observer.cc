@@ -1,12 +1,21 @@
 #include "tools/monitor/observer.h"
 
 #include "protocol/cluster/figures.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::monitor {
 namespace {
 
 constexpr Duration kFirstInterval = 500ms;
 constexpr Duration kMemberPatience = 500ms;
+
+void keep_disks_of(const std::string& tenant, pb::Figures& figures) {
+  for (pb::DiskFigures& disk : std::exchange(*figures.mutable_disks(), {})) {
+    if (meta::tenant_of(disk.name()) != tenant) continue;
+    disk.set_name(meta::local_name(tenant, disk.name()));
+    *figures.add_disks() = std::move(disk);
+  }
+}
 
 }  // namespace
 
@@ -67,7 +76,9 @@ Task<> Observer::ask(std::string address, Sample& sample) {
   request.set_disks(true);
   Result<pb::Figures> figures =
       co_await attempt(network_.peer(address).call(cluster::kFigures, request, kMemberPatience));
-  if (figures) sample[address] = std::move(*figures);
+  if (!figures) co_return;
+  if (!tenant_.empty()) keep_disks_of(tenant_, *figures);
+  sample[address] = std::move(*figures);
 }
 
 }  // namespace millpond::monitor

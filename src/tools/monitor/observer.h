@@ -18,8 +18,12 @@ class Observer {
     Activity activity;
   };
 
-  Observer(rpc::Network& network, std::vector<std::string> managers)
-      : network_(network), client_(network, std::move(managers), 1s), tasks_(network.env()) {}
+  // With a tenant it lists only that one's disks, by their local names.
+  Observer(rpc::Network& network, std::vector<std::string> managers, std::string tenant = {})
+      : network_(network),
+        client_(network, std::move(managers), 1s),
+        tenant_(std::move(tenant)),
+        tasks_(network.env()) {}
 
   // The activity since the last look, or, if that was more than `memory` ago, in the next half
   // second. While no manager answers, it goes on with the members that it knew. One at a time.
@@ -32,6 +36,7 @@ class Observer {
 
   rpc::Network& network_;
   admin::Client client_;
+  std::string tenant_;
   pb::ClusterStatus status_;
   Sample last_;
   Time last_looked_ = Time::min();

@@ -1,7 +1,9 @@
 #include "tools/monitor/page.h"
 
 #include "protocol/admin/parent.h"
+#include "protocol/admin/tenants.h"
 #include "tools/monitor/activity_json.h"
+#include "tools/monitor/tenant_json.h"
 
 namespace millpond::monitor {
 namespace {
@@ -34,7 +36,8 @@ Site Page::site(std::string address) {
            {"/page.css", file("text/css", kStyle)},
            {"/page.js", file("text/javascript", kScript)},
            {"/activity.json", data(activity_)},
-           {"/disks.json", data(disks_)}}};
+           {"/disks.json", data(disks_)},
+           {"/tenants.json", data(tenants_)}}};
 }
 
 Task<std::string> Page::fetch(Shared& shared) {
@@ -49,6 +52,10 @@ Task<std::string> Page::fetch(Shared& shared) {
 Task<std::string> Page::activity() {
   const Observer::View view = co_await observer_.look(5s);
   co_return compact(activity_json(view.status, view.activity));
+}
+
+Task<std::string> Page::tenants() {
+  co_return compact(tenants_json(co_await client_.call(admin::kListTenants, {})));
 }
 
 // Rows without keys, at a third of the size.

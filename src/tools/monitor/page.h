@@ -28,12 +28,14 @@ class Page {
   Task<std::string> fetch(Shared& shared);
   Task<std::string> activity();
   Task<std::string> disks();
+  Task<std::string> tenants();
 
   Env& env_;
   admin::Client client_;
   Observer observer_;
   Shared activity_{800ms, &Page::activity};
   Shared disks_{5s, &Page::disks};
+  Shared tenants_{5s, &Page::tenants};
 };
 
 }  // namespace millpond::monitor

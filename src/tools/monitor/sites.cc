@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/admin/tenants.h"
 #include "protocol/cluster/figures.h"
 #include "tools/monitor/metrics.h"
 #include "tools/monitor/page.h"
@@ -11,11 +12,16 @@ namespace {
 
 // Under the 10 s that Prometheus allows, and over what a status takes while etcd is down.
 constexpr Duration kScrapePatience = 8s;
+constexpr Duration kTenantsPatience = 1500ms;
 
 Task<> add_cluster(Metrics& metrics, rpc::Caller& manager) {
   const pb::ClusterStatus status =
       co_await manager.call(admin::kStatus, admin::health_request(), kScrapePatience);
   metrics.add("millpond_cluster", status);
+  if (status.etcd_up()) {
+    const auto tenants = co_await attempt(manager.call(admin::kListTenants, {}, kTenantsPatience));
+    if (tenants) metrics.add("millpond", *tenants);
+  }
   for (const char* health : {"ok", "degraded", "unavailable"}) {
     metrics.add_gauge("millpond_cluster_health", "1 for the health that `status` shows.",
                       status.health() == health ? 1 : 0, {{"health", health}});

@@ -175,8 +175,8 @@ void check_etcd(const etcd::MemberOptions& member) {
   const etcd::Version version = installed_etcd();
   note_release(member, version);
   if (!etcd::is_tested(version)) {
-    spdlog::warn("etcd {}.{} should work, but Millpond is tested only with 3.4", version.major,
-                 version.minor);
+    spdlog::warn("etcd {}.{} should work, but Millpond is tested only with 3.4 and 3.5",
+                 version.major, version.minor);
   }
   try {
     etcdctl({"version"}, etcd::restorer_for(version));
@@ -204,7 +204,7 @@ void back_up(etcd::Options etcd, const fs::path& file) {
   }
   throw Error(Code::kUnavailable,
               "no member of etcd gave a backup. Run this on a manager's machine. If they wait for "
-              "a quorum that is lost, stop one that has data and use `--from-stopped`.{}",
+              "a quorum that is lost, see `millpond metadata recover`.{}",
               absl::StrJoin(failures, ""));
 }
 

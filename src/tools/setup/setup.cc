@@ -7,6 +7,7 @@
 #include "runtime/base/address.h"
 #include "runtime/os/files.h"
 #include "tools/config/secrets.h"
+#include "tools/setup/cluster_key.h"
 #include "tools/setup/ownership.h"
 
 namespace millpond::setup {
@@ -14,7 +15,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kInvitationVersion = 1;
+// Only one that holds a credential needs the later of these.
+constexpr int kFirstInvitationVersion = 1;
+constexpr int kInvitationVersion = 2;
+constexpr const char* kCredential = "credential";
+constexpr const char* kCredentialFile = "host.credential";
 
 struct Founder {
   std::string name;
@@ -54,7 +59,7 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
   };
   if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) {
     add("client", config.etcd.credentials);
-    if (has_master_key || config.master_key.fallback.empty()) {
+    if (!config.master_key.vault && (has_master_key || config.master_key.fallback.empty())) {
       files["master_key"] = config.master_key.file;
     }
   }
@@ -73,7 +78,7 @@ void give_to_folder_owner(const config::Config& config) {
 }
 
 struct Invitation {
-  int millpond_invitation = kInvitationVersion;
+  int millpond_invitation = kFirstInvitationVersion;
   std::string name;
   std::string configuration;
   std::map<std::string, std::string> secrets;
@@ -130,6 +135,27 @@ Error already_set_up(const fs::path& file) {
           file.string()};
 }
 
+void require_only_host(const config::Config& config, const std::string& name) {
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0 ||
+      std::ranges::count(config.etcd_members, name, &etcd::MemberOptions::name) != 0 ||
+      (name == config.machine && !config.nodes.empty())) {
+    throw Error(
+        Code::kInvalid,
+        "{} runs more than a host, so it needs the cluster's key: invite it without --host-only",
+        name);
+  }
+}
+
+// The draft has the host's table.
+void take_credential(config::Draft& draft, const Invitation& invitation) {
+  const std::string& text = invitation.secrets.at(kCredential);
+  if (tls::Credential::parse(text).holder.host != invitation.name) throw not_an_invitation();
+  const fs::path file = draft.parse().credential_files.at(invitation.name);
+  replace_secret(file, text);
+  draft.save();
+  give_tree_to_owner_of(draft.file().parent_path(), draft.file());
+}
+
 }  // namespace
 
 config::Config init(const fs::path& file, const std::vector<std::string>& machines, int copies,
@@ -171,12 +197,18 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   return config;
 }
 
-std::string invite(const config::Config& config, const std::string& name) {
+std::string invite(const config::Config& config, const std::string& name, bool host_only) {
   meta::check_name(name);
   config::Draft shared(config.file, os::read_file(config.file));
   shared.remove_all("node");
   shared.remove_all("host");
   Invitation invitation{.name = name, .configuration = shared.text()};
+  if (host_only) {
+    require_only_host(config, name);
+    invitation.millpond_invitation = kInvitationVersion;
+    invitation.secrets[kCredential] = config::issue_credential(config, name);
+    return nlohmann::json(invitation).dump(2);
+  }
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == name && config::renew_certificate(member)) give_to_folder_owner(config);
   }
@@ -188,8 +220,15 @@ std::string invite(const config::Config& config, const std::string& name) {
 }
 
 config::Config join(const fs::path& file, const std::string& invitation_text,
-                    const std::string& address, const Machine& machine) {
+                    const std::string& address, Machine machine) {
   const Invitation invitation = parse_invitation(invitation_text);
+  const bool host_only = invitation.secrets.contains(kCredential);
+  if (host_only && (!machine.runs_host || !machine.drives.empty() || !machine.pool.empty() ||
+                    !machine.log.empty())) {
+    throw Error(Code::kInvalid,
+                "this invitation is for a machine that runs a host, and stores no data");
+  }
+  if (host_only) machine.runs_node = false;
   const std::string& name = invitation.name;
   config::Draft draft(file, invitation.configuration);
   const Place place = own_place(draft.parse(), name, address);
@@ -198,10 +237,12 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 place.host);
   }
   describe_machine(draft, name, place, machine);
+  if (host_only) draft.set("host", name, {"credential_file", kCredentialFile});
   if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
   require_outward(place, managers_of(config));
+<<<<<<< HEAD
   // One node stores nothing, so this is where one drive would come to hold every disk's fate.
   if (machine.runs_node && config.etcd_members.size() == 1 && !machine.takes_lone_etcd) {
     throw Error(Code::kInvalid,
@@ -209,6 +250,13 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 "Name three machines in `millpond init`, or add two members as docs/etcd.md says. "
                 "For a trial, join with --lone-etcd",
                 config.etcd_members.front().name);
+||||||| 47984c8f
+=======
+  if (host_only) {
+    os::create_directories(config.file.parent_path());
+    take_credential(draft, invitation);
+    return config;
+>>>>>>> theirs
   }
   const std::map<std::string, fs::path> secrets =
       secrets_of(config, name, invitation.secrets.contains("master_key"));
@@ -220,6 +268,36 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
   draft.save();
   give_to_folder_owner(config);
   return config;
+}
+
+void take_keys(const config::Config& config, const std::string& invitation_text) {
+  const Invitation invitation = parse_invitation(invitation_text);
+  const std::string& name = invitation.name;
+  if (name != config.machine)
+    throw Error(Code::kInvalid, "the invitation is for {}, and this is {}", name, config.machine);
+  const std::vector<std::string> managers =
+      config::Draft(config.file, invitation.configuration).parse().manager_addresses;
+  if (std::ranges::find_first_of(managers, config.manager_addresses) == managers.end()) {
+    throw Error(Code::kInvalid, "the invitation is to another cluster: it names other managers");
+  }
+  if (invitation.secrets.contains(kCredential)) {
+    require_only_host(config, name);
+    config::find_own(config, config.hosts, "host", name);
+    config::Draft draft(config.file, config.text);
+    if (!config.credential_files.contains(name))
+      draft.set("host", name, {"credential_file", kCredentialFile});
+    take_credential(draft, invitation);
+    fs::remove(config.key_file);
+    return;
+  }
+  if (!invitation.secrets.contains("cluster_key")) throw not_an_invitation();
+  if (config.credential_files.contains(name) && !fs::exists(config.key_file)) {
+    throw Error(Code::kInvalid,
+                "{} has a credential of its own, and this invitation holds the cluster's key: "
+                "invite it with --host-only",
+                name);
+  }
+  replace_cluster_keys(config, invitation.secrets.at("cluster_key"));
 }
 
 }  // namespace millpond::setup

@@ -19,13 +19,18 @@ config::Config init(const std::filesystem::path& file, const std::vector<std::st
                     int copies, const Machine& machine);
 
 // All that the machine `name` needs to join, secrets included: the cluster's key and, only if it
-// runs them, the master key and the certificates of its manager and its member of etcd.
-std::string invite(const config::Config& config, const std::string& name);
+// runs them, the master key and the certificates of its manager and its member of etcd. With
+// `host_only` its one secret is a credential for its host.
+std::string invite(const config::Config& config, const std::string& name, bool host_only = false);
 
 // Writes `file` and the secrets from an invitation. An empty `address` stands for the one in the
 // invitation, or else the one from which this machine reaches the managers. Joining again in the
 // same way changes nothing. Throws kExists or kInvalid.
 config::Config join(const std::filesystem::path& file, const std::string& invitation,
-                    const std::string& address, const Machine& machine);
+                    const std::string& address, Machine machine);
+
+// Replaces the cluster's key, or the host's credential, of a machine that has joined already. One
+// that gets a credential loses the key. Throws kInvalid.
+void take_keys(const config::Config& config, const std::string& invitation);
 
 }  // namespace millpond::setup

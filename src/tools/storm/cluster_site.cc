@@ -9,7 +9,9 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/catalog.h"
+#include "runtime/io/shuttle.h"
 #include "runtime/os/processes.h"
+#include "runtime/process/spawn.h"
 #include "tools/dev/processes.h"
 #include "tools/storm/nbd_link.h"
 
@@ -41,6 +43,21 @@ Request naming(const Site::Names& names) {
   return request;
 }
 
+// Each with the program that it ran, which may be of another release. False if `dev` runs none.
+bool restart_dev_hosts(const config::Config& config) {
+  std::vector<dev::Process> hosts = dev::processes(config);
+  std::erase_if(hosts, [](const dev::Process& each) { return each.role != "host" || !each.pid; });
+  std::vector<process::Command> starts;
+  starts.reserve(hosts.size());
+  for (const dev::Process& host : hosts) {
+    starts.push_back({std::filesystem::read_symlink(fmt::format("/proc/{}/exe", *host.pid)), "dev",
+                      "start", host.dir.parent_path(), host.name});
+  }
+  dev::stop(hosts);
+  for (const process::Command& start : starts) process::output_of(start);
+  return !hosts.empty();
+}
+
 class ClusterSite final : public Site, public DiskMaker {
  public:
   ClusterSite(Env& env, std::shared_ptr<const Setting> setting)
@@ -48,8 +65,12 @@ class ClusterSite final : public Site, public DiskMaker {
         network_(env, setting_->handshake),
         admin_(network_, setting_->config.manager_addresses) {}
 
-  Task<Names> hosts() override {
-    const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
+  Task<Names> hosts() override { return listings_.next(); }
+
+  Task<Names> list_hosts() {
+    pb::StatusRequest request;
+    request.set_hosts_only(true);
+    const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, request);
     const bool shared = setting_->hosts.empty() &&
                         std::ranges::all_of(status.hosts(), [&](auto& host) { return near(host); });
     Names names;
@@ -120,6 +141,34 @@ class ClusterSite final : public Site, public DiskMaker {
     co_return nodes;
   }
 
+  Task<uint64_t> node_reads() override {
+    const Names ours = co_await hosts();
+    const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
+    uint64_t reads = 0;
+    for (const pb::HostStatus& host : status.hosts()) {
+      if (std::ranges::count(ours, host.name()) == 0) continue;
+      const pb::Figures figures =
+          co_await network_.peer(host.address()).call(cluster::kFigures, {}, kFiguresPatience);
+      reads += figures.host().cache().node_reads();
+    }
+    co_return reads;
+  }
+
+  Task<bool> restart_hosts() override {
+    return compute(network_.env(),
+                   [setting = setting_] { return restart_dev_hosts(setting->config); });
+  }
+
+  Task<Space> space() override {
+    const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
+    Space space{.copies = status.copies()};
+    for (const pb::NodeStatus& node : status.nodes()) {
+      space.capacity_bytes += node.pool().capacity_bytes();
+      space.used_bytes += node.pool().used_bytes();
+    }
+    co_return space;
+  }
+
   Task<uint64_t> unsettled_bytes() override {
     const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
     uint64_t bytes = 0;
@@ -155,6 +204,10 @@ class ClusterSite final : public Site, public DiskMaker {
     pb::SnapshotRequest request;
     request.set_snapshot(name);
     co_await admin_.call(admin::kCreateSnapshot, request);
+  }
+
+  Task<> remove_snapshot(std::string name) override {
+    return remove(admin::kRemoveSnapshots, {std::move(name)});
   }
 
   Task<Names> clone(std::string snapshot, std::string stem, uint32_t count) override {
@@ -210,7 +263,9 @@ class ClusterSite final : public Site, public DiskMaker {
 
   Task<> remove(rpc::Method<pb::RemoveRequest, pb::Outcomes> method, Names names) {
     if (names.empty()) co_return;
-    admin::require_success(co_await admin_.call(method, naming<pb::RemoveRequest>(names)));
+    auto request = naming<pb::RemoveRequest>(names);
+    request.set_skip_trash(true);
+    admin::require_success(co_await admin_.call(method, request));
   }
 
   // Whether the storm may use the host's socket.
@@ -230,6 +285,7 @@ class ClusterSite final : public Site, public DiskMaker {
   admin::Client admin_;
   const std::vector<ProcessName> lineage_ = os::lineage();
   std::map<std::string, std::string> sockets_;  // by host; empty if out of reach
+  Shuttle<Names> listings_{network_.env(), [this] { return list_hosts(); }};
 };
 
 }  // namespace

@@ -31,12 +31,12 @@ void note_failure(Tally& tally, const Progress& progress, Duration took, const s
   tally.failures.add(what);
 }
 
-Desktop::Desktop(std::string name, const Image& image, const Plan::Seat& seat, const Mix& mix)
+Desktop::Desktop(std::string name, const Image& image, const Plan::User& user, const Mix& mix)
     : name_(std::move(name)),
       mix_(mix),
-      ledger_(image, derive(seat.seed, 0)),
-      arrivals_(derive(seat.seed, 1), seat.activity, mix),
-      addresses_(derive(seat.seed, 2), ledger_, mix) {}
+      ledger_(image, derive(user.seed, 0)),
+      arrivals_(derive(user.seed, 1), user.activity, mix),
+      addresses_(derive(user.seed, 2), ledger_, mix) {}
 
 Task<> Desktop::age(Env& env, Drive& drive, uint64_t bytes) {
   uint64_t blocks_left = bytes / kBlockBytes;
@@ -48,6 +48,24 @@ Task<> Desktop::age_in_turn(Drive& drive, uint64_t& blocks_left) {
     --blocks_left;
     co_await write(drive, addresses_.next_ageing_write());
   }
+}
+
+Task<> Desktop::write_all(Env& env, Drive& drive, std::vector<Range> ranges) {
+  std::span<const Range> left = ranges;
+  co_await at_full_depth(env, [&] { return write_in_turn(env, drive, left); });
+}
+
+Task<> Desktop::write_in_turn(Env& env, Drive& drive, std::span<const Range>& left) {
+  while (!left.empty()) {
+    const Range range = left.front();
+    left = left.subspan(1);
+    while (ledger_.being_written(range)) co_await env.sleep(1ms);
+    co_await write(drive, range);
+  }
+}
+
+Task<> Desktop::read_all(Env& env, Drive& drive, std::vector<Range> ranges) {
+  return verify_all(env, drive, std::move(ranges), ledger_.open_window());
 }
 
 Task<> Desktop::boot_open_loop(const Stage& stage, Drive& drive) {
@@ -188,11 +206,11 @@ Task<> Desktop::read_back(Env& env, Drive& drive, const Snapshot* snapshot) {
 }
 
 Task<> Desktop::rehearse(Env& env, Drive& drive) {
-  return verify_all(env, drive, ledger_.image().boot_reads(), ledger_.open_window());
+  return read_all(env, drive, ledger_.image().boot_reads());
 }
 
 Task<> Desktop::read_image(Env& env, Drive& drive) {
-  return verify_all(env, drive, ledger_.image().extents(), ledger_.open_window());
+  return read_all(env, drive, ledger_.image().extents());
 }
 
 Task<> Desktop::verify_all(Env& env, Drive& drive, std::vector<Range> ranges,

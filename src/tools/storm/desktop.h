@@ -30,7 +30,7 @@ class Desktop {
     Ledger::Window window;
   };
 
-  Desktop(std::string name, const Image& image, const Plan::Seat& seat, const Mix& mix);
+  Desktop(std::string name, const Image& image, const Plan::User& user, const Mix& mix);
 
   const std::string& name() const { return name_; }
   const Tally& tally() const { return tally_; }
@@ -40,6 +40,13 @@ class Desktop {
 
   // Scattered writes, which are not timed.
   Task<> age(Env& env, Drive& drive, uint64_t bytes);
+  // In order, several at a time, and untimed.
+  Task<> write_all(Env& env, Drive& drive, std::vector<Range> ranges);
+  Task<> read_all(Env& env, Drive& drive, std::vector<Range> ranges);
+  // One that has just been taken, with no write in flight, and is to be read back.
+  void note_snapshot(std::string name) {
+    snapshots_.push_back({std::move(name), ledger_.open_window()});
+  }
   // Issues each request when it is due, and times it from then.
   Task<> boot_open_loop(const Stage& stage, Drive& drive);
   // Issues the same number of requests as an average desktop, each burst when the last has
@@ -59,6 +66,7 @@ class Desktop {
 
  private:
   Task<> age_in_turn(Drive& drive, uint64_t& blocks_left);
+  Task<> write_in_turn(Env& env, Drive& drive, std::span<const Range>& left);
   // Without a range, it makes one up as it starts.
   Task<> perform(const Stage& stage, Drive& drive, Kind kind, Time due,
                  std::optional<Range> given = {});

@@ -138,7 +138,7 @@ Task<bool> Drive::has_moved() {
         relay(with_timeout(env_, kLocateLimit, site_.locate(name_, address_)), search_.emplace()));
   }
   const Result<std::string> address = co_await attempt(search_->get(env_.now() + kLocateWait));
-  if (search_->settled()) search_.reset();
+  if (search_->is_ready()) search_.reset();
   search_trouble_ = address ? "" : fmt::format("; looking for it: {}", address.error().what());
   co_return address.has_value() && std::exchange(address_, *address) != *address;
 }

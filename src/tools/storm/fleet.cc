@@ -10,6 +10,7 @@ namespace millpond::bench {
 namespace {
 
 constexpr size_t kJobsPerThread = 8;
+constexpr size_t kThreadsForAMonth = 4;
 constexpr uint32_t kClonesReadBack = 8;  // but one of a recorded image, which is large
 constexpr Duration kCommandPatience = 2min;
 
@@ -31,10 +32,6 @@ Task<T> patiently(Env& env, std::function<Task<T>()> command) {
     spdlog::warn("trying a command again: {}", result.error().what());
     co_await env.sleep(2s);
   }
-}
-
-Task<std::string> attach_one(Env& env, Site& site, std::string name, std::string host) {
-  co_return (co_await patiently<Site::Names>(env, [&] { return site.attach({name}, host); })).at(0);
 }
 
 Task<> write_extent(Drive& drive, const Image& image, Range extent) {
@@ -62,8 +59,12 @@ uint64_t bytes_of_blocks_in(std::vector<Range> ranges) {
 
 }  // namespace
 
-Task<> Fleet::in_threads(size_t count, Shift shift) {
-  const size_t threads = std::min<size_t>(plan_.threads, count);
+Task<std::string> Fleet::attach_one(Env& env, Site& site, std::string name, std::string host) {
+  co_return (co_await patiently<Site::Names>(env, [&] { return site.attach({name}, host); })).at(0);
+}
+
+Task<> Fleet::in_threads(size_t count, Shift shift, size_t least_threads) {
+  const size_t threads = std::min(std::max<size_t>(plan_.threads, least_threads), count);
   std::vector<Task<>> running;
   running.reserve(threads);
   for (size_t i = 0; i < threads; ++i) {
@@ -75,11 +76,14 @@ Task<> Fleet::in_threads(size_t count, Shift shift) {
 }
 
 Task<> Fleet::for_each(size_t count, Job job) {
-  co_await in_threads(count, [&job](Env& env, Site& site, size_t begin, size_t end) {
-    std::vector<Task<>> jobs;
-    for (size_t item = begin; item < end; ++item) jobs.push_back(job(env, site, item));
-    return run_all(env, std::move(jobs), kJobsPerThread);
-  });
+  co_await in_threads(
+      count,
+      [&job](Env& env, Site& site, size_t begin, size_t end) {
+        std::vector<Task<>> jobs;
+        for (size_t item = begin; item < end; ++item) jobs.push_back(job(env, site, item));
+        return run_all(env, std::move(jobs), kJobsPerThread);
+      },
+      plan_.options.old ? kThreadsForAMonth : 1);
 }
 
 Task<> Fleet::prepare() {
@@ -88,6 +92,7 @@ Task<> Fleet::prepare() {
     co_await adopt(site_.given_disks());
   } else {
     design_images(options.image_size);
+    if (options.old) co_await check_pool_size();
     if (options.morning == 1) {
       progress_(fmt::format("making {} images of {}, each with about {} of data", plan_.images,
                             human_size(options.image_size), human_size(images_[0].data_bytes())));
@@ -96,17 +101,19 @@ Task<> Fleet::prepare() {
       progress_("patching the images");
       co_await for_each(plan_.images, std::bind_front(&Fleet::patch_image, this));
     }
-    progress_(fmt::format("cloning {} desktops", plan_.seats.size()));
+    progress_(fmt::format("cloning {} desktops", plan_.users.size()));
     co_await clone_desktops();
     if (options.full_copies) {
       co_await for_each(desktops_.size(), std::bind_front(&Fleet::copy_image, this));
     }
     if (options.booted_before) {
       progress_("reading each image as a boot would");
-      co_await for_each(witnesses_.size(), std::bind_front(&Fleet::rehearse, this));
+      co_await for_each(canaries_.size(), std::bind_front(&Fleet::rehearse, this));
     }
   }
-  if (options.aged_bytes > 0) {
+  if (options.old) {
+    co_await live_a_month();
+  } else if (options.aged_bytes > 0) {
     progress_(fmt::format("ageing each desktop by {}", human_size(options.aged_bytes)));
     co_await for_each(desktops_.size(), std::bind_front(&Fleet::age, this));
   }
@@ -117,7 +124,7 @@ Task<> Fleet::attach() {
   addresses_.resize(desktops_.size());
   std::vector<Task<>> hosts;
   hosts.reserve(plan_.busy_hosts);
-  for (size_t seat = 0; seat < plan_.busy_hosts; ++seat) hosts.push_back(attach_host(seat));
+  for (size_t user = 0; user < plan_.busy_hosts; ++user) hosts.push_back(attach_host(user));
   co_await run_all(env_, std::move(hosts), kJobsPerThread);
 }
 
@@ -141,22 +148,22 @@ void Fleet::design_images(uint64_t size) {
 
 Task<> Fleet::adopt(Site::Names disks) {
   uint64_t size = plan_.options.image_size;
-  disks.resize(plan_.seats.size());
+  disks.resize(plan_.users.size());
   for (const std::string& address : co_await site_.attach(disks, "")) {
     size = std::min(size, (co_await site_.connect(address))->size());
   }
   design_images(size);
   for (size_t i = 0; i < disks.size(); ++i) {
-    const Plan::Seat& seat = plan_.seats[i];
-    desktops_.emplace_back(disks[i], images_[seat.image], seat, plan_.options.mix());
+    const Plan::User& user = plan_.users[i];
+    desktops_.emplace_back(disks[i], images_[user.image], user, plan_.options.mix());
   }
   progress_(fmt::format("writing an image to each of {} disks", disks.size()));
   co_await for_each(disks.size(), std::bind_front(&Fleet::overwrite, this));
 }
 
-Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
-  const std::string& name = desktops_[seat].name();
-  const Image& image = images_[plan_.seats[seat].image];
+Task<> Fleet::overwrite(Env& env, Site& site, size_t user) {
+  const std::string& name = desktops_[user].name();
+  const Image& image = images_[plan_.users[user].image];
   Drive drive(env, site, name, co_await attach_one(env, site, name, ""));
   for (uint64_t at = 0; at < image.size(); at += kGiB) {
     co_await drive.zero({at, static_cast<uint32_t>(std::min(kGiB, image.size() - at))});
@@ -164,9 +171,9 @@ Task<> Fleet::overwrite(Env& env, Site& site, size_t seat) {
   co_await write_image(env, drive, image, image.extents());
 }
 
-Task<> Fleet::copy_image(Env& env, Site& site, size_t seat) {
-  const Image& image = images_[plan_.seats[seat].image];
-  return fill(env, site, desktops_[seat].name(), image, image.extents());
+Task<> Fleet::copy_image(Env& env, Site& site, size_t user) {
+  const Image& image = images_[plan_.users[user].image];
+  return fill(env, site, desktops_[user].name(), image, image.extents());
 }
 
 Task<> Fleet::fill(Env& env, Site& site, std::string name, const Image& image,
@@ -194,29 +201,29 @@ Task<> Fleet::patch_image(Env& env, Site& site, uint32_t image) {
   if (plan_.makes(image)) co_await publish(env, site, image, images_[image].patched_extents());
 }
 
-// So far the witnesses are this shard's images. The clone is made for this alone.
+// So far the canaries are this shard's images. The clone is made for this alone.
 Task<> Fleet::rehearse(Env& env, Site& site, size_t image) {
-  Desktop& witness = witnesses_[image];
+  Desktop& canary = canaries_[image];
   const std::string stem = fmt::format("{}rehearsal{}", plan_.prefix(), image);
-  const std::string name = (co_await site.maker()->clone(witness.name(), stem, 1)).at(0);
+  const std::string name = (co_await site.maker()->clone(canary.name(), stem, 1)).at(0);
   {
     Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.image_host()));
-    co_await witness.rehearse(env, drive);
+    co_await canary.rehearse(env, drive);
   }
   co_await site.detach({name});
 }
 
 Task<> Fleet::clone_desktops() {
   std::vector<uint32_t> counts(plan_.images);
-  for (const Plan::Seat& seat : plan_.seats) ++counts[seat.image];
+  for (const Plan::User& user : plan_.users) ++counts[user.image];
   std::vector<Task<Site::Names>> cloning;
   for (uint32_t image = 0; image < plan_.images; ++image) {
     cloning.push_back(clone_image(image, counts[image]));
-    if (plan_.makes(image)) add_witness(plan_.golden_snapshot(image), image);
+    if (plan_.makes(image)) add_canary(plan_.golden_snapshot(image), image);
   }
   const auto names = co_await gather(env_, std::move(cloning), kJobsPerThread);
-  for (const Plan::Seat& seat : plan_.seats) {
-    desktops_.emplace_back(names[seat.image].at(--counts[seat.image]), images_[seat.image], seat,
+  for (const Plan::User& user : plan_.users) {
+    desktops_.emplace_back(names[user.image].at(--counts[user.image]), images_[user.image], user,
                            plan_.options.mix());
   }
 }
@@ -250,12 +257,12 @@ Task<Site::Names> Fleet::clone_image(uint32_t image, uint32_t count) {
   }
 }
 
-Task<> Fleet::age(Env& env, Site& site, size_t seat) {
-  Desktop& desktop = desktops_[seat];
+Task<> Fleet::age(Env& env, Site& site, size_t user) {
+  Desktop& desktop = desktops_[user];
   const std::string& name = desktop.name();
   const uint32_t snapshots = site.maker() != nullptr ? plan_.options.aged_snapshots : 0;
   {
-    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.other_host_of(seat)));
+    Drive drive(env, site, name, co_await attach_one(env, site, name, plan_.other_host_of(user)));
     for (uint32_t round = 0; round <= snapshots; ++round) {
       if (round > 0) co_await site.maker()->snapshot(fmt::format("{}@age{}", name, round));
       co_await desktop.age(env, drive, plan_.options.aged_bytes / (snapshots + 1));
@@ -264,15 +271,15 @@ Task<> Fleet::age(Env& env, Site& site, size_t seat) {
   co_await site.detach({name});
 }
 
-// Attaches all the desktops of the host of `first_seat`.
-Task<> Fleet::attach_host(size_t first_seat) {
+// Attaches all the desktops of the host of `first_user`.
+Task<> Fleet::attach_host(size_t first_user) {
   Site::Names names;
-  for (size_t seat = first_seat; seat < desktops_.size(); seat += plan_.busy_hosts) {
-    names.push_back(desktops_[seat].name());
+  for (size_t user = first_user; user < desktops_.size(); user += plan_.busy_hosts) {
+    names.push_back(desktops_[user].name());
   }
-  const Site::Names addresses = co_await site_.attach(names, plan_.host_of(first_seat));
+  const Site::Names addresses = co_await site_.attach(names, plan_.host_of(first_user));
   for (size_t i = 0; i < names.size(); ++i) {
-    addresses_[first_seat + i * plan_.busy_hosts] = addresses.at(i);
+    addresses_[first_user + i * plan_.busy_hosts] = addresses.at(i);
   }
 }
 
@@ -284,12 +291,12 @@ Task<Duration> Fleet::stamp_clones() {
   const Duration took = env_.now() - began;
   const size_t step =
       plan_.options.recorded() ? names.size() : ceil_div(names.size(), kClonesReadBack);
-  for (size_t i = 0; i < names.size(); i += step) add_witness(names[names.size() - 1 - i], image);
+  for (size_t i = 0; i < names.size(); i += step) add_canary(names[names.size() - 1 - i], image);
   co_return took;
 }
 
-void Fleet::add_witness(std::string name, uint32_t image) {
-  witnesses_.emplace_back(std::move(name), images_[image], Plan::Seat{}, kSyntheticMix);
+void Fleet::add_canary(std::string name, uint32_t image) {
+  canaries_.emplace_back(std::move(name), images_[image], Plan::User{}, kSyntheticMix);
 }
 
 Task<> Fleet::detach() {
@@ -301,28 +308,31 @@ Task<> Fleet::detach() {
 Task<> Fleet::read_back() {
   // Some hosts may have been killed since the plan was made.
   const Site::Names hosts = co_await patiently<Site::Names>(env_, [&] { return site_.hosts(); });
-  const auto host_after = [&](size_t seat) {
-    const size_t own = std::ranges::find(hosts, plan_.host_of(seat)) - hosts.begin();
+  const auto host_after = [&](size_t user) {
+    const size_t own = std::ranges::find(hosts, plan_.host_of(user)) - hosts.begin();
     return hosts.empty() ? "" : hosts[(own + 1) % hosts.size()];
   };
-  co_await for_each(desktops_.size(), [&](Env& env, Site& site, size_t seat) {
-    return read_back_desktop(env, site, seat, host_after(seat));
+  co_await for_each(desktops_.size(), [&](Env& env, Site& site, size_t user) {
+    return read_back_desktop(env, site, user, host_after(user));
   });
-  co_await for_each(witnesses_.size(), [&](Env& env, Site& site, size_t i) {
+  co_await for_each(fillers_.size(), [&](Env& env, Site& site, size_t i) {
+    return read_back_filler(env, site, fillers_[i], host_after(i));
+  });
+  co_await for_each(canaries_.size(), [&](Env& env, Site& site, size_t i) {
     // Whole images would warm the desktops' hosts for the next morning.
-    return read_back_witness(env, site, witnesses_[i],
-                             plan_.options.keep_images ? plan_.image_host() : host_after(i));
+    return read_back_canary(env, site, canaries_[i],
+                            plan_.options.keep_images ? plan_.image_host() : host_after(i));
   });
 }
 
-Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t seat, std::string host) {
-  Desktop& desktop = desktops_[seat];
+Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t user, std::string host) {
+  Desktop& desktop = desktops_[user];
   Drive drive(env, site, desktop.name(), co_await attach_one(env, site, desktop.name(), host));
   co_await desktop.read_back(env, drive);
   for (const Desktop::Snapshot& snapshot : desktop.snapshots()) {
     // A snapshot is read either as it is or through a clone. Half go each way.
     std::string name = snapshot.name;
-    if (plan_.seats[seat].seed % 2 == 0) {
+    if (plan_.users[user].seed % 2 == 0 && &snapshot == &desktop.snapshots().back()) {
       const auto copy = [&] {
         return site.maker()->clone(snapshot.name, desktop.name() + "-copy", 1);
       };
@@ -333,17 +343,17 @@ Task<> Fleet::read_back_desktop(Env& env, Site& site, size_t seat, std::string h
   }
 }
 
-Task<> Fleet::read_back_witness(Env& env, Site& site, Desktop& witness, std::string host) {
-  Drive drive(env, site, witness.name(),
-              co_await attach_one(env, site, witness.name(), std::move(host)));
-  co_await witness.read_image(env, drive);
+Task<> Fleet::read_back_canary(Env& env, Site& site, Desktop& canary, std::string host) {
+  Drive drive(env, site, canary.name(),
+              co_await attach_one(env, site, canary.name(), std::move(host)));
+  co_await canary.read_image(env, drive);
 }
 
 uint64_t Fleet::needed_image_bytes() const {
   std::map<std::pair<size_t, uint32_t>, std::vector<Range>> reads;  // by host and image
-  for (size_t seat = 0; seat < desktops_.size(); ++seat) {
-    std::vector<Range>& all = reads[{seat % plan_.busy_hosts, plan_.seats[seat].image}];
-    const std::vector<Range>& own = desktops_[seat].image_reads();
+  for (size_t user = 0; user < desktops_.size(); ++user) {
+    std::vector<Range>& all = reads[{user % plan_.busy_hosts, plan_.users[user].image}];
+    const std::vector<Range>& own = desktops_[user].image_reads();
     all.insert(all.end(), own.begin(), own.end());
   }
   uint64_t bytes = 0;
@@ -354,7 +364,7 @@ uint64_t Fleet::needed_image_bytes() const {
 Task<> Fleet::remove() {
   DiskMaker& maker = *site_.maker();
   if (!plan_.options.keep_images) co_return co_await maker.remove_all(plan_.prefix());
-  for (const char* kind : {"desk", "clone", "rehearsal"}) {
+  for (const char* kind : {"desk", "clone", "rehearsal", "filler"}) {
     co_await maker.remove_all(plan_.prefix() + kind);
   }
 }
@@ -362,7 +372,7 @@ Task<> Fleet::remove() {
 Tally Fleet::tally() const {
   Tally sum;
   for (const Desktop& desktop : desktops_) sum += desktop.tally();
-  for (const Desktop& witness : witnesses_) sum += witness.tally();
+  for (const Desktop& canary : canaries_) sum += canary.tally();
   return sum;
 }
 

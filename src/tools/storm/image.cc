@@ -16,12 +16,12 @@ Image::Image(uint64_t seed, uint64_t size, uint64_t data_bytes, const Mix& mix, 
   const uint64_t count = std::min(ceil_div(data_bytes, kExtentBytes), size / kExtentBytes);
   CHECK(count > 0);
   const uint64_t stride = round_down(size / count, kBlockBytes);
-  Dice dice(derive(seed, 1));
+  Rng rng(derive(seed, 1));
   for (uint64_t i = 0; i < count; ++i) {
-    const uint64_t slack = dice.below(stride - kExtentBytes + 1);
+    const uint64_t slack = rng.below(stride - kExtentBytes + 1);
     extents_.push_back({i * stride + round_down(slack, kBlockBytes), kExtentBytes});
   }
-  plan_boot(mix.read_sizes, dice);
+  plan_boot(mix.read_sizes, rng);
 }
 
 Image::Image(uint64_t seed, uint64_t size, const System& system, Duration time)
@@ -31,23 +31,23 @@ Image::Image(uint64_t seed, uint64_t size, const System& system, Duration time)
       extents_(extents_read(system, time)),
       boot_reads_(reads_of_image(system.for_tuning.front(), time)) {}
 
-void Image::plan_boot(const Sizes& sizes, Dice& dice) {
+void Image::plan_boot(const Sizes& sizes, Rng& rng) {
   std::vector<std::vector<Range>> files(1);
   uint64_t left_in_file = 1;
   for (const Range extent : extents_) {
     for (uint64_t at = extent.offset; at < extent.end();) {
-      Range read = draw_shape(sizes, dice);
+      Range read = draw_shape(sizes, rng);
       read.offset += at;
       read.length = std::min<uint64_t>(read.length, extent.end() - read.offset);
       at = round_up(read.end(), kBlockBytes);
       files.back().push_back(read);
       if (--left_in_file == 0) {
         files.emplace_back();
-        left_in_file = 1 + dice.below(kMaxReadsOfFile);
+        left_in_file = 1 + rng.below(kMaxReadsOfFile);
       }
     }
   }
-  std::ranges::shuffle(files, dice);
+  std::ranges::shuffle(files, rng);
   for (const auto& file : files) boot_reads_.insert(boot_reads_.end(), file.begin(), file.end());
 }
 

@@ -41,7 +41,7 @@ class Image {
   bool matches(uint64_t offset, ByteSpan sectors) const;
 
  private:
-  void plan_boot(const Sizes& sizes, Dice& dice);
+  void plan_boot(const Sizes& sizes, Rng& rng);
   bool is_patched(size_t extent) const;
   std::optional<Author> author_at(uint64_t offset) const;
 

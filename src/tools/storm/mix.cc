@@ -12,8 +12,8 @@ constexpr std::array<uint32_t, Sizes().size()> kLengths{4 * kKiB,  kSmall,    8 
 constexpr double kMisaligned = 0.10;  // of requests of a block or more
 constexpr uint64_t kSectorsPerBlock = kBlockBytes / kSectorBytes;
 
-uint32_t draw_length(const Sizes& sizes, Dice& dice) {
-  double left = dice.fraction();
+uint32_t draw_length(const Sizes& sizes, Rng& rng) {
+  double left = rng.fraction();
   for (size_t i = 0; i < sizes.size(); ++i) {
     left -= sizes[i];
     if (left < 0) return kLengths[i];
@@ -23,12 +23,12 @@ uint32_t draw_length(const Sizes& sizes, Dice& dice) {
 
 }  // namespace
 
-Range draw_shape(const Sizes& sizes, Dice& dice) {
-  const uint32_t bytes = draw_length(sizes, dice);
-  const auto some_sectors = [&] { return 1 + dice.below(kSectorsPerBlock - 1); };
-  if (bytes != kSmall) return {dice.chance(kMisaligned) ? some_sectors() * kSectorBytes : 0, bytes};
+Range draw_shape(const Sizes& sizes, Rng& rng) {
+  const uint32_t bytes = draw_length(sizes, rng);
+  const auto some_sectors = [&] { return 1 + rng.below(kSectorsPerBlock - 1); };
+  if (bytes != kSmall) return {rng.chance(kMisaligned) ? some_sectors() * kSectorBytes : 0, bytes};
   const uint64_t sectors = some_sectors();
-  return {dice.below(kSectorsPerBlock - sectors + 1) * kSectorBytes,
+  return {rng.below(kSectorsPerBlock - sectors + 1) * kSectorBytes,
           static_cast<uint32_t>(sectors * kSectorBytes)};
 }
 

@@ -25,7 +25,7 @@ inline constexpr Mix kSyntheticMix{60, {0.70, 0.04, 0.08, 0.08, 0.06, 0.04}, tru
 inline constexpr Mix kUnorderedMix{100, {0.40, 0.04, 0.15, 0.18, 0.14, 0.09}, false};
 
 // A request's length, and its offset from a block boundary.
-Range draw_shape(const Sizes& sizes, Dice& dice);
+Range draw_shape(const Sizes& sizes, Rng& rng);
 double mean_bytes(const Sizes& sizes);
 
 }  // namespace millpond::bench

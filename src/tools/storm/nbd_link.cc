@@ -35,7 +35,7 @@ int complete(void* command, int* error) {
 // Also called, without complete(), for a command that was never sent or whose handle is closed.
 void discard(void* pointer) {
   const std::unique_ptr<Command> command(static_cast<Command*>(pointer));
-  if (!command->done.settled()) command->done.fail(Error(Code::kUnavailable, "no connection"));
+  if (!command->done.is_ready()) command->done.fail(Error(Code::kUnavailable, "no connection"));
 }
 
 class NbdLink final : public Link {

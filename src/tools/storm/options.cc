@@ -18,6 +18,8 @@ constexpr uint64_t kCopies = 2;
 constexpr uint64_t kLogRoomPercent = 210;
 constexpr double kRecordedBytesPerSecond = 256 * kKiB;  // written, in a recording's own time
 constexpr Duration kMeanRecording = 200s;
+constexpr uint64_t kOldDesktopBytes = 48 * kMiB;
+constexpr uint64_t kStoredImageBytes = 512 * kMiB;
 
 uint64_t bytes_written_by_each(const Options& options) {
   if (!options.recorded()) {
@@ -49,6 +51,12 @@ ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wrap
   size.log_bytes = std::max(round_up(room, 64 * kMiB), 128 * kMiB);
   // Pools are sparse files, so room to spare costs nothing.
   size.pool_bytes = std::max(round_up(3 * stored * kCopies / size.nodes, kGiB), 16 * kGiB);
+  if (options.old) {
+    // About what they and their images store, in a pool of which that is half.
+    const uint64_t held = desktops * (kOldDesktopBytes + scattered_bytes(options) / 3) +
+                          image_count(options, desktops) * kStoredImageBytes;
+    size.pool_bytes = std::max(round_up(2 * held * kCopies / size.nodes, 256 * kMiB), kGiB);
+  }
   return size;
 }
 
@@ -64,6 +72,10 @@ uint64_t image_data_bytes(const Options& options) {
   const double read =
       options.seconds * mix.reads_per_second * activity_at(1) * mean_bytes(mix.read_sizes);
   return std::clamp(static_cast<uint64_t>(read), 4 * kMiB, kGiB);
+}
+
+uint64_t scattered_bytes(const Options& options) {
+  return options.old && options.aged_bytes == 0 ? 32 * kMiB : options.aged_bytes;
 }
 
 Duration longest_replay(const Options& options) {

@@ -16,6 +16,8 @@ enum class Workload : uint8_t { kSynthetic, kUnordered, kRecorded };
 inline constexpr std::array<std::string_view, 3> kWorkloadNames{"synthetic", "unordered",
                                                                 "recorded"};
 
+inline constexpr uint32_t kOldFillPercent = 70;
+
 struct Options {
   bool recorded() const { return workload == Workload::kRecorded; }
   const Mix& mix() const {
@@ -38,6 +40,10 @@ struct Options {
   uint32_t morning = 1;  // a later one boots other desktops from the images that the first kept
   bool patched = false;
   bool keep_images = false;
+
+  bool old = false;                      // the desktops and the pool have had a month's use
+  std::optional<uint32_t> fill_percent;  // of the pool, for that
+  uint32_t overwrites = 3;               // of all that it then holds
 
   std::optional<uint32_t> images;
   uint64_t image_size = 40 * kGiB;
@@ -74,6 +80,8 @@ ClusterSize cluster_for(const Options& options, std::optional<uint32_t> log_wrap
 // The defaults that follow from the number of desktops and from the storm's length.
 uint32_t image_count(const Options& options, uint32_t desktops);
 uint64_t image_data_bytes(const Options& options);
+// What is scattered over each desktop before the storm.
+uint64_t scattered_bytes(const Options& options);
 
 // Recorded desktops are this much faster or slower than the average, at most.
 inline constexpr double kSpeedSpread = 0.25;

@@ -23,9 +23,9 @@ struct Range {
 constexpr uint64_t derive(uint64_t seed, uint64_t use) { return mix(use + 1, seed); }
 
 // A UniformRandomBitGenerator small enough to give every desktop its own.
-class Dice {
+class Rng {
  public:
-  explicit Dice(uint64_t seed) : seed_(seed) {}
+  explicit Rng(uint64_t seed) : seed_(seed) {}
 
   using result_type = uint64_t;
   static constexpr uint64_t min() { return 0; }

@@ -30,23 +30,26 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
   if (options.held_out && !options.recorded()) {
     throw Error(Code::kInvalid, "--held-out needs --workload recorded");
   }
+  if (options.old && (!options.recorded() || given_disks != 0)) {
+    throw Error(Code::kInvalid, "--old needs --workload recorded, and storage with snapshots");
+  }
   images = image_count(options, desktops);
-  seat_desktops(desktops);
-  if (seats.empty()) throw Error(Code::kInvalid, "there are more shards than desktops");
-  if (given_disks != 0 && given_disks < seats.size()) {
-    throw Error(Code::kInvalid, "{} desktops need as many URIs, not {}", seats.size(), given_disks);
+  plan_users(desktops);
+  if (users.empty()) throw Error(Code::kInvalid, "there are more shards than desktops");
+  if (given_disks != 0 && given_disks < users.size()) {
+    throw Error(Code::kInvalid, "{} desktops need as many URIs, not {}", users.size(), given_disks);
   }
   if (!hosts.empty()) {
-    busy_hosts = std::min(hosts.size(), ceil_div(seats.size(), options.desktops_per_host));
+    busy_hosts = std::min(hosts.size(), ceil_div(users.size(), options.desktops_per_host));
   }
   if (!options.closed_loop && given_disks == 0) {
     clones = share_of(options.clones.value_or(std::min(kSiteClones, desktops * 10 / 3)));
     snapshots = share_of(options.snapshots.value_or(kMaxDefaultSnapshots));
-    snapshots = std::min<size_t>(snapshots, seats.size());
+    snapshots = std::min<size_t>(snapshots, users.size());
   }
   const size_t per_thread = options.recorded() ? kReplaysPerThread : kDesktopsPerThread;
   threads = options.threads.value_or(
-      std::min<size_t>(ceil_div(seats.size(), per_thread), ceil_div(os::usable_cores(), 2)));
+      std::min<size_t>(ceil_div(users.size(), per_thread), ceil_div(os::usable_cores(), 2)));
 }
 
 std::string Plan::prefix_of(uint32_t shard) const {
@@ -70,13 +73,13 @@ std::string Plan::unpatched_snapshot(uint32_t image) const {
   return fmt::format("{}@gold-{:08x}", image_name(image), static_cast<uint32_t>(design));
 }
 
-Plan::Replay Plan::replay_of(const Seat& seat) const {
-  Dice dice(derive(seat.seed, 3));
-  const System& system = system_of(seat.image);
+Plan::Replay Plan::replay_of(const User& user) const {
+  Rng rng(derive(user.seed, 3));
+  const System& system = system_of(user.image);
   const std::vector<Recording>& choice = options.held_out ? system.held_out : system.for_tuning;
-  const Recording& recording = choice[dice.below(choice.size())];
-  const double start = options.seconds * kStartsWithin * dice.fraction();
-  const double speed = options.speed * (1 + kSpeedSpread * (2 * dice.fraction() - 1));
+  const Recording& recording = choice[rng.below(choice.size())];
+  const double start = options.seconds * kStartsWithin * rng.fraction();
+  const double speed = options.speed * (1 + kSpeedSpread * (2 * rng.fraction() - 1));
   Replay replay{.steps = recording.first(from_seconds((options.seconds - start) * speed)),
                 .steps_to_desktop = recording.steps_to_desktop};
   if (!options.closed_loop) {
@@ -101,16 +104,18 @@ uint32_t Plan::count_desktops(size_t given_disks) const {
 }
 
 // Images and busy desktops fall on hosts by chance, as on a site that does not plan for a storm.
-void Plan::seat_desktops(uint32_t desktops) {
-  Dice dice(options.morning == 1 ? derive(seed, 1) : derive(derive(seed, 1), options.morning));
+void Plan::plan_users(uint32_t desktops) {
+  // A second morning after an old one makes the same requests, so the two can be compared.
+  const uint32_t morning = options.old ? std::max(options.morning, 2U) : options.morning;
+  Rng rng(morning == 1 ? derive(seed, 1) : derive(derive(seed, 1), morning));
   std::vector<uint32_t> ranks(desktops);
   std::iota(ranks.begin(), ranks.end(), 0);
-  std::ranges::shuffle(ranks, dice);
+  std::ranges::shuffle(ranks, rng);
   for (uint32_t i = 0; i < desktops; ++i) {
-    const Seat seat{.seed = dice(),
+    const User user{.seed = rng(),
                     .image = ranks[i] % images,
                     .activity = activity_at((ranks[i] + 0.5) / desktops)};
-    if (i % options.shards == options.shard) seats.push_back(seat);
+    if (i % options.shards == options.shard) users.push_back(user);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace millpond::bench {
 
 struct Plan {
-  struct Seat {
+  struct User {
     uint64_t seed = 0;
     uint32_t image = 0;
     double activity = 1;
@@ -34,12 +34,13 @@ struct Plan {
   std::string unpatched_snapshot(uint32_t image) const;
   bool makes(uint32_t image) const { return image % options.shards == options.shard; }
 
-  Replay replay_of(const Seat& seat) const;
+  Replay replay_of(const User& user) const;
 
-  // Where the desktop in that seat boots.
-  std::string host_of(size_t seat) const { return host_at(seat % busy_hosts); }
+  std::string host_at(size_t i) const { return hosts.empty() ? "" : hosts[i % hosts.size()]; }
+  // Where that user's desktop boots.
+  std::string host_of(size_t user) const { return host_at(user % busy_hosts); }
   // Another host, if there is one: what is done there leaves nothing in the first one's cache.
-  std::string other_host_of(size_t seat) const { return host_at(seat % busy_hosts + 1); }
+  std::string other_host_of(size_t user) const { return host_at(user % busy_hosts + 1); }
   std::string image_host() const { return hosts.empty() ? "" : hosts.back(); }
   size_t warm_hosts() const { return busy_hosts == hosts.size() ? 1 : 0; }
 
@@ -48,17 +49,16 @@ struct Plan {
   Site::Names hosts;
   size_t busy_hosts = 1;  // the first of `hosts`
   uint32_t images = 0;
-  std::vector<Seat> seats;
+  std::vector<User> users;
   uint32_t clones = 0;
   uint32_t snapshots = 0;
   uint32_t threads = 1;
 
  private:
   std::string prefix_of(uint32_t shard) const;
-  std::string host_at(size_t i) const { return hosts.empty() ? "" : hosts[i % hosts.size()]; }
   uint32_t share_of(uint32_t total) const;
   uint32_t count_desktops(size_t given_disks) const;
-  void seat_desktops(uint32_t desktops);
+  void plan_users(uint32_t desktops);
 };
 
 }  // namespace millpond::bench

@@ -58,6 +58,7 @@ Report& Report::operator+=(const Report& shard) {
   seconds = std::max(seconds, shard.seconds);
   tally += shard.tally;
   needed_image_bytes += shard.needed_image_bytes;
+  node_reads += shard.node_reads;
   undisturbed += shard.undisturbed;
   if (shard.worst_disk.p99_ms > worst_disk.p99_ms) worst_disk = shard.worst_disk;
   timeline.resize(std::max(timeline.size(), shard.timeline.size()));

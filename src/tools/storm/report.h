@@ -77,6 +77,8 @@ struct Report {
   bool held_out = false;
   uint32_t morning = 1;
   bool patched = false;
+  bool old = false;
+  uint64_t pool_percent = 0;  // how full it was, on an old morning
   uint64_t aged_bytes = 0;
   uint64_t images = 0;
   uint64_t desktops = 0;
@@ -86,6 +88,7 @@ struct Report {
 
   Tally tally;
   uint64_t needed_image_bytes = 0;  // each block of an image, once for each host that read it
+  uint64_t node_reads = 0;          // that recorded desktops waited for, if their hosts count them
   Latencies undisturbed;            // of the desktops that kept their connection
   WorstDisk worst_disk;
   std::vector<Latencies> timeline;

@@ -28,10 +28,10 @@ MILLPOND_JSON(Usage, role, cpu_seconds, peak_memory_bytes, sent_bytes, received_
               device_read_bytes, device_written_bytes)
 MILLPOND_JSON(DeviceWrites, log_bytes, pool_bytes, log_capacity_bytes, kept_bytes)
 MILLPOND_JSON(Totals, sent_bytes, devices)
-MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, held_out, morning, patched,
-              aged_bytes, images, desktops, hosts, warm_hosts, seconds, tally, needed_image_bytes,
-              undisturbed, worst_disk, settle_seconds, clones, clone_seconds, devices, processes,
-              minutes, timeline)
+MILLPOND_JSON(Report, seed, workload, closed_loop, booted_before, held_out, morning, patched, old,
+              pool_percent, aged_bytes, images, desktops, hosts, warm_hosts, seconds, tally,
+              needed_image_bytes, node_reads, undisturbed, worst_disk, settle_seconds, clones,
+              clone_seconds, devices, processes, minutes, timeline)
 MILLPOND_WRITES_JSON(RoleUsage, processes, cores, cpu_us_per_request, peak_memory_bytes, sent_bytes,
                      received_bytes, device_read_bytes, device_written_bytes)
 MILLPOND_WRITES_JSON(Summary, writes_per_second, reads_per_second, longest_stall_ms,

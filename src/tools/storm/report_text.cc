@@ -14,11 +14,13 @@ std::string heading(const Report& report) {
   if (report.booted_before) text += " that have booted before";
   if (report.hosts > 0) text += fmt::format(" on {} hosts", report.hosts);
   if (report.morning > 1) text += fmt::format(", morning {}", report.morning);
+  if (report.old) text += fmt::format(", a month old in a pool {}% full", report.pool_percent);
   if (report.aged_bytes > 0) text += fmt::format(", aged by {}", human_size(report.aged_bytes));
   text += fmt::format(", {:.1f} s, seed {}\n", report.seconds, report.seed);
   if (report.warm_hosts > 0) {
-    text += fmt::format("Hosts whose caches were not cold: {}. A spare host would avoid that.\n",
-                        report.warm_hosts);
+    text += fmt::format("Hosts whose caches were not cold: {}. {}\n", report.warm_hosts,
+                        report.old ? "Restart them during a wait for --start-at."
+                                   : "A spare host would avoid that.");
   }
   return text;
 }
@@ -128,6 +130,10 @@ std::string traffic(const Report& report) {
     text += line(
         "Fetched by hosts", "{}: {:.1f}% of images' bytes read, {:.2f} times their distinct ones",
         human_size(summary.fetched_bytes), 100 * summary.fetched_share, summary.fetched_per_needed);
+  }
+  if (report.node_reads > 0) {
+    text += line("Waited for", "{} requests to nodes, by the mean desktop's reads",
+                 report.node_reads / report.desktops);
   }
   if (summary.device_writes_per_written > 0) {
     text += line("Devices, in the storm",

@@ -47,6 +47,13 @@ struct NodeCounters {
   uint64_t pool_used_bytes = 0;
 };
 
+// Of the whole pool, counting every copy.
+struct Space {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint32_t copies = 1;
+};
+
 // Disks are named DISK, and snapshots DISK@SNAPSHOT.
 class DiskMaker {
  public:
@@ -54,6 +61,8 @@ class DiskMaker {
 
   virtual Task<> create(std::string name, uint64_t size) = 0;
   virtual Task<> snapshot(std::string name) = 0;
+  virtual Task<> remove_snapshot(std::string name) = 0;
+  virtual Task<Space> space() = 0;
   // Gives the new names, which begin with `stem`.
   virtual Task<std::vector<std::string>> clone(std::string snapshot, std::string stem,
                                                uint32_t count) = 0;
@@ -86,6 +95,11 @@ class Site {
   // Returns once all that the disks hold is in its final place.
   virtual Task<> detach(Names /*names*/) { co_return; }
 
+  // False if they are not the storm's to restart.
+  virtual Task<bool> restart_hosts() { co_return true; }
+
+  // How many requests to nodes the guests of this machine's hosts have waited for, if they say.
+  virtual Task<uint64_t> node_reads() { co_return 0; }
   virtual Task<std::vector<NodeCounters>> counters() { co_return {}; }
   // What the nodes have yet to move to its final place.
   virtual Task<uint64_t> unsettled_bytes() { co_return 0; }

@@ -13,6 +13,7 @@ constexpr Duration kCounterDelay = 1500ms;
 constexpr Duration kPollPause = 10ms;
 constexpr uint64_t kRestingBytesPerSecond = 8 * kMiB;
 constexpr Duration kRestPatience = 5min;
+constexpr Duration kNight = 10s;
 
 Task<> await_connection(Drive& drive) { co_await drive.size(); }
 
@@ -35,11 +36,23 @@ Task<Report> Storm::run() {
   plan_.emplace(options_, choose_seed(), co_await site_->hosts(), site_->given_disks().size());
   fleet_.emplace(env_, *site_, sites_, *plan_, progress_);
   co_await fleet_->prepare();
+  if (options_.old) co_await pass_the_night();
   if (options_.settle) co_await await_rest();
   // Hosts may fetch ahead as soon as they know what will boot.
   meter_.sample_sockets(processes());
   co_await fleet_->attach();
   co_await boot();
+  const Time ended = env_.now();
+  if (const Result<> checked = co_await attempt(read_back()); !checked) {
+    note_failure(report_.tally, progress_, env_.now() - ended,
+                 fmt::format("not everything was read back: {}", checked.error().what()));
+  }
+  co_await sample_devices();
+  sum_up();
+  co_return report_;
+}
+
+Task<> Storm::read_back() {
   const Time ended = env_.now();
   progress_("detaching the desktops");
   co_await fleet_->detach();
@@ -48,9 +61,6 @@ Task<Report> Storm::run() {
   progress_("reading everything back");
   co_await fleet_->read_back();
   co_await env_.sleep_until(destaged + kCounterDelay);
-  co_await sample_devices();
-  sum_up();
-  co_return report_;
 }
 
 Task<> Storm::clean_up() {
@@ -73,15 +83,36 @@ Task<Time> Storm::await_rest() {
   for (const Time give_up = env_.now() + kRestPatience; env_.now() < give_up;) {
     const Time began = env_.now();
     const bool settled = co_await attempt(site_->unsettled_bytes()) == 0U;
-    const uint64_t before = device_bytes_written_by(processes());
+    const uint64_t before = co_await bytes_written();
     co_await env_.sleep(1s);
-    if (settled && device_bytes_written_by(processes()) < before + kRestingBytesPerSecond)
-      co_return began;
+    if (settled && co_await bytes_written() < before + kRestingBytesPerSecond) co_return began;
   }
   throw Error(
       Code::kBusy,
       "the servers are not at rest after {} s: stop their other work, or leave out --settle",
       kRestPatience / 1s);
+}
+
+// Time for what storage does when it is idle: cleaning, and filling cache files.
+Task<> Storm::pass_the_night() {
+  progress_("passing the night");
+  co_await env_.sleep(kNight);
+  co_await await_rest();
+  const Space space = co_await site_->maker()->space();
+  report_.pool_percent = 100 * space.used_bytes / std::max<uint64_t>(space.capacity_bytes, 1);
+  // Another shard may be using them.
+  const bool restarted = options_.shards == 1 && co_await site_->restart_hosts();
+  report_.warm_hosts = restarted ? 0 : plan_->busy_hosts;
+}
+
+// The kernel counts nothing for files in memory, and only Millpond has counters.
+Task<uint64_t> Storm::bytes_written() {
+  uint64_t counted = 0;
+  for (const NodeCounters& node :
+       (co_await attempt(site_->counters())).value_or(std::vector<NodeCounters>())) {
+    counted += node.pool_written_bytes;
+  }
+  co_return std::max(counted, device_bytes_written_by(processes()));
 }
 
 uint64_t Storm::choose_seed() {
@@ -94,7 +125,7 @@ Task<> Storm::boot() {
   timelines_.resize(plan_->threads);
   std::vector<Task<>> parts;
   parts.push_back(
-      fleet_->in_threads(plan_->seats.size(), std::bind_front(&Storm::boot_seats, this)));
+      fleet_->in_threads(plan_->users.size(), std::bind_front(&Storm::boot_desktops, this)));
   parts.push_back(conduct());
   co_await run_all(env_, std::move(parts));
   report_.seconds = in_seconds(env_.now() - start_.load());
@@ -106,14 +137,17 @@ Task<> Storm::boot() {
   watchers_.cancel();
   watchers_.spawn(watch_devices());
   co_await errands_.join();
+  const std::optional<uint64_t> before = node_reads_;
+  co_await sample_node_reads();
+  if (before && node_reads_ > before) report_.node_reads = *node_reads_ - *before;
 }
 
-Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
+Task<> Storm::boot_desktops(Env& env, Site& site, size_t begin, size_t end) {
   std::deque<Desktop>& desktops = fleet_->desktops();
   std::deque<Drive> drives;
   std::vector<Task<>> connecting;
-  for (size_t seat = begin; seat < end; ++seat) {
-    drives.emplace_back(env, site, desktops[seat].name(), fleet_->address_of(seat));
+  for (size_t user = begin; user < end; ++user) {
+    drives.emplace_back(env, site, desktops[user].name(), fleet_->address_of(user));
     connecting.push_back(await_connection(drives.back()));
   }
   co_await run_all(env, std::move(connecting));
@@ -124,12 +158,12 @@ Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
                              from_seconds(options_.seconds)};
   TaskGroup snapshots(env);
   std::vector<Task<>> boots;
-  for (size_t seat = begin; seat < end; ++seat) {
-    Desktop& desktop = desktops[seat];
-    boots.push_back(boot_seat(stage, seat, drives[seat - begin]));
-    // Neighbouring seats are on different hosts, so the first ones spread the snapshots evenly.
-    if (seat < plan_->snapshots) {
-      const double share = static_cast<double>(seat + 1) / (plan_->snapshots + 1);
+  for (size_t user = begin; user < end; ++user) {
+    Desktop& desktop = desktops[user];
+    boots.push_back(boot_desktop(stage, user, drives[user - begin]));
+    // Neighbouring users are on different hosts, so the first ones spread the snapshots evenly.
+    if (user < plan_->snapshots) {
+      const double share = static_cast<double>(user + 1) / (plan_->snapshots + 1);
       snapshots.spawn(
           snapshot_at(env, site, desktop, stage.start + from_seconds(options_.seconds * share)));
     }
@@ -138,10 +172,10 @@ Task<> Storm::boot_seats(Env& env, Site& site, size_t begin, size_t end) {
   co_await snapshots.join();
 }
 
-Task<> Storm::boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive) {
-  Desktop& desktop = fleet_->desktops()[seat];
+Task<> Storm::boot_desktop(const Desktop::Stage& stage, size_t user, Drive& drive) {
+  Desktop& desktop = fleet_->desktops()[user];
   if (options_.recorded())
-    return desktop.replay(stage, drive, plan_->replay_of(plan_->seats[seat]));
+    return desktop.replay(stage, drive, plan_->replay_of(plan_->users[user]));
   return options_.closed_loop ? desktop.boot_closed_loop(stage, drive)
                               : desktop.boot_open_loop(stage, drive);
 }
@@ -153,7 +187,7 @@ Task<> Storm::snapshot_at(Env& env, Site& site, Desktop& desktop, Time time) {
 
 // Sets the start once every desktop is connected, and returns at the start.
 Task<> Storm::conduct() {
-  while (connected_ < plan_->seats.size()) co_await env_.sleep(kPollPause);
+  while (connected_ < plan_->users.size()) co_await env_.sleep(kPollPause);
   Time start = env_.now() + kCounterDelay;
   if (options_.start_at) {
     // The one use of the calendar: it is all that different machines have in common.
@@ -168,8 +202,9 @@ Task<> Storm::conduct() {
   }
   start_ = start;
   co_await env_.sleep_until(start);
-  progress_(fmt::format("booting {} desktops", plan_->seats.size()));
+  progress_(fmt::format("booting {} desktops", plan_->users.size()));
   sample_processes();
+  errands_.spawn(sample_node_reads());
   watchers_.spawn(watch_devices());
   watchers_.spawn(show_progress(start));
   if (plan_->clones > 0) errands_.spawn(clone_at(start + from_seconds(options_.seconds / 3)));
@@ -213,6 +248,11 @@ Task<> Storm::sample_devices() {
   if (const auto nodes = co_await attempt(site_->counters())) meter_.sample_devices(*nodes);
 }
 
+Task<> Storm::sample_node_reads() {
+  if (!options_.recorded()) co_return;
+  if (const auto count = co_await attempt(site_->node_reads())) node_reads_ = *count;
+}
+
 std::vector<Watched> Storm::processes() const {
   std::vector<Watched> processes = site_->processes();
   processes.insert(processes.end(), options_.watched.begin(), options_.watched.end());
@@ -237,11 +277,12 @@ void Storm::sum_up() {
   report_.morning = options_.morning;
   report_.patched = options_.patched;
   report_.needed_image_bytes = fleet_->needed_image_bytes();
-  report_.aged_bytes = options_.aged_bytes;
+  report_.old = options_.old;
+  report_.aged_bytes = scattered_bytes(options_);
   report_.images = plan_->images;
-  report_.desktops = plan_->seats.size();
+  report_.desktops = plan_->users.size();
   report_.hosts = plan_->hosts.empty() ? 0 : plan_->busy_hosts;
-  report_.warm_hosts = plan_->warm_hosts();
+  if (!options_.old) report_.warm_hosts = plan_->warm_hosts();
   report_.tally += fleet_->tally();
   report_.processes = meter_.usage();
   report_.devices = meter_.device_writes();

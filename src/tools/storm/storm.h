@@ -20,17 +20,21 @@ class Storm {
   Task<> clean_up();
 
  private:
+  Task<> pass_the_night();
+  Task<uint64_t> bytes_written();
   uint64_t choose_seed();
   Task<Time> await_rest();
   Task<> boot();
-  Task<> boot_seats(Env& env, Site& site, size_t begin, size_t end);
-  Task<> boot_seat(const Desktop::Stage& stage, size_t seat, Drive& drive);
+  Task<> read_back();
+  Task<> boot_desktops(Env& env, Site& site, size_t begin, size_t end);
+  Task<> boot_desktop(const Desktop::Stage& stage, size_t user, Drive& drive);
   Task<> snapshot_at(Env& env, Site& site, Desktop& desktop, Time time);
   Task<> conduct();
   Task<> clone_at(Time time);
   Task<> show_progress(Time start);
   Task<> watch_devices();
   Task<> sample_devices();
+  Task<> sample_node_reads();
   std::vector<Watched> processes() const;
   void sample_processes();
   Latencies in_second(size_t second) const;
@@ -45,6 +49,7 @@ class Storm {
   std::optional<Fleet> fleet_;
   Meter meter_;
   Report report_;
+  std::optional<uint64_t> node_reads_;
 
   // Shared with the threads that boot the desktops.
   std::atomic<size_t> connected_ = 0;  // desktops

@@ -21,9 +21,9 @@ constexpr uint64_t kHotBlocks = 65536;
 constexpr double kAgeingOverImage = 0.02;
 
 // Steps of this length, from anywhere, reach each of `count` places once.
-size_t draw_stride(size_t count, Dice dice) {
+size_t draw_stride(size_t count, Rng rng) {
   while (true) {
-    const size_t stride = 1 + dice.below(count);
+    const size_t stride = 1 + rng.below(count);
     if (std::gcd(stride, count) == 1) return stride;
   }
 }
@@ -34,53 +34,52 @@ size_t draw_stride(size_t count, Dice dice) {
 double activity_at(double rank) { return 0.4 + 3 * std::pow(rank, 4); }
 
 Arrivals::Arrivals(uint64_t seed, double activity, const Mix& mix)
-    : dice_(seed),
+    : rng_(seed),
       share_of_writes_(kWritesPerSecond / (kWritesPerSecond + mix.reads_per_second)),
       mean_pause_seconds_(kMeanBurst / (activity * (kWritesPerSecond + mix.reads_per_second)) -
                           (kMeanBurst - 1) * kMeanGapSeconds) {}
 
 Arrivals::Arrival Arrivals::next() {
-  if (last_.ends_burst) last_.kind = dice_.chance(share_of_writes_) ? Kind::kWrite : Kind::kRead;
+  if (last_.ends_burst) last_.kind = rng_.chance(share_of_writes_) ? Kind::kWrite : Kind::kRead;
   last_.due +=
-      from_seconds(dice_.exponential(last_.ends_burst ? mean_pause_seconds_ : kMeanGapSeconds));
-  last_.ends_burst = dice_.chance(1 / kMeanBurst);
+      from_seconds(rng_.exponential(last_.ends_burst ? mean_pause_seconds_ : kMeanGapSeconds));
+  last_.ends_burst = rng_.chance(1 / kMeanBurst);
   return last_;
 }
 
 Addresses::Addresses(uint64_t seed, const Ledger& ledger, const Mix& mix)
-    : seed_(seed), dice_(seed), ledger_(ledger), mix_(mix) {
+    : seed_(seed), rng_(seed), ledger_(ledger), mix_(mix) {
   if (mix.ordered) return;
   const size_t count = ledger.image().boot_reads().size();
-  boot_step_ = dice_.below(count);
-  boot_stride_ = draw_stride(count, Dice(dice_()));
+  boot_step_ = rng_.below(count);
+  boot_stride_ = draw_stride(count, Rng(rng_()));
 }
 
 Range Addresses::next_read() {
   const std::vector<Range>& writes = ledger_.writes();
   const std::vector<Range>& boot = ledger_.image().boot_reads();
-  const double choice = dice_.fraction();
-  if (choice < kReadsOutOfOrder) return boot[dice_.below(boot.size())];
+  const double choice = rng_.fraction();
+  if (choice < kReadsOutOfOrder) return boot[rng_.below(boot.size())];
   if (choice < kReadsOutOfOrder + kReadsOfOwnWrites && !writes.empty()) {
     // Half are recent, and may be in flight. The others are of any age.
-    const uint64_t age =
-        dice_.chance(0.5) ? dice_.skewed(writes.size()) : dice_.below(writes.size());
+    const uint64_t age = rng_.chance(0.5) ? rng_.skewed(writes.size()) : rng_.below(writes.size());
     const uint64_t offset = writes[writes.size() - 1 - age].offset;
-    return place(draw_shape(mix_.read_sizes, dice_), round_down(offset, kBlockBytes));
+    return place(draw_shape(mix_.read_sizes, rng_), round_down(offset, kBlockBytes));
   }
-  while (dice_.chance(kBootReadsSkipped)) ++boot_step_;
+  while (rng_.chance(kBootReadsSkipped)) ++boot_step_;
   return boot[boot_step_++ * boot_stride_ % boot.size()];
 }
 
 Range Addresses::next_write() {
   const std::vector<Range>& boot = ledger_.image().boot_reads();
-  const Range shape = draw_shape(kWriteSizes, dice_);
+  const Range shape = draw_shape(kWriteSizes, rng_);
   while (true) {
-    const double choice = dice_.fraction();
-    uint64_t offset = any_block(dice_());
+    const double choice = rng_.fraction();
+    uint64_t offset = any_block(rng_());
     if (choice < kWritesToHotBlocks) {
-      offset = any_block(derive(~seed_, dice_.skewed(kHotBlocks)));
+      offset = any_block(derive(~seed_, rng_.skewed(kHotBlocks)));
     } else if (choice < kWritesToHotBlocks + kWritesOverImage) {
-      offset = round_down(boot[dice_.below(boot.size())].offset, kBlockBytes);
+      offset = round_down(boot[rng_.below(boot.size())].offset, kBlockBytes);
     }
     const Range range = place(shape, offset);
     if (!ledger_.being_written(range)) return range;
@@ -91,7 +90,7 @@ Range Addresses::next_ageing_write() {
   const std::vector<Range>& boot = ledger_.image().boot_reads();
   while (true) {
     const uint64_t offset =
-        dice_.chance(kAgeingOverImage) ? boot[dice_.below(boot.size())].offset : any_block(dice_());
+        rng_.chance(kAgeingOverImage) ? boot[rng_.below(boot.size())].offset : any_block(rng_());
     const Range range{round_down(offset, kBlockBytes), kBlockBytes};
     if (!ledger_.being_written(range)) return range;
   }

@@ -22,7 +22,7 @@ class Arrivals {
   Arrival next();
 
  private:
-  Dice dice_;
+  Rng rng_;
   double share_of_writes_;
   double mean_pause_seconds_;
   Arrival last_{.ends_burst = true};
@@ -43,7 +43,7 @@ class Addresses {
   Range place(Range shape, uint64_t offset) const;
 
   uint64_t seed_;
-  Dice dice_;
+  Rng rng_;
   const Ledger& ledger_;
   const Mix& mix_;
   size_t boot_step_ = 0;

@@ -4,6 +4,7 @@
 
 #include "protocol/cluster/level.h"
 #include "protocol/images/images.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/keys.h"
 #include "sim/checker/clients.h"
 #include "sim/cluster/workload.h"
@@ -76,11 +77,11 @@ Task<> read_export(Stage& stage, Target target) {
   const std::optional<uint64_t> size = co_await guest.connected(deadline());
   if (size) {
     for (const Request& window : windows_of(stage.plan, *size)) guest.submit(window);
-    if (co_await guest.settle(0, deadline()) && !target.snapshot) {
+    if (co_await guest.drain(0, deadline()) && !target.snapshot) {
       guest.submit({nbd::kCmdWrite, 0, kBlockBytes});
     }
   }
-  if (!size || !co_await guest.settle(0, deadline())) {
+  if (!size || !co_await guest.drain(0, deadline())) {
     throw Error(Code::kUnavailable, "{}", guest.trouble());
   }
 }
@@ -113,6 +114,13 @@ Task<> require_conversion(Stage& stage) {
   if (status.unencrypted_bytes() == 0 && status.unwiped_nodes() == 0) co_return;
   throw Error(Code::kUnavailable, "{} bytes are not encrypted, and {} nodes not wiped",
               status.unencrypted_bytes(), status.unwiped_nodes());
+}
+
+Task<> require_no_flattening(Stage& stage) {
+  meta::Reader reader({stage.env, stage.cluster.store()});
+  const auto running = co_await reader.list(meta::flattenings());
+  if (!running.empty())
+    throw Error(Code::kBusy, "still flattening: {}", running[0].record.ShortDebugString());
 }
 
 Task<> require_no_faults(Stage& stage) {
@@ -158,7 +166,7 @@ Task<> require_empty(Stage& stage) {
     for (const std::string& prefix :
          {meta::disks().text, meta::disk_names().text, meta::layers().text,
           meta::all_snapshots().text, meta::all_owned().text, images::records().text,
-          images::all_parts().text}) {
+          images::all_parts().text, meta::flattenings().text}) {
       if (entry.key().starts_with(prefix)) throw Error(Code::kBusy, "{} is left", entry.key());
     }
   }
@@ -229,7 +237,9 @@ Task<> await_rekeying(Stage& stage) {
 }
 
 Task<> check_copies(Stage& stage) {
-  return eventually(stage, [&] { return require_no_faults(stage); });
+  if (!stage.plan.pool_may_fill)
+    co_await eventually(stage, [&] { return require_no_flattening(stage); });
+  co_await eventually(stage, [&] { return require_no_faults(stage); });
 }
 
 Task<> delete_everything(Stage& stage) {

@@ -16,11 +16,11 @@ Task<> warm_a_snapshot(Stage& stage, const Member& host) {
     if (disk.id() == snapshot.disk()) request.set_snapshot(disk.name() + "@" + snapshot.name());
   }
   const LayerId layer = (co_await stage.admin.call(images::kName, request)).layer();
-  std::vector<std::string> squad{host.name() + ":1"};
+  std::vector<std::string> swarm{host.name() + ":1"};
   for (const Member* other : stage.cluster.members(Role::kHost)) {
-    if (other != &host && stage.random.chance(0.5)) squad.push_back(other->name() + ":1");
+    if (other != &host && stage.random.chance(0.5)) swarm.push_back(other->name() + ":1");
   }
-  const pb::WarmOrder order = images::warm_orders(layer, squad).front();
+  const pb::WarmOrder order = images::warm_orders(layer, swarm).front();
   co_await stage.network.peer(host.name() + ":1").call(images::kWarm, order, 1s);
 }
 

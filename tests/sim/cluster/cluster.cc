@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "host/role/host.h"
+#include "manager/membership/rebased_store.h"
 #include "manager/role/manager.h"
 #include "node/role/node.h"
 #include "protocol/keys/keystore.h"
@@ -14,7 +15,9 @@
 #include "protocol/meta/keys.h"
 #include "protocol/meta/value.h"
 #include "runtime/base/probe.h"
+#include "sim/cluster/unlogged_change.h"
 #include "sim/world/remote_store.h"
+#include "sim/world/socket.h"
 
 namespace millpond::sim {
 
@@ -48,9 +51,20 @@ void log_commit(Revision revision, const pb::CommitRequest& commit) {
   }
 }
 
+bool is_part_of_recovery(const pb::CommitRequest& commit) {
+  return commit.compares_size() == 1 && commit.compares(0).key() == manager::recovery_key().text &&
+         commit.compares(0).revision() != 0;
+}
+
 manager::MasterKey master_key_of(const Member& member) {
   if (!member.master_key) throw Error(Code::kNotFound, "its file is gone");
+<<<<<<< HEAD
   return {.secret = *member.master_key, .former = member.former_master_key};
+||||||| 47984c8f
+  return {*member.master_key};
+=======
+  return {.secret = *member.master_key, .previous = member.previous_master_key};
+>>>>>>> theirs
 }
 
 // Only its own drives may stop a role. An operator erases those that it cannot start from.
@@ -92,6 +106,12 @@ std::vector<Drive*> Member::files() const {
 Cluster::Cluster(World& world, const Plan& plan) : world_(world), plan_(plan) {
   store_.on_commit = [this](const pb::CommitRequest& commit) {
     if (spdlog::should_log(spdlog::level::debug)) log_commit(store_.revision(), commit);
+    // Only in runs whose guests are judged too. Other tests change records by hand.
+    const bool is_judged = durable_writes_ && !is_part_of_recovery(commit);
+    const std::string name = is_judged ? find_unlogged_change(store_, commit) : "";
+    if (!name.empty()) {
+      panic(fmt::format("a commit has changed {}, with no entry in the audit log", name));
+    }
     for (const pb::Entry& put : commit.puts()) {
       if (!durable_writes_ || !put.key().starts_with(meta::disks().text)) continue;
       pb::Disk disk;
@@ -111,8 +131,23 @@ Member& Cluster::add(Role role, std::optional<int> rack) {
   member.rack =
       rack.value_or(static_cast<int>(plan_.racks == 0 ? members_.size() - 1 : index % plan_.racks));
   for (int i = 0; role == Role::kNode && i <= plan_.more_drives; ++i) add_drive(member);
+  if (role == Role::kHost && plan_.has_credentials) issue_credential(member.name());
   start(member);
   return member;
+}
+
+void Cluster::issue_credential(const std::string& host) {
+  handshake_.process_at = [](const Stream& stream) { return Socket::other_end(stream).name(); };
+  handshake_.credentials[host] = {host, 1};
+  if (!plan_.allows_all) return;
+  pb::Allowance allowance;
+  allowance.set_host(host);
+  allowance.add_patterns("*");
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key((meta::allowances() / host).text);
+  put.set_value(meta::encode_value(0, allowance));
+  store_.commit_now(commit);
 }
 
 void Cluster::add_drive(Member& node) {
@@ -195,7 +230,7 @@ Task<> Cluster::supervise(Member& member) {
 }
 
 Task<> Cluster::run_role(Member& member) {
-  rpc::Network network(member.process.env(), handshake_);
+  rpc::Network network(member.process.env(), handshake_for(member.process));
   const std::string address = address_of(member.name());
   if (member.role == Role::kNode) {
     co_await run_node(member, network);
@@ -226,9 +261,18 @@ Task<> Cluster::run_role(Member& member) {
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
                              .repair_delay = plan_.repair_delay,
+<<<<<<< HEAD
                              .keep_rebuild_room = plan_.keeps_rebuild_room,
                              .master_key = std::bind_front(master_key_of, std::cref(member)),
                              .shares_etcd = shares_store});
+||||||| 47984c8f
+                             .master_key = std::bind_front(master_key_of, std::cref(member))});
+=======
+                             .was_founded = member.knows_cluster,
+                             .note_founded = [&member] { member.knows_cluster = true; },
+                             .master_key = std::bind_front(master_key_of, std::cref(member)),
+                             .open_segments = plan_.open_segments});
+>>>>>>> theirs
   }
 }
 

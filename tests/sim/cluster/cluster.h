@@ -38,13 +38,19 @@ struct Member {
   bool struck = false;                       // a fault is at work on its process
   bool damaged = false;                      // its drives may not hold all that it was trusted with
   bool retired = false;                      // it is leaving the cluster, or has left
+  bool knows_cluster = false;                // a manager's file that says so
   Promise<> stop{};                          // ends a host's present run in good order
   std::vector<node::DriveOptions> drives{};  // a node's configuration
   Remote<node::Controls> controls{};
   Condition reconfigured{};
   Duration started{};  // the true time at which a node last did
   std::optional<keys::Secret> master_key = true_master_key();
+<<<<<<< HEAD
   std::optional<keys::Secret> former_master_key{};
+||||||| 47984c8f
+=======
+  std::optional<keys::Secret> previous_master_key{};
+>>>>>>> theirs
 };
 
 class Cluster {
@@ -68,6 +74,10 @@ class Cluster {
   static std::string socket_of(const std::string& host);
   std::vector<std::string> manager_addresses() const;
   const OpenHandshake& handshake() const { return handshake_; }
+  // For one run of a role.
+  const OpenHandshake& handshake_for(const Process& process) {
+    return handshakes_.emplace_back(handshake_, process.name());
+  }
 
   MemoryStore& store() { return store_; }
   // The live one that is opened by this name.
@@ -87,12 +97,14 @@ class Cluster {
   Task<> supervise(Member& member);
   Task<> run_role(Member& member);
   Task<> run_node(Member& member, rpc::Network& network);
+  void issue_credential(const std::string& host);
   void fit_blank_drive(Member& node, size_t drive, const std::string& suffix);
   void note_durable(int rack, ByteSpan block);
 
   World& world_;
   const Plan& plan_;
   OpenHandshake handshake_;
+  std::deque<OpenHandshake> handshakes_;
   MemoryStore store_{world_};
   Condition committed_;
   std::deque<Member> members_;

@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "protocol/admin/methods.h"
+#include "protocol/admin/tenants.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::sim {
 namespace {
@@ -12,6 +14,17 @@ constexpr uint64_t kImageDataBytes = 32 * kMiB;
 constexpr uint64_t kImageBytes = 4 * kGiB;
 constexpr uint64_t kVariedBytes = 32 * kKiB;
 constexpr size_t kOpenedAtOnce = 64;
+
+Task<> make_tenant(admin::Client& admin, const Habit& habit) {
+  pb::TenantRequest tenant;
+  tenant.set_name(std::string(meta::tenant_of(habit.name)));
+  tenant.set_weight(habit.tenant_weight);
+  co_await admin.call(admin::kCreateTenant, tenant);
+  pb::OfferRequest offer;
+  offer.set_snapshot("image@gold");
+  offer.set_all(true);
+  co_await admin.call(admin::kOffer, offer);
+}
 
 }  // namespace
 
@@ -65,6 +78,7 @@ Task<> Crowd::make_image() {
 
 Task<> Crowd::add(Habit habit) {
   if (habits_.empty()) co_await make_image();
+  if (habit.tenant_weight != 0) co_await make_tenant(stage_.admin, habit);
   pb::CloneRequest clone;
   clone.set_snapshot("image@gold");
   clone.set_name(habit.name);

@@ -18,6 +18,7 @@ struct Habit {
   int depth = 16;
   std::optional<size_t> host = std::nullopt;  // else they are dealt to all
   bool compresses = false;                    // to a quarter
+  uint32_t tenant_weight = 0;  // if set, the name has a tenant, which is made with this weight
 };
 
 // What one kind of request did in a stretch of time. A latency counts from when it was due.

@@ -120,7 +120,7 @@ Task<> follow(Stage& stage, Operator& people, size_t disk, Time deadline) {
   Guest guest(stage, co_await name_for_guest(stage, people, disk, host));
   guest.submit({nbd::kCmdRead, 0, kDiskBlocks * kBlockBytes});
   guest.submit({nbd::kCmdWrite, 0, kBlockBytes});
-  if (!co_await guest.settle(0, deadline)) throw Error(Code::kUnavailable, "{}", guest.trouble());
+  if (!co_await guest.drain(0, deadline)) throw Error(Code::kUnavailable, "{}", guest.trouble());
 }
 
 Task<> host_drill(Stage& stage, Operator& people) {

@@ -29,7 +29,7 @@ Task<> follow_goodbye(Stage& stage, size_t client, const Member& host, int death
   record.let_go = true;
   record.lingered.start = record.lingered.end = stage.tick();
   while (is_in_use()) {
-    if (host.process.deaths() != deaths || host.stop.settled() || is_reused()) {
+    if (host.process.deaths() != deaths || host.stop.is_ready() || is_reused()) {
       record.let_go = false;
       co_return;
     }
@@ -78,7 +78,7 @@ Task<std::optional<uint64_t>> Guest::connected(Time deadline) {
   co_return client_->size();
 }
 
-Task<bool> Guest::settle(size_t limit, Time deadline) {
+Task<bool> Guest::drain(size_t limit, Time deadline) {
   while (pending_.size() > limit) {
     if (!co_await changed_.wait_until(deadline)) co_return false;
   }

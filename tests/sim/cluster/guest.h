@@ -31,7 +31,7 @@ class Guest {
   Task<std::optional<uint64_t>> connected(Time deadline);
   void submit(Request request);
   // Waits until at most `limit` requests are unanswered. False if `deadline` came first.
-  Task<bool> settle(size_t limit, Time deadline);
+  Task<bool> drain(size_t limit, Time deadline);
   // Why it is not being served, if it is not.
   std::string trouble() const;
 

@@ -55,6 +55,13 @@ Task<> Nemesis::run() {
     enabled.insert(enabled.end(),
                    {&Nemesis::stop_rack, &Nemesis::cut_off_rack, &Nemesis::lose_rack});
   }
+  if (stage_.plan.loses_etcd) {
+    recoveries_.spawn(recover_when_told());
+    for (size_t more = 1 + enabled.size() / 12; more > 0; --more) {
+      enabled.insert(enabled.end(),
+                     {&Nemesis::lose_store, &Nemesis::damage_store, &Nemesis::put_store_back});
+    }
+  }
   std::vector<Task<>> streams;
   streams.reserve(stage_.plan.fault_streams);
   for (int i = 0; i < stage_.plan.fault_streams; ++i) streams.push_back(strike_repeatedly(enabled));

@@ -58,6 +58,13 @@ class Nemesis {
   Task<> flaky_store();
   Task<> compact_store();
 
+  Task<> lose_store();
+  Task<> damage_store();
+  Task<> put_store_back();
+  Task<> replace_store(std::function<void()> replace);
+  // Until cancelled: an old folder may be noticed only once the faults have ended.
+  Task<> recover_when_told();
+
   Task<> wipe();
   Task<> restore_old_copy();
   Task<> rot();
@@ -100,6 +107,8 @@ class Nemesis {
   int nodes_added_ = 0;
   int drives_added_ = 0;
   int store_outages_ = 0;
+  std::vector<Member*> removed_;
+  TaskGroup recoveries_{stage_.env};
 };
 
 }  // namespace millpond::sim

@@ -86,16 +86,16 @@ Task<> Nemesis::await_recovery(std::vector<Member*> nodes) {
 // a takeover hears first from the one that has forgotten.
 Task<> Nemesis::swap_drives(Member& node, std::function<void()> swap) {
   Member* host = random_.chance(0.7) ? idle_member(Role::kHost) : nullptr;
-  Member* witness = random_.chance(0.7) ? idle_member(Role::kNode) : nullptr;
-  if (witness != nullptr) {
-    spdlog::warn("fault: {} is isolated", witness->name());
-    wires_.isolate(witness->process);
+  Member* bystander = random_.chance(0.7) ? idle_member(Role::kNode) : nullptr;
+  if (bystander != nullptr) {
+    spdlog::warn("fault: {} is isolated", bystander->name());
+    wires_.isolate(bystander->process);
   }
   co_await outage({&node, host}, random_.chance(0.5), std::move(swap));
-  if (witness == nullptr) co_return;
+  if (bystander == nullptr) co_return;
   co_await stage_.idle(2s);
-  spdlog::warn("fault over: {} rejoins", witness->name());
-  wires_.rejoin(witness->process);
+  spdlog::warn("fault over: {} rejoins", bystander->name());
+  wires_.rejoin(bystander->process);
 }
 
 Task<> Nemesis::wipe() {
@@ -432,6 +432,7 @@ Task<> Nemesis::remove_node(Member& node) {
   }
   spdlog::warn("{} has been removed", node.name());
   probe("sim.node_removed");
+  if (node.retired && std::ranges::count(removed_, &node) == 0) removed_.push_back(&node);
 }
 
 }  // namespace millpond::sim

@@ -2,7 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+<<<<<<< HEAD
 #include "protocol/pool/unreadable.h"
+||||||| 47984c8f
+=======
+#include "protocol/admin/bulk.h"
+#include "protocol/admin/flatten.h"
+>>>>>>> theirs
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"
@@ -41,6 +47,7 @@ Task<Operator::Fate> Operator::command(rpc::Method<Request, Reply> method, Reque
   const auto text = [&] { return request.GetTypeName() + " " + request.ShortDebugString(); };
   const bool logging = spdlog::should_log(spdlog::level::info);
   if (logging) spdlog::info("command {:#x}: {}", method.id, text());
+  stage_.insist_on_copy(request);
   stage_.commanding.notify_all();
   try {
     Reply answer = co_await stage_.admin.call(method, request);
@@ -77,26 +84,14 @@ Task<Operator::Fate> Operator::command_on(size_t disk, Interval& time,
 
 Task<> Operator::run() {
   std::vector<Command> enabled{&Operator::create};
-  for (const Command choice : {&Operator::clone,
-                               &Operator::clone,
-                               &Operator::snapshot,
-                               &Operator::snapshot,
-                               &Operator::snapshot,
-                               &Operator::roll_back,
-                               &Operator::reset,
-                               &Operator::resize,
-                               &Operator::set_limits,
-                               &Operator::detach,
-                               &Operator::move,
-                               &Operator::remove_disk,
-                               &Operator::remove_snapshot,
-                               &Operator::remove_snapshot,
-                               &Operator::read_snapshot,
-                               &Operator::check,
-                               &Operator::snapshot_group,
-                               &Operator::snapshot_group,
-                               &Operator::migrate,
-                               &Operator::migrate}) {
+  for (const Command choice :
+       {&Operator::clone,          &Operator::clone,           &Operator::snapshot,
+        &Operator::snapshot,       &Operator::snapshot,        &Operator::roll_back,
+        &Operator::reset,          &Operator::flatten,         &Operator::resize,
+        &Operator::set_limits,     &Operator::detach,          &Operator::move,
+        &Operator::remove_disk,    &Operator::remove_snapshot, &Operator::remove_snapshot,
+        &Operator::read_snapshot,  &Operator::check,           &Operator::snapshot_group,
+        &Operator::snapshot_group, &Operator::migrate,         &Operator::migrate}) {
     if (random_.chance(0.6)) enabled.push_back(choice);
   }
   co_await create();
@@ -118,24 +113,24 @@ Task<> Operator::give_commands(std::vector<Command> enabled) {
 
 void Operator::adopt(size_t disk, uint64_t size) {
   disks_.insert(disk);
-  tenancies_[disk] = {.size = size, .machines = std::make_unique<TaskGroup>(stage_.env)};
+  disk_uses_[disk] = {.size = size, .machines = std::make_unique<TaskGroup>(stage_.env)};
   tasks_.spawn(stage_.process.watch(keep_in_use(disk)));
 }
 
 Task<> Operator::keep_in_use(size_t disk) {
-  Tenancy& tenancy = tenancies_.at(disk);
+  DiskUse& disk_use = disk_uses_.at(disk);
   size_t host = any_host();
   while (!stage_.calm && disks_.contains(disk)) {
     if (random_.chance(0.4)) host = any_host();
-    co_await stage_.env.sleep_until(tenancy.vacant_until);
-    co_await start_client(*tenancy.machines, disk, host, random_.chance(0.25));
+    co_await stage_.env.sleep_until(disk_use.vacant_until);
+    co_await start_client(*disk_use.machines, disk, host, random_.chance(0.25));
     // The machine may be taken for dead, and started again while it still runs.
     const Duration patience = random_.chance(0.5) ? random_.between(100ms, 4s) : 1min;
-    (void)co_await attempt(with_timeout(stage_.env, patience, tenancy.machines->join()));
-    if (tenancy.machines->empty() || random_.chance(0.5)) co_await stage_.idle(100ms);
-    if (tenancy.machines->empty() && random_.chance(0.3)) co_await return_to_save(disk);
+    (void)co_await attempt(with_timeout(stage_.env, patience, disk_use.machines->join()));
+    if (disk_use.machines->empty() || random_.chance(0.5)) co_await stage_.idle(100ms);
+    if (disk_use.machines->empty() && random_.chance(0.3)) co_await return_to_save(disk);
   }
-  co_await tenancy.machines->join();
+  co_await disk_use.machines->join();
 }
 
 Task<> Operator::start_client(TaskGroup& group, size_t disk, size_t host, bool force) {
@@ -174,9 +169,9 @@ Task<> Operator::return_to_save(size_t disk) {
 
 Task<> Operator::maybe_vacate(size_t disk) {
   if (random_.chance(0.3)) co_return;
-  Tenancy& tenancy = tenancies_.at(disk);
-  tenancy.vacant_until = stage_.env.now() + random_.between(0ms, 500ms);
-  tenancy.machines->cancel();
+  DiskUse& disk_use = disk_uses_.at(disk);
+  disk_use.vacant_until = stage_.env.now() + random_.between(0ms, 500ms);
+  disk_use.machines->cancel();
   co_await stage_.idle(1ms);
 }
 
@@ -271,8 +266,13 @@ Task<std::optional<size_t>> Operator::take_snapshot(size_t disk) {
   pb::SnapshotRequest request;
   request.set_snapshot(fmt::format("{}@s{}", stage_.history.disks[disk].name, index));
   stage_.history.snapshots.push_back({request.snapshot(), disk, {.start = stage_.tick()}});
-  if (co_await command(admin::kCreateSnapshot, request, {Code::kNotFound}) != Fate::kDone)
-    co_return std::nullopt;
+  pb::EachDiskRequest each;
+  each.set_snapshot(fmt::format("s{}", index));
+  each.mutable_disks()->add_names(stage_.history.disks[disk].name);
+  const Fate fate =
+      co_await (index % 3 == 2 ? command(admin::kSnapshotEach, each, {Code::kNotFound})
+                               : command(admin::kCreateSnapshot, request, {Code::kNotFound}));
+  if (fate != Fate::kDone) co_return std::nullopt;
   add_snapshot(index);
   co_return index;
 }
@@ -281,7 +281,7 @@ void Operator::add_snapshot(size_t index) {
   History::Snapshot& snapshot = stage_.history.snapshots[index];
   snapshot.taken.end = stage_.tick();
   snapshots_.insert(index);
-  snapshot_sizes_[index] = tenancies_.at(snapshot.disk).size;
+  snapshot_sizes_[index] = disk_uses_.at(snapshot.disk).size;
 }
 
 Task<> Operator::snapshot_group() {
@@ -345,11 +345,18 @@ Task<> Operator::reset() {
   record_restore(restore, fate);
 }
 
+Task<> Operator::flatten() {
+  pb::FlattenRequest request;
+  request.add_names(stage_.history.disks[random_.pick(disks_)].name);
+  request.set_cancel(random_.chance(0.2));
+  co_await command(admin::kFlatten, request, {Code::kNotFound, Code::kBusy});
+}
+
 Task<> Operator::resize() {
   const size_t disk = random_.pick(disks_);
   pb::ResizeRequest request;
   request.set_name(stage_.history.disks[disk].name);
-  request.set_size(tenancies_.at(disk).size += random_.between(1, 64) * kSectorBytes);
+  request.set_size(disk_uses_.at(disk).size += random_.between(1, 64) * kSectorBytes);
   // A reset may have made it larger than this.
   co_await command(admin::kResize, request, {Code::kNotFound, Code::kInvalid, Code::kBusy});
 }

@@ -54,6 +54,7 @@ class Operator {
   Task<> roll_back();
   Task<> roll_back_to(size_t snapshot);
   Task<> reset();
+  Task<> flatten();
   Task<> resize();
   Task<> set_limits();
   Task<> detach();
@@ -83,7 +84,7 @@ class Operator {
   Task<> maybe_vacate(size_t disk);
   size_t any_host() { return random_.below(stage_.plan.hosts); }
 
-  struct Tenancy {
+  struct DiskUse {
     uint64_t size = 0;  // that the disk has at most
     Time vacant_until;
     std::unique_ptr<TaskGroup> machines;
@@ -95,7 +96,7 @@ class Operator {
   std::set<size_t> snapshots_;
   std::map<size_t, uint64_t> snapshot_sizes_;
   Libvirt libvirt_{stage_};
-  std::map<size_t, Tenancy> tenancies_;
+  std::map<size_t, DiskUse> disk_uses_;
   TaskGroup tasks_{stage_.env};
 };
 

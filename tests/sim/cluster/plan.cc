@@ -57,6 +57,7 @@ Plan Plan::draw(Random& random) {
   plan.host_cache_bytes = random.one_of({0, 3, 16}) * kMiB;
   plan.open_by_name = random.chance(0.25);
   plan.libvirt_share = plan.open_by_name ? 0 : random.one_of({0.0, 0.3, 0.9});
+  plan.allows_all = plan.open_by_name || plan.libvirt_share > 0;
   plan.stranger_gap = random.one_of<Duration>({100ms, 1s, 5s});
   if (random.chance(plan.drill ? 0.4 : 0.15)) {
     plan.racks = static_cast<int>(random.between(plan.copies + 1, 4));
@@ -68,7 +69,12 @@ Plan Plan::draw(Random& random) {
   plan.more_loops = random.one_of({0, 1, 2, 3});
   plan.more_disks_a_loop = random.one_of({0, 0, 1});
   plan.restlessness = random.one_of({0.0, 0.1, 0.9});
+<<<<<<< HEAD
   plan.confirm_reads = random.chance(0.6);
+||||||| 47984c8f
+=======
+  plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
+>>>>>>> theirs
   return plan;
 }
 

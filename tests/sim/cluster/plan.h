@@ -32,14 +32,30 @@ struct Plan {
   size_t more_disks_a_loop;
   double restlessness;  // the chance that a disk is moved to another loop, each time that it can be
   uint64_t destage_limit;
+  uint64_t open_segments = 0;  // that a manager holds in memory; zero for the usual
   Duration repair_delay;
   bool pool_may_fill;
   bool keeps_rebuild_room = true;
   bool open_by_name = true;
+<<<<<<< HEAD
   bool confirm_reads = true;
+||||||| 47984c8f
+=======
+  bool has_credentials = true;  // each host, in place of the cluster's key
+  bool allows_all = true;       // or else a host takes only the disks that it is given
+>>>>>>> theirs
 
   bool upgrades = false;      // hosts begin to pack only during the chaos
+<<<<<<< HEAD
   bool replaces_key = false;  // the master key, during the chaos
+||||||| 47984c8f
+  bool upgrades = false;  // hosts begin to pack only during the chaos
+  bool drill;             // one timed fault, instead of all that follows
+  Duration chaos;         // how long faults and clients run
+=======
+  bool has_customer = false;  // see customers.h
+  bool loses_etcd = false;    // it is emptied, damaged or put back
+>>>>>>> theirs
   bool drill;                 // one timed fault, instead of all that follows
   Duration chaos;             // how long faults and clients run
   int fault_streams;

@@ -2,10 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+<<<<<<< HEAD
 #include "protocol/cluster/level.h"
+||||||| 47984c8f
+=======
+#include "runtime/base/probe.h"
+>>>>>>> theirs
 #include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/cache_faults.h"
+#include "sim/cluster/customers.h"
 #include "sim/cluster/drill.h"
 #include "sim/cluster/key_replacement.h"
 #include "sim/cluster/nemesis.h"
@@ -34,7 +40,12 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
   if (stage.plan.upgrades) actors.push_back(finish_upgrade(stage));
+<<<<<<< HEAD
   if (stage.plan.replaces_key) actors.push_back(replace_master_key(stage));
+||||||| 47984c8f
+=======
+  if (stage.plan.has_customer) actors.push_back(race_for_quota(stage));
+>>>>>>> theirs
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
@@ -61,6 +72,7 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
   begin("recovery");
   co_await await_health(stage);
   begin("reaping");
+  co_await dismiss_customer(stage);
   co_await await_reaping(stage, transfers);
   if (stage.plan.upgrades && !stage.plan.pool_may_fill) {
     begin("conversion");
@@ -92,7 +104,13 @@ Verdict run_scenario(uint64_t seed) {
   World world(seed);
   Plan plan = Plan::draw(world.random());
   plan.upgrades = seed % 5 == 4 && !plan.drill;
+<<<<<<< HEAD
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
+||||||| 47984c8f
+=======
+  plan.has_customer = seed % 5 == 2;
+  plan.loses_etcd = seed % 5 == 3;
+>>>>>>> theirs
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
   stage.cluster.shares_store = seed % 6 == 1 && !plan.drill;
@@ -102,11 +120,15 @@ Verdict run_scenario(uint64_t seed) {
 
   Verdict verdict;
   std::string phase;
+  const uint64_t forbidden = probe_counts()["rpc.host_forbidden"];
   try {
     world.run(stage.process, play(stage, people, nemesis, phase), kWholeRun);
   } catch (const std::runtime_error& error) {
     verdict.failure =
         fmt::format("in phase {}, at {} ms: {}", phase, world.now() / 1ms, error.what());
+  }
+  if (probe_counts()["rpc.host_forbidden"] != forbidden) {
+    verdict.failure = "a host was refused as if it had been stolen: look for 'may not' in the log";
   }
   // A wrong answer matters more than whatever else went wrong after it.
   if (const std::vector<Violation> violations = check(stage.history); !violations.empty()) {

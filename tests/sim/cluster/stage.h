@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/admin/client.h"
+#include "protocol/admin/noted.h"
 #include "sim/checker/history.h"
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/log_replacer.h"
@@ -14,6 +15,14 @@ struct Stage {
   Tick tick() { return last_tick = std::max(last_tick + 1, world.now().count()); }
   // Between nothing and twice `mean`.
   Waiter idle(Duration mean) { return env.sleep(random.between(0ns, 2 * mean)); }
+  // As the command line does. It matters only where etcd is lost.
+  template <class Request>
+  void insist_on_copy([[maybe_unused]] Request& request) const {
+    if constexpr (requires { request.mutable_intent(); }) {
+      if (!plan.loses_etcd) return;
+      request.mutable_intent()->set_must_be_noted(admin::must_be_noted(request));
+    }
+  }
 
   World& world;
   const Plan& plan;

@@ -8,6 +8,7 @@ namespace millpond::sim {
 
 template <class Request, class Reply>
 Task<bool> Transfers::succeeds(rpc::Method<Request, Reply> method, Request request) {
+  stage_.insist_on_copy(request);
   stage_.commanding.notify_all();
   co_return (co_await attempt(stage_.admin.call(method, std::move(request)))).has_value();
 }

@@ -32,12 +32,12 @@ Request draw_request(Stage& stage, const Request& window, uint16_t command) {
 
 // What a virtual machine has in its memory when it is saved, and looks at when it is resumed.
 Task<bool> read_cached(Stage& stage, Guest& guest, const std::vector<Request>& windows) {
-  if (!co_await guest.settle(0, stage.env.now() + 2s)) co_return false;
+  if (!co_await guest.drain(0, stage.env.now() + 2s)) co_return false;
   for (Request window : windows) {
     window.length = std::min<uint32_t>(window.length, kCachedBytes);
     guest.submit(window);
   }
-  co_return co_await guest.settle(0, stage.env.now() + 2s);
+  co_return co_await guest.drain(0, stage.env.now() + 2s);
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
   for (;;) {
     for (uint64_t left = random.between(1, 16); left > 0; --left) {
       // A stalled guest keeps a few requests coming, for a zombie host to answer wrongly.
-      if (!co_await guest.settle(depth - 1, stage.env.now() + 500ms)) left = 1;
+      if (!co_await guest.drain(depth - 1, stage.env.now() + 500ms)) left = 1;
       const uint16_t command = draw_command(random, stage.env.now() < writes_from ? 1 : read_share);
       guest.submit(draw_request(stage, random.pick(windows), command));
       if (random.chance(0.3)) co_await stage.idle(300us);
@@ -95,7 +95,7 @@ Task<> live(Stage& stage, Target target, Time writes_from) {
   if (guest.machine().can_be_saved && random.chance(0.6)) {
     guest.machine().is_saved = co_await read_cached(stage, guest, windows);
   }
-  co_await guest.settle(0, stage.env.now() + (random.chance(0.3) ? random.between(0ms, 1ms) : 1s));
+  co_await guest.drain(0, stage.env.now() + (random.chance(0.3) ? random.between(0ms, 1ms) : 1s));
   co_await guest.shut_down();
 }
 
@@ -108,7 +108,7 @@ Task<> mirror(Stage& stage, Target target, Duration patience) {
   for (uint64_t left = stage.random.between(1, 8); left > 0; --left) {
     guest.submit(draw_request(stage, stage.random.pick(windows), draw_command(stage.random, 0)));
   }
-  co_await guest.settle(0, end);
+  co_await guest.drain(0, end);
 }
 
 Task<> use_name(Stage& stage, Target target, Time writes_from) {

@@ -62,7 +62,9 @@ class Drive::Handle final : public File {
     CHECK(reinterpret_cast<uintptr_t>(bytes.data()) % kBlockBytes == 0);
     ++drive_.counts_.writes;
     drive_.counts_.bytes_written += bytes.size();
-    const Duration takes = drive_.time_to_write(bytes.size());
+    const bool is_prompt = durability == Durability::kOnReturn && offset >= drive_.prompt_from;
+    const Duration takes =
+        drive_.time_to_write(bytes.size(), is_prompt ? kUsualWriteLatency : drive_.write_latency);
     const uint64_t id = ++drive_.issued_;
     drive_.in_flight_.emplace(id, Write{offset, std::move(bytes)});
     // The write goes ahead even if this task is cancelled.
@@ -147,10 +149,10 @@ Duration Drive::time_on_medium(uint64_t bytes) {
   return medium->busy_until - world_.now();
 }
 
-Duration Drive::time_to_write(uint64_t bytes) {
+Duration Drive::time_to_write(uint64_t bytes, Latency latency) {
   busy_until_ = std::max(busy_until_, world_.now());
   if (write_speed != 0) busy_until_ += Duration(bytes * (1s / 1ns) / write_speed);
-  return busy_until_ - world_.now() + time_on_medium(bytes) + world_.random().draw(write_latency);
+  return busy_until_ - world_.now() + time_on_medium(bytes) + world_.random().draw(latency);
 }
 
 void Drive::close() {

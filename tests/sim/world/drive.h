@@ -73,7 +73,10 @@ class Drive {
   }
 
   Latency read_latency{50us, 200us};
-  Latency write_latency{100us, 600us};
+  static constexpr Latency kUsualWriteLatency{100us, 600us};
+  Latency write_latency = kUsualWriteLatency;
+  // Writes from this offset on that are durable by themselves keep the usual latency.
+  uint64_t prompt_from = UINT64_MAX;
   // In bytes a second, or zero for any. Writes queue for it, and reads do not.
   uint64_t write_speed = 0;
   std::shared_ptr<Medium> medium;  // a further limit, if there is one
@@ -112,7 +115,7 @@ class Drive {
   }
   Bytes block(uint64_t index) const;
   Duration time_on_medium(uint64_t bytes);
-  Duration time_to_write(uint64_t bytes);
+  Duration time_to_write(uint64_t bytes, Latency latency);
   // Returns the number by which make_durable() knows this write.
   uint64_t apply(const Write& write);
   void make_durable(uint64_t through, uint64_t offset, uint64_t size);

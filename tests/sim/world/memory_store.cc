@@ -36,7 +36,7 @@ Task<> MemoryStore::travel(double loss_rate) {
     co_await world_.sleep(std::min(timeout, leaderless_until - world_.now() + kNoticeTime));
     throw Error(Code::kUnavailable, "the metadata store has lost its leader");
   }
-  const bool lost = !available || world_.random().chance(loss_rate);
+  const bool lost = !available || is_damaged_ || world_.random().chance(loss_rate);
   co_await world_.sleep(lost ? timeout : world_.random().draw(latency));
   if (lost) throw Error(Code::kUnavailable, "the metadata store did not answer");
 }
@@ -57,7 +57,7 @@ Task<pb::DerivedKeys> MemoryStore::derive_keys(pb::KeyNames names) {
   for (const pb::KeyName& name : names.names()) {
     pb::DerivedKey& key = *reply.add_keys();
     key.set_refusal("there is no such tenant");
-    if (name.tenant() == 0) key = keys::derive_key(keys::Secret{1}, name);
+    if (name.tenant() % 2 == 0) key = keys::derive_key(keys::Secret{1}, name);
   }
   co_return reply;
 }
@@ -65,7 +65,8 @@ Task<pb::DerivedKeys> MemoryStore::derive_keys(pb::KeyNames names) {
 Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
   check_limits(request);
   Random& random = world_.random();
-  if (!available || world_.now() < leaderless_until || random.chance(lost_request_rate)) {
+  if (!available || is_damaged_ || world_.now() < leaderless_until ||
+      random.chance(lost_request_rate)) {
     co_await travel(1);
   }
 
@@ -94,6 +95,41 @@ Task<std::optional<meta::Store::Keys>> MemoryStore::changed_keys(pb::ChangeQuery
     }
   }
   co_return keys;
+}
+
+// They are on their way before anyone asks.
+Task<pb::Changes> MemoryStore::changes(int64_t after) {
+  co_await travel(after < revision_ ? lost_reply_rate : 1);
+  if (after < compacted_) throw Error(Code::kStale, "revision {} is not kept", after);
+  pb::Changes changes;
+  changes.set_session(session_);
+  for (auto at = changed_.upper_bound(after); at != changed_.end(); ++at) {
+    if (lost_change_rate > 0 && world_.random().chance(lost_change_rate)) continue;
+    pb::Change& change = *changes.add_changes();
+    change.set_revision(at->first);
+    for (const std::string& key : at->second) {
+      if (const Version* version = version_at(keys_.at(key), at->first)) {
+        pb::Entry& put = *change.add_puts();
+        put.set_key(key);
+        put.set_value(*version->value);
+      } else {
+        change.add_erases(key);
+      }
+    }
+  }
+  co_return changes;
+}
+
+void MemoryStore::put_back(Copy copy) {
+  is_damaged_ = copy.is_damaged;
+  keys_ = std::move(copy.keys);
+  revision_ = copy.revision;
+  compacted_ = copy.compacted;
+  ++session_;
+  changed_.clear();
+  for (const auto& [key, history] : keys_) {
+    for (const Version& version : history) changed_[version.revision].insert(key);
+  }
 }
 
 const MemoryStore::Version* MemoryStore::version_at(const History& history, Revision revision) {
@@ -145,6 +181,7 @@ pb::CommitReply MemoryStore::commit_now(const pb::CommitRequest& request) {
     const Revision next = revision_ + 1;
     const auto change = [&](const std::string& key, std::optional<std::string> value) {
       keys_[key].push_back({next, std::move(value)});
+      changed_[next].insert(key);
       revision_ = next;
     };
     for (const pb::Entry& put : request.puts()) change(put.key(), put.value());
@@ -160,6 +197,7 @@ pb::CommitReply MemoryStore::commit_now(const pb::CommitRequest& request) {
 
 void MemoryStore::compact(Revision revision) {
   compacted_ = std::clamp(revision, compacted_, revision_);
+  changed_.erase(changed_.begin(), changed_.upper_bound(compacted_));
   for (auto it = keys_.begin(); it != keys_.end();) {
     History& history = it->second;
     auto kept = std::ranges::upper_bound(history, compacted_, {}, &Version::revision);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ class MemoryStore final : public meta::Store {
   // As managers do, for tests that have none. Only the tenant `default` has a key.
   Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
   Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
+  Task<pb::Changes> changes(int64_t after) override;
 
   // The same, at once and without faults. Both throw kInvalid for what etcd would refuse.
   pb::ReadReply read_now(const pb::ReadRequest& request) const;
@@ -55,13 +57,14 @@ class MemoryStore final : public meta::Store {
     std::map<std::string, History> keys;
     Revision revision;
     Revision compacted;
+    bool is_damaged = false;
   };
-  Copy save() const { return {keys_, revision_, compacted_}; }
-  void put_back(Copy copy) {
-    keys_ = std::move(copy.keys);
-    revision_ = copy.revision;
-    compacted_ = copy.compacted;
-  }
+  Copy save() const { return {keys_, revision_, compacted_, is_damaged_}; }
+  void put_back(Copy copy);
+  void wipe() { put_back({.revision = 1}); }
+  // It then answers nothing, as etcd's client does once it has found a damaged record.
+  void damage() { is_damaged_ = true; }
+  bool is_damaged() const { return is_damaged_; }
 
   Latency latency{200us, 2ms};  // each way
   Duration timeout = 2s;        // after which a call with no answer throws
@@ -76,6 +79,8 @@ class MemoryStore final : public meta::Store {
   Duration lateness = 5s;
   // While set, reads of the latest revision are answered from this one, as by a paused member.
   std::optional<Revision> stale_at;
+  // How often a watch leaves out a revision.
+  double lost_change_rate = 0;
   uint64_t reads = 0;
   int key_calls = 0;
   // Called after each commit that changed something.
@@ -89,8 +94,11 @@ class MemoryStore final : public meta::Store {
 
   World& world_;
   std::map<std::string, History> keys_;
+  std::map<Revision, std::set<std::string>> changed_;
+  uint64_t session_ = 1;
   Revision revision_ = 1;
   Revision compacted_ = 0;
+  bool is_damaged_ = false;
   // Commits on their way hold this weakly, since the world may run on without the store.
   std::shared_ptr<MemoryStore*> self_ = std::make_shared<MemoryStore*>(this);
 };

@@ -16,6 +16,7 @@ class RemoteStore final : public meta::Store {
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
     return across(store_.commit(std::move(request)));
   }
+  Task<pb::Changes> changes(int64_t after) override { return across(store_.changes(after)); }
 
  private:
   template <class Reply>

@@ -90,6 +90,7 @@ class Socket::Handle final : public Stream {
 
   void close() override { socket_->close(); }
   bool is_local() const override { return socket_->local_; }
+  const Process& remote() const { return socket_->remote_; }
   Peer peer() const override { return socket_->caller; }
   bool lost_peer() const override { return socket_->broken_; }
 
@@ -123,6 +124,10 @@ std::pair<std::shared_ptr<Socket>, std::shared_ptr<Socket>> Socket::pair(Process
 }
 
 std::unique_ptr<Stream> Socket::stream() { return std::make_unique<Handle>(shared_from_this()); }
+
+const Process& Socket::other_end(const Stream& stream) {
+  return dynamic_cast<const Handle&>(stream).remote();
+}
 
 void Socket::close() {
   if (std::exchange(closed_, true)) return;

@@ -21,6 +21,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Socket(Process& process, Process& remote, bool local);
 
   const Process& process() const { return process_; }
+  // Of a stream that stream() gave.
+  static const Process& other_end(const Stream& stream);
   bool is_closed() const { return closed_; }
   // The process's handle, which closes the socket when destroyed.
   std::unique_ptr<Stream> stream();

@@ -74,7 +74,8 @@ class TurnstileTest : public testing::Test {
   Credits credits{env};
   Unseen unseen;
   PoolGuard pool{env, directory, unseen};
-  Turnstile turnstile{env, credits, pool, 1};
+  TenantWindows windows{env};
+  Turnstile turnstile{env, credits, windows, pool, pb::Disk()};
   uint64_t written = 0;
 };
 
@@ -171,6 +172,32 @@ TEST_F(TurnstileTest, AHostTakesOnlyItsPartOfTheSlackUntilTheViewCouldShowIt) {
   EXPECT_GT(written_in(1s), 0);
 }
 
+<<<<<<< HEAD
+||||||| 47984c8f
+=======
+TEST_F(TurnstileTest, ALittleSlackSlowsWritesEvenly) {
+  show_slack(8 * kMiB, Need::kData);
+  Duration longest{};
+  const auto confirm = [](Env& on, cluster::Directory& shown) -> Task<> {
+    for (;; co_await on.sleep(200ms)) shown.confirm(on.now());
+  };
+  host.spawn(confirm(env, directory));
+  const Duration start = world.now();
+  for (int i = 0; i < 5000; ++i)
+    longest = std::max(longest, time_of(admit({.length = kBlockBytes})));
+  EXPECT_LT(longest, 60ms);
+  EXPECT_LT(world.now() - start, 20s);
+}
+
+TEST_F(TurnstileTest, ADiskDoesNotWaitForRoomBehindAnothersWholeQueue) {
+  show_slack(64 * kMiB, Need::kData);
+  start_writers(256);
+  world.run_for(500ms);
+  Turnstile light(env, credits, windows, pool, pb::Disk());
+  EXPECT_LT(time_of(light.take_room({.length = kBlockBytes}, Need::kData)), 5ms);
+}
+
+>>>>>>> theirs
 TEST_F(TurnstileTest, AWriteThatCompressesWellStopsAtTheLineToo) {
   show_slack(-int64_t{kMiB}, Need::kData);
   EXPECT_FALSE(pool.try_take(pool_bytes_for_pieces(0, kBlockBytes, 100), Need::kData));

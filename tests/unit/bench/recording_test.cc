@@ -36,8 +36,8 @@ TEST(Recording, DesktopsDifferAndTheHeldOutRecordingsAreKeptApart) {
   for (const bool held_out : {false, true}) {
     const Plan plan({.workload = Workload::kRecorded, .desktops = 120, .held_out = held_out}, 1, {},
                     0);
-    for (const Plan::Seat& seat : plan.seats) {
-      const Plan::Replay replay = plan.replay_of(seat);
+    for (const Plan::User& user : plan.users) {
+      const Plan::Replay replay = plan.replay_of(user);
       recordings[held_out ? 1 : 0].insert(replay.steps.data());
       starts.insert(replay.start);
       paces.insert(replay.pause_factor);

@@ -129,6 +129,13 @@ class MemorySite final : public Site, public DiskMaker {
     co_await env_.sleep(20ms);
   }
 
+  Task<> remove_snapshot(std::string name) override {
+    storage_.disks.erase(name);
+    co_return;
+  }
+
+  Task<Space> space() override { co_return {.capacity_bytes = kTiB}; }
+
   Task<Names> clone(std::string snapshot, std::string stem, uint32_t count) override {
     Names names;
     const std::shared_ptr<Sectors> parent = storage_.disks.at(snapshot);
@@ -316,6 +323,12 @@ TEST_F(StormTest, AReplayIsChargedForEveryWaitAndItsTrimsAreChecked) {
   EXPECT_LT(tally.wait_to_desktop.max(), tally.wait.max());
   EXPECT_GT(tally.time_to_desktop.max(), tally.wait_to_desktop.max() + 5s);
   expect_caught(Lie::kIgnoresTrims, "stale");
+}
+
+TEST_F(StormTest, AnOldMorningFillsNoLargePoolUnasked) {
+  options = {.workload = Workload::kRecorded, .desktops = 1, .old = true};
+  EXPECT_THAT([&] { run(); }, testing::ThrowsMessage<Error>(HasSubstr("--fill 70")));
+  EXPECT_TRUE(storage.disks.empty());
 }
 
 TEST_F(StormTest, LaterMorningsBootTheFirstOnesImages) {

@@ -17,8 +17,8 @@ TEST(Workload, DesktopsAverageTheSitesRates) {
   const Plan plan({.desktops = 600}, 1, {}, 0);
   double writes = 0;
   double reads = 0;
-  for (const Plan::Seat& seat : plan.seats) {
-    Arrivals arrivals(seat.seed, seat.activity);
+  for (const Plan::User& user : plan.users) {
+    Arrivals arrivals(user.seed, user.activity);
     for (auto next = arrivals.next(); next.due < 30s; next = arrivals.next()) {
       ++(next.kind == Kind::kWrite ? writes : reads);
     }
@@ -32,10 +32,10 @@ TEST(Workload, TheSyntheticStormKeepsItsLoad) {
   const Options options{.desktops = 60};
   const Image image(1, options.image_size, image_data_bytes(options));
   uint64_t fingerprint = 0;
-  for (const Plan::Seat& seat : Plan(options, 1, {}, 0).seats) {
+  for (const Plan::User& user : Plan(options, 1, {}, 0).users) {
     Ledger ledger(image, 2);
-    Arrivals arrivals(seat.seed, seat.activity);
-    Addresses addresses(seat.seed, ledger);
+    Arrivals arrivals(user.seed, user.activity);
+    Addresses addresses(user.seed, ledger);
     for (auto next = arrivals.next(); next.due < 5s; next = arrivals.next()) {
       const Range range = next.kind == Kind::kRead ? addresses.next_read() : addresses.next_write();
       if (next.kind == Kind::kWrite) ledger.acknowledge(ledger.issue(range));
@@ -54,9 +54,9 @@ TEST(Workload, UnorderedDesktopsShareBlocksAndNoOrder) {
   double bytes = 0;
   std::set<uint64_t> places;
   std::set<std::pair<uint64_t, uint64_t>> successions;
-  for (const Plan::Seat& seat : Plan(options, 1, {}, 0).seats) {
-    Arrivals arrivals(seat.seed, seat.activity, kUnorderedMix);
-    Addresses addresses(seat.seed, ledger, kUnorderedMix);
+  for (const Plan::User& user : Plan(options, 1, {}, 0).users) {
+    Arrivals arrivals(user.seed, user.activity, kUnorderedMix);
+    Addresses addresses(user.seed, ledger, kUnorderedMix);
     uint64_t last = 0;
     for (auto next = arrivals.next(); next.due < 10s; next = arrivals.next()) {
       ++(next.kind == Kind::kWrite ? writes : reads);
@@ -141,7 +141,7 @@ TEST(Plan, ShardsDivideOneStorm) {
   uint32_t clones = 0;
   for (uint32_t shard = 0; shard < 7; ++shard) {
     const Plan plan({.desktops = 1000, .shard = shard, .shards = 7}, 1, {"host"}, 0);
-    for (const Plan::Seat& seat : plan.seats) ASSERT_TRUE(seeds.insert(seat.seed).second);
+    for (const Plan::User& user : plan.users) ASSERT_TRUE(seeds.insert(user.seed).second);
     clones += plan.clones;
     EXPECT_EQ(plan.image_name(8).starts_with(plan.prefix()), shard == 1);
   }

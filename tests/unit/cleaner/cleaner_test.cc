@@ -2,6 +2,7 @@
 
 #include "site.h"
 #include "storage/cleaner/census.h"
+#include "storage/cleaner/usage.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
@@ -13,7 +14,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-constexpr Duration kToSettle = 40s;
+constexpr Duration kToFinish = 40s;
 
 pool::StoredSegment write_uncommitted(Site& site, pool::SegmentId name) {
   pool::Writer writer(site.client, name, pool::Purpose::kDestage);
@@ -64,11 +65,11 @@ TEST(Cleaner, MovesPackedBlocksWhoseKeyIsMissingAndLeavesFullSegmentsAlone) {
   site.write("a", blocks_between(0, 2048));
   const std::vector<pool::StoredSegment> written = site.segments();
   site.start_cleaner();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_EQ(site.segments(), written);
   const uint64_t used = sum_of(site, &pb::PoolReport::used_bytes);
   site.write("a", blocks_between(0, 2048, 4), true);
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_NEAR(sum_of(site, &pb::PoolReport::used_bytes), 0.77 * used, 0.03 * used);
   EXPECT_EQ(site.run(attempt(site.read(site.chain_of("a")))).error().code(), Code::kNoKey);
 }
@@ -97,18 +98,18 @@ TEST(Cleaner, ConvertsPlainBlocksOnceAndMergedLayersKeepTheirKeys) {
   site.write("image", blocks_between(600, 900));
   const LayerId golden = site.readers.at("golden").layer;
   site.start_cleaner();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_GE(sum_of(site, &pb::PoolReport::unencrypted_bytes), 2 * kBlockBytes * 800);
   site.converts = true;
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_EQ(sum_of(site, &pb::PoolReport::unencrypted_bytes), 0);
   site.expect_contents();
   const std::vector<pool::StoredSegment> converted = site.segments();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_EQ(site.segments(), converted);
 
   site.remove("golden");
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   std::set<uint64_t> owners;
   const pb::Layer merged = site.layer_of("image");
   for (const pb::KeyName& name : merged.keys()) owners.insert(name.owner());
@@ -117,9 +118,10 @@ TEST(Cleaner, ConvertsPlainBlocksOnceAndMergedLayersKeepTheirKeys) {
 }
 
 TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= 11; ++seed) {
     SCOPED_TRACE(seed);
     Site site(seed);
+    if (seed > 8) site.open_segments = 6;
     site.start_cleaner("a");
     site.start_cleaner("b");
     make_image(site, 400);
@@ -138,7 +140,7 @@ TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
       }
     }
     site.expect_contents();
-    site.world.run_for(kToSettle);
+    site.world.run_for(kToFinish);
     site.expect_contents();
     EXPECT_LE(site.stored_blocks(), site.live_blocks() * 12 / 10);
 
@@ -208,17 +210,17 @@ TEST(Cleaner, DropsWhatEveryCloneHidesAndMovesTheRestWithoutTouchingThem) {
   site.write("c", blocks_between(1, 1000, 4), true);
   site.start_cleaner();
   site.remove("image");
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_GE(site.stored_blocks(), 1000U);
 
   const std::string clones_map = site.layer_of("a").map();
   site.remove("golden");
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_NEAR(site.stored_blocks(), 500, 20);
   site.expect_contents();
 
   site.remove("c@early");
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_NEAR(site.stored_blocks(), 250, 20);
   EXPECT_EQ(site.layer_of("a").map(), clones_map);
   site.expect_contents();
@@ -246,7 +248,7 @@ TEST(Cleaner, SparesWhatAnOwnerMayStillCommit) {
 
   disk.clear_owner();
   site.put(meta::disks() / disk.id(), disk);
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_THAT(site.segments(), Not(Contains(at_floor)));
 }
 
@@ -265,7 +267,7 @@ TEST(Cleaner, SparesTheSegmentsOfALayerThatIsNewerThanItsCensus) {
     cleaner.kill();
     site.start_cleaner();
   }
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   site.expect_contents();
 }
 
@@ -276,7 +278,7 @@ TEST(Cleaner, SparesTheSegmentsOfALayerThatAStaleReadMisses) {
   site.write("a", {1});
   site.store.stale_at = before;
   site.start_cleaner();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   site.store.stale_at.reset();
   EXPECT_THAT(site.segments(), Not(IsEmpty()));
   site.expect_contents();
@@ -346,7 +348,7 @@ TEST(Cleaner, MovesAroundADeadBlockWithNoGoodCopyAndSparesALiveOne) {
   const std::vector<pool::StoredSegment> before = site.segments();
   site.write("a", blocks_between(0, 768, 2), true);
   site.start_cleaner();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   const std::vector<pool::StoredSegment> after = site.segments();
   EXPECT_THAT(after, Not(Contains(before[0])));
   EXPECT_THAT(after, Contains(before[1]));
@@ -379,15 +381,15 @@ TEST(Cleaner, MergesSmallSegmentsAndKeepsTheRecordOfALongLineSmall) {
   }
   for (uint64_t i = 0; i < 100; ++i) site.remove(std::to_string(i));
   site.start_cleaner();
-  site.world.run_for(kToSettle);
+  site.world.run_for(kToFinish);
   EXPECT_EQ(site.layer_count(), 1U);
   EXPECT_LT(site.segments().size(), 16U);
   EXPECT_LT(site.layer_of("a").absorbed_size(), 8);
   site.expect_contents();
 
-  const Revision settled = site.store.revision();
+  const Revision at_rest = site.store.revision();
   site.world.run_for(10min);
-  EXPECT_EQ(site.store.revision(), settled);
+  EXPECT_EQ(site.store.revision(), at_rest);
 }
 
 TEST(Cleaner, ComesToRestInAPoolTooSmallForLargeOrders) {
@@ -395,10 +397,10 @@ TEST(Cleaner, ComesToRestInAPoolTooSmallForLargeOrders) {
   site.create("a");
   for (uint64_t i = 0; i < 10; ++i) site.write("a", blocks_between(i * 120, i * 120 + 120));
   site.start_cleaner();
-  site.world.run_for(kToSettle);
-  const Revision settled = site.store.revision();
+  site.world.run_for(kToFinish);
+  const Revision at_rest = site.store.revision();
   site.world.run_for(1min);
-  EXPECT_EQ(site.store.revision(), settled);
+  EXPECT_EQ(site.store.revision(), at_rest);
   EXPECT_LE(site.segments().size(), 5U);
 }
 
@@ -412,8 +414,9 @@ TEST(Cleaner, ForetellsWhatEachRemovalFrees) {
       auto node = site.readers.extract(name);
       const uint64_t freed = before - site.live_blocks();
       site.readers.insert(std::move(node));
-      ASSERT_THAT(site.run(site.adviser.exclusive_bytes({reader.layer})),
-                  ElementsAre(freed * kBlockBytes));
+      ASSERT_THAT(
+          site.run(site.adviser.usage().exclusive_bytes({reader.layer}, site.host.env().now())),
+          ElementsAre(freed * kBlockBytes));
     }
   }
 }
@@ -475,11 +478,11 @@ TEST(Rewrite, RefusesAnOrderThatDoesNotFitItsLayer) {
     return site.run(attempt(rewrite(site.tools, layer, order, writer, transaction))).error().code();
   };
   const pb::Segment parents = to_message(site.segments().front());
-  const pb::Segment unsettled = to_message(write_uncommitted(site, {layer.id(), layer.term(), 7}));
+  const pb::Segment pending = to_message(write_uncommitted(site, {layer.id(), layer.term(), 7}));
   EXPECT_EQ(refusal([](pb::Cleaning& order) { order.set_layer(1); }), Code::kStale);
   EXPECT_EQ(refusal([](pb::Cleaning& order) { order.set_absorb(1); }), Code::kStale);
   EXPECT_EQ(refusal([&](pb::Cleaning& order) { *order.add_victims() = parents; }), Code::kStale);
-  EXPECT_EQ(refusal([&](pb::Cleaning& order) { *order.add_cold_victims() = unsettled; }),
+  EXPECT_EQ(refusal([&](pb::Cleaning& order) { *order.add_cold_victims() = pending; }),
             Code::kStale);
   EXPECT_EQ(refusal([](pb::Cleaning& order) { order.add_unread()->set_count(1); }), Code::kInvalid);
 }

@@ -20,7 +20,13 @@ class ExecutorTest : public testing::Test, protected Site {
     result = co_await attempt(executor.carry_out({.record = layer}, move_all));
   }
 
-  Executor executor{tools, network};
+  LayerWriter writer{tools};
+  Remote<LayerWriter> remote;
+  Remote<LayerWriter>::Home home{remote, host.env(), writer};
+  Executor executor{tools,
+                    network,
+                    remote,
+                    {[](LayerId) { return false; }, [] { return std::vector<std::string>(); }}};
   pb::Cleaning move_all;
 };
 
@@ -54,6 +60,22 @@ TEST_F(ExecutorTest, MergesNoLayerThatIsStillBeingFilled) {
   merge.set_absorb(frozen.id());
   EXPECT_FALSE(run(attempt(executor.carry_out({.record = layer_of("a")}, merge))));
   EXPECT_TRUE(get(meta::layers() / frozen.id()));
+}
+
+TEST_F(ExecutorTest, ReplacesAParentOnlyByACopyThatIsHeld) {
+  snapshot("a", "s");
+  pb::Layer copy = meta::new_layer(host.env(), DiskId{0}, nullptr);
+  const auto replaces = [&](LayerId old_parent, bool is_held) {
+    copy.set_is_held(is_held);
+    put(meta::layers() / copy.id(), copy);
+    pb::Cleaning order;
+    order.set_old_parent(old_parent);
+    order.set_new_parent(copy.id());
+    return run(attempt(executor.carry_out({.record = layer_of("a")}, order))).has_value();
+  };
+  EXPECT_FALSE(replaces(layer_of("s").id(), false));
+  EXPECT_FALSE(replaces(1, true));
+  EXPECT_TRUE(replaces(layer_of("s").id(), true));
 }
 
 TEST_F(ExecutorTest, DeletesNothingOnceDeletionIsStopped) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/cleaner/account.h"
+
 namespace millpond::cleaner {
 namespace {
 
@@ -31,6 +33,10 @@ TEST(Policy, WorksHarderAsThePoolFills) {
   EXPECT_GT(goal(2000).most_use, goal(1880).most_use);
 }
 
+TEST(Policy, HurriesWhileGuestsArePacedHoweverLittleItLacks) {
+  EXPECT_GT(set_goal({.live = 8000, .garbage = 1700, .room = 300, .inflow = 310}).urgency, 0.5);
+}
+
 TEST(Policy, ARoomyPoolKeepsGarbageToHalfOfItsLiveData) {
   EXPECT_EQ(set_goal({.live = 1000, .garbage = 500, .room = 100'000}).blocks, 0U);
   EXPECT_EQ(set_goal({.live = 1000, .garbage = 700, .room = 100'000}).blocks, 200U);
@@ -49,6 +55,40 @@ TEST(Policy, TakesOldAndEmptySegmentsFirstAndStopsAtTheGoal) {
 TEST(Policy, LeavesAGainThatTheMoveWouldUseUp) {
   const Goal idle = set_goal({.live = 1000, .room = 1000, .idle = true});
   EXPECT_THAT(victims_of({segment(1, 1, 1h, 3)}, idle), IsEmpty());
+}
+
+TEST(Policy, WithRoomToSpareOnlyTheBudgetPaysForSegmentsThatAreMostlyLive) {
+  const std::vector segments{segment(1, 850, 4h), segment(2, 600, 3h), segment(3, 300, 2h),
+                             segment(4, 950, 1h)};
+  const auto victims = [&](uint64_t budget, uint64_t garbage = 1300) {
+    return victims_of(
+        segments,
+        set_goal(
+            {.live = 2700, .garbage = garbage, .room = 100'000, .budget = budget, .idle = true}));
+  };
+  EXPECT_THAT(victims(0), ElementsAre(3));
+  EXPECT_THAT(victims(1000), ElementsAre(2, 3));
+  EXPECT_THAT(victims(100'000), ElementsAre(1, 2, 3));
+  EXPECT_THAT(victims(0, 2300), ElementsAre(2, 3));
+}
+
+TEST(Policy, TheBudgetIsAnEighthOfWhatGuestsWriteAndDoesNotPileUp) {
+  Budget budget;
+  budget.spend(budget.left() + 5);
+  for (int i = 0; i < 800; ++i) budget.earn(1, 0);
+  EXPECT_EQ(budget.left(), 100U);
+  budget.earn(1'000'000'000, 128'000'000);
+  EXPECT_EQ(budget.left(), 1'000'000U);
+}
+
+TEST(Policy, WhatAMergeBringsIsNotTakenForGuestsWrites) {
+  const std::vector<pool::StoredSegment> segments{{.id = {.layer = 1}, .blocks = 1000},
+                                                  {.id = {.layer = 2}, .blocks = 10}};
+  EXPECT_EQ(Account().restock(2, segments, {}), 10U);
+}
+
+TEST(Policy, ALargePoolIsIdleOnlyWhileItsDrivesAre) {
+  EXPECT_LT(idle_rate(200 * kTiB / kBlockBytes, 20) * kBlockBytes, 21 * kMiB);
 }
 
 TEST(Policy, MergesSmallSegmentsOnlyOnceIdleOrOld) {

@@ -4,6 +4,7 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 #include "storage/cleaner/census.h"
+#include "storage/cleaner/inventory.h"
 #include "storage/pool/unpacking.h"
 #include "storage/pool/writer.h"
 
@@ -32,6 +33,7 @@ Task<> Site::run_cleaner(Env& env, std::function<bool(LayerId)> is_mine) {
   Cleaner cleaner(own_network, own_directory, {env, store},
                   {.is_mine = std::move(is_mine),
                    .page_cache_bytes = 64 * kKiB,
+                   .open_segments = open_segments,
                    .has_data_to_convert = [this] { return converts; }});
   TaskGroup tasks(env);
   tasks.spawn(copy_views(env, directory, own_directory));
@@ -70,8 +72,16 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
   for (auto entry = data.begin(); entry != data.end();) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
+<<<<<<< HEAD
       const Bytes plain = data_of(entry->second, noise_in(entry->first));
       blocks.push_back({entry->first, plain, checksum(plain)});
+||||||| 47984c8f
+      blocks.push_back({entry->first, data_of(entry->second), checksum(data_of(entry->second))});
+=======
+      const auto [block, seed] = *entry;
+      const Bytes bytes = fixed_data.contains(block) ? fixed_data.at(block) : data_of(seed);
+      blocks.push_back({block, bytes, checksum(bytes)});
+>>>>>>> theirs
       if (!packs_with) continue;
       blocks.back() = pool::pack(blocks.back(), *packs_with);
       keys::add_to(layer, packs_with->name);
@@ -171,7 +181,8 @@ void Site::expect_contents() {
 }
 
 std::vector<pool::StoredSegment> Site::segments() {
-  return run(take_inventory(tools, directory)).segments;
+  pool::Peers all(network, directory);
+  return run(take_inventory(all, nodes_up(directory), {LayerRange{}})).segments;
 }
 
 uint64_t Site::stored_blocks() {

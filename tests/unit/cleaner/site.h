@@ -1,6 +1,7 @@
 // Real pools and cleaners in the simulator, with the test playing hosts and operators.
 #pragma once
 
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "storage/cleaner/cleaner.h"
 #include "storage/cleaner/rewrite.h"
@@ -20,7 +21,10 @@ class Site : public pool::Rig {
     DiskId disk = 0;  // zero for a snapshot
   };
 
-  explicit Site(uint64_t seed = 1) : Rig(2, seed) { start_cluster(3); }
+  explicit Site(uint64_t seed = 1) : Rig(2, seed) {
+    level = cluster::kOwnLevel;
+    start_cluster(3);
+  }
   ~Site() { world.shut_down(); }
 
   template <class T>
@@ -86,6 +90,8 @@ class Site : public pool::Rig {
   // How many bytes of a block do not compress.
   std::function<size_t(uint64_t block)> noise_in = [](uint64_t) { return kKiB; };
   bool converts = false;
+  std::map<uint64_t, Bytes> fixed_data;  // what write() gives these blocks
+  uint64_t open_segments = kOpenSegments;
 
  private:
   Task<> run_cleaner(Env& env, std::function<bool(LayerId)> is_mine);

@@ -24,7 +24,7 @@ class StraightFloorTest : public testing::Test {
     floor.raise(disk, layer, /*next=*/100);
   }
   bool may_sweep(uint32_t term, uint32_t counter) const {
-    return cleaner::is_settled(layer, {7, term | pool::kStraight, counter});
+    return cleaner::is_final(layer, {7, term | pool::kStraight, counter});
   }
 
   pb::Disk disk;

@@ -101,6 +101,39 @@ Task<> check_an_empty_commit_is_logged(Env& env, meta::Store& store, const Optio
   EXPECT_GT(raft_index(co_await gateway.call("maintenance/status", "{}", 10s)), before);
 }
 
+Task<std::vector<pb::Change>> changes_between(meta::Store& store, int64_t after, int64_t through) {
+  std::vector<pb::Change> all;
+  while (after < through) {
+    const Result<pb::Changes> some = co_await attempt(store.changes(after));
+    if (!some && some.error().code() == Code::kUnavailable) continue;
+    const pb::Changes changes = unwrap(some);
+    all.insert(all.end(), changes.changes().begin(), changes.changes().end());
+    after = all.back().revision();
+  }
+  co_return all;
+}
+
+Task<> check_changes(Env& env, meta::Store& store, Options options) {
+  const std::string large(900 * kKiB, 'x');
+  const int64_t first = (co_await store.commit(change("w/1", 0, large))).revision();
+  EXPECT_EQ((co_await changes_between(store, first - 1, first)).at(0).puts(0).value(), large);
+  options.prefix = "other/";
+  const auto other = open_store(env, options);
+  co_await other->commit(change("w/1", 0, ""));
+  pb::CommitRequest both = change("w/2", 0, "two");
+  both.add_erases("w/1");
+  const int64_t last = (co_await store.commit(both)).revision();
+  const std::vector<pb::Change> changes = co_await changes_between(store, first, last);
+  EXPECT_EQ(changes.at(0).revision(), first + 1);
+  EXPECT_TRUE(changes.at(0).puts().empty());
+  EXPECT_EQ(changes.at(1).puts(0).key(), "w/2");
+  EXPECT_EQ(changes.at(1).erases(0), "w/1");
+
+  Gateway gateway(env, options.endpoints, options.credentials);
+  co_await gateway.call("kv/compaction", fmt::format(R"({{"revision":"{}"}})", last), 1min);
+  EXPECT_EQ(co_await error_of(changes_between(store, first, last)), Code::kStale);
+}
+
 TEST(Version, OnlySupportedReleasesPass) {
   for (const char* good : {"3.4.16", "3.4.23", "3.5.16", "3.6.0-rc.1"}) {
     EXPECT_NO_THROW(supported_version(fmt::format("etcd Version: {}\nGit SHA: x\n", good))) << good;
@@ -134,6 +167,7 @@ LOOP_TEST(Store, KeepsItsContract) {
   co_await check_limits(env, *store);
   co_await check_a_stale_read_fails_alone(env, *store, cluster.options());
   co_await check_an_empty_commit_is_logged(env, *store, cluster.options());
+  co_await check_changes(env, *store, cluster.options());
   co_await check_strangers_are_refused(env, cluster.options());
 }
 
@@ -191,8 +225,6 @@ Task<> go_back_in_time(Env& env) {
   EXPECT_FALSE((co_await store->read({})).went_back());
   cluster.kill(0);
   std::filesystem::remove_all(data);
-  EXPECT_EQ(co_await error_of(cluster.launch(0)), Code::kNotFound);
-
   std::filesystem::rename(data + ".old", data);
   co_await cluster.start_all();
   EXPECT_TRUE((co_await read_patiently(env, *store, "a")).went_back());
@@ -353,6 +385,23 @@ Task<> commit_in_bursts(Env& env) {
   EXPECT_LE(ordinary, (5 + (env.now() - began) / 250ms) * kBatch);
 }
 TEST(Store, ChecksFailuresTogetherAndLetsUrgentBurstsPass) { os::run(commit_in_bursts); }
+
+Task<> keep_rushing(Env& env, meta::Store& store) {
+  for (int answered = 0;;) co_await commit_many(env, store, 64, 0, /*urgent=*/true, answered);
+}
+
+Task<> read_in_a_long_rush(Env& env) {
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+  TaskGroup rush(env);
+  rush.spawn(keep_rushing(env, *store));
+  const Time began = env.now();
+  for (int i = 0; i < 100; ++i) co_await attempt(store->read(lookup("a")));
+  EXPECT_LT(env.now() - began, 20s);  // 25 s, if each yields
+}
+TEST(Store, HoldsReadsBackOnlyAtTheStartOfARush) { os::run(read_in_a_long_rush); }
 
 // Returns a tracer, which ends with the process.
 pid_t delay_syncs(pid_t process) {

@@ -12,11 +12,11 @@ class Balancing : public testing::Test {
  protected:
   void attach(size_t count) {
     for (size_t i = 0; i < count; ++i) {
-      holds.push_back(places->hold(wants.size()));
+      refs.push_back(places->ref(wants.size()));
       wants.push_back(0);
     }
   }
-  size_t loop_of(DiskId disk) { return *holds[disk].loop(); }
+  size_t loop_of(DiskId disk) { return *refs[disk].loop(); }
   size_t loops_used() {
     size_t used = 0;
     for (size_t i = 0; i < options.most; ++i) used += places->disks_on(i) > 0 ? 1 : 0;
@@ -33,8 +33,8 @@ class Balancing : public testing::Test {
         load.work[disk] = static_cast<uint64_t>(wants[disk] * 10'000);
       }
       for (const Balancer::Move& move : balancer.plan(now, loads)) {
-        EXPECT_TRUE(holds[move.disk].begin_move(move.to, 1));
-        holds[move.disk].end_move();
+        EXPECT_TRUE(refs[move.disk].begin_move(move.to, 1));
+        refs[move.disk].end_move();
         ++moves;
       }
     }
@@ -44,7 +44,7 @@ class Balancing : public testing::Test {
   const LoopOptions options{.most = 12};
   const std::shared_ptr<Places> places = std::make_shared<Places>(options);
   Balancer balancer{options};
-  std::vector<Places::Hold> holds;
+  std::vector<Places::Ref> refs;
   std::vector<double> wants;
   Time now{1h};
 };
@@ -53,6 +53,22 @@ TEST_F(Balancing, ThirtyDesktopsBootOnOneLoop) {
   attach(30);
   std::ranges::fill(wants, 0.01);
   EXPECT_EQ(run_for(1min), 0);
+  EXPECT_EQ(loops_used(), 1);
+}
+
+TEST_F(Balancing, DesktopsOnASlowMachineStayOnOneLoopWhileItWillDo) {
+  attach(30);
+  std::ranges::fill(wants, 0.023);
+  EXPECT_EQ(run_for(1min), 0);
+}
+
+TEST_F(Balancing, DesktopsThatABurstHasDividedComeTogetherWhileTheyRun) {
+  attach(30);
+  std::ranges::fill(wants, 0.04);
+  run_for(1s);
+  EXPECT_GT(loops_used(), 1);
+  std::ranges::fill(wants, 0.013);
+  run_for(1min);
   EXPECT_EQ(loops_used(), 1);
 }
 

@@ -91,7 +91,7 @@ TEST_P(BlankPool, ANewNodeThatLosesItsPoolAsItRegistersJoinsUnaided) {
 }
 
 // The newest metadata would not say that the pool is blank, and take it for an old copy.
-TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsSettled) {
+TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsRecovered) {
   sim::MemoryStore::Copy old = cluster.store().save();
   create("later");
   const auto front = [&] { return std::string(first->pool().peek(0, kBlockBytes).text()); };
@@ -99,7 +99,7 @@ TEST_P(BlankPool, IsNotFormattedUntilTheMetadataIsSettled) {
   restart(*first, [&] { first->pool().wipe(); });
   world.run_for(10s);
   EXPECT_TRUE(front() == std::string(kBlockBytes, 0));
-  command(admin::kResumeDeletion, {});
+  recover();
   EXPECT_TRUE(eventually([&] { return status_of(*first).up(); }));
 }
 

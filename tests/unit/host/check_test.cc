@@ -1,6 +1,7 @@
 // What `check` and `status` say of damage, and how a disk comes back from a loss.
 #include <gmock/gmock.h>
 
+#include "protocol/admin/check.h"
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
@@ -77,14 +78,14 @@ class Checking : public Site {
   // Leaves the loss of d's log on record, while only its clone "desk" needs it.
   std::string lose_the_log_of_a_removed_image() {
     client->write(0, 1);
-    for (sim::Member* node : nodes()) node->pool().write_latency = {1h, 1h};
+    delay_destage(1h);
     snapshot("d@s");
     make_clone("d@s", "desk");
     const DiskId id = record().id();
     client.reset();
     remove("d@s");
     remove("d");
-    for (sim::Member* node : nodes()) node->pool().write_latency = {1ms, 1ms};
+    delay_destage(1ms);
     restart(*spare);
     lose_host_and_logs();
     const std::string name = fmt::format("removing-{:016x}", id);
@@ -103,6 +104,81 @@ TEST_P(Checking, AfterItABadRecordInALogIsNeededNoMore) {
   host(0).kill();
   wipe(*second);
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
+}
+
+// Sixteen disks whose pools are slow to read. The first block of "d" is lost.
+class LongCheck : public Checking {
+ protected:
+  LongCheck() {
+    client->write_bytes(0, noise(1, 64 * kBlockBytes));
+    pb::DetachRequest others;
+    for (int i = 0; i < 16; ++i) {
+      others.add_names(fmt::format("other{}", i));
+      create(others.names(i));
+      open(i % 3, others.names(i))->write_bytes(0, noise(2 + i, 16 * kBlockBytes));
+    }
+    admin::require_success(command(admin::kDetach, others));
+    settle();
+    rot_in_every_pool(as_stored(0, noise(1)));
+    for (sim::Member* node : nodes()) node->pool().read_latency = {900ms, 900ms};
+    const Duration began = world.now();
+    whole = run(request_of(1));
+    took = world.now() - began;
+  }
+
+  static pb::CheckRequest request_of(uint64_t id, bool resumes = false) {
+    pb::CheckRequest request;
+    request.set_run(id);
+    request.set_resume(resumes);
+    return request;
+  }
+  pb::CheckReport run(const pb::CheckRequest& request) {
+    return world.run(stage.process, stage.admin.call(admin::kCheck, request), 10min);
+  }
+  void interrupt(uint64_t id, Duration delay) {
+    const auto cut_short = with_timeout<pb::CheckReport>;
+    ASSERT_FALSE(world.run(
+        stage.process,
+        attempt(cut_short(stage.env, delay, stage.admin.call(admin::kCheck, request_of(id)))),
+        10min));
+    restart(*cluster.members(sim::Role::kManager)[0]);
+    world.run_for(4s);
+  }
+
+  pb::CheckReport whole;
+  Duration took{};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LongCheck, testing::Values(1));
+
+TEST_P(LongCheck, GoesOnFromItsCheckpointAndStillReportsWhatItFoundBefore) {
+  ASSERT_THAT(whole.faults(), Contains("disk d has lost data, first at byte 0"));
+  for (const int quarters : {1, 2, 3}) {
+    interrupt(2, took * quarters / 4);
+    EXPECT_TRUE(command(admin::kCheckProgress, request_of(2)).unfinished());
+    const Duration resumed = world.now();
+    const pb::CheckReport report = run(quarters == 2 ? request_of(3, true) : request_of(2));
+    EXPECT_THAT(report.faults(), testing::ElementsAreArray(whole.faults())) << quarters;
+    EXPECT_TRUE(quarters == 1 || world.now() - resumed < took * 9 / 10) << quarters;
+    EXPECT_THAT(cluster.store().records(meta::Prefix<pb::Ticket>{"check"}), IsEmpty());
+  }
+}
+
+TEST_P(LongCheck, StopsOnceItsClientHasGone) {
+  const auto cut_short = with_timeout<pb::CheckReport>;
+  ASSERT_FALSE(
+      world.run(stage.process,
+                attempt(cut_short(stage.env, 1s, stage.admin.call(admin::kCheck, request_of(2))))));
+  world.run_for(2 * took);
+  EXPECT_TRUE(command(admin::kCheckProgress, request_of(2)).unfinished());
+}
+
+TEST_P(LongCheck, BeginsAgainUnlessItIsToldToResume) {
+  interrupt(2, took / 2);
+  EXPECT_GT(command(admin::kCheckProgress, request_of(2)).bytes(), 0);
+  const ProbeCount resumed("manager.check_resumed");
+  run(request_of(3));
+  EXPECT_EQ(resumed(), 0);
+  EXPECT_FALSE(command(admin::kCheckProgress, request_of(2)).unfinished());
 }
 
 TEST_P(Checking, NorIsABadTable) {

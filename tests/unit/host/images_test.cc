@@ -149,17 +149,17 @@ class Images : public testing::Test {
       world.run_for(200ms);
     }
   }
-  // `squad` may also name addresses at which no host answers.
-  void warm_together(const std::vector<size_t>& hosts, const std::vector<std::string>& squad) {
+  // `swarm` may also name addresses at which no host answers.
+  void warm_together(const std::vector<size_t>& hosts, const std::vector<std::string>& swarm) {
     pb::NameImageRequest name;
     name.set_snapshot("golden@v1");
-    const auto orders = images::warm_orders(command(images::kName, name).layer(), squad);
+    const auto orders = images::warm_orders(command(images::kName, name).layer(), swarm);
     for (int tries = 0, finished = 0; finished < std::ssize(hosts); ++tries) {
       ASSERT_LT(tries, 100);
       world.run_for(200ms);
       finished = 0;
       for (const size_t index : hosts) {
-        rpc::Caller& caller = stage.network.peer(squad[index]);
+        rpc::Caller& caller = stage.network.peer(swarm[index]);
         finished +=
             int{world.run(stage.process, caller.call(images::kWarm, orders[index], 1s)).finished()};
       }
@@ -332,7 +332,7 @@ TEST_F(Images, NeighbouringPatchesComeFromTheFile) {
   EXPECT_LT(fetched(0), kPatched * kBlockBytes / 10);
 }
 
-TEST_F(Images, ASquadFetchesTheSetFromTheNodesOnce) {
+TEST_F(Images, ASwarmFetchesTheSetFromTheNodesOnce) {
   learn();
   warm_together({0, 1}, {"host0:1", "host1:1"});
   EXPECT_LT(fetched(0) + fetched(1), kSetBytes * 11 / 10);
@@ -352,7 +352,7 @@ TEST_F(Images, AHostThatIsWarmGivesItsShareFromItsFile) {
   EXPECT_EQ(fetched(1), 0);
 }
 
-TEST_F(Images, MembersOfASquadThatAreFrozenGoneOrWrongCostOnlyTime) {
+TEST_F(Images, MembersOfASwarmThatAreFrozenGoneOrWrongCostOnlyTime) {
   learn();
   rpc::Router router;
   router.on(images::kShare, [](pb::ShareRequest request) -> Task<Rope> {
@@ -388,10 +388,10 @@ TEST_F(Images, ASquadWaitsOnlyOnceForAMemberThatIsSilent) {
   }
   pb::NameImageRequest name;
   name.set_snapshot("golden@v1");
-  const std::vector<std::string> squad{"host0:1", "users:1"};
-  const pb::WarmOrder order = images::warm_orders(command(images::kName, name).layer(), squad)[0];
+  const std::vector<std::string> swarm{"host0:1", "users:1"};
+  const pb::WarmOrder order = images::warm_orders(command(images::kName, name).layer(), swarm)[0];
   for (int second = 0; second < 30; ++second, world.run_for(1s)) {
-    world.run(stage.process, stage.network.peer(squad[0]).call(images::kWarm, order, 1s));
+    world.run(stage.process, stage.network.peer(swarm[0]).call(images::kWarm, order, 1s));
   }
   ASSERT_FALSE(asked.empty());
   EXPECT_LE(asked.back() - asked.front(), 5s);
@@ -424,7 +424,11 @@ TEST_F(Images, GuessesAskSlowManagersOnlyOnceForTheChain) {
   stage.cluster.store().latency = {150ms, 150ms};
   sim::NbdClient client = open(0, "golden-0001");
   const sim::NbdClient neighbour = open(0, "golden-0002");
+<<<<<<< HEAD
   world.run_for(2s);  // for the host to hear that it is an image
+||||||| 47984c8f
+=======
+>>>>>>> theirs
   for (uint64_t block = 0; block < kImageBlocks / 4; block += kReadBlocks) {
     EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
                 contents(1, block, kReadBlocks));

@@ -56,7 +56,100 @@ TEST_P(KnownFaults, TheTrialOfAnImportLeavesItsTargetAttachedThoughTheHostFails)
   ASSERT_TRUE(fault.empty());
   cluster.start(*cluster.members(sim::Role::kHost)[0]);
   world.run_for(30s);
+<<<<<<< HEAD
   EXPECT_TRUE(!has_passed || !record().owner().empty());
+||||||| 47984c8f
+  expect_to_fail("it is attached, or the trial fails", !has_passed || !record().owner().empty());
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
+  create("e");
+  const auto other = open(2, "e");
+  world.run_for(2s);
+  wires.block_new(manager(), host(1));
+  host(0).kill();
+  const auto has_moved = [&] { return record().owner() == host(2).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
+  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
+    wires.cut(host(0), *other);
+  }
+  const auto has_moved = [&] { return record().owner() != host(0).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+=======
+  expect_to_fail("it is attached, or the trial fails", !has_passed || !record().owner().empty());
+}
+
+// A node that has restarted may have an old copy of its log, so it is no witness by itself.
+TEST_P(KnownFaults, ADiskOpensWithTwoOfThreeNodesAfterAPowerCut) {
+  client->write(0, 1);
+  client.reset();
+  spare->process.kill();
+  restart(*cluster.members(sim::Role::kHost)[0],
+          [&] { restart(*first, [&] { restart(*second); }); });
+  world.run_for(10s);
+  client = try_open(0);
+  const bool has_opened = client != nullptr;
+  cluster.start(*spare);
+  world.run_for(10s);
+  if (!has_opened) client = open(0);
+  ASSERT_EQ(client->read(0), 1);
+  expect_to_fail("it opens without the third", has_opened);
+}
+
+TEST_P(KnownFaults, LeaveToReplaceALogEndsOrShowsInTheStatus) {
+  stage.log_replacer.left_waiting.insert(first);
+  pb::MemberRequest request;
+  request.set_name(first->name());
+  command(admin::kReplaceLog, request);
+  world.run_for(5min);
+  const bool is_shown = command(admin::kStatus, {}).DebugString().contains("replace-log");
+  restart(*first, [&] { first->log().wipe(); });
+  world.run_for(10s);
+  expect_to_fail("it has ended, or is shown", is_shown || first->log().allocated_bytes() == 0);
+}
+
+TEST_P(KnownFaults, ANodeThatFlapsAmongThreeStopsCostingEpochs) {
+  const auto flap = [&] {
+    first->process.pause();
+    world.run_for(8s);
+    first->process.resume();
+    client->write(0, 1);
+    world.run_for(3s);
+    return record().epochs().rbegin()->SerializeAsString();
+  };
+  std::string last_epoch;
+  for (int i = 0; i < 8; ++i) last_epoch = flap();
+  expect_to_fail("the epoch stays", flap() == last_epoch);
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
+  create("e");
+  const auto other = open(2, "e");
+  world.run_for(2s);
+  wires.block_new(manager(), host(1));
+  host(0).kill();
+  const auto has_moved = [&] { return record().owner() == host(2).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+}
+
+TEST_P(KnownFaults, ADiskServesWithin3SecondsThoughOneNodeStillHearsItsHost) {
+  for (sim::Process* other : {&manager(), &first->process, &second->process}) {
+    wires.cut(host(0), *other);
+  }
+  const auto has_moved = [&] { return record().owner() != host(0).name(); };
+  const bool is_in_time = eventually(has_moved, 3s);
+  ASSERT_TRUE(eventually(has_moved));
+  expect_to_fail("it moves in time", is_in_time);
+>>>>>>> theirs
 }
 
 // With no leader, etcd loses commits and says nothing. An election can take 2 s.

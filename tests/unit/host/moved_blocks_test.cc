@@ -1,6 +1,6 @@
 // Disks whose snapshots and images are cleaned under them.
 #include "protocol/meta/keys.h"
-#include "storage/cleaner/herald.h"
+#include "storage/cleaner/change_notifier.h"
 #include "unit/host/site.h"
 #include "unit/host/unlisting.h"
 #include "unit/known_bug.h"
@@ -85,12 +85,12 @@ TEST_P(MovedBlocks, ASilentHostHoldsUpOnlyOneRoundWhileRoomIsNeeded) {
   layer.revision = 1;
   layer.owner = cluster.store().records(meta::hosts()).at(0).address();
   host(0).pause();
-  cleaner::Herald herald(stage.network);
-  herald.note({1});
-  herald.set_room_needed(true);
+  cleaner::ChangeNotifier change_notifier(stage.network);
+  change_notifier.note({1});
+  change_notifier.set_room_needed(true);
   const auto time_a_round = [&] {
     const Duration began = world.now();
-    world.run(stage.process, herald.begin_round(census, [](LayerId) { return true; }));
+    world.run(stage.process, change_notifier.begin_round(census, [](LayerId) { return true; }));
     return world.now() - began;
   };
   ASSERT_GT(time_a_round(), 1s);
@@ -101,9 +101,9 @@ TEST_P(MovedBlocks, ASilentHostHoldsUpOnlyOneRoundWhileRoomIsNeeded) {
 TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
   snapshot("d@a");
-  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 64)));
+  ASSERT_TRUE(client->succeeds(client->send_write(128, 2, 64)));
   snapshot("d@b");
-  ASSERT_TRUE(client->succeeds(client->send_write(64, 3, 96)));
+  ASSERT_TRUE(client->succeeds(client->send_write(32, 3, 96)));
   snapshot("d@c");
   world.run_for(2s);
   for (const size_t other : {1, 2}) host(other).kill();
@@ -176,8 +176,28 @@ TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomBeforeAQuickWriterIsRefused) {
   write_past_the_room(0s);
 }
 
+<<<<<<< HEAD
 TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
   write_past_the_room(200ms);
+||||||| 47984c8f
+  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
+  create("more", 256 * kMiB / kBlockBytes);
+  client = open(0, "more");
+  for (uint64_t i = 0; i < room + 8; ++i) {
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
+    world.run_for(200ms);
+  }
+=======
+  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
+  create("more", 256 * kMiB / kBlockBytes);
+  client = open(0, "more");
+  for (uint64_t i = 0; i < room + 8; ++i) {
+    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
+    world.run_for(200ms);
+  }
+  // The last write may have fitted just before the cleaner's next round.
+  world.run_for(10s);
+>>>>>>> theirs
   manager().kill();
   wires.heal_all();
   bool is_answered = true;

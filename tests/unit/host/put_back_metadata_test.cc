@@ -5,6 +5,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -22,12 +23,26 @@ class PutBackMetadata : public Site {
     for (sim::Member* member : members) cluster.start(*member);
   }
   void restart_all_with(Copy copy) { restart_with(std::move(copy), cluster.members()); }
+<<<<<<< HEAD
   std::string problems() {
     const pb::ClusterStatus status = command(admin::kStatus, admin::health_request());
     std::string text;
     for (const pb::Problem& each : status.problems())
       text += each.why() + ": " + each.action() + "\n";
     return text;
+||||||| 47984c8f
+  bool is_alarmed() {
+    const pb::ClusterStatus status = command(admin::kStatus, {});
+    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
+      return problem.why().contains("no backup was restored");
+    });
+=======
+  bool is_alarmed() {
+    const pb::ClusterStatus status = command(admin::kStatus, admin::health_request());
+    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
+      return problem.why().contains("no backup was restored");
+    });
+>>>>>>> theirs
   }
   void expect_alarm() {
     world.run_for(5s);
@@ -164,8 +179,13 @@ TEST_P(PutBackMetadata, IsNotServedForAMomentByAManagerThatRestartsWithIt) {
 TEST_P(PutBackMetadata, IsNotServedBeforeANodeThatKnowsBetterHasStarted) {
   const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
   world.run_for(10s);
-  Copy old = copy_when_detached();
+  copy_when_detached();
+  // So the others are given the metadata's copy.
+  for (sim::Member* node : {first, second}) node->process.cut_power();
+  world.run_for(5s);
+  Copy old = cluster.store().save();
   for (sim::Member* node : others) node->process.cut_power();
+  for (sim::Member* node : {first, second}) cluster.start(*node);
   world.run_for(5s);
   open(0)->write(0, 2);
   for (sim::Member* member : cluster.members()) member->process.cut_power();
@@ -191,6 +211,7 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   open(0, "new")->write(0, 1);
 }
 
+<<<<<<< HEAD
 TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutLeavesTwoOfFiveNodesDown) {
   const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
   world.run_for(10s);
@@ -282,24 +303,48 @@ TEST_P(PutBackMetadata, ThatIsEmptyBecomesNoNewClusterUnderARunningOne) {
 }
 
 TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
+||||||| 47984c8f
+TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
+=======
+TEST_P(PutBackMetadata, IsRecoveredWithTheWritesOfAnOwnerThatItHadForgotten) {
+  create("removed");
+>>>>>>> theirs
   Copy old = copy_when_detached();
+  pb::RemoveRequest removal;
+  removal.add_names("removed");
+  command(admin::kRemoveDisks, removal);
   client = open(0);
   client->write(0, 2);
-  for (sim::Process* process : {&host(0), &first->process, &second->process}) {
-    wires.cut(*process, manager());
-  }
-  wires.cut(host(0), spare->process);
   cluster.store().put_back(std::move(old));
   expect_alarm();
-  client->write(0, 3);
-  const auto refused = try_command(admin::kResumeDeletion, {});
-  ASSERT_FALSE(refused);
-  EXPECT_THAT(refused.error().what(), testing::HasSubstr(first->name()));
+  client->write(1, 3);
+  EXPECT_EQ(try_open(1), nullptr);
 
-  wires.heal_all();
-  wires.cut(host(0), manager());
-  command(admin::kResumeDeletion, {});
-  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+  EXPECT_EQ(recover().disks(), 1);
+  EXPECT_EQ(cluster.store().records(meta::disk_names()).size(), 1);
+  client->say_goodbye();
+  client = open(1);
+  EXPECT_EQ(client->read(0), 2);
+  EXPECT_EQ(client->read(1), 3);
+}
+
+TEST_P(PutBackMetadata, IsNotRecoveredFromALongerBranchThatNeverCounted) {
+  Copy old = copy_when_detached();
+  spare->process.cut_power();
+  create("last");
+  restart_all_with(std::move(old));
+  for (sim::Member* node : {first, second}) node->process.cut_power();
+  // Each start is a revision.
+  for (int i = 0; i < 10; ++i) {
+    world.run_for(2s);
+    restart(*cluster.members(sim::Role::kManager)[0]);
+  }
+  for (sim::Member* node : {first, second}) cluster.start(*node);
+  expect_alarm();
+  const uint64_t forks = probe_counts()["recovery.two_branches"];
+  recover();
+  EXPECT_GT(probe_counts()["recovery.two_branches"], forks);
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(PutBackMetadata, LosesNoLoggedWriteOfAnOwnerThatItKnows) {
@@ -344,7 +389,7 @@ TEST_P(PutBackMetadata, ListsNodesThatHaveRestartedSinceAndRunOn) {
   world.run_for(5s);
   cluster.store().put_back(std::move(old));
   expect_alarm();
-  command(admin::kResumeDeletion, {});
+  recover();
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).health() == "ok"; }));
 }
 
@@ -361,7 +406,6 @@ TEST_P(PutBackMetadata, LeavesNoCopyBehindOnceTheNewestIsBack) {
   Copy newest = cluster.store().save();
   restart_all_with(std::move(old));
   expect_alarm();
-  std::ignore = try_command(admin::kCheck, {});
   world.run_for(20s);
   restart_all_with(std::move(newest));
   world.run_for(10s);
@@ -393,7 +437,6 @@ TEST_P(PutBackMetadata, LeavesNoTraceOnceTheNewestIsBack) {
 
   restart_all_with(std::move(newest));
   world.run_for(5s);
-  command(admin::kResumeDeletion, {});
   EXPECT_EQ(open(0)->read(0), 0);
   EXPECT_EQ(open(1, "busy")->read(0), 7);
   EXPECT_EQ(record().loss(), "");

@@ -70,7 +70,6 @@ TEST_P(Recovery, ATakeoverTimesItsPhases) {
 
 TEST_P(Recovery, ADiskThatIsSlowToDestageIsHandedOverWithItsTail) {
   delay_destage(15s);
-  create("e");  // the first commit waits for the slow pools to note it
   client->write(0, 1);
   client->say_goodbye();
   const Time began = stage.env.now();

@@ -302,6 +302,9 @@ TEST_P(TrueRoom, APoolsIndexWaitsForAFileSystemThatCopiesOnWrite) {
   pb::RemoveRequest removal;
   removal.add_names("big");
   admin::require_success(command(admin::kRemoveDisks, removal));
+  world.run_for(30s);
+  // Nothing is deleted until two nodes can add to their copies of the metadata.
+  first->pool().full = spare->pool().full = false;
   ASSERT_TRUE(eventually([&] { return waited() + failed() > 0; }, 1min));
   for (const sim::Member* node : nodes()) node->pool().full = false;
   world.run_for(30s);

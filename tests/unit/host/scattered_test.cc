@@ -105,7 +105,7 @@ class Scattered : public Site {
   std::unique_ptr<Client> clone;
   const ProbeCount scattered{"poolstore.scattered"};
   const ProbeCount settled{"poolstore.settled"};
-  const ProbeCount hollow{"poolstore.hollow_found"};
+  const ProbeCount incomplete{"poolstore.incomplete_found"};
   TaskGroup load{stage.env};
 };
 
@@ -161,7 +161,7 @@ TEST_P(Scattered, TheirChunksOutlastWrapsAndRestarts) {
   wrap_logs();
   ASSERT_GE(scattered(), 2);
   ASSERT_EQ(settled(), 0);
-  EXPECT_EQ(hollow(), 0);
+  EXPECT_EQ(incomplete(), 0);
   expect_written(2);
 }
 
@@ -192,14 +192,14 @@ TEST_P(Scattered, WhatALogLacksIsSent) {
   EXPECT_GE(scattered() + lacking(), 2);
 }
 
-TEST_P(Scattered, AWipedLogLeavesNoHollowCopy) {
+TEST_P(Scattered, AWipedLogLeavesNoIncompleteCopy) {
   write_clone();
   destage();
   restart(*first, [&] { first->log().wipe(); });
   // Settling would find the holes, and have them mended.
   load.spawn(keep_logs_busy());
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(hollow(), 1);
+  EXPECT_EQ(incomplete(), 1);
 }
 
 TEST_P(Scattered, NorDoesAnOldLog) {
@@ -211,7 +211,7 @@ TEST_P(Scattered, NorDoesAnOldLog) {
   restart(*first, [&] { first->log().restore(std::move(old)); });
   load.spawn(keep_logs_busy());
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(hollow(), 1);
+  EXPECT_EQ(incomplete(), 1);
 }
 
 TEST_P(Scattered, NorAnOldPoolWhoseChunksHaveBeenReused) {
@@ -223,7 +223,7 @@ TEST_P(Scattered, NorAnOldPoolWhoseChunksHaveBeenReused) {
   wrap_logs();
   restart(*first, [&] { first->pool().restore(std::move(old)); });
   expect_a_whole_copy_on(*first);
-  EXPECT_EQ(hollow(), 1);
+  EXPECT_EQ(incomplete(), 1);
 }
 
 TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
@@ -245,7 +245,7 @@ TEST_P(Scattered, PowerCutsDuringSettlingLoseNothing) {
   load.spawn(keep_logs_busy());
   wrap_logs();
   expect_written(1);
-  EXPECT_EQ(hollow(), 0);
+  EXPECT_EQ(incomplete(), 0);
 }
 
 TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
@@ -254,7 +254,7 @@ TEST_P(Scattered, AQuietNodeSettlesBeforeItStops) {
   for (sim::Member* node : {first, second}) EXPECT_LT(prepare_to_stop(*node), 1s);
   replace_both_logs();
   expect_written(1);
-  EXPECT_EQ(hollow(), 0);
+  EXPECT_EQ(incomplete(), 0);
 }
 
 TEST_P(Scattered, SoDoesOneThatHasReachedNoManagerSinceItsStart) {
@@ -346,7 +346,7 @@ TEST_P(Scattered, ReadErrorsAtAStartDoNotCostTheLastCopy) {
   world.run_for(10s);
   wrap_logs();
   expect_written(1);
-  EXPECT_EQ(hollow(), 0);
+  EXPECT_EQ(incomplete(), 0);
 }
 
 TEST_P(Scattered, ALogFreesNothingWhileItsPoolCannotReadItsIndexOrATable) {
@@ -359,7 +359,7 @@ TEST_P(Scattered, ALogFreesNothingWhileItsPoolCannotReadItsIndexOrATable) {
   });
   restart(*first, [&] { first->pool().bad_blocks.clear(); });
   EXPECT_EQ(count_readable(), kBlocks);
-  EXPECT_EQ(hollow(), 0);
+  EXPECT_EQ(incomplete(), 0);
 }
 
 TEST_P(Scattered, CheckMendsRotInATableThatSpoilsNoBlock) {
@@ -401,7 +401,7 @@ TEST_P(Scattered, ADamagedChunkIsKeptForTheSoundBlocksInIt) {
     while (!begins_batch(batch)) batch -= kBlockBytes;
     first->log().flip_bit(batch);
   });
-  ASSERT_EQ(hollow(), 1);
+  ASSERT_EQ(incomplete(), 1);
   EXPECT_EQ(count_readable(), kBlocks - 1);
 }
 
@@ -447,7 +447,7 @@ TEST_P(Scattered, ADeletedSegmentInOldPoolsIsNoLoss) {
     world.run_for(5s);
     EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
   }
-  EXPECT_EQ(hollow(), 2);
+  EXPECT_EQ(incomplete(), 2);
 }
 
 TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
@@ -467,7 +467,7 @@ TEST_P(Scattered, FormerMembersWithoutTheirLogsAreNoLoss) {
   }
   world.run_for(5s);
   EXPECT_EQ(command(admin::kStatus, {}).health(), "ok");
-  EXPECT_EQ(hollow(), 2);
+  EXPECT_EQ(incomplete(), 2);
   expect_written(1);
 }
 

@@ -1,5 +1,6 @@
 #include "unit/host/site.h"
 
+#include "node/pool/format.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "protocol/packing/piece.h"
@@ -194,6 +195,13 @@ void Site::detach(bool force) {
   admin::require_success(command(admin::kDetach, request));
 }
 
+Result<pb::RecoverReply> Site::try_recover(bool force) {
+  pb::RecoverRequest request;
+  request.set_id(stage.env.random() | 1);
+  request.set_force(force);
+  return try_command(admin::kRecover, request);
+}
+
 void Site::accept_loss() {
   pb::AcceptLossRequest request;
   request.set_name("d");
@@ -242,7 +250,10 @@ void Site::wipe_and_give_up(sim::Member& node) {
 }
 
 void Site::delay_destage(Duration delay) {
-  for (const sim::Member* node : nodes()) delay_writes(node->pool(), delay);
+  for (const sim::Member* node : nodes()) {
+    delay_writes(node->pool(), delay);
+    node->pool().prompt_from = poolstore::kFirstIndexBlock * kBlockBytes;
+  }
 }
 
 }  // namespace millpond::host

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "protocol/admin/methods.h"
+#include "protocol/admin/recovery.h"
 #include "protocol/meta/records.pb.h"
 #include "sim/cluster/nbd_client.h"
 #include "sim/cluster/stage.h"
@@ -99,6 +100,8 @@ class Site : public testing::TestWithParam<int> {
   std::string attach(size_t host, bool force = false);
   void detach(bool force = false);
   void accept_loss();
+  Result<pb::RecoverReply> try_recover(bool force = false);
+  pb::RecoverReply recover() { return unwrap(try_recover()); }
 
   // Gives nothing if the host refuses, or has not answered in time.
   std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d",
@@ -119,7 +122,7 @@ class Site : public testing::TestWithParam<int> {
   static void delay_writes(sim::Drive& drive, Duration delay) {
     drive.write_latency = {delay, delay};
   }
-  // Destage would hide what is wrong in the logs.
+  // Destage would hide what is wrong in the logs. Only the copy of the metadata is not delayed.
   void delay_destage(Duration delay);
 
   sim::World world;

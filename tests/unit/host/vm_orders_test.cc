@@ -1,4 +1,5 @@
 // What libvirt's hook and service ask of a host: VMs that start, migrate, and resume from a save.
+#include "protocol/admin/lifecycle_methods.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
@@ -747,6 +748,114 @@ TEST_P(VmOrders, ACompactionOfTheMetadataFailsNoStartOfAVm) {
     }));
   }
   EXPECT_TRUE(tell(0, control::kAttachVm, order_for(0, "d@s"))) << refusal;
+}
+
+// The clone "c" of d@s, whose first block is 1, resets when its VM stops. That has written a 3.
+class OnStop : public VmOrders {
+ protected:
+  void SetUp() override {
+    make_clone("d@s", "c");
+    pb::OnStopRequest request;
+    request.set_reset(true);
+    ASSERT_EQ(run(admin::kSetOnStop, request, "c"), "");
+    running = launch(0, booting(0));
+    running.disk->write(0, 3);
+  }
+  static pb::VmOrder booting(size_t index) {
+    pb::VmOrder order = order_for(index, "c");
+    order.set_ends_last_run(true);
+    return order;
+  }
+  pb::VmOrder about_this_run(pb::VmOrder order) const {
+    *order.mutable_resumes() = meta::to_record(running.process->name());
+    return order;
+  }
+  void stop(size_t index) {
+    const pb::VmOrder word = about_this_run(booting(index));
+    running = {};
+    ASSERT_TRUE(tell(index, control::kVoidStamps, word)) << refusal;
+  }
+
+  Vm running;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, OnStop, kSeeds);
+
+TEST_P(OnStop, OnlyAStopResets) {
+  restart_host(0, 5s);
+  running.disk = open(0, "c", running.process->name());
+  EXPECT_FALSE(launch(2, booting(2)).disk);
+
+  pb::VmOrder moving = about_this_run(order_for(1, "c"));
+  moving.set_migrating(true);
+  Vm source = std::exchange(running, launch(1, moving));
+  ASSERT_TRUE(tell(1, control::kConfirmVm, moving));
+  source = {};
+  running.disk->write(1, 4);
+
+  const pb::VmOrder resuming = about_this_run(order_for(2, "c"));
+  running = {};
+  ASSERT_TRUE(tell(1, control::kReleaseVm, moving));
+  world.run_for(1min);
+  running = launch(2, resuming);
+  EXPECT_EQ(running.disk->read(0), 3);
+
+  stop(2);
+  EXPECT_EQ(open(0, name_for(pb::Attachment::TOOL, 0, "c"), newcomer())->read(0), 1);
+}
+
+TEST_P(OnStop, AStopThatNobodyReportedResetsAtTheNextBootAndKeepsTheSize) {
+  pb::ResizeRequest growth;
+  growth.set_name("c");
+  growth.set_size(kGiB);
+  command(admin::kResize, growth);
+  host(0).cut_power();
+  running = {};
+  world.run_for(10s);
+  running = launch(1, booting(1));
+  ASSERT_TRUE(running.disk) << refusal;
+  EXPECT_EQ(running.disk->read(0), 1);
+  EXPECT_EQ(record("c").size(), kGiB);
+}
+
+TEST_P(OnStop, LateWordOfAStopSparesALaterSave) {
+  const pb::VmOrder to_host = about_this_run(booting(0));
+  pb::VmStoppedRequest to_manager;
+  to_manager.add_names("c");
+  to_manager.mutable_intent()->set_id(5);
+  to_manager.mutable_intent()->set_revision(cluster.store().revision());
+  running = {};
+  running = launch(0, order_for(0, "c"));
+  running.disk->write(0, 5);
+  const pb::VmOrder resuming = about_this_run(order_for(1, "c"));
+  running = {};
+  EXPECT_TRUE(tell(0, control::kVoidStamps, to_host));
+  world.run(stage.process, stage.network.peer(cluster.manager_addresses()[0])
+                               .call(admin::kVmStopped, to_manager, kPatience));
+  running = launch(1, resuming);
+  ASSERT_TRUE(running.disk) << refusal;
+  EXPECT_EQ(running.disk->read(0), 5);
+}
+
+TEST_P(OnStop, TheNextImageIsTakenOnceAndOneThatIsGoneStopsNoBoot) {
+  pb::OnStopRequest request;
+  request.set_next_image("d@v2");
+  snapshot("d@v2");
+  ASSERT_EQ(run(admin::kSetOnStop, request, "c"), "");
+  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@v2"), "");
+  snapshot("d@v2");
+  stop(0);
+  running = launch(0, booting(0));
+  EXPECT_EQ(running.disk->read(0), 1);
+
+  request.set_reset(false);
+  ASSERT_EQ(run(admin::kSetOnStop, request, "c"), "");
+  for (const int expected : {2, 6}) {
+    stop(0);
+    running = launch(0, booting(0));
+    EXPECT_EQ(running.disk->read(0), expected);
+    running.disk->write(0, 6);
+  }
+  EXPECT_EQ(record("c").origin(), "d@v2");
 }
 
 }  // namespace

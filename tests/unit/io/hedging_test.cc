@@ -18,14 +18,14 @@ TEST(Penalty, GrowsWhileAPeerRelapsesThoughItSometimesDoesWell) {
   Penalty penalty(1s, 1min);
   Time now{};
   for (const Duration term : {1s, 2s, 4s}) {
-    penalty.pardon(now);
+    penalty.note_success(now);
     EXPECT_TRUE(penalty.impose(now));
     now += term;
     EXPECT_FALSE(penalty.impose(now - 1ms));
     EXPECT_FALSE(penalty.is_avoided(now));
   }
   now += 4s;
-  penalty.pardon(now);
+  penalty.note_success(now);
   penalty.impose(now);
   EXPECT_FALSE(penalty.is_avoided(now + 1s));
 }

@@ -56,6 +56,14 @@ TEST_F(RingTest, AMissingKeyIsNamedAndHoldsUpNoOther) {
   EXPECT_TRUE(outcomes[1]);
 }
 
+TEST_F(RingTest, AnErasedTenantsKeyIsWrittenOverAndNotFetchedAgain) {
+  const packing::KeyName name{.owner = 1, .tenant = 8};
+  const Secret secret = unwrap(get_side_by_side({name})[0]).find(name)->secret;
+  ring.forget(8);
+  EXPECT_EQ(get_side_by_side({name})[0].error().code(), Code::kNoKey);
+  EXPECT_NE(ring.find(name)->secret, secret);
+}
+
 // Stored data depends on it.
 TEST(SecretTest, ADerivedKeyNeverChanges) {
   EXPECT_EQ(absl::BytesToHexString(derive_key(Secret{1, 2, 3}, stored({.owner = 5})).secret()),

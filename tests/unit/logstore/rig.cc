@@ -133,9 +133,9 @@ pb::SurveyReply Rig::survey(DiskId disk, uint32_t successor, Seq after) {
 pb::RenewReply Rig::renew(DiskId disk, uint32_t term, SessionId session) {
   pb::RenewRequest request;
   request.set_session(session);
-  pb::Tenure& tenure = *request.add_disks();
-  tenure.set_disk(disk);
-  tenure.set_term(term);
+  pb::Ownership& ownership = *request.add_disks();
+  ownership.set_disk(disk);
+  ownership.set_term(term);
   return world.run(host, connection_->call(log::kRenew, request, 1min));
 }
 

@@ -149,6 +149,26 @@ TEST_F(Making, ARefusedRepeatTakesBackTheClonesOfTheCommandThatItTookOver) {
   EXPECT_EQ(clones(), 0U);
 }
 
+TEST_F(Making, ALargerCountExtendsAPoolOfTheSameSnapshot) {
+  pb::CloneRequest more = desks();
+  ask(admin::kClone, more);
+  EXPECT_EQ(refusal(admin::kClone, more), Code::kExists);
+  const DiskId kept = disk("desk-0001").id();
+  remove_at_once("desk-0007");
+  more.set_count(kManyDesks + 100);
+  const pb::CloneReply reply = ask(admin::kClone, more);
+  EXPECT_EQ(reply.names_size(), 101);
+  EXPECT_EQ(reply.names(0), "desk-0007");
+  EXPECT_EQ(reply.kept(), kManyDesks - 1);
+
+  snapshot("golden@v2");
+  more.set_snapshot("golden@v2");
+  more.set_count(kManyDesks + 200);
+  EXPECT_EQ(refusal(admin::kClone, more), Code::kExists);
+  EXPECT_EQ(clones(), kManyDesks + 100);
+  EXPECT_EQ(disk("desk-0001").id(), kept);
+}
+
 TEST_F(Making, AllClonesAreMadeThoughTheOperatorLeaves) {
   begin_desks();
   store.latency = {500ms, 500ms};

@@ -119,6 +119,21 @@ TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
   EXPECT_LT(composed(), 50);
 }
 
+<<<<<<< HEAD
+||||||| 47984c8f
+=======
+TEST_F(LargeSite, ACrowdTakesTurnsForItsReports) {
+  std::vector<Task<pb::ClusterStatus>> askers;
+  askers.reserve(500);
+  pb::StatusRequest request;
+  request.set_hosts_only(true);
+  for (int i = 0; i < 500; ++i) askers.push_back(call(admin::kStatus, request));
+  const Duration start = world.now();
+  world.run(process("operator"), gather(process("operator").env(), std::move(askers)));
+  EXPECT_GT(world.now() - start, 1400ms);
+}
+
+>>>>>>> theirs
 Task<> put_parts(meta::Client meta, int count) {
   pb::BootPart part;
   part.mutable_ranges()->Resize(20'000, 1);

@@ -539,13 +539,13 @@ TEST_F(Restore, IsNoticedFromTheRevisionsThatOtherProcessesHaveSeen) {
   from_the_future.set_revision(store.revision() + 1000);
   hosts["h0"].uplink->directory().update(from_the_future);
   world.run_for(3s);
-  EXPECT_TRUE(deletion_stopped());
   EXPECT_GT(reached(), 0);
   // Nobody chose the older disks.
   EXPECT_EQ(ask(admin::kStatus).health(), "unavailable");
+  const Revision marked = store.revision();
   EXPECT_THROW(create("a"), Error);
-  ask(admin::kResumeDeletion);
-  create("a");
+  EXPECT_THROW(ask(admin::kResumeDeletion), Error);
+  EXPECT_EQ(store.revision(), marked);
 }
 
 }  // namespace

@@ -22,12 +22,12 @@ using testing::HasSubstr;
 // As if no server stated its age.
 class AskingHandshake final : public rpc::Handshake {
  public:
-  Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+  Task<rpc::Proved> as_client(std::unique_ptr<Stream> stream) const override {
     co_await rpc::refuse_old_release(*stream);
-    co_return stream;
+    co_return {std::move(stream)};
   }
-  Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override {
-    co_return stream;
+  Task<rpc::Proved> as_server(std::unique_ptr<Stream> stream) const override {
+    co_return {std::move(stream)};
   }
 };
 

@@ -6,6 +6,8 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/keys/methods.h"
+#include "protocol/keys/table.h"
 #include "protocol/log/protocol.h"
 #include "sim/world/remote_store.h"
 
@@ -15,6 +17,14 @@ namespace {
 Task<pb::Attached> as_attached(Task<pb::Done> change) {
   co_await change;
   co_return {};
+}
+
+Task<pb::KeyTableCopy> merge_keys(keys::Table& table, pb::KeyTableOffer offer) {
+  table.merge(keys::Table::parse(bytes_in(offer.entries())));
+  pb::KeyTableCopy copy;
+  copy.set_digest(table.digest());
+  copy.set_entries(std::string(table.bytes()));
+  co_return copy;
 }
 
 }  // namespace
@@ -105,7 +115,11 @@ Task<> Site::run_node(Node& node, std::string name) {
     return heartbeat;
   };
   cluster::Uplink uplink(network, manager_addresses_, report);
+  keys::Table table;
   rpc::Router router;
+  router.on(keys::kOfferKeystore,
+            [](pb::KeystoreCopy offer) -> Task<pb::KeystoreCopy> { co_return offer; });
+  router.on(keys::kMergeKeyTable, std::bind_front(merge_keys, std::ref(table)));
   router.on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_log() = report().log();

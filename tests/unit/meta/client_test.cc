@@ -23,6 +23,7 @@ class ScriptedStore : public Store {
   }
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
     ++commits;
+    if (refuses && refuses(request)) throw Error(Code::kNotGiven, "refused");
     if (!instead_of_answering || request.compares().empty()) {
       co_return co_await store_.commit(request);
     }
@@ -35,7 +36,12 @@ class ScriptedStore : public Store {
   }
 
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
+<<<<<<< HEAD
   std::function<void()> before_read;
+||||||| 47984c8f
+=======
+  std::function<bool(const pb::CommitRequest&)> refuses;
+>>>>>>> theirs
   int entries_read = 0;
   int commits = 0;
 
@@ -94,6 +100,34 @@ TEST_F(MetaTest, ACommitWhoseAnswerWasLostIsFoundByOneRead) {
   EXPECT_EQ(revision, memory.revision());
   EXPECT_EQ(store.commits, 2);
   EXPECT_EQ(store.entries_read, 1);
+}
+
+TEST_F(MetaTest, TheRefusalOfASecondCopyDoesNotHideThatTheFirstWasApplied) {
+  Transaction transaction = change(a, rival_puts(a));
+  store.instead_of_answering = [&](const pb::CommitRequest& sent) {
+    memory.commit_now(sent);
+    store.refuses = [](const pb::CommitRequest&) { return true; };
+  };
+  const std::optional<Revision> revision = commit(transaction);
+  EXPECT_EQ(revision, memory.revision());
+}
+
+TEST_F(MetaTest, ACommitCountsAsRefusedOnlyOnceNoCopyCanBeApplied) {
+  for (const bool may_spoil : {true, false}) {
+    Transaction transaction = change(a, rival_puts(a));
+    pb::CommitRequest late;
+    store.refuses = {};
+    store.instead_of_answering = [&](const pb::CommitRequest& sent) {
+      late = sent;
+      store.refuses = [&](const pb::CommitRequest& next) {
+        return !next.puts().empty() && (!may_spoil || commit_of(next.puts(0)) != 0);
+      };
+    };
+    const auto outcome = run(attempt(transaction.commit()));
+    ASSERT_FALSE(outcome);
+    EXPECT_EQ(outcome.error().code(), may_spoil ? Code::kNotGiven : Code::kUnavailable);
+    EXPECT_EQ(memory.commit_now(late).applied(), !may_spoil);
+  }
 }
 
 TEST_F(MetaTest, ListingsAndBatchesOfAnySizeAreAtOneRevision) {

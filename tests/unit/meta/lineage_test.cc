@@ -9,6 +9,14 @@ Versioned<pb::Lineage> started(Versioned<pb::Lineage> lineage, uint64_t id, Revi
   return {with_start(std::move(lineage), id), revision};
 }
 
+TEST(Lineage, ARefutationDoesNotHideWhereTheStoreBranchedOff) {
+  const pb::Lineage first = with_start({}, 1);
+  const pb::Sight lost = sight_of(first, 80);
+  const Versioned<pb::Lineage> put_back{with_start({first, 6}, 2), 80};
+  EXPECT_TRUE(contradicts(put_back, 83, lost));
+  EXPECT_TRUE(contradicts({with_refutation(put_back, 0), 84}, 84, lost));
+}
+
 TEST(Lineage, AStoreThatWasPutBackIsToldFromOneThatWentOn) {
   const auto first = started({}, 1, 10);
   const pb::Sight sight = sight_of(first.record, 50);

@@ -5,6 +5,7 @@
 #include "sim/world/world.h"
 #include "storage/pool/cached_reader.h"
 #include "unit/pool/contents.h"
+#include "unit/probe_count.h"
 
 namespace millpond::pool {
 namespace {
@@ -163,6 +164,15 @@ TEST_F(ExtentCacheTest, FavouredBlocksGetInAtOnceAndOutlastARepeatedScan) {
   pass(0, 3000, Favour::kYes);
   for (int i = 0; i < 10; ++i) pass(20'000, 2000);
   EXPECT_EQ(pass(0, 3000), 1);
+}
+
+TEST_F(ExtentCacheTest, FavouredBlocksThatFindNoRoomSeldomSearchForIt) {
+  // Each slab has a little that they could displace, but too little to be worth it.
+  for (uint32_t i = 0; i < 4000; ++i) read(2 * i, 1, i % 8 == 0 ? Favour::kNo : Favour::kYes);
+  const ProbeCount searches("pool.cache_had_no_room");
+  pass(10'000, 2000, Favour::kYes, 1);
+  EXPECT_GT(searches(), 0);
+  EXPECT_LT(searches(), 20);
 }
 
 TEST(Arena, MakesAllItsSlabsAheadOnlyIfItIsToldTo) {

@@ -192,6 +192,7 @@ class Rig {
   Duration repair_delay = 10s;
   bool caches_writes = false;  // which would hide most damage from reads
   bool host_hears_news = true;
+  uint32_t level = 0;
   Contents contents = content_of;
 
   sim::Process& host = world.process("host");
@@ -227,6 +228,7 @@ class Rig {
       view.set_cluster(cluster.id());
       view.set_copies(cluster.copies());
       view.set_revision(reader.revision());
+      view.set_level(level);
       view.set_passed_over(passed_over_);
       for (auto& [record, revision] : co_await reader.list(meta::groups())) {
         view.add_groups()->set_revision(revision);

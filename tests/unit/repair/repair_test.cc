@@ -1,4 +1,4 @@
-#include "manager/repair/settle.h"
+#include "manager/repair/resync.h"
 #include "protocol/pool/space.h"
 #include "storage/pool/writer.h"
 #include "unit/pool/rig.h"
@@ -161,7 +161,7 @@ TEST_F(RepairTest, AnOldDiskIsNotVerifiedByAnOutdatedPlan) {
   world.run_for(5s);
   pool::Peers peers(network, directory);
   const Revision before = store.revision();
-  EXPECT_FALSE(world.run(host, attempt(settle(peers, {host.env(), store}, group))));
+  EXPECT_FALSE(world.run(host, attempt(resync(peers, {host.env(), store}, group))));
   EXPECT_EQ(store.revision(), before);
 }
 
@@ -181,7 +181,7 @@ TEST_F(RepairTest, ACopyIsVoidIfItsSourceRestartsMeanwhile) {
   store.latency = {50ms, 50ms};
   world.after(90ms, [&] { return_with(nodes[0], old); });
   pool::Peers peers(network, directory);
-  const Result<> result = world.run(host, attempt(settle(peers, {host.env(), store}, group)));
+  const Result<> result = world.run(host, attempt(resync(peers, {host.env(), store}, group)));
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().what(), HasSubstr("node0 has restarted"));
 }

@@ -16,15 +16,15 @@ class CostlyHandshake final : public Handshake {
  public:
   explicit CostlyHandshake(Env& server) : server_(server) {}
 
-  Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+  Task<rpc::Proved> as_client(std::unique_ptr<Stream> stream) const override {
     co_await stream->read(1);
-    co_return stream;
+    co_return {std::move(stream)};
   }
-  Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override {
+  Task<rpc::Proved> as_server(std::unique_ptr<Stream> stream) const override {
     const Semaphore::Permit turn = co_await core_.acquire();
     co_await server_.sleep(cost);
     stream->write(Bytes::copy("!"));
-    co_return stream;
+    co_return {std::move(stream)};
   }
 
   Duration cost{};

@@ -138,9 +138,10 @@ TEST_F(RpcTest, CarriesAnErrorWithItsCodeAndMessage) {
 
 TEST_F(RpcTest, RefusesBadCallsAndCarriesOn) {
   Caller& peer = network.peer(kAddress);
-  EXPECT_EQ(run(peer.call_bytes(99, {}, 1s)).error().code(), Code::kInvalid);
-  EXPECT_EQ(run(peer.call_bytes(kRefuse.id, {Bytes::copy("not a message")}, 1s)).error().code(),
-            Code::kUnavailable);
+  EXPECT_EQ(run(peer.call_bytes({99}, {}, 1s)).error().code(), Code::kInvalid);
+  EXPECT_EQ(
+      run(peer.call_bytes(kRefuse.untyped(), {Bytes::copy("not a message")}, 1s)).error().code(),
+      Code::kUnavailable);
   EXPECT_EQ(run(peer.call(kEcho, Rope(65, Bytes::zeros(kMiB)), 1s)).error().code(), Code::kInvalid);
   EXPECT_TRUE(echo("still here"));
 }
@@ -270,11 +271,11 @@ TEST_F(RpcTest, TellsADamagedGreetingFromAWrongKey) {
 // Waits for a byte that never comes.
 class StalledHandshake final : public Handshake {
  public:
-  Task<std::unique_ptr<Stream>> as_client(std::unique_ptr<Stream> stream) const override {
+  Task<rpc::Proved> as_client(std::unique_ptr<Stream> stream) const override {
     co_await stream->read(1);
-    co_return stream;
+    co_return {std::move(stream)};
   }
-  Task<std::unique_ptr<Stream>> as_server(std::unique_ptr<Stream> stream) const override {
+  Task<rpc::Proved> as_server(std::unique_ptr<Stream> stream) const override {
     return as_client(std::move(stream));
   }
 };
@@ -291,7 +292,7 @@ TEST_F(RpcTest, BothEndsGiveUpOnAStalledHandshake) {
 }
 
 TEST_F(RpcTest, StrangersThatFillEveryPlaceKeepNobodyOut) {
-  const ProbeCount reached("lobby.stranger_put_out");
+  const ProbeCount reached("pre_auth_queue.stranger_put_out");
   const StalledHandshake until_a_byte;
   Network guarded(server_process.env(), until_a_byte);
   const Server guarded_server(guarded, server_process.env().listen("server:2"), router);

@@ -20,10 +20,11 @@ using os::StreamPair;
 bool is_encrypted(const Stream& stream) { return dynamic_cast<const Session*>(&stream) != nullptr; }
 
 // Writes at once, so that these bytes arrive together with the end of the handshake.
-Task<Result<std::unique_ptr<Stream>>> greet(Task<std::unique_ptr<Stream>> handshake) {
-  Result<std::unique_ptr<Stream>> stream = co_await attempt(std::move(handshake));
-  if (stream) (*stream)->write(Bytes::copy("greetings"));
-  co_return stream;
+Task<Result<std::unique_ptr<Stream>>> greet(Task<rpc::Proved> handshake) {
+  Result<rpc::Proved> proved = co_await attempt(std::move(handshake));
+  if (!proved) co_return std::unexpected(proved.error());
+  proved->stream->write(Bytes::copy("greetings"));
+  co_return std::move(proved->stream);
 }
 
 Task<std::vector<Result<std::unique_ptr<Stream>>>> shake(Env& env, StreamPair wires,

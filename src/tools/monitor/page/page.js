@@ -185,6 +185,19 @@ function drawTables(now) {
   $("throttled-count").textContent = now.throttled_disks ? whole(now.throttled_disks) : "";
 }
 
+function drawTenants(tenants) {
+  const of = (text, most, format) => (most === null ? text : `${text} of ${format(most)}`);
+  table("tenants", "", tenants, {
+    Tenant: (tenant) => tenant.name,
+    Disks: (tenant) => of(whole(tenant.disks), tenant.max_disks, whole),
+    Provisioned: (tenant) => of(size(tenant.provisioned_bytes), tenant.quota_bytes, size),
+    Stored: (tenant) => (tenant.stored_bytes === null ? "–" : size(tenant.stored_bytes)),
+    Read: (tenant) => size(tenant.io.read_bytes),
+    Written: (tenant) => size(tenant.io.written_bytes),
+    Weight: (tenant) => whole(tenant.weight),
+  });
+}
+
 function drawSpace(now) {
   const line = (label, text, className = "quiet") =>
     el("p", "", el("span", "", label), el("span", className, text));
@@ -312,3 +325,4 @@ poll("activity.json", 1000, drawActivity, () => {
 poll("disks.json", 10_000, plant, () => {
   $("disk-count").textContent = "out of date";
 });
+poll("tenants.json", 10_000, drawTenants, () => table("tenants", "Not known just now.", [], {}));

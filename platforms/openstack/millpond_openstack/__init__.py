@@ -1,0 +1,1 @@
+"""Millpond for OpenStack Cinder. The module for Nova is nova.virt.millpond."""

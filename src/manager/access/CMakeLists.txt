@@ -1,0 +1,1 @@
+millpond_library(manager_access manager_health protocol_images protocol_keys)

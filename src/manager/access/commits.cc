@@ -1,0 +1,231 @@
+#include "manager/access/commits.h"
+
+#include <algorithm>
+#include <array>
+
+#include "manager/access/disk_rules.h"
+#include "manager/access/grants.h"
+#include "manager/access/reads.h"
+#include "manager/membership/hosts.h"
+#include "protocol/cluster/usage.h"
+#include "protocol/images/images.h"
+#include "protocol/meta/attachments.h"
+#include "protocol/meta/marks.h"
+
+namespace millpond::access {
+namespace {
+
+// The rules for keys that start so depend on what is stored there.
+constexpr auto kCompared = std::to_array<std::string_view>(
+    {"disk/", "layer/", "snapshot/", "host/", "image/", "temporary/", "audit/"});
+
+Revision revision_of(const std::optional<pb::Entry>& entry) {
+  return entry ? entry->revision() : 0;
+}
+
+// One that expects another revision than is present.
+const pb::Compare* find_failing(const pb::CommitRequest& request, const Changes::Entries& present) {
+  for (const pb::Compare& compare : request.compares()) {
+    const auto found = present.find(compare.key());
+    if (found != present.end() && revision_of(found->second) != compare.revision()) return &compare;
+  }
+  return nullptr;
+}
+
+// With `recent`, a record may be the one that the commit expects and not the present one. Without,
+// all are of one revision, and those that the commit only compares are among them.
+Task<Changes::Entries> read_present(meta::Reader reader, const pb::CommitRequest& request,
+                                    const manager::RecentRecords* recent) {
+  std::vector<std::string> keys(request.erases().begin(), request.erases().end());
+  for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
+  std::erase_if(keys, [](const std::string& key) {
+    return std::ranges::none_of(kCompared,
+                                [&](std::string_view start) { return key.starts_with(start); });
+  });
+  Changes::Entries present;
+  for (const pb::Compare& compare : request.compares()) {
+    if (recent == nullptr) {
+      if (std::ranges::count(keys, compare.key()) == 0) keys.push_back(compare.key());
+      continue;
+    }
+    std::optional<pb::Entry> expected = recent->find(compare.key(), compare.revision());
+    if ((expected || compare.revision() == 0) && std::erase(keys, compare.key()) != 0)
+      present[compare.key()] = std::move(expected);
+  }
+  if (keys.empty()) co_return present;
+  auto entries = co_await reader.get_entries(keys);
+  for (size_t i = 0; i < keys.size(); ++i) present[keys[i]] = std::move(entries[i]);
+  if (const pb::Compare* failing = find_failing(request, present);
+      recent != nullptr && failing != nullptr && failing->revision() > reader.revision()) {
+    throw Error(Code::kStale, "etcd may have answered from an older state");
+  }
+  co_return present;
+}
+
+void check_registration(Changes& changes, const manager::Roster& roster) {
+  const HostCaller& host = changes.host;
+  const auto change = changes.take(meta::hosts() / host.name());
+  if (!change) return;
+  const pb::Host before = change->before.value_or(pb::Host());
+  const pb::Host after = change->after.value_or(pb::Host());
+  if (change->after && change->before && after.SerializeAsString() == before.SerializeAsString())
+    return;
+  host.require(after.name() == host.name() && after.credential() == host.connection.peer().serial &&
+                   after.draining() == before.draining(),
+               "register like that");
+  require_own_session(host, roster, after.session());
+}
+
+// They concern no other host.
+void take_own_records(Changes& changes) {
+  const HostCaller& host = changes.host;
+  changes.take(meta::marks() / host.name());
+  changes.take(cluster::host_usages() / host.name());
+  for (const std::string& key : changes.keys_under(meta::tickets().text)) {
+    changes.require_same_but(
+        {}, changes.take(meta::Key<pb::Ticket>{key})->after.value_or(pb::Ticket()), {});
+  }
+  for (const std::string& key : changes.keys_under(meta::pins().text)) {
+    if (!is_own_pin(host, key)) continue;
+    const std::optional<pb::Pins> pins = changes.take(meta::Key<pb::Pins>{key})->after;
+    host.require(
+        !pins || (key == (meta::pins() / pins->name()).text && pins->attachments_size() == 1),
+        "store such a pin");
+  }
+}
+
+void check_stopped_vms(Changes& changes, const meta::Key<pb::Snapshot>& key) {
+  HostCaller& host = changes.host;
+  const auto [before, after] = changes.take_edit(key);
+  changes.require_same_but(before, after, {pb::Snapshot::kStoppedVmsFieldNumber});
+  // Any host may void a save, since the disk may have left it by then. None may make one fit.
+  for (const pb::Process& vm : after.stopped_vms()) {
+    const auto fitted = [&vm](const pb::Process& old) {
+      return meta::is_same_process(old, vm) && old.serial() <= vm.serial();
+    };
+    host.require(std::ranges::any_of(before.stopped_vms(), fitted), "make a save fit a snapshot");
+  }
+}
+
+Task<> check_boots(Changes& changes, meta::Key<pb::Image> key, KeyRights& keys) {
+  const auto [before, after] = changes.take_edit(key);
+  if (!co_await keys.has_layer(changes.host, before.layer()))
+    throw Error(Code::kNotGiven, "{} has no clone of that image", changes.host.name());
+  changes.require_same_but(before, after, {pb::Image::kBootsFieldNumber});
+  changes.host.require(after.boots_size() <= 2 * images::kMostBoots, "report so many boots");
+  for (const pb::Image* image : {&before, &after}) {
+    for (const pb::Boot& boot : image->boots()) {
+      changes.host.require(boot.parts() <= images::kMostParts, "report so long a boot");
+      for (uint32_t part = 0; part < boot.parts(); ++part)
+        changes.take(images::part_key(image->layer(), boot.id(), part));
+    }
+  }
+}
+
+// Each must be, byte for byte, one that came with an order.
+void check_audit_entries(Changes& changes, const rpc::Handshake& handshake) {
+  for (const std::string& key : changes.keys_under("audit/new/")) {
+    const std::string entry = changes.take_new(meta::Key<pb::Done>{key}).SerializeAsString();
+    changes.host.require(manager::is_signed_entry(handshake, entry), "write its own audit entry");
+  }
+}
+
+Task<std::optional<DiskChange>> check_all(Changes& changes, const CommitContext& context) {
+  std::optional<DiskChange> disk;
+  if (const auto disks = changes.keys_under(meta::disks().text); !disks.empty()) {
+    disk = co_await check_disk(changes, {disks.front()});
+    check_audit_entries(changes, context.handshake);
+  }
+  for (const std::string& key : changes.keys_under(meta::all_snapshots().text))
+    check_stopped_vms(changes, {key});
+  for (const std::string& key : changes.keys_under(images::records().text))
+    co_await check_boots(changes, {key}, context.keys);
+  check_registration(changes, context.roster);
+  take_own_records(changes);
+  for (const std::string& key : changes.keys_under(""))
+    changes.host.require(false, fmt::format("change {:?}", key));
+  co_return disk;
+}
+
+struct Checked {
+  pb::CommitRequest request;
+  std::vector<meta::Key<pb::Disk>> disks;
+  std::optional<DiskChange> disk;
+};
+
+// A commit is applied only to the records that it was checked against. So one that expects others
+// needs no check: it contradicts itself.
+Task<Checked> check_against(HostCaller& host, pb::CommitRequest request, meta::Reader reader,
+                            const manager::RecentRecords* recent, const CommitContext& context) {
+  Changes::Entries present = co_await read_present(std::move(reader), request, recent);
+  const bool must_fail = find_failing(request, present) != nullptr;
+  Checked checked;
+  for (const auto& [key, entry] : present) {
+    if (key.starts_with(meta::disks().text)) checked.disks.push_back({key});
+    if (!must_fail && std::ranges::count(request.compares(), key, &pb::Compare::key) != 0) continue;
+    pb::Compare& compare = *request.add_compares();
+    compare.set_key(key);
+    compare.set_revision(revision_of(entry));
+  }
+  if (!must_fail) {
+    Changes changes(host, request, std::move(present));
+    checked.disk = co_await check_all(changes, context);
+  }
+  checked.request = std::move(request);
+  co_return checked;
+}
+
+// Records of different ages will do to pass a commit, since the store compares them all. They will
+// not do to refuse one: a late copy of a commit that was applied would be judged against a mixture
+// of the states before and after it.
+Task<Checked> check(HostCaller& host, pb::CommitRequest request, const CommitContext& context) {
+  host.is_provisional = true;
+  Result<Checked> passed =
+      co_await attempt(check_against(host, request, host.reader(), &context.recent, context));
+  host.is_provisional = false;
+  if (passed || passed.error().code() == Code::kUnavailable) co_return unwrap(std::move(passed));
+  co_return co_await check_against(
+      host, std::move(request), meta::Reader::certain(host.meta, host.urgency), nullptr, context);
+}
+
+// It may have failed on an earlier copy of itself, whose answer and grants were lost.
+Task<> grant_after_failure(HostCaller& host, std::vector<meta::Key<pb::Disk>> keys,
+                           Revision revision) {
+  meta::Reader reader = host.reader(revision);
+  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
+    if (disk) co_await grant_all(host, disk->record, revision);
+  }
+}
+
+}  // namespace
+
+void require_own_session(const HostCaller& host, const manager::Roster& roster, SessionId session) {
+  if (const pb::Host* own = roster.host(host.name()); own != nullptr && own->session() == session)
+    return;
+  for (const auto& [name, other] : roster.records().hosts)
+    host.require(other.session() != session, "use another host's session");
+}
+
+Task<pb::CommitReply> commit_for(HostCaller& host, pb::CommitRequest request,
+                                 const CommitContext& context) {
+  host.require(std::max(request.compares_size(), request.puts_size() + request.erases_size()) <=
+                   meta::kMaxOperations,
+               "change so much");
+  auto [checked, disks, disk] = co_await check(host, std::move(request), context);
+  const pb::CommitReply reply = co_await context.commit(checked);
+  for (pb::Entry& put : *checked.mutable_puts()) {
+    put.set_revision(reply.revision());
+    if (reply.applied()) context.recent.note(std::move(put));
+  }
+  if (!reply.applied()) {
+    if (!disks.empty()) co_await grant_after_failure(host, std::move(disks), reply.revision());
+  } else if (disk && disk->after.term() != disk->before.term()) {
+    context.keys.note_owned(host, disk->after, *disk->filling);
+    co_await grant_all(host, disk->after, reply.revision(), &*disk->filling);
+  } else if (disk && disk->after.layer() != disk->before.layer()) {
+    grant_new_layers(host, disk->after);
+  }
+  co_return reply;
+}
+
+}  // namespace millpond::access

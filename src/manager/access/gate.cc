@@ -1,0 +1,133 @@
+#include "manager/access/gate.h"
+
+#include "manager/access/reads.h"
+#include "protocol/admin/methods.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/meta/casualties.h"
+#include "protocol/meta/catalog.h"
+#include "protocol/meta/given.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::access {
+
+Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster& roster,
+           rpc::Router& router, Handlers handlers)
+    : trust_(network.handshake().trust()),
+      meta_{network.env(), store, 0s, &store.mirror()},
+      roster_(roster),
+      handlers_(std::move(handlers)),
+      keys_(store.recent()),
+      commits_{network.handshake(), roster, store.recent(), keys_, handlers_.commit},
+      tasks_(network.env()) {
+  router.for_hosts(cluster::kRead, std::bind_front(&Gate::read, this));
+  router.for_hosts(cluster::kCommit, std::bind_front(&Gate::commit, this));
+  router.for_hosts(cluster::kDeriveKeys, std::bind_front(&Gate::derive_keys, this));
+  router.for_hosts(cluster::kPulse, std::bind_front(&Gate::pulse, this));
+  router.on(cluster::kFindCasualties, std::bind_front(&Gate::find_casualties, this));
+  router.check_hosts(cluster::kFindCasualties,
+                     [](const rpc::Connection& from, const pb::CasualtiesQuery& query) {
+                       for (const pb::Cut& cut : query.disk().cuts()) {
+                         if (!from.granted({Kind::kChain, cut.layer()}))
+                           throw rpc::forbid(from.peer(), "ask about another's layers");
+                       }
+                     });
+  // It may look for a manager, and may keep no command alive.
+  router.for_hosts(admin::kHello,
+                   [&router](const rpc::Connection& /*from*/, pb::HelloRequest hello) {
+                     hello.clear_asker();
+                     return router.calls.at(admin::kHello.id)(flatten(rpc::encode(hello)));
+                   });
+  router.for_hosts(admin::kVmStopped,
+                   std::bind_front(&Gate::report_stops, this, std::cref(router)));
+  tasks_.spawn(follow_revocations());
+}
+
+Task<> Gate::follow_revocations() {
+  for (;; co_await roster_.changed().wait()) {
+    for (const pb::Revocation& revocation : roster_.records().cluster.revocations()) {
+      trust_.revoke(revocation.host(), revocation.through());
+    }
+  }
+}
+
+HostCaller Gate::admit(rpc::Connection& from, bool is_urgent) const {
+  if (roster_.records().revision == 0)
+    throw Error(Code::kUnavailable, "this manager has yet to read which credentials are revoked");
+  return {from, meta_, is_urgent};
+}
+
+Task<pb::ReadReply> Gate::read(rpc::Connection& from, pb::ReadRequest request) {
+  HostCaller host = admit(from, request.urgent());
+  co_return co_await read_for(host, std::move(request), handlers_.read);
+}
+
+Task<pb::CommitReply> Gate::commit(rpc::Connection& from, pb::CommitRequest request) {
+  HostCaller host = admit(from, request.urgent());
+  co_return co_await commit_for(host, std::move(request), commits_);
+}
+
+Task<pb::DerivedKeys> Gate::derive_keys(rpc::Connection& from, pb::KeyNames names) {
+  HostCaller host = admit(from);
+  const Result<std::vector<bool>> allowed = co_await attempt(keys_.may_have(host, names));
+  if (!allowed) throw Error(Code::kUnavailable, "{}", allowed.error().what());
+  // The key service would look for a tenant that it does not know.
+  pb::KeyNames passed;
+  for (int i = 0; i < names.names_size(); ++i) {
+    if ((*allowed)[i]) *passed.add_names() = names.names(i);
+  }
+  const pb::DerivedKeys derived = co_await meta_.store.derive_keys(std::move(passed));
+  pb::DerivedKeys reply;
+  for (int i = 0, next = 0; i < names.names_size(); ++i) {
+    pb::DerivedKey& key = *reply.add_keys();
+    if ((*allowed)[i]) {
+      key = derived.keys(next++);
+      continue;
+    }
+    probe("access.key_refused");
+    *key.mutable_name() = names.names(i);
+    key.set_refusal(fmt::format(
+        "it belongs to nothing that the host {0} has been given. Run `millpond disk attach "
+        "--host {0}` for the disk or snapshot",
+        host.name()));
+  }
+  co_return reply;
+}
+
+Task<pb::Casualties> Gate::find_casualties(pb::CasualtiesQuery query) {
+  pb::Casualties found;
+  found.set_advice(co_await meta::casualties_to_remove(meta_, query.disk(), query.mark()));
+  co_return found;
+}
+
+// The one command that a host gives. It does only what an operator has set on the disk.
+Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
+                              pb::VmStoppedRequest request) {
+  HostCaller host = admit(from);
+  meta::Reader then = host.reader(request.intent().revision());
+  meta::Reader now = host.reader();
+  for (const std::string& name : request.names()) {
+    const DiskId id = (co_await meta::find_disk(then, name)).record.id();
+    const auto disk = co_await now.get(meta::disks() / id);
+    if (!disk || !co_await host.is_given(disk->record)) throw meta::not_given(name, host.name());
+  }
+  pb::Intent intent;
+  intent.set_id(meta::new_id(meta_.env));
+  intent.set_revision(then.revision());
+  intent.set_actor("host " + host.name());
+  *request.mutable_intent() = intent;
+  co_return co_await router.calls.at(admin::kVmStopped.id)(flatten(rpc::encode(request)));
+}
+
+Task<pb::PulseReply> Gate::pulse(rpc::Connection& from, pb::Pulse pulse) {
+  const HostCaller host(from, meta_, true);
+  pb::Heartbeat own;
+  own.mutable_host()->Swap(pulse.mutable_heartbeat()->mutable_host());
+  host.require(pulse.host() == host.name() && own.host().name() == host.name(),
+               "report for another");
+  require_own_session(host, roster_, own.host().session());
+  pulse.mutable_heartbeat()->Swap(&own);
+  pulse.clear_changed();
+  return handlers_.pulse(std::move(pulse));
+}
+
+}  // namespace millpond::access

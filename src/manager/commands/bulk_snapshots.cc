@@ -1,0 +1,254 @@
+#include "manager/commands/bulk_snapshots.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "manager/commands/commands.h"
+#include "manager/commands/disk_pages.h"
+#include "protocol/admin/client.h"
+#include "protocol/meta/tenants.h"
+#include "runtime/base/mix.h"
+#include "runtime/base/outcome.h"
+#include "runtime/base/probe.h"
+#include "runtime/io/sync.h"
+
+namespace millpond::manager {
+namespace {
+
+// A snapshot's commit shares a queue with takeovers', and an attached disk's is followed by a
+// destage. So a takeover finds less than one batch ahead of it, and the destages come as a stream.
+constexpr size_t kSnapshotsInFlight = 48;
+constexpr Duration kBetweenSnapshots = 1250us;
+// Long enough for a silent host's disks to be taken over.
+constexpr Duration kPatienceWithAHost = 10s;
+constexpr Duration kPauseAfterNoAnswer = 200ms;
+// The first may be a disk that is stuck by itself.
+constexpr int kFailuresToGiveUp = 2;
+
+struct Chosen {
+  std::string name;
+  Result<pb::Disk> disk;
+};
+
+// As of the command's beginning. A prefix leaves out the disks that imports are filling.
+Task<std::vector<Chosen>> choose_disks(Context& context, const pb::EachDiskRequest& request) {
+  meta::check_name(request.snapshot());
+  const pb::DiskChoice& choice = request.disks();
+  const std::array ways{!choice.names().empty(), !choice.prefix().empty(), choice.all()};
+  if (std::ranges::count(ways, true) != 1) {
+    throw Error(Code::kInvalid, "choose the disks in one way: by names, by a prefix, or all");
+  }
+  std::vector<Chosen> chosen;
+  if (!choice.names().empty()) {
+    auto disks = co_await resolve_all(context, request.intent(), to_vector(choice.names()));
+    for (int i = 0; i < choice.names_size(); ++i) {
+      chosen.push_back({choice.names(i), std::move(disks[i])});
+    }
+    co_return chosen;
+  }
+  pb::ListDisksRequest listing;
+  if (!choice.all()) {
+    listing.set_tenant(std::string(meta::tenant_of(choice.prefix())));
+    listing.set_prefix(meta::full_name(listing.tenant(), choice.prefix()));
+  }
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, request.intent().revision());
+  for (pb::Disk& disk : co_await lasting_disks(reader, std::move(listing))) {
+    chosen.push_back({disk.name(), std::move(disk)});
+  }
+  if (chosen.empty() && !choice.all() && !choice.prefix().ends_with(':')) {
+    throw Error(Code::kNotFound, "no disk's name starts with {}; `millpond disk ls` lists them",
+                choice.prefix());
+  }
+  co_return chosen;
+}
+
+// Whether each has a snapshot of that name, at `revision`.
+Task<std::vector<bool>> find_snapshots(Context& context, const std::vector<Chosen>& chosen,
+                                       std::string snapshot, Revision revision) {
+  std::vector<meta::Key<pb::Snapshot>> keys;
+  keys.reserve(chosen.size());
+  for (const auto& [name, disk] : chosen) {
+    keys.push_back(meta::snapshots(disk ? disk->id() : 0) / snapshot);
+  }
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, revision);
+  std::vector<bool> found;
+  for (const auto& each : co_await reader.get_all(std::move(keys)))
+    found.push_back(each.has_value());
+  co_return found;
+}
+
+void set_failure(pb::Outcome& outcome, const Error& error) {
+  outcome.set_code(static_cast<uint32_t>(error.code()));
+  outcome.set_error(error.what());
+}
+
+// Disks queue by host, so that a host which does not answer holds up only its own.
+class BulkSnapshot {
+ public:
+  BulkSnapshot(Context& context, const pb::EachDiskRequest& request)
+      : context_(context), request_(request) {}
+
+  void add(pb::Disk disk, bool is_new, pb::Outcome& outcome) {
+    ++jobs_;
+    Queue& queue = queues_[disk.owner()];
+    queue.jobs.push_back({std::move(disk), is_new, &outcome});
+  }
+
+  Task<> run() {
+    std::vector<Task<>> workers;
+    for (auto& [host, queue] : queues_) {
+      for (size_t i = 0; i < ceil_div(kSnapshotsInFlight * queue.jobs.size(), jobs_); ++i) {
+        workers.push_back(work_through(queue));
+      }
+    }
+    co_await run_all(context_.env(), std::move(workers));
+    if (!context_.attempt.in_doubt || !context_.attempt.era) co_return;
+    // What went unanswered must not take effect after the command.
+    probe("manager.bulk_snapshot_ended_era");
+    co_await meta::start_era(context_.meta, meta::calendar_of(context_.attempt.era->number));
+    context_.attempt.in_doubt = false;
+  }
+
+ private:
+  struct Job {
+    pb::Disk disk;
+    bool is_new;  // it has no snapshot of that name yet
+    pb::Outcome* outcome;
+  };
+  struct Queue {
+    void note_answer() {
+      give_up_at = kNever;
+      failures = 0;
+    }
+
+    std::vector<Job> jobs;
+    size_t next = 0;
+    Time give_up_at = kNever;
+    int failures = 0;  // of disks in a row
+    std::string failure;
+  };
+
+  Task<> work_through(Queue& queue) {
+    while (queue.next < queue.jobs.size()) {
+      const Job& job = queue.jobs[queue.next++];
+      const Result<> taken = co_await attempt(take(queue, job));
+      if (taken) continue;
+      if (taken.error().code() == Code::kFenced) throw Error(taken.error());
+      if (taken.error().code() == Code::kExists && request_.skip_existing()) {
+        job.outcome->set_warning(job.outcome->name() + " was there already, and is left as it is");
+      } else {
+        set_failure(*job.outcome, taken.error());
+      }
+    }
+  }
+
+  Task<> take(Queue& queue, const Job& job) {
+    Env& env = context_.env();
+    if (queue.failures >= kFailuresToGiveUp && job.is_new) {
+      throw Error(Code::kUnavailable, "{}", queue.failure);
+    }
+    for (bool tried = false;; tried = true) {
+      const Result<> taken = co_await attempt(try_in_turn(job));
+      if (taken || taken.error().code() != Code::kUnavailable) {
+        if (job.is_new) queue.note_answer();
+        if (taken) co_return;
+        throw tried ? left_open(taken.error()) : taken.error();
+      }
+      context_.attempt.in_doubt = true;
+      queue.failure = taken.error().what();
+      queue.give_up_at = std::min(queue.give_up_at, env.now() + kPatienceWithAHost);
+      if (env.now() >= queue.give_up_at) {
+        ++queue.failures;
+        throw left_open(taken.error());
+      }
+      co_await env.sleep(kPauseAfterNoAnswer);
+    }
+  }
+
+  Task<> try_in_turn(const Job& job) {
+    const Semaphore::Permit permit = co_await in_flight_.acquire();
+    if (job.is_new && !job.disk.owner().empty()) {
+      next_turn_ = std::max(next_turn_ + kBetweenSnapshots, context_.env().now());
+      co_await context_.env().sleep_until(next_turn_);
+    }
+
+    Context own = context_;
+    own.attempt.in_doubt = false;
+    const absl::Cleanup share_doubt = [&] { context_.attempt.in_doubt |= own.attempt.in_doubt; };
+    if (own.attempt.asker != nullptr) {
+      own.attempt.cut_by =
+          std::max(own.attempt.cut_by, own.attempt.asker->last_heard() + admin::kCutWindow);
+    }
+    pb::SnapshotRequest one;
+    *one.mutable_intent() = request_.intent();
+    one.mutable_intent()->set_id(intent_for(job.disk.id(), request_.intent().id()));
+    co_await with_timeout(context_.env(), kPatienceWithAHost,
+                          snapshot_resolved(own, std::move(one), job.disk, request_.snapshot()));
+  }
+
+  Context& context_;
+  const pb::EachDiskRequest& request_;
+  std::map<std::string, Queue> queues_;
+  size_t jobs_ = 0;
+  Semaphore in_flight_{kSnapshotsInFlight};
+  Time next_turn_{};
+};
+
+}  // namespace
+
+uint64_t intent_for(DiskId disk, uint64_t intent) { return mix(intent, disk) | 1; }
+
+Task<std::vector<pb::Disk>> lasting_disks(meta::Reader& reader, pb::ListDisksRequest listing) {
+  std::set<DiskId> temporary;
+  for (const auto& mark : co_await reader.list(meta::temporaries())) {
+    if (!mark.record.snapshot()) temporary.insert(mark.record.disk());
+  }
+  DiskPage page = co_await read_disk_page(reader, std::move(listing));
+  std::erase_if(page.disks, [&](const pb::Disk& disk) { return temporary.contains(disk.id()); });
+  co_return std::move(page.disks);
+}
+
+Task<pb::Outcomes> snapshot_disks(Context& context, uint64_t intent, std::vector<pb::Disk> disks,
+                                  std::string snapshot) {
+  pb::EachDiskRequest request;
+  request.mutable_intent()->set_id(intent);
+  request.set_snapshot(std::move(snapshot));
+  pb::Outcomes outcomes;
+  BulkSnapshot bulk(context, request);
+  for (pb::Disk& disk : disks) bulk.add(std::move(disk), true, *outcomes.add_outcomes());
+  co_await bulk.run();
+  co_return outcomes;
+}
+
+Task<pb::Outcomes> snapshot_each(Context& context, pb::EachDiskRequest request) {
+  pb::Outcomes outcomes;
+  BulkSnapshot bulk(context, request);
+  std::vector<Chosen> chosen = co_await choose_disks(context, request);
+  const std::vector<bool> found = co_await find_snapshots(context, chosen, request.snapshot(), 0);
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    auto& [name, disk] = chosen[i];
+    pb::Outcome& outcome = *outcomes.add_outcomes();
+    outcome.set_name(name + "@" + request.snapshot());
+    if (disk) {
+      bulk.add(std::move(*disk), !found[i], outcome);
+    } else {
+      set_failure(outcome, disk.error());
+    }
+  }
+  co_await bulk.run();
+  co_return outcomes;
+}
+
+Task<pb::Outcomes> remove_from_each(Context& context, pb::EachDiskRequest request) {
+  const std::vector<Chosen> chosen = co_await choose_disks(context, request);
+  const std::vector<bool> found =
+      co_await find_snapshots(context, chosen, request.snapshot(), request.intent().revision());
+  pb::RemoveRequest removal;
+  *removal.mutable_intent() = request.intent();
+  for (size_t i = 0; i < chosen.size(); ++i) {
+    // A name that no disk has is left for the removal to refuse.
+    if (found[i] || !chosen[i].disk) removal.add_names(chosen[i].name + "@" + request.snapshot());
+  }
+  co_return co_await remove_snapshots(context, std::move(removal));
+}
+
+}  // namespace millpond::manager

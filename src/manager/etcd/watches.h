@@ -1,0 +1,31 @@
+// Store::changes, from etcd's watches. A watch stays open, so that whoever has taken some changes
+// finds the next ones waiting. It covers every key, since only then has its history no gaps.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "manager/etcd/gateway.h"
+#include "protocol/meta/store.pb.h"
+#include "runtime/base/ids.h"
+
+namespace millpond::etcd {
+
+class Watches {
+ public:
+  Watches(Env& env, Gateway& gateway, std::string prefix);
+  ~Watches();
+
+  Task<pb::Changes> changes(Revision after);
+
+ private:
+  class Watch;
+
+  Env& env_;
+  Gateway& gateway_;
+  std::string prefix_;
+  std::list<std::unique_ptr<Watch>> idle_;  // oldest first
+  uint64_t sessions_ = 0;
+};
+
+}  // namespace millpond::etcd

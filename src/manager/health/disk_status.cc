@@ -1,0 +1,50 @@
+#include "manager/health/disk_status.h"
+
+#include <fmt/format.h>
+
+#include "protocol/meta/doubt.h"
+
+namespace millpond::manager {
+namespace {
+
+using pb::Problem;
+
+std::string tally_text(const Census::Tally& tally) {
+  return disks_text(tally.disks, tally.example);
+}
+
+}  // namespace
+
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
+  status.set_lost_disks(count.lost.disks);
+  status.set_exposed_disks(count.exposed.disks);
+  status.set_stranded_disks(count.stranded.disks);
+  if (count.lost.disks != 0) {
+    add(status, Problem::UNAVAILABLE, "log records are lost for " + tally_text(count.lost),
+        count.loss,
+        "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
+  }
+  if (count.doubtful.disks != 0) {
+    add(status, Problem::WARNING, "a last write may be missing from " + tally_text(count.doubtful),
+        std::string(meta::kDoubtWords),
+        "check the guest's data, and then clear this with `millpond disk accept-loss`");
+  }
+  if (count.stuck.disks != 0) {
+    add(status, Problem::DEGRADED, "the log cannot be destaged for " + tally_text(count.stuck),
+        count.obstacle,
+        "make room, bring back what it names, or run `millpond check`; a disk that has lost its "
+        "map "
+        "must be reset or removed");
+  }
+  if (count.exposed.disks != 0) {
+    add(status, Problem::DEGRADED, "recent writes lack a copy on " + tally_text(count.exposed),
+        "a node that had them in its log has stopped or restarted",
+        "wait while their hosts destage them");
+  }
+  if (count.stranded.disks != 0) {
+    add(status, Problem::DEGRADED, "no host serves " + tally_text(count.stranded),
+        "the owner has stopped", "wait for another host to take over, or start one");
+  }
+}
+
+}  // namespace millpond::manager

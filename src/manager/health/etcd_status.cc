@@ -1,0 +1,64 @@
+#include "manager/health/etcd_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/base/address.h"
+
+namespace millpond::manager {
+
+using pb::Problem;
+
+// Machines are restarted one after another on the word "ok", each with its member.
+void judge_etcd_room(pb::ClusterStatus& status, const Peers& peers) {
+  std::set<std::string> full;
+  for (const Peers::Peer& peer : peers.all()) {
+    full.insert(peer.full_etcd_members.begin(), peer.full_etcd_members.end());
+  }
+  for (const std::string& address : full) {
+    add(status, Problem::DEGRADED, fmt::format("the member of etcd at {} has no room", address),
+        "its file system is full, or nearly, and it exits when it cannot grow", "make room there");
+  }
+}
+
+void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members) {
+  const size_t up = std::ranges::count(members, true, &meta::Store::Member::up);
+  const bool one_to_spare = up > members.size() / 2 + 1;
+  for (const auto& [address, is_up, unreached] : members) {
+    pb::EtcdMemberStatus& member = *status.add_etcd_members();
+    member.set_address(address);
+    member.set_up(is_up);
+    for (const std::string& other : unreached) {
+      add(status, Problem::DEGRADED,
+          fmt::format("the member of etcd at {} has no link to the one at {}", address, other),
+          "etcd may stop if any other member does", "mend the network between them");
+    }
+    if (is_up) continue;
+    add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
+        fmt::format("the member of etcd at {} is down{}", address,
+                    one_to_spare ? "" : ", so no further one may stop"),
+        "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
+  }
+  if (members.size() == 2 && up == 2) {
+    add(status, Problem::DEGRADED, "no member of etcd may stop", "it has two, and needs both",
+        "add a third member");
+  }
+}
+
+// A cluster with fewer machines has nowhere to put two more.
+void judge_lone_member(pb::ClusterStatus& status, const Roster::Records& records) {
+  if (status.etcd_members_size() != 1) return;
+  std::set<std::string> machines{std::string(host_of(status.etcd_members(0).address()))};
+  for (const pb::Node& node : records.nodes) machines.emplace(host_of(node.log_address()));
+  for (const auto& [name, host] : records.hosts) machines.emplace(host_of(host.address()));
+  if (machines.size() < 3) return;
+  add(status, Problem::DEGRADED, "no member of etcd may stop",
+      "it has only one, and with that one's drive every disk would be lost",
+      "add two members on other machines: give each an [etcd.NAME] table in every machine's "
+      "configuration, `millpond invite` it and start `millpond etcd` there. docs/etcd.md has the "
+      "steps");
+}
+
+}  // namespace millpond::manager

@@ -1,0 +1,1 @@
+millpond_library(manager_history manager_health)

@@ -1,0 +1,249 @@
+#include "manager/history/history.h"
+
+#include <set>
+
+#include "manager/health/problems.h"
+#include "protocol/cluster/history.h"
+#include "protocol/cluster/level.h"
+#include "protocol/cluster/methods.h"
+#include "runtime/base/mix.h"
+#include "runtime/base/probe.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kHistoryTick = 250ms;
+// Long enough to find that a holder is silent, and for one that has just started to catch up.
+constexpr Duration kLongestWaitForCopy = 3s;
+constexpr Duration kShortestShortage = 1s;
+constexpr Duration kBetweenDrops = 5s;
+
+}  // namespace
+
+// A disk that is given up has been destaged, by an earlier commit.
+bool may_lead_to_deletion(const pb::CommitRequest& request) {
+  return std::ranges::any_of(request.puts(), [](const pb::Entry& put) {
+    if (!put.key().starts_with(meta::disks().text))
+      return put.key().starts_with(meta::layers().text);
+    pb::Disk disk;
+    meta::decode_value(put, disk);
+    return !disk.owner().empty();
+  });
+}
+
+History::History(Parts parts)
+    : parts_(parts), env_(parts_.network.env()), enough_at_(env_.now()), tasks_(env_) {
+  tasks_.spawn(run());
+  tasks_.spawn(follow_roster());
+  tasks_.spawn(drop_old_copies());
+}
+
+bool History::is_in_leap(const pb::Sight& sight) const {
+  return source_ && source_->leap == sight.leap();
+}
+
+bool History::has(const pb::Sight& sight) const {
+  return is_in_leap(sight) && counted_ >= sight.revision();
+}
+
+void History::want(Revision revision) {
+  if (revision <= source_->wanted) return;
+  source_->wanted = revision;
+  source_->wanted_more.notify_all();
+}
+
+Task<bool> History::await(pb::Sight sight, bool needs_copy) {
+  for (const Time deadline = env_.now() + kLongestWaitForCopy; !has(sight);) {
+    if (is_in_leap(sight)) {
+      if (!is_awaited_) co_return false;
+      want(sight.revision());
+      if (answering_ < needed_) {
+        probe("history.too_few_holders");
+        if (needs_copy) break;
+        co_return true;
+      }
+    } else {
+      if (sight.leap() != parts_.store.leap()) break;
+      hurry_.notify_all();
+    }
+    if (!co_await changed_.wait_until(deadline)) break;
+  }
+  if (has(sight)) co_return is_awaited_;
+  if (!is_in_leap(sight)) throw Error(Code::kUnavailable, "etcd may have gone back in time");
+  throw Error(Code::kUnavailable, "too few nodes have a copy of the metadata's last changes");
+}
+
+Task<bool> History::insist(pb::Sight sight) {
+  if (!is_awaited_ || !is_in_leap(sight)) co_return co_await parts_.notaries.insist(sight);
+  want(sight.revision());
+  const Time deadline = env_.now() + kLongestWaitForCopy;
+  while (!has(sight) && co_await changed_.wait_until(deadline)) {
+  }
+  co_return has(sight);
+}
+
+Task<> History::run() {
+  for (;; co_await hurry_.wait_until(env_.now() + kHistoryTick)) {
+    const std::optional<pb::Sight> sight = parts_.store.sight();
+    if (!sight || !is_in_leap(*sight)) {
+      holders_.clear();
+      source_.reset();
+      counted_ = 0;
+      enough_at_ = env_.now();
+    }
+    if (sight) co_await attempt(tick(*sight));
+  }
+}
+
+Task<> History::begin(pb::Sight sight) {
+  const meta::Client etcd{env_, parts_.etcd, 0s};
+  meta::Reader reader(etcd, meta::Urgency::kUrgent);
+  is_awaited_ = is_recorded_ = (co_await reader.get(cluster::history_key())).has_value();
+  const uint32_t leap = sight.leap();
+  source_.reset(new Holder::Source{// NOLINT(modernize-make-unique): a Feed cannot be moved
+                                   .network = parts_.network,
+                                   .etcd = etcd,
+                                   .leap = leap,
+                                   .feed = {etcd, std::move(sight)},
+                                   .on_change = std::bind_front(&History::count, this),
+                                   .on_conflict = std::bind_front(&History::refute, this),
+                                   .on_fork =
+                                       [this, leap](std::string_view evidence) {
+                                         if (parts_.store.leap() == leap)
+                                           parts_.store.doubt(evidence);
+                                       },
+                                   .may_fill = std::bind_front(&History::may_fill, this)});
+}
+
+Task<> History::tick(pb::Sight sight) {
+  if (!source_) co_await begin(sight);
+  want(sight.revision());
+  choose_holders();
+  if (counted_ != 0 && !is_recorded_) co_await record_first_copy();
+}
+
+Task<> History::record_first_copy() {
+  pb::CommitRequest request;
+  request.add_compares()->set_key(cluster::history_key().text);
+  pb::Entry& put = *request.add_puts();
+  put.set_key(cluster::history_key().text);
+  put.set_value(meta::encode_value(0, pb::Ticket()));
+  co_await parts_.store.commit(std::move(request));
+  is_recorded_ = true;
+}
+
+Task<> History::refute(pb::Sight sight) {
+  // Only the node knows whether it has accepted this restore before, and it refutes by itself.
+  const std::optional<pb::Sight> own = parts_.store.sight();
+  if (!own || (!own->restores().empty() && sight.leap() > own->leap())) co_return;
+  co_await meta::refute({env_, parts_.store, 0s}, std::move(sight));
+}
+
+Task<> History::follow_roster() {
+  for (;;) {
+    co_await parts_.roster.changed().wait();
+    if (source_) choose_holders();
+  }
+}
+
+std::vector<const pb::Node*> History::ranked_nodes() const {
+  std::vector<const pb::Node*> nodes;
+  for (const pb::Node& node : parts_.roster.records().nodes) nodes.push_back(&node);
+  std::ranges::sort(nodes, {}, [](const pb::Node* node) {
+    return std::pair(node->draining(), mix(node->id(), 0));
+  });
+  return nodes;
+}
+
+// A node that ranks higher is tried even while it seems down: it answers before it registers.
+void History::choose_holders() {
+  const size_t copies = parts_.roster.records().cluster.copies();
+  const bool is_due = is_awaited_ || parts_.directory.view().level() >= cluster::kTenantsLevel;
+  std::set<std::string_view> domains;
+  std::set<std::string_view> served;
+  std::set<std::string_view> kept;
+  bool are_current = true;
+  for (const pb::Node* node : is_due ? ranked_nodes() : std::vector<const pb::Node*>()) {
+    domains.insert(node->domain());
+    if (served.size() > copies || served.contains(node->domain())) continue;
+    kept.insert(node->boot());
+    const Holder& holder = holders_.try_emplace(node->boot(), *source_, *node).first->second;
+    const bool may_be_up = parts_.liveness.node_up(node->boot()) || !parts_.liveness.settled();
+    if (holder.is_failing() || !may_be_up) continue;
+    served.insert(node->domain());
+    are_current &= holder.is_current();
+  }
+  // Those that are being replaced go on until their successors have caught up.
+  for (const pb::Node& node : parts_.roster.records().nodes) {
+    const auto found = are_current ? holders_.end() : holders_.find(node.boot());
+    if (found != holders_.end() && found->second.is_current()) kept.insert(node.boot());
+  }
+  std::erase_if(holders_, [&](const auto& each) { return !kept.contains(each.first); });
+  needed_ = std::max<size_t>(std::min(copies, domains.size()), 1);
+  if (domains.empty() || domains_of(&Holder::is_current) >= needed_) enough_at_ = env_.now();
+  answering_ = domains_of(&Holder::is_worth_awaiting);
+  count();
+  changed_.notify_all();
+}
+
+// After a power cut etcd may have come back old, and only the last holders could tell.
+bool History::may_fill() const {
+  if (!is_recorded_ || source_->has_found_copy) return true;
+  std::set<std::string_view> unheard;
+  for (const pb::Node& node : parts_.roster.records().nodes) {
+    if (!parts_.liveness.node_up(node.boot())) unheard.insert(node.domain());
+  }
+  return unheard.size() < needed_;
+}
+
+size_t History::domains_of(const std::function<bool(const Holder&)>& counts) const {
+  absl::InlinedVector<std::string_view, 4> domains;
+  for (const auto& [boot, holder] : holders_) {
+    const std::string_view domain = holder.node().domain();
+    if (counts(holder) && std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+  }
+  return domains.size();
+}
+
+void History::count() {
+  bool is_news = false;
+  for (const auto& [boot, holder] : holders_) {
+    const Revision revision = holder.revision();
+    const auto has_it = [revision](const Holder& each) { return each.revision() >= revision; };
+    if (revision <= counted_ || domains_of(has_it) < needed_) continue;
+    counted_ = revision;
+    is_awaited_ = is_news = true;
+  }
+  if (is_news) changed_.notify_all();
+  if (domains_of(&Holder::is_worth_awaiting) != answering_) hurry_.notify_all();
+}
+
+Task<> History::drop_old_copies() {
+  for (size_t turn = env_.random() % 1024;; ++turn) {
+    co_await env_.sleep(kBetweenDrops);
+    const std::vector<pb::Node>& nodes = parts_.roster.records().nodes;
+    std::optional<pb::Sight> sight = parts_.store.sight();
+    if (nodes.empty() || !sight || !has(*sight)) continue;
+    const pb::Node& node = nodes[turn % nodes.size()];
+    if (holders_.contains(node.boot()) || !parts_.liveness.node_up(node.boot())) continue;
+    co_await attempt(parts_.network.peer(node.pool_address(), cluster::kQuietLane)
+                         .call(cluster::kDropHistory, *sight, kBetweenDrops));
+  }
+}
+
+void History::describe(pb::ClusterStatus& status) const {
+  const size_t domains = domains_of(&Holder::is_current);
+  if (domains >= needed_ || env_.now() - enough_at_ < kShortestShortage) return;
+  std::string why = "it is being made";
+  for (const auto& [boot, holder] : holders_) {
+    if (holder.is_worth_awaiting()) continue;
+    why = fmt::format("node {}: {}", holder.node().name(), holder.trouble());
+  }
+  add(status, is_awaited_ ? pb::Problem::DEGRADED : pb::Problem::WARNING,
+      fmt::format("the nodes' copy of the metadata is up to date in {} of {} failure domains",
+                  domains, needed_),
+      std::move(why),
+      "start the nodes that are down. Until then the loss of etcd would lose its last changes");
+}
+
+}  // namespace millpond::manager

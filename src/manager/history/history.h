@@ -1,0 +1,77 @@
+// The nodes' copy of the store's history, as one manager sees to it.
+//
+// A revision *counts* once it and all before it are on the drives of nodes in `copies` failure
+// domains. One domain more holds the copy, so that the loss of a node delays nothing. Every manager
+// ranks the nodes alike, and takes the first that work, so replacing a holder needs no commit.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "manager/history/holder.h"
+#include "manager/membership/notaries.h"
+#include "protocol/admin/admin.pb.h"
+#include "protocol/cluster/directory.h"
+
+namespace millpond::manager {
+
+// Whether its sender may go on to fence an owner, release a log or use a term.
+bool may_lead_to_deletion(const pb::CommitRequest& request);
+
+class History {
+ public:
+  struct Parts {
+    rpc::Network& network;
+    meta::Store& etcd;  // below `store`, and so without waits
+    WatchedStore& store;
+    Roster& roster;
+    const Liveness& liveness;
+    Notaries& notaries;
+    const cluster::Directory& directory;
+  };
+  explicit History(Parts parts);
+
+  // Waits until that state counts. Throws kUnavailable after some seconds. While too few nodes
+  // answer it throws at once if the caller `needs_copy`, and lets others go on: nodes must be able
+  // to register, and operators to look. False if the cluster has never had a copy.
+  Task<bool> await(pb::Sight sight, bool needs_copy);
+  // Waits some seconds for that, whoever is up, and returns whether it has come about.
+  Task<bool> insist(pb::Sight sight);
+
+  // Adds a problem while the copy lacks a domain.
+  void describe(pb::ClusterStatus& status) const;
+
+ private:
+  Task<> run();
+  Task<> begin(pb::Sight sight);
+  Task<> tick(pb::Sight sight);
+  Task<> record_first_copy();
+  Task<> follow_roster();
+  Task<> drop_old_copies();
+  Task<> refute(pb::Sight sight);
+
+  std::vector<const pb::Node*> ranked_nodes() const;
+  void choose_holders();
+  bool may_fill() const;
+  void count();
+  size_t domains_of(const std::function<bool(const Holder&)>& counts) const;
+  bool has(const pb::Sight& sight) const;
+  bool is_in_leap(const pb::Sight& sight) const;
+  void want(Revision revision);
+
+  Parts parts_;
+  Env& env_;
+  std::unique_ptr<Holder::Source> source_;  // for the store's present leap
+  std::map<BootId, Holder> holders_;
+  size_t needed_ = 1;     // domains
+  size_t answering_ = 0;  // domains, when the holders were last chosen
+  Revision counted_ = 0;
+  bool is_recorded_ = false;  // in the store: see cluster::history_key
+  bool is_awaited_ = false;
+  Time enough_at_;  // when the copy was last current in enough domains, or not yet due
+  Condition hurry_;
+  Condition changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::manager

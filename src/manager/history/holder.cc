@@ -1,0 +1,166 @@
+#include "manager/history/holder.h"
+
+#include "protocol/cluster/history.h"
+#include "protocol/cluster/methods.h"
+#include "runtime/base/probe.h"
+#include "runtime/rpc/old_release.h"
+
+namespace millpond::manager {
+namespace {
+
+constexpr Duration kHolderTimeout = 2s;
+// An idle holder is asked this often whether it still has its copy.
+constexpr Duration kHolderCheckInterval = 2s;
+constexpr Duration kHolderRetryPause = 50ms;
+constexpr Duration kFailingHolderPause = 200ms;
+// To count a range's keys, etcd goes through all that follow.
+constexpr uint32_t kKeysReadAtOnce = 4000;
+
+}  // namespace
+
+Holder::Holder(Source& source, pb::Node node)
+    : source_(source), env_(source.etcd.env), node_(std::move(node)), task_(env_) {
+  task_.spawn(run());
+}
+
+template <class Request>
+Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> method,
+                                    Request request) {
+  Result<pb::HistoryState> state =
+      co_await attempt(source_.network.peer(node_.pool_address(), cluster::kQuietLane)
+                           .call(method, request, kHolderTimeout));
+  if (state && state->node() == node_.id()) co_return std::move(*state);
+  if (state) state = std::unexpected(Error(Code::kNotFound, "another node has its address"));
+  const Code code = state.error().code();
+  if (code == Code::kInvalid && method.id == cluster::kAppendHistory.id &&
+      !std::string_view(state.error().what()).ends_with(rpc::kNotServed)) {
+    probe("history.fork");
+    source_.on_fork("a node has other changes");
+  }
+  note_failure(code != Code::kBusy && code != Code::kStale);
+  throw Error(state.error());
+}
+
+void Holder::note_failure(bool is_lasting) {
+  is_failing_ |= is_lasting;
+  answers_ = !is_lasting;
+  is_current_ = false;
+  revision_ = 0;
+}
+
+Task<> Holder::run() {
+  for (;;) {
+    const Time began = env_.now();
+    const Result<> outcome = co_await attempt(bring_up_to_date());
+    if (outcome) continue;
+    const Code code = outcome.error().code();
+    if (code == Code::kDamaged) answers_ = false;
+    trouble_ = outcome.error().what();
+    source_.on_change();
+    // Fills that keep failing near their end must not keep etcd busy.
+    if (code == Code::kDamaged || code == Code::kNoSpace) {
+      co_await env_.sleep(std::min<Duration>(10 * (env_.now() - began), 1min));
+    }
+    co_await env_.sleep(is_failing_ ? kFailingHolderPause : kHolderRetryPause);
+  }
+}
+
+Task<> Holder::bring_up_to_date() {
+  const pb::HistoryState state = co_await call(cluster::kDescribeHistory, {});
+  if (state.has_sight()) co_await require_continued(state.sight());
+  if (state.has_sight() && state.sight().leap() == source_.leap) {
+    source_.has_found_copy = answers_ = true;
+    co_await follow(state.sight());
+    // A store that has gone back lacks those revisions too, and must not replace the copy.
+    co_await require_continued((co_await call(cluster::kDescribeHistory, {})).sight());
+  }
+  is_current_ = false;
+  answers_ = source_.may_fill();
+  if (!answers_) throw Error(Code::kUnavailable, "it has no copy, and those that may are down");
+  co_await fill();
+}
+
+Task<> Holder::require_continued(pb::Sight sight) {
+  meta::Reader reader(source_.etcd, meta::Urgency::kUrgent);
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (lineage && lineage->record.cluster() == sight.cluster() &&
+      !meta::contradicts(*lineage, reader.revision(), sight)) {
+    co_return;
+  }
+  co_await source_.on_conflict(sight);
+  throw Error(Code::kUnavailable, "etcd does not continue its copy");
+}
+
+// Returns only if etcd no longer has the changes that the node lacks.
+Task<> Holder::follow(pb::Sight from) {
+  std::optional<Feed> own;
+  for (const Revision goal = source_.wanted;;) {
+    revision_ = from.revision();
+    if (revision_ >= goal) {
+      is_current_ = true;
+      is_failing_ = false;
+      trouble_.clear();
+    }
+    source_.on_change();
+    while (source_.wanted <= revision_) {
+      if (co_await source_.wanted_more.wait_until(env_.now() + kHolderCheckInterval)) continue;
+      const pb::HistoryState state = co_await call(cluster::kDescribeHistory, {});
+      if (meta::is_as_late(state.sight(), from)) continue;
+      note_failure(/*is_lasting=*/false);
+      throw Error(Code::kStale, "it has lost its copy");
+    }
+    if (source_.feed.covers(revision_)) {
+      own.reset();
+    } else if (!own) {
+      own.emplace(source_.etcd, from);
+    }
+    Result<pb::HistoryAppend> append =
+        co_await attempt((own ? *own : source_.feed).after(revision_));
+    if (!append && append.error().code() == Code::kStale) {
+      if (own) co_return;
+      if (source_.feed.covers(revision_)) co_await source_.feed.skip_ahead();
+      continue;
+    }
+    if (append) from = append->sight();
+    co_await call(cluster::kAppendHistory, unwrap(std::move(append)));
+  }
+}
+
+Task<> Holder::send_page(pb::HistoryFill& fill, pb::HistoryPage page, bool more) {
+  page.set_more(more);
+  fill.set_page(page.SerializeAsString());
+  co_await call(cluster::kFillHistory, fill);
+  fill.set_number(fill.number() + 1);
+}
+
+Task<> Holder::fill() {
+  pb::HistoryFill fill;
+  fill.set_id(env_.random());
+  *fill.mutable_sight() = co_await source_.feed.present();
+  // Only the manager whose first page is taken need read anything.
+  co_await send_page(fill, {}, /*more=*/true);
+  meta::Reader reader({env_, source_.etcd.store, kHolderTimeout}, meta::Urgency::kAtLeisure,
+                      fill.sight().revision());
+  pb::ReadRequest request;
+  pb::KeyRange& range = *request.add_ranges() = meta::prefix_range("");
+  range.set_begin(std::string(1, '\0'));
+  range.set_limit(kKeysReadAtOnce);
+  pb::HistoryPage page;
+  size_t bytes = 0;
+  for (bool more = true; more;) {
+    pb::ReadReply reply = co_await reader.read(request);
+    more = reply.results(0).more();
+    if (more) range.set_begin(reply.results(0).entries().rbegin()->key() + '\0');
+    for (pb::Entry& entry : *reply.mutable_results(0)->mutable_entries()) {
+      bytes += entry.ByteSizeLong();
+      *page.add_entries() = std::move(entry);
+      if (bytes < cluster::kHistoryPageBytes) continue;
+      co_await send_page(fill, std::exchange(page, {}), /*more=*/true);
+      bytes = 0;
+    }
+  }
+  co_await require_continued(fill.sight());
+  co_await send_page(fill, std::move(page), /*more=*/false);
+}
+
+}  // namespace millpond::manager

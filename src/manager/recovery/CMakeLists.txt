@@ -1,0 +1,1 @@
+millpond_library(manager_recovery manager_membership protocol_admin)

@@ -1,0 +1,87 @@
+// What is done around every command of an operator: eras, the audit log, and notes on the nodes.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "manager/commands/audited_store.h"
+#include "manager/commands/commands.h"
+#include "manager/commands/era.h"
+#include "manager/commands/unhurried_store.h"
+#include "manager/history/history.h"
+#include "protocol/admin/client.h"
+#include "runtime/base/outcome.h"
+
+namespace millpond::manager {
+
+Attempt attempt_of(const Env& env, const pb::Intent& intent);
+
+// Only nodes could tell if etcd came back without the change.
+template <class Reply>
+Task<> require_noted(meta::Client meta, History& history, Reply& reply) {
+  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
+  }
+  // A host may have made the commit, through another manager.
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  if (!lineage || co_await history.insist(meta::sight_of(lineage->record, reader.revision()))) {
+    co_return;
+  }
+  const Error unnoted =
+      left_open(Error(Code::kUndecided,
+                      "too few nodes answer to note the change, so it lasts only if etcd's "
+                      "data is not put back before they do"));
+  if constexpr (std::same_as<Reply, pb::Outcomes>) {
+    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
+      if (!is_done(outcome)) continue;
+      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
+      outcome.set_error(unnoted.what());
+    }
+  } else {
+    throw Error(unnoted);
+  }
+}
+
+template <class Request, class Reply>
+Task<Reply> carry_out(Context& shared, Askers& askers, History& history, uint16_t method,
+                      Task<Reply> (*command)(Context&, Request), Request request) {
+  if constexpr (requires { request.intent(); }) {
+    // Clones are made all or none, and harm nothing if they come late.
+    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
+    Askers::Watch asker(askers, request.intent());
+    UnhurriedStore unhurried(shared.meta.store);
+    meta::Store& below = request.intent().can_wait() ? unhurried : shared.meta.store;
+    EraStore store(below, request.intent().era(), asker);
+    AuditedStore audited(shared.env(), store, describe_command(method, request.intent(), request));
+    Context context = shared.through(audited);
+    context.attempt = attempt_of(shared.env(), request.intent());
+    context.attempt.asker = &asker;
+    context.attempt.audit = &audited;
+    const bool must_be_noted = request.intent().must_be_noted();
+    Result<Reply> reply = co_await attempt(command(context, std::move(request)));
+    if (context.attempt.in_doubt) asker.outlast_attempt();
+    if (reply && must_be_noted) {
+      co_await require_noted({shared.env(), below, shared.meta.patience}, history, *reply);
+    }
+    co_return unwrap(std::move(reply));
+  } else {
+    co_return co_await command(shared, std::move(request));
+  }
+}
+
+struct CommandRouter {
+  template <class Request, class Reply>
+  void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) const {
+    router.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context),
+                                      std::ref(askers), std::ref(history), method.id, command));
+  }
+
+  rpc::Router& router;
+  Context& context;
+  Askers& askers;
+  History& history;
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,1 @@
+millpond_library(manager_schedules manager_health)

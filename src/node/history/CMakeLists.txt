@@ -1,0 +1,1 @@
+millpond_library(node_history node_pool)

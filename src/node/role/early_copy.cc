@@ -1,0 +1,35 @@
+#include "node/role/early_copy.h"
+
+namespace millpond::node {
+namespace {
+
+// In an ordinary start the view comes sooner, and callers wait instead of being refused.
+constexpr Duration kViewIsDue = 1s;
+
+class BorrowedListener final : public Listener {
+ public:
+  explicit BorrowedListener(Listener& listener) : listener_(listener) {}
+
+  Task<std::unique_ptr<Stream>> accept() override { return listener_.accept(); }
+  std::string address() const override { return listener_.address(); }
+
+ private:
+  Listener& listener_;
+};
+
+}  // namespace
+
+Task<> serve_only_copy(rpc::Network& network, Listener& listener, history::Copy& copy,
+                       cluster::Directory& directory) {
+  const Time due = network.env().now() + kViewIsDue;
+  while (directory.view().cluster() == 0 && co_await directory.changed().wait_until(due)) {
+  }
+  if (directory.view().cluster() != 0) co_return;
+  rpc::Router router;
+  router.is_partial = true;
+  copy.route(router);
+  const rpc::Server server(network, std::make_unique<BorrowedListener>(listener), router);
+  while (directory.view().cluster() == 0) co_await directory.changed().wait();
+}
+
+}  // namespace millpond::node

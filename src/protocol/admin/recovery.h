@@ -1,0 +1,23 @@
+// Filling etcd from the nodes' copy of the metadata. Call it as the commands of methods.h.
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+
+#include "protocol/admin/admin.pb.h"
+#include "protocol/admin/recovery.pb.h"
+#include "runtime/rpc/method.h"
+
+namespace millpond::admin {
+
+// Returns once the recovered metadata is served, and has been copied to the nodes again.
+inline constexpr rpc::Method<pb::RecoverRequest, pb::RecoverReply> kRecover{0x0b10};
+
+inline constexpr std::string_view kRecoveryRemedy =
+    "start the nodes, and run `millpond metadata recover`";
+
+inline bool awaits_recovery(const pb::ClusterStatus& status) {
+  return std::ranges::count(status.problems(), kRecoveryRemedy, &pb::Problem::action) != 0;
+}
+
+}  // namespace millpond::admin

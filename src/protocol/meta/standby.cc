@@ -1,0 +1,36 @@
+#include "protocol/meta/standby.h"
+
+#include <algorithm>
+
+#include "runtime/base/error.h"
+
+namespace millpond::meta {
+
+void refuse_standby(const pb::Disk& disk) {
+  if (!disk.has_standby()) return;
+  if (disk.standby().snapshot().empty()) {
+    throw Error(Code::kDenied, "disk {} has not been restored whole: run `millpond backup restore`",
+                disk.name());
+  }
+  throw Error(Code::kDenied,
+              "disk {0} is a standby, which only the bucket changes. Read or clone {0}@{1}, or run "
+              "`millpond backup promote`",
+              disk.name(), disk.standby().snapshot());
+}
+
+bool is_before(const pb::SitePosition& a, const pb::SitePosition& b) {
+  return std::pair(a.created(), a.revision()) < std::pair(b.created(), b.revision());
+}
+
+bool reaches(const Ancestry& ancestry, const pb::SitePosition& position) {
+  const auto last = std::ranges::find(ancestry, position.site(), &pb::SitePosition::site);
+  return last != ancestry.end() && !is_before(*last, position);
+}
+
+void advance(Ancestry& ancestry, const pb::SitePosition& position) {
+  if (reaches(ancestry, position)) return;
+  const auto last = std::ranges::find(ancestry, position.site(), &pb::SitePosition::site);
+  (last == ancestry.end() ? *ancestry.Add() : *last) = position;
+}
+
+}  // namespace millpond::meta

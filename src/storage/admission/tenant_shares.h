@@ -1,0 +1,36 @@
+// Divides a log that is short of room between tenants, by their weights. Belongs to the log's
+// thread.
+//
+// A grant is the same for every disk, so by itself it gives most to the tenant with most busy
+// disks. That tenant goes on with the plain share. Each other gets a *boost*: a factor for its busy
+// disks' share, such that together they may write as much. The governor then lowers the share until
+// all fits, so what a tenant leaves unused goes to the others.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/log/log.pb.h"
+#include "runtime/base/ids.h"
+#include "runtime/base/units.h"
+
+namespace millpond::admission {
+
+class TenantShares {
+ public:
+  // Notes the loads in a host's renewal, and gives it the boosts of the last update.
+  void answer(Time now, const pb::RenewRequest& request, pb::RenewReply& reply);
+  // Returns how many shares the boosts add.
+  double update(Time now);
+
+ private:
+  struct Report {
+    Time time;
+    std::vector<pb::TenantLoad> loads;
+  };
+
+  std::map<SessionId, Report> reports_;
+  std::map<uint32_t, double> boosts_;
+};
+
+}  // namespace millpond::admission

@@ -1,0 +1,51 @@
+// Tells hosts that frozen layers under their disks have changed, before the segments of the older
+// versions are deleted. A host that found out only by missing a segment would need the metadata
+// store just then, and its guest would wait for that.
+//
+// So those segments stay while a host does not answer, unless the pool needs the room. It reads
+// right in either case.
+//
+// Nothing records which hosts read a snapshot. So all are told of it, but only owners are waited
+// for.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "storage/cleaner/census.h"
+
+namespace millpond::cleaner {
+
+class ChangeNotifier {
+ public:
+  explicit ChangeNotifier(rpc::Network& network) : network_(network) {}
+
+  // To be told of every change to the census.
+  void note(const LayerSet& touched) { untold_.insert(touched.begin(), touched.end()); }
+  // Announces whatever has changed since the last round. `census` must outlive the round.
+  Task<> begin_round(const Census& census, const std::function<bool(LayerId)>& is_mine);
+  // Announces one change that was made during the round. Throws kUnavailable if the layer is then
+  // spared. A later scan finds what the change has emptied.
+  Task<> announce(LayerId layer, Revision revision);
+
+  // Whether nothing of this layer should be deleted in this round.
+  bool spares(LayerId layer) const { return !is_room_needed_ && unheard_.contains(layer); }
+  void set_room_needed(bool is_needed) { is_room_needed_ = is_needed; }
+
+ private:
+  using ByHost = std::map<std::string, pb::LayersChanged>;
+
+  Task<> tell_all(ByHost owners, pb::LayersChanged everyone);
+  Task<> tell(std::string host, pb::LayersChanged news);
+
+  rpc::Network& network_;
+  const Census* census_ = nullptr;
+  LayerSet untold_;
+  Revision announced_ = 0;             // every owner has heard of the changes up to here
+  std::set<std::string> silent_;       // in this round
+  std::set<std::string> were_silent_;  // in the last
+  LayerSet unheard_;                   // whose changes the silent have missed
+  bool is_room_needed_ = false;
+};
+
+}  // namespace millpond::cleaner

@@ -1,0 +1,125 @@
+// How a CopyReader asks for many short runs at once, for a guest.
+#include <absl/cleanup/cleanup.h>
+
+#include <map>
+#include <numeric>
+
+#include "runtime/base/pieces.h"
+#include "runtime/base/probe.h"
+#include "storage/pool/copy_reader.h"
+
+namespace millpond::pool {
+namespace {
+
+// After this, ordinary reads ask every copy again.
+constexpr Duration kPatienceWithLastCopy = 1s;
+
+}  // namespace
+
+struct CopyReader::Batch {
+  std::span<const Step> steps;
+  std::vector<SealedRun> runs;
+  std::vector<Nodes> unasked;  // for each step, best first
+  uint64_t& requests;
+};
+
+Task<std::vector<SealedRun>> read_steps(Peers& peers, NodeId node, std::vector<Step> steps,
+                                        Lane lane, Duration timeout) {
+  pb::ReadStepsRequest request;
+  request.set_node(node);
+  request.set_steps(encode_steps(steps));
+  rpc::Caller& shard = peers.shard(node, steps.front().address, lane);
+  const SealedRun all =
+      decode_run(co_await shard.call(kReadSteps, std::move(request), timeout), blocks_in(steps));
+  std::vector<SealedRun> runs;
+  runs.reserve(steps.size());
+  for (uint32_t first = 0; const Step& step : steps) {
+    SealedRun run = part_of(all, std::exchange(first, first + step.count), step.count);
+    runs.push_back(is_intact(step.address, run) ? std::move(run) : SealedRun());
+  }
+  co_return runs;
+}
+
+Task<std::vector<SealedRun>> CopyReader::try_read_all(std::span<const Step> steps,
+                                                      uint64_t& requests) {
+  Batch batch{.steps = steps, .runs = std::vector<SealedRun>(steps.size()), .requests = requests};
+  batch.unasked.reserve(steps.size());
+  for (const Step& step : steps) batch.unasked.push_back(choices(step.address));
+  std::vector<size_t> all(steps.size());
+  std::iota(all.begin(), all.end(), 0);
+  co_await ask_next_copies(batch, all);
+  co_return std::move(batch.runs);
+}
+
+// A node that is asked anyway takes the place of a first choice that is no better.
+Task<> CopyReader::ask_next_copies(Batch& batch, std::span<const size_t> wanted) {
+  std::map<NodeId, std::vector<size_t>> by_node;
+  for (const size_t index : wanted) {
+    Nodes& nodes = batch.unasked[index];
+    if (nodes.empty()) continue;
+    auto* chosen = std::ranges::find_if(nodes, [&](NodeId node) {
+      const auto asked = by_node.find(node);
+      return asked != by_node.end() && asked->second.size() % kMostStepsAtOnce != 0 &&
+             (node == nodes.front() || doubt(node) == 0);
+    });
+    if (chosen == nodes.end()) chosen = nodes.begin();
+    by_node[*chosen].push_back(index);
+    nodes.erase(chosen);
+  }
+  std::vector<Task<>> requests;
+  for (const auto& [node, indices] : by_node) {
+    for (const auto piece : in_pieces(indices, kMostStepsAtOnce)) {
+      requests.push_back(ask_or_hedge(batch, node, piece));
+    }
+  }
+  co_await run_all(peers_.env(), std::move(requests));
+}
+
+// Any answer ends it, even one with bad blocks: only an ordinary read has those mended.
+Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_t> wanted) {
+  Env& env = peers_.env();
+  std::vector<Step> steps;
+  steps.reserve(wanted.size());
+  for (const size_t index : wanted) steps.push_back(batch.steps[index]);
+  const Ask ask{steps.front().address, blocks_in(steps), Purpose::kGuest};
+  long_blocks_asked_ += ask.long_blocks();
+  const absl::Cleanup over = [&] { long_blocks_asked_ -= ask.long_blocks(); };
+
+  ++batch.requests;
+  std::vector<SealedRun> runs;
+  HedgedCalls calls(env, hedging_);
+  calls.start(ask_for_steps(ask, node, std::move(steps), runs));
+  const auto is_last_copy = [&](size_t index) { return batch.unasked[index].empty(); };
+  if (std::ranges::all_of(wanted, is_last_copy)) {
+    co_await calls.wait_for_turn(kPatienceWithLastCopy);
+  }
+  const Time asked = env.now();
+  for (Time since = asked; calls.are_running();) {
+    if (co_await calls.wait_for_turn(extra_patience(ask))) break;
+    if (!is_in_a_queue(ask, node, asked, std::exchange(since, env.now()))) break;
+  }
+  if (runs.empty()) {
+    probe("pool.hedged_batch");
+    const bool is_late = calls.are_running();
+    calls.start(ask_next_copies(batch, wanted));
+    co_await calls.wait_until(kNever);
+    const auto is_read = [&](size_t index) { return batch.runs[index].count() > 0; };
+    if (is_late && runs.empty() && std::ranges::all_of(wanted, is_read)) note_late(node);
+  }
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (runs[i].count() > 0) batch.runs[wanted[i]] = std::move(runs[i]);
+  }
+}
+
+Task<> CopyReader::ask_for_steps(Ask ask, NodeId node, std::vector<Step> steps,
+                                 std::vector<SealedRun>& runs) {
+  const Time start = peers_.env().now();
+  try {
+    runs = co_await read_steps(peers_, node, std::move(steps), ask.lane(), 5s);
+    note_answer(ask, choices(ask.address), node, start);
+  } catch (const Error&) {
+    peers_.health(node).reads.failed(peers_.env().now());
+  }
+}
+
+}  // namespace millpond::pool

@@ -1,0 +1,41 @@
+// Finds the token that a request bears. It asks a manager for a token once a lease, however many
+// calls use it, and wrong ones from one address only so often. One thread.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/admin/client.h"
+#include "protocol/admin/tokens.h"
+#include "runtime/io/sync.h"
+#include "tools/api/allowance.h"
+#include "tools/api/https.h"
+
+namespace millpond::api {
+
+class Authenticator {
+ public:
+  Authenticator(Env& env, admin::Client& client) : env_(env), client_(client), tasks_(env) {}
+
+  // Throws a Refusal, or kUnavailable.
+  Task<pb::Token> token_of(const Request& request);
+
+ private:
+  struct LookUp {
+    Time asked;
+    Promise<pb::TokenList> answer;
+    bool was_valid = false;
+  };
+
+  Task<std::optional<pb::Token>> look_up(std::string text, std::string source);
+  void forget_old();
+
+  Env& env_;
+  admin::Client& client_;
+  std::map<std::string, LookUp> look_ups_;     // by the digest of the text
+  std::map<std::string, Allowance> failures_;  // by address
+  Time forget_at_ = Time::min();
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::api

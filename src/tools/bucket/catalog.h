@@ -1,0 +1,66 @@
+// Finds and opens a bucket's records and layers, and remembers them. On any threads.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "tools/bucket/layer.h"
+#include "tools/bucket/rounds.h"
+
+namespace millpond::bucket {
+
+// A point's layer, then its base's, and so on.
+using Chain = std::vector<LayerObject>;
+
+// The one layer that stands for each point, as of some round.
+struct View {
+  View(const Round& as_of, const std::vector<LayerObject>& listed);
+
+  // Throws kDamaged if a layer is missing.
+  Chain chain_of(const PointObject& record) const;
+
+  uint64_t round;
+  std::map<Id, LayerObject> layers;
+};
+
+class Catalog {
+ public:
+  Catalog(Store& store, Keyring& keys) : store(store), keys(keys) {}
+
+  // Tombstones too.
+  std::vector<PointObject> records(const Selection& selection);
+  // The record of a whole point.
+  std::optional<PointObject> find(const pb::PointName& point);
+  // Throws kNotFound.
+  PointObject require(const pb::PointName& point);
+  // Null if it has been removed.
+  std::shared_ptr<const pb::RestorePoint> open(const PointObject& record);
+  SharedLayer open(const LayerObject& object);
+  std::vector<SharedLayer> open(std::span<const LayerObject> objects);
+
+  // One that was listed after this call began.
+  std::shared_ptr<const View> fresh_view();
+  // Pruning moves data, so `work` is repeated after kDamaged until the view was not the cause.
+  void with_view(const std::function<void(const View&)>& work);
+
+  Store& store;
+  Keyring& keys;
+
+ private:
+  std::shared_ptr<const void> recall(const std::string& name);
+  void remember(const std::string& name, std::shared_ptr<const void> opened, size_t bytes);
+
+  std::mutex view_mutex_;
+  std::shared_ptr<const View> view_;
+  std::atomic<uint64_t> listings_begun_ = 0;
+  uint64_t view_listing_ = 0;
+
+  std::mutex opened_mutex_;
+  std::map<std::string, std::shared_ptr<const void>> opened_;
+  size_t opened_bytes_ = 0;
+};
+
+// What is wrong with an object or its key, if `work` throws for that. Passes on other errors.
+std::optional<std::string> fault_in(const std::function<void()>& work);
+
+}  // namespace millpond::bucket

@@ -1,0 +1,164 @@
+#include "tools/bucket/names.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <openssl/rand.h>
+
+#include "protocol/meta/tenants.h"
+
+namespace millpond::bucket {
+namespace {
+
+struct Parsed {
+  Listed listed;
+  std::vector<std::string> folders;  // after the kind's
+  std::vector<uint64_t> numbers{};
+};
+
+// The objects that are named KIND/FOLDER/.../NUMBER-...-NUMBER, with so many of each.
+std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t folders,
+                              size_t numbers) {
+  std::vector<Parsed> all;
+  for (const Listed& listed : store.list(prefix)) {
+    const std::vector<std::string> path = absl::StrSplit(listed.name, '/');
+    if (path.size() != folders + 2) continue;
+    Parsed parsed{listed, {path.begin() + 1, path.end() - 1}};
+    bool is_ours = true;
+    for (const absl::string_view text : absl::StrSplit(path.back(), '-')) {
+      is_ours &= absl::SimpleHexAtoi(text, &parsed.numbers.emplace_back());
+    }
+    if (is_ours && parsed.numbers.size() == numbers) all.push_back(std::move(parsed));
+  }
+  return all;
+}
+
+std::vector<PointObject> list_of_points(Store& store, const std::string& prefix, size_t count) {
+  std::vector<PointObject> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, prefix, 2, count)) {
+    const bool is_default = folders[0] == meta::kDefaultTenantName;
+    all.push_back(
+        {listed, is_default ? folders[1] : folders[0] + ":" + folders[1], numbers[0], numbers[1]});
+  }
+  return all;
+}
+
+}  // namespace
+
+Id random_id() {
+  Id id = 0;
+  CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) == 1);
+  return id | 1;
+}
+
+pb::PointName PointObject::point() const {
+  pb::PointName point;
+  point.set_disk(disk);
+  point.set_identity(identity);
+  return point;
+}
+
+std::string folder_of(const std::string& disk) {
+  const std::string_view tenant = meta::tenant_of(disk);
+  return fmt::format("{}/{}/", tenant, meta::local_name(tenant, disk));
+}
+
+std::string stem_of(const pb::PointName& point) {
+  return fmt::format("{}{:016x}-", folder_of(point.disk()), point.identity());
+}
+
+std::string record_name(const pb::PointName& point, Id id) {
+  return fmt::format("points/{}{:016x}", stem_of(point), id);
+}
+
+std::string upload_name(const pb::PointName& point, Id id, uint64_t plan) {
+  return fmt::format("uploads/{}{:016x}-{:016x}", stem_of(point), id, plan);
+}
+
+std::string resumption_name(std::string_view tenant, Id id) {
+  return fmt::format("resumed/{}/{:016x}", tenant, id);
+}
+
+std::string layer_stem(std::string_view tenant, Id id) {
+  return fmt::format("{}/{:016x}-", tenant, id);
+}
+
+std::string layer_name(const LayerObject& layer) {
+  return fmt::format("layers/{}{:016x}-{:x}-{:x}", layer_stem(layer.tenant, layer.id), layer.base,
+                     layer.round, layer.packs);
+}
+
+std::string pack_name(std::string_view tenant, Id id, uint64_t round, uint64_t number) {
+  return fmt::format("packs/{}{:x}-{:x}", layer_stem(tenant, id), round, number);
+}
+
+std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uint64_t master) {
+  return fmt::format("keys/{}/{:x}-{:016x}-{:016x}", tenant, number, key, master);
+}
+
+std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
+
+std::vector<PointObject> list_records(Store& store, const std::string& stem) {
+  return list_of_points(store, "points/" + stem, 2);
+}
+
+std::vector<PointObject> list_uploads(Store& store, const std::string& stem) {
+  return list_of_points(store, "uploads/" + stem, 3);
+}
+
+std::vector<LayerObject> list_layers(Store& store, const std::string& stem) {
+  std::vector<LayerObject> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, "layers/" + stem, 1, 4)) {
+    all.push_back({listed, folders[0], numbers[0], numbers[1], numbers[2], numbers[3]});
+  }
+  return all;
+}
+
+std::vector<PackObject> list_packs(Store& store, const std::string& stem) {
+  std::vector<PackObject> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, "packs/" + stem, 1, 3)) {
+    all.push_back({listed, folders[0], numbers[0], numbers[1]});
+  }
+  return all;
+}
+
+std::vector<KeyObject> list_keys(Store& store, const std::string& stem) {
+  std::vector<KeyObject> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, "keys/" + stem, 1, 3)) {
+    all.push_back({listed, folders[0], static_cast<uint32_t>(numbers[0]), numbers[2]});
+  }
+  return all;
+}
+
+std::set<Id> list_resumptions(Store& store) {
+  std::set<Id> all;
+  for (const Parsed& each : list_kind(store, "resumed/", 1, 1)) all.insert(each.numbers[0]);
+  return all;
+}
+
+std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store) {
+  std::vector<std::pair<uint64_t, Listed>> all;
+  for (const Parsed& each : list_kind(store, "rounds/", 0, 1)) {
+    all.emplace_back(each.numbers[0], each.listed);
+  }
+  return all;
+}
+
+std::string describe(const pb::PointName& point) {
+  return fmt::format("restore point {:016x} of {}", point.identity(), point.disk());
+}
+
+Error damaged_object(std::string_view name) {
+  return {Code::kDamaged, "the bucket's object {} is damaged", name};
+}
+
+Error missing_object(std::string_view name) {
+  return {Code::kDamaged, "the bucket's object {} is missing", name};
+}
+
+Bytes get_needed(Store& store, const std::string& name, std::optional<Range> part) {
+  std::optional<Bytes> content = store.get(name, part);
+  if (!content) throw missing_object(name);
+  return std::move(*content);
+}
+
+}  // namespace millpond::bucket

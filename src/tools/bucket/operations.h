@@ -1,0 +1,19 @@
+// Private to src/tools/bucket: the larger calls of Repository, each in a file of its own.
+#pragma once
+
+#include "tools/bucket/catalog.h"
+
+namespace millpond::bucket {
+
+pb::RestorePoint write_point(Catalog& catalog, pb::RestorePoint point, const packing::Key& key,
+                             const Source& source);
+void read_point(Catalog& catalog, const pb::PointName& point,
+                const std::optional<pb::PointName>& from, const Sink& sink);
+Verified verify_points(Store& store, Keyring& keys, const Selection& selection);
+Pruned prune_bucket(Catalog& catalog);
+
+// Stores one layer that says what all of `run` do, and returns its object. Adds to `written_bytes`.
+LayerObject merge_layers(Catalog& catalog, const Chain& run, uint64_t round, size_t threads,
+                         std::atomic<uint64_t>& written_bytes);
+
+}  // namespace millpond::bucket

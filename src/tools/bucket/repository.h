@@ -1,0 +1,131 @@
+// The restore points in one bucket. It knows nothing of a cluster. Calls block, and any may run at
+// once, on any threads and machines. Keep one for long: it remembers what cannot change.
+// docs/formats/bucket.md has the objects, and why no race or interruption harms them.
+//
+// Besides a Store's errors, calls throw kNoKey, and kDamaged with the name of the object that is
+// damaged or missing.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "protocol/packing/key.h"
+#include "tools/bucket/point.pb.h"
+#include "tools/bucket/store.h"
+
+namespace millpond::bucket {
+
+inline constexpr int kUsualThreads = 8;
+inline constexpr uint64_t kMostCallbackBytes = 4 * kMiB;
+
+struct Change {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool is_zeros = false;
+};
+
+// The functions of these two are called on up to `threads` threads at once, in no order. What they
+// throw ends the call, and is passed on.
+struct Source {
+  std::vector<Change> changes;  // since the base: ascending, and not overlapping
+  // Fills `to` with those ranges of the snapshot, end to end: at most kMostCallbackBytes.
+  std::function<void(std::span<const Range> ranges, std::span<uint8_t> to)> read;
+  int threads = kUsualThreads;  // each holds 16 MiB
+};
+
+struct Sink {
+  std::function<void(uint64_t offset, Bytes data)> write;  // at most kMostCallbackBytes
+  std::function<void(Range range)> zero{};                 // called only for differences
+  int threads = kUsualThreads;
+  uint64_t start = 0;  // nothing below it is given
+  // All below `offset` has been given, so another read may start there. One call at a time.
+  std::function<void(uint64_t offset)> reached{};
+};
+
+// An empty field matches all.
+struct Selection {
+  std::string tenant{};  // "default" too is a name
+  std::string disk{};    // with its tenant, as in a PointName
+};
+
+struct TenantKey {
+  std::string tenant;
+  uint32_t number = 0;  // in the cluster that has the tenant
+  packing::Secret secret{};
+};
+
+struct Verified {
+  struct Fault {
+    std::string what;                   // names the object
+    std::vector<pb::PointName> points;  // that need it
+  };
+  uint64_t points = 0;
+  uint64_t objects = 0;
+  uint64_t bytes = 0;
+  std::vector<Fault> faults;
+  // Begun, and with no record: under way, interrupted, or else that object is lost.
+  std::vector<std::string> missing_records;
+};
+
+struct Pruned {
+  uint64_t deleted_bytes = 0;
+  uint64_t written_bytes = 0;
+  std::vector<std::string> faults;  // for which some room was not freed
+};
+
+class Repository {
+ public:
+  explicit Repository(std::shared_ptr<Store> store);
+  ~Repository();
+
+  // A point is encrypted with its disk's key, which comes from its tenant's. The bucket has the
+  // tenants' keys, wrapped by the master key of each cluster that has stored them.
+
+  // Makes `master` open these keys. Repeating it costs one listing.
+  void store_keys(const packing::Secret& master, const std::vector<TenantKey>& keys);
+  // Takes and returns the keys that `master` opens, and will look for later ones when it needs
+  // them. It may be given several. Throws kNoKey if the bucket has keys, and it opens none.
+  std::vector<TenantKey> unlock(const packing::Secret& master);
+  // What `former` opened, only `master` opens afterwards. Repeating it is harmless.
+  void rotate(const packing::Secret& former, const packing::Secret& master);
+  // The disks' keys with which one that has no master key can `find` and `read` that point.
+  std::vector<packing::Key> keys_for(const pb::PointName& point);
+  void add_key(const packing::Key& key);
+  void add_key(const TenantKey& key);
+
+  // Returns the point once it is whole. It needs no other key than its disk's, and throws kNoKey
+  // unless its tenant's has been stored. It goes on from where the same call was interrupted, on
+  // any machine, and writes nothing if the point is there. Throws kStale if its base is not.
+  pb::RestorePoint write(pb::RestorePoint point, const packing::Key& key, const Source& source);
+
+  // Whole points only. These two need no key, and cost one listing.
+  bool has(const pb::PointName& point);
+  std::vector<pb::PointName> names(const Selection& selection = {});
+  std::optional<pb::RestorePoint> find(const pb::PointName& point);
+  // By disk, and then oldest first. With `faults`, it notes there those that it cannot open.
+  std::vector<pb::RestorePoint> list(const Selection& selection = {},
+                                     std::vector<Verified::Fault>* faults = nullptr);
+
+  // Gives what makes `point` of an empty disk, or of one that holds `from`, which may be any other
+  // point, or a removed one that `point` goes on from. That disk has been given the point's size.
+  // Throws kNotFound if either is not there: before any data, unless it is removed meanwhile.
+  // If pruning moves the data meanwhile, some is given twice.
+  void read(const pb::PointName& point, const std::optional<pb::PointName>& from, const Sink& sink);
+  // Reads and authenticates all that those points need, each object once.
+  Verified verify(const Selection& selection = {});
+
+  // Other points lose nothing. It needs no key, and frees no room. They need not exist.
+  void remove(const std::vector<pb::PointName>& points);
+  // Frees the room of removed points, and of backups that were interrupted a week ago. It lists the
+  // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over.
+  Pruned prune();
+  // Removes its points and destroys its keys, and needs none. Throws kBusy, and changes nothing, if
+  // another tenant's point needs one of them.
+  void erase_tenant(const std::string& tenant);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace millpond::bucket

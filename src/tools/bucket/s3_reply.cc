@@ -1,0 +1,91 @@
+#include "tools/bucket/s3_reply.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include <pugixml.hpp>
+
+namespace millpond::bucket {
+namespace {
+
+std::string printable(std::string text) {
+  std::erase_if(text, [](char each) { return !absl::ascii_isprint(each); });
+  return text.substr(0, 300);
+}
+
+std::string remedy_for(const Reply& reply, const Options& options) {
+  if (reply.code == "SignatureDoesNotMatch") {
+    return fmt::format("the secret key is not that of {}: check `secret_key_file` in [backup]",
+                       options.access_key);
+  }
+  if (reply.code == "InvalidAccessKeyId") return "check `access_key` in [backup]";
+  if (reply.code == "NoSuchBucket") return "create the bucket, or check `bucket` in [backup]";
+  if (reply.code == "RequestTimeTooSkewed") return "set this machine's clock";
+  if (reply.code == "AccessDenied") {
+    return fmt::format("let {} list the bucket, and get, put and delete its objects",
+                       options.access_key);
+  }
+  if (reply.code == "NotImplemented") return "backups need a server that takes If-None-Match";
+  if (reply.status / 100 == 3 || reply.code == "AuthorizationHeaderMalformed") {
+    return "check `endpoint` and `region` in [backup]";
+  }
+  return reply.code.empty() ? "check the server, and `endpoint` in [backup]" : "";
+}
+
+}  // namespace
+
+bool Reply::may_pass() const {
+  const bool is_lasting = status == 501 || status == 507;  // not implemented, or full
+  return status == 0 || status == 408 || status == 429 || (status >= 500 && !is_lasting) ||
+         code == "ConditionalRequestConflict" || code == "OperationAborted" ||
+         code == "RequestTimeout" || code == "IncompleteBody" ||
+         code == "XAmzContentSHA256Mismatch";
+}
+
+void read_complaint(Reply& reply) {
+  pugi::xml_document document;
+  document.load_buffer(reply.body.data(), reply.body.size());
+  reply.code = printable(document.child("Error").child_value("Code"));
+  reply.message = printable(document.child("Error").child_value("Message"));
+}
+
+Error error_for(const Reply& reply, const Options& options, std::string_view method,
+                const std::string& name) {
+  std::string text = fmt::format("the bucket {} at {}", options.bucket, options.endpoint);
+  if (reply.status == 0) {
+    text = fmt::format("cannot reach {}: {}", text, reply.message);
+  } else {
+    text +=
+        fmt::format(" answers {} with status {}",
+                    name.empty() ? "a listing" : fmt::format("{} {}", method, name), reply.status);
+    if (!reply.code.empty()) text += fmt::format(" ({}: {})", reply.code, reply.message);
+  }
+  if (const std::string remedy = remedy_for(reply, options); !remedy.empty()) text += "; " + remedy;
+  if (reply.may_pass()) return {Code::kUnavailable, "{}", text};
+  return {reply.status == 403 ? Code::kDenied : Code::kInvalid, "{}", text};
+}
+
+std::optional<Page> parse_page(std::string_view body) {
+  pugi::xml_document document;
+  if (!document.load_buffer(body.data(), body.size())) return std::nullopt;
+  const pugi::xml_node root = document.child("ListBucketResult");
+  Page page;
+  if (const std::string_view is_cut = root.child_value("IsTruncated"); is_cut != "false") {
+    page.next = root.child_value("NextContinuationToken");
+    if (page.next.empty()) return std::nullopt;
+  }
+  for (const pugi::xml_node each : root.children("Contents")) {
+    Listed& object = page.objects.emplace_back(each.child_value("Key"));
+    absl::Time modified;
+    if (!absl::SimpleAtoi(each.child_value("Size"), &object.size) ||
+        !absl::ParseTime(absl::RFC3339_full, each.child_value("LastModified"), &modified,
+                         nullptr)) {
+      return std::nullopt;
+    }
+    object.modified = absl::ToUnixSeconds(modified);
+  }
+  return page;
+}
+
+}  // namespace millpond::bucket

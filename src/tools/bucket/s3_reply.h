@@ -1,0 +1,33 @@
+// What an S3 server's answers mean.
+#pragma once
+
+#include "tools/bucket/options.h"
+#include "tools/bucket/store.h"
+
+namespace millpond::bucket {
+
+struct Reply {
+  long status = 0;  // zero if no whole answer came
+  std::string body;
+  std::string code;  // S3's name for the error, such as NoSuchKey
+  std::string message;
+
+  bool is_success() const { return status / 100 == 2; }
+  // Whether the same request may succeed later.
+  bool may_pass() const;
+};
+
+// Sets `code` and `message` from the body, if that is one of S3's errors.
+void read_complaint(Reply& reply);
+// Names the setting that is wrong, where the reply shows it.
+Error error_for(const Reply& reply, const Options& options, std::string_view method,
+                const std::string& name);
+
+struct Page {
+  std::vector<Listed> objects;
+  std::string next;  // empty on the last page
+};
+// Nothing unless it is a whole page of a listing.
+std::optional<Page> parse_page(std::string_view body);
+
+}  // namespace millpond::bucket

@@ -1,0 +1,43 @@
+// The seam between backups and the server that keeps their objects. Calls block, and may be made on
+// any threads at once. Each sees the effect of all that have returned before it began.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/base/bytes.h"
+
+namespace millpond::bucket {
+
+struct Range {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+
+  uint64_t end() const { return offset + length; }
+};
+
+struct Listed {
+  std::string name;
+  uint64_t size = 0;
+  int64_t modified = 0;  // Unix time, by the server's clock
+};
+
+// Calls throw kUnavailable, after which a change may still take effect, kDenied or kInvalid.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual void put(const std::string& name, ByteSpan content) = 0;
+  // Changes nothing if there is such an object. False then, even if an earlier attempt of this same
+  // call made it.
+  virtual bool create(const std::string& name, ByteSpan content) = 0;
+  // Nothing if there is no such object. Of a `part`, as much as the object has.
+  virtual std::optional<Bytes> get(const std::string& name, std::optional<Range> part) = 0;
+  // It need not exist.
+  virtual void remove(const std::string& name) = 0;
+  // By name. An object that comes or goes meanwhile may be left out.
+  virtual std::vector<Listed> list(const std::string& prefix) = 0;
+};
+
+}  // namespace millpond::bucket

@@ -1,0 +1,164 @@
+#include <set>
+
+#include "protocol/meta/tenants.h"
+#include "tools/bucket/operations.h"
+#include "tools/bucket/parallel.h"
+#include "tools/bucket/sealing.h"
+
+namespace millpond::bucket {
+namespace {
+
+class Verifier {
+ public:
+  Verifier(Store& store, Keyring& keys, const Selection& selection)
+      : catalog_(store, keys), selection_(selection) {}
+
+  Verified verify() {
+    while (true) {
+      const std::vector<PointObject> records = catalog_.records(selection_);
+      const std::shared_ptr<const View> view = catalog_.fresh_view();
+      Verified result = verify_once(records, *view);
+      // Otherwise pruning may have moved or deleted what seemed missing.
+      if (result.faults.empty() ||
+          (catalog_.fresh_view()->round == view->round && are_still_whole(records))) {
+        return result;
+      }
+    }
+  }
+
+ private:
+  using Faults = std::set<std::string>;
+
+  bool are_still_whole(const std::vector<PointObject>& records) {
+    std::set<Id> whole;
+    for (const PointObject& each : catalog_.records(selection_)) {
+      if (each.is_whole()) whole.insert(each.id);
+    }
+    return std::ranges::all_of(records, [&](const PointObject& each) {
+      return !each.is_whole() || whole.contains(each.id);
+    });
+  }
+
+  Verified verify_once(const std::vector<PointObject>& records, const View& view) {
+    std::vector<Faults> of_records(records.size());
+    in_parallel(records.size(), kSmallRequestThreads, [&](size_t index) {
+      const PointObject& record = records[index];
+      note(of_records[index], [&] {
+        if (catalog_.open(record)) count(record.name, record.size);
+      });
+      if (record.is_whole()) note(of_records[index], [&] { view.chain_of(record); });
+    });
+    std::map<Id, Faults> of_layers;
+    const auto walk = [&](const PointObject& record, const std::function<void(Faults&)>& visit) {
+      std::set<Id> seen;
+      for (Id id = record.is_whole() ? record.id : 0;
+           view.layers.contains(id) && seen.insert(id).second; id = view.layers.at(id).base) {
+        visit(of_layers[id]);
+      }
+    };
+    for (const PointObject& record : records) walk(record, [](Faults&) {});
+    verify_layers(view, of_layers);
+
+    std::map<std::string, std::vector<pb::PointName>> harmed;
+    std::set<std::pair<std::string, uint64_t>> points;
+    for (size_t index = 0; index < records.size(); ++index) {
+      const PointObject& record = records[index];
+      Faults& faults = of_records[index];
+      walk(record, [&](const Faults& more) { faults.insert(more.begin(), more.end()); });
+      for (const std::string& fault : faults) harmed[fault].push_back(record.point());
+      if (record.is_whole()) points.emplace(record.disk, record.identity);
+    }
+    if (const auto fault = fault_in([&] { latest_round(catalog_.store); })) harmed[*fault];
+    const std::map<std::string, Id> unrecorded = missing_records(records, view);
+    for (const auto& [name, id] : unrecorded) {
+      // One that a point lies on was finished.
+      if (of_layers.contains(id) && !catalog_.store.get(name, {}))
+        harmed[missing_object(name).what()];
+    }
+    Verified result{.points = points.size(), .objects = sound_.size(), .bytes = bytes_};
+    for (auto& [what, names] : harmed) result.faults.push_back({what, std::move(names)});
+    for (const auto& [name, id] : unrecorded) result.missing_records.push_back(name);
+    return result;
+  }
+
+  void verify_layers(const View& view, std::map<Id, Faults>& of_layers) {
+    std::vector<std::pair<const LayerObject*, Faults*>> layers;
+    layers.reserve(of_layers.size());
+    for (auto& [id, faults] : of_layers) layers.emplace_back(&view.layers.at(id), &faults);
+    std::vector<std::pair<Pack, Faults*>> packs;
+    in_parallel(layers.size(), kSmallRequestThreads, [&](size_t index) {
+      const auto [object, faults] = layers[index];
+      note(*faults, [&] {
+        const SharedLayer layer = catalog_.open(*object);
+        count(object->name, object->size);
+        const std::lock_guard lock(mutex_);
+        for (const Pack& pack : layer->packs) {
+          if (!pack.name.empty() && !sound_.contains(pack.name)) packs.emplace_back(pack, faults);
+        }
+      });
+    });
+    in_parallel(packs.size(), kUsualThreads, [&](size_t index) {
+      note(*packs[index].second, [&] { verify_pack(packs[index].first); });
+    });
+  }
+
+  void verify_pack(const Pack& pack) {
+    const Bytes content = get_needed(catalog_.store, pack.name);
+    const PackOpener opener(catalog_.keys.find(pack.key, pack.name), pack.name, pack.bytes,
+                            content);
+    const size_t frames = ceil_div(pack.bytes, kFrameBytes);
+    if (opener.place_of(0, frames - 1).end() != content.size()) throw damaged_object(pack.name);
+    std::array<uint8_t, kFrameBytes> data;
+    for (size_t frame = 0; frame < frames; ++frame) opener.open(frame, content, 0, data.data());
+    count(pack.name, content.size());
+  }
+
+  std::map<std::string, Id> missing_records(const std::vector<PointObject>& records,
+                                            const View& view) {
+    const std::string tenant(selection_.disk.empty() ? selection_.tenant
+                                                     : meta::tenant_of(selection_.disk));
+    std::set<Id> recorded;
+    for (const PointObject& each : selection_.disk.empty() ? records : catalog_.records({tenant})) {
+      recorded.insert(each.id);
+    }
+    std::map<std::string, Id> names;
+    const auto add = [&](const pb::PointName& point, Id id) {
+      const bool is_chosen = selection_.disk.empty() || selection_.disk == point.disk();
+      if (is_chosen && !recorded.contains(id)) names[record_name(point, id)] = id;
+    };
+    for (const PointObject& each :
+         list_uploads(catalog_.store, tenant.empty() ? "" : tenant + "/")) {
+      add(each.point(), each.id);
+    }
+    for (const auto& [id, layer] : view.layers) {
+      if (recorded.contains(id) || (!tenant.empty() && layer.tenant != tenant)) continue;
+      fault_in([&] { add(catalog_.open(layer)->point, id); });
+    }
+    return names;
+  }
+
+  void note(Faults& faults, const std::function<void()>& check) {
+    const std::optional<std::string> fault = fault_in(check);
+    const std::lock_guard lock(mutex_);
+    if (fault) faults.insert(*fault);
+  }
+
+  void count(const std::string& name, uint64_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (sound_.insert(name).second) bytes_ += bytes;
+  }
+
+  Catalog catalog_;  // its own, which remembers nothing from before
+  const Selection& selection_;
+  std::mutex mutex_;
+  std::set<std::string> sound_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace
+
+Verified verify_points(Store& store, Keyring& keys, const Selection& selection) {
+  return Verifier(store, keys, selection).verify();
+}
+
+}  // namespace millpond::bucket

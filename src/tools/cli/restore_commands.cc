@@ -1,0 +1,398 @@
+#include "tools/cli/restore_commands.h"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "protocol/admin/tenants.h"
+#include "protocol/meta/tenants.h"
+#include "runtime/io/task_group.h"
+#include "tools/bucket/s3.h"
+#include "tools/cli/bucket_commands.h"
+#include "tools/cli/output.h"
+#include "tools/cli/progress.h"
+#include "tools/cli/staging.h"
+#include "tools/restore/following.h"
+#include "tools/restore/tenant.h"
+
+namespace millpond::cli {
+namespace {
+
+using restore::Receiver;
+using restore::TenantDisks;
+
+constexpr int kRestoreThreads = 64;
+
+struct RestoreArguments {
+  std::string point;
+  std::string name;
+  std::vector<std::string> names;
+  std::vector<std::string> key_files;
+  uint64_t site = 0;
+  bool all = false;
+  bool demote = false;
+  bool as_is = false;
+};
+
+struct OpenBucket {
+  std::shared_ptr<bucket::Repository> repository;
+  std::vector<bucket::TenantKey> keys;  // that the given recovery keys open
+};
+
+// This site's own points may be among the other's.
+OpenBucket open_for_restore(Context& context, const std::vector<std::string>& key_files) {
+  if (key_files.empty() || !context.config().backup) return {open_bucket(context, key_files), {}};
+  OpenBucket bucket;
+  bucket.repository =
+      std::make_shared<bucket::Repository>(bucket::open_s3(*context.config().backup));
+  for (const std::string& file : key_files) {
+    std::ranges::copy(bucket.repository->unlock(read_recovery_key(file)),
+                      std::back_inserter(bucket.keys));
+  }
+  try {
+    bucket.repository->unlock(config::load_master_key(context.config().master_key).secret);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a point that needs it will say so
+  }
+  return bucket;
+}
+
+uint64_t parse_site(const std::string& text) {
+  uint64_t site = 0;
+  const char* const end = text.data() + text.size();
+  if (!text.empty() && (std::from_chars(text.data(), end, site, 16).ptr != end || site == 0)) {
+    throw CLI::ValidationError("--site", "give the site's 16 hexadecimal digits");
+  }
+  return site;
+}
+
+bool has_settings(const pb::TenantInfo& tenant) {
+  return tenant.has_quota_bytes() || tenant.has_max_disks() || tenant.weight() > 1 ||
+         tenant.has_max_snapshots_per_disk() || tenant.disk_operations_per_second() != 0 ||
+         tenant.disk_bytes_per_second() != 0;
+}
+
+// Those with a whole point, of one tenant or of all.
+Task<std::vector<std::string>> list_standbys(admin::Client& admin, std::string tenant) {
+  pb::ListDisksRequest request;
+  request.set_tenant(std::move(tenant));
+  request.set_brief(true);
+  const pb::DiskList list = co_await admin.call(admin::kListDisks, request);
+  std::vector<std::string> names;
+  for (const pb::DiskInfo& disk : list.disks()) {
+    if (!disk.standby().snapshot().empty()) names.push_back(disk.name());
+  }
+  co_return names;
+}
+
+// Gives how many it has promoted.
+Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<std::string> names) {
+  if (names.empty()) co_return 0;
+  pb::PromoteRequest request;
+  request.mutable_intent()->set_must_be_noted(true);
+  request.mutable_names()->Assign(names.begin(), names.end());
+  const pb::Outcomes outcomes = co_await admin.call(admin::kPromote, request);
+  context.report_failures(outcomes);
+  co_return std::ranges::count(outcomes.outcomes(), 0U, &pb::Outcome::code);
+}
+
+// One command's use of the bucket. All its names are full ones.
+class Restoration {
+ public:
+  Restoration(Context& context, const RestoreArguments& arguments, const restore::Means& means,
+              const std::vector<bucket::TenantKey>& keys)
+      : context_(context), arguments_(arguments), means_(means), keys_(keys) {}
+
+  Task<> restore_one(restore::Wanted wanted) {
+    Receiver receiver(means_, Receiver::Purpose::kOneDisk);
+    const std::set names{wanted.disk};
+    co_await receiver.look_at(names);
+    const pb::HeldDisk* held = receiver.held(wanted.disk);
+    if (held != nullptr && (!held->has_standby() || !held->standby().snapshot().empty())) {
+      throw meta::disk_exists(wanted.disk);
+    }
+    const std::vector all{wanted};
+    for (const auto& [disk, error] : co_await receiver.receive(all)) throw Error(error);
+    fmt::print(stderr, "Restored {} from {}@{}: {} of data in {:.1f} s.\n", wanted.disk,
+               wanted.point.name().disk(), wanted.point.snapshot(), human_size(*means_.bytes),
+               whole_.elapsed_seconds());
+  }
+
+  Task<> restore_tenant(std::string tenant, uint64_t site) {
+    TenantDisks disks(means_, Receiver::Purpose::kRestore);
+    co_await prepare(disks, tenant, site);
+    if (const Result<> joined = co_await attempt(join_bucket(disks, tenant)); !joined) {
+      complain(fmt::format(
+          "warning: this cluster's recovery key will not open the backups of tenant {} without "
+          "the other site's ({}). To mend that, run this again",
+          tenant, joined.error().what()));
+    }
+    const TenantDisks::Summary summary = co_await disks.receive();
+    if (!summary.received.empty()) context_.note_effect();
+    for (const auto& [disk, error] : summary.failures) context_.report_failure(disk, error.what());
+    std::vector<std::string> standbys = co_await list_standbys(admin_, tenant);
+    std::erase_if(standbys, [&](const auto& name) { return summary.failures.contains(name); });
+    std::set<std::string> ready(standbys.begin(), standbys.end());
+    ready.insert(summary.received.begin(), summary.received.end());
+    const size_t refused = standbys.size() - co_await promote_disks(context_, admin_, standbys);
+    co_await give_settings(tenant, disks.settings());
+    fmt::print(stderr, "Tenant {}: {} made ready, {} there already, {} failed; {} in {:.1f} s.\n",
+               tenant, count_text(ready.size() - refused, "disk"), summary.present.size(),
+               summary.failures.size() + refused, human_size(*means_.bytes),
+               whole_.elapsed_seconds());
+  }
+
+  Task<> follow(std::string tenant, uint64_t site) {
+    TenantDisks disks(means_, Receiver::Purpose::kFollow);
+    co_await prepare(disks, tenant, site);
+    pb::DemoteRequest demotion = disks.demotion();
+    if (!demotion.names().empty() && !arguments_.demote) {
+      throw Error(Code::kExists,
+                  "this cluster has {} that the bucket has too, such as {}. To make them standbys, "
+                  "stop their VMs and add --demote. What the other site lacks is kept as snapshots",
+                  count_text(demotion.names_size(), "disk"), demotion.names(0));
+    }
+    co_await admin_.call(restore::kJoinBucket, joining(disks, tenant));
+    demotion.mutable_intent()->set_must_be_noted(true);
+    demotion.set_snapshot(
+        fmt::format("unsent-{:%Y%m%d-%H%M%S}", fmt::gmtime(admin_.env().unix_seconds())));
+    context_.report_failures(co_await admin_.call(admin::kDemote, demotion));
+    pb::FollowRequest request;
+    request.set_tenant(tenant);
+    request.set_site(site);
+    co_await admin_.call(restore::kFollow, request);
+    context_.note_effect();
+    fmt::print(stderr, "Tenant {} follows the bucket. `millpond status` shows its lag.\n", tenant);
+  }
+
+ private:
+  // The quota comes last, since a tenant may have more than it allows.
+  Task<> prepare(TenantDisks& disks, std::string tenant, uint64_t site) {
+    co_await disks.read(tenant, site);
+    if (disks.is_empty()) {
+      throw Error(Code::kNotFound, "the bucket has no restore point of tenant {}", tenant);
+    }
+    pb::TenantRequest request;
+    request.set_name(tenant);
+    const auto made = co_await attempt(admin_.call(admin::kCreateTenant, request));
+    if (!made && made.error().code() != Code::kExists) throw Error(made.error());
+  }
+
+  pb::JoinBucketRequest joining(const TenantDisks& disks, const std::string& tenant) const {
+    pb::JoinBucketRequest request;
+    request.set_tenant(tenant);
+    const std::set<std::string> needed = disks.tenants();
+    for (const bucket::TenantKey& key : keys_) {
+      if (needed.contains(key.tenant)) *request.add_keys() = restore::to_message(key);
+    }
+    return request;
+  }
+
+  Task<> join_bucket(const TenantDisks& disks, std::string tenant) {
+    if (!arguments_.key_files.empty())
+      co_await admin_.call(restore::kJoinBucket, joining(disks, tenant));
+  }
+
+  Task<> give_settings(std::string tenant, pb::Tenant settings) {
+    pb::ListTenantsRequest question;
+    question.set_name(tenant);
+    if (has_settings((co_await admin_.call(admin::kListTenants, question)).tenants(0))) co_return;
+    pb::TenantRequest request;
+    request.set_name(tenant);
+    *request.mutable_quota() = settings.quota();
+    request.set_weight(settings.weight());
+    request.set_disk_operations_per_second(settings.disk_operations_per_second());
+    request.set_disk_bytes_per_second(settings.disk_bytes_per_second());
+    co_await admin_.call(admin::kSetTenant, request);
+  }
+
+  Context& context_;
+  const RestoreArguments& arguments_;
+  const restore::Means& means_;
+  const std::vector<bucket::TenantKey>& keys_;
+  admin::Client& admin_ = means_.admin;
+  const Progress whole_;
+};
+
+using TenantSites = std::map<std::string, uint64_t>;  // the site that is chosen for each, or zero
+using TenantStep = Task<> (Restoration::*)(std::string, uint64_t);
+
+// One tenant's failure does not stop the others.
+Task<> on_each_tenant(Context& context, TenantSites tenants, TenantStep step,
+                      Restoration& restoration) {
+  for (const auto& [tenant, site] : tenants) {
+    const Result<> done = co_await attempt((restoration.*step)(tenant, site));
+    if (!done) context.report_failure(tenant, done.error().what());
+  }
+}
+
+Task<> show_bytes(Env& env, const restore::Means& means, std::string& activity) {
+  for (;; co_await env.sleep(250ms)) {
+    if (*means.bytes != 0) activity = "Restoring: " + human_size(*means.bytes);
+  }
+}
+
+using RestoreWork = std::function<Task<>(Restoration&)>;
+
+Task<> restore_on_loop(Context& context, const RestoreArguments& arguments,
+                       const OpenBucket& bucket, std::string host, const RestoreWork& work,
+                       std::string& activity, admin::Client& admin) {
+  admin.can_wait = true;
+  BlockingCalls blocking(admin.env());
+  const restore::Means means{admin, blocking, bucket.repository, std::move(host), kRestoreThreads};
+  Restoration restoration(context, arguments, means, bucket.keys);
+  TaskGroup display(admin.env());
+  display.spawn(show_bytes(admin.env(), means, activity));
+  co_await work(restoration);
+}
+
+void run_restoration(Context& context, const RestoreArguments& arguments, const OpenBucket& bucket,
+                     const std::string& host, const RestoreWork& work) {
+  std::string activity = "Reading the bucket";
+  context.ask(activity, [&](admin::Client& admin) {
+    return restore_on_loop(context, arguments, bucket, host, work, activity, admin);
+  });
+}
+
+// That of `--tenant`, or else all that have points.
+TenantSites tenants_meant(const Context& context, const OpenBucket& bucket, uint64_t site) {
+  if (!context.scope.tenant.empty()) return {{context.scope.tenant, site}};
+  TenantSites tenants;
+  for (const pb::PointName& name : bucket.repository->names()) {
+    tenants.emplace(meta::tenant_of(name.disk()), site);
+  }
+  if (tenants.empty()) throw Error(Code::kNotFound, "the bucket has no restore point");
+  return tenants;
+}
+
+pb::RestorePoint point_meant(bucket::Repository& repository, const meta::Path& path,
+                             restore::Sites sites) {
+  std::vector<bucket::Verified::Fault> faults;
+  restore::Points points = repository.list({.disk = path.disk}, &faults);
+  std::erase_if(points, [&](const pb::RestorePoint& point) {
+    return !path.snapshot.empty() && point.snapshot() != path.snapshot;
+  });
+  // It may be the one that is meant.
+  if (!faults.empty() && (path.snapshot.empty() || points.empty())) {
+    throw Error(Code::kDamaged, "{}", faults.front().what);
+  }
+  if (points.empty()) {
+    throw Error(Code::kNotFound,
+                "the bucket has no restore point {}; `millpond backup ls` lists them",
+                path.snapshot.empty() ? "of " + path.disk : path.disk + "@" + path.snapshot);
+  }
+  return restore::newest_of(points, sites);
+}
+
+void run_restore(Context& context, const RestoreArguments& arguments) {
+  if (arguments.all != arguments.point.empty()) throw CLI::RequiredError("DISK or --all");
+  const OpenBucket bucket = open_for_restore(context, arguments.key_files);
+  const std::string host = local_host(context);
+  if (arguments.all) {
+    return run_restoration(context, arguments, bucket, host,
+                           std::bind_front(on_each_tenant, std::ref(context),
+                                           tenants_meant(context, bucket, arguments.site),
+                                           &Restoration::restore_tenant));
+  }
+  const meta::Path path = meta::parse_path(context.scope.full(arguments.point));
+  const restore::Sites sites{.own = context.call(admin::kHeldDisks, {}).site(),
+                             .chosen = arguments.site};
+  const restore::Wanted wanted{arguments.name.empty()
+                                   ? path.disk
+                                   : meta::parse_full_name(context.scope.full(arguments.name)),
+                               point_meant(*bucket.repository, path, sites)};
+  run_restoration(context, arguments, bucket, host,
+                  [&](Restoration& restoration) { return restoration.restore_one(wanted); });
+}
+
+void run_follow(Context& context, const RestoreArguments& arguments) {
+  const OpenBucket bucket = open_for_restore(context, arguments.key_files);
+  run_restoration(
+      context, arguments, bucket, "",
+      std::bind_front(on_each_tenant, std::ref(context),
+                      tenants_meant(context, bucket, arguments.site), &Restoration::follow));
+}
+
+// Finds the tenants that were followed, and those whose promotion has been cut short.
+Task<> stop_following(std::string tenant, TenantSites& tenants, admin::Client& admin) {
+  pb::FollowRequest request;
+  request.set_tenant(tenant);
+  const pb::FollowedTenants stopped = co_await admin.call(restore::kStopFollowing, request);
+  for (const pb::Following& each : stopped.tenants()) tenants[each.tenant()] = each.site();
+  for (const std::string& disk : co_await list_standbys(admin, tenant)) {
+    tenants.emplace(meta::tenant_of(disk), 0);
+  }
+}
+
+Task<> promote_as_they_are(Context& context, std::vector<std::string> names, admin::Client& admin) {
+  for (std::string& name : names) name = context.scope.full(name);
+  if (names.empty()) names = co_await list_standbys(admin, context.scope.tenant);
+  const size_t promoted = co_await promote_disks(context, admin, std::move(names));
+  fmt::print(stderr, "Promoted {}.\n", count_text(promoted, "disk"));
+}
+
+void run_promote(Context& context, const RestoreArguments& arguments) {
+  const bool catches_up = arguments.names.empty() && !arguments.as_is;
+  // A command that cannot catch up leaves the following as it is.
+  const std::string host = catches_up ? local_host(context) : "";
+  const OpenBucket bucket =
+      catches_up ? open_for_restore(context, arguments.key_files) : OpenBucket();
+  TenantSites tenants;
+  if (arguments.names.empty()) {
+    context.ask("Promoting",
+                std::bind_front(stop_following, context.scope.tenant, std::ref(tenants)));
+    if (tenants.empty()) return fmt::print(stderr, "Nothing follows the bucket.\n");
+    context.note_effect();
+    for (auto& [tenant, site] : tenants) site = arguments.site != 0 ? arguments.site : site;
+  }
+  if (!catches_up) {
+    return context.ask("Promoting",
+                       std::bind_front(promote_as_they_are, std::ref(context), arguments.names));
+  }
+  run_restoration(
+      context, arguments, bucket, host,
+      std::bind_front(on_each_tenant, std::ref(context), tenants, &Restoration::restore_tenant));
+}
+
+void add_source_options(CLI::App& command, RestoreArguments& arguments) {
+  add_recovery_keys(command, arguments.key_files);
+  command
+      .add_option_function<std::string>(
+          "--site", [&](const std::string& text) { arguments.site = parse_site(text); },
+          "Whose points count, where two sites have written")
+      ->type_name("ID");
+}
+
+}  // namespace
+
+void add_restore_commands(CLI::App& family, Context& context) {
+  auto& arguments = context.make<RestoreArguments>();
+  CLI::App& restore = add_command(
+      family, "restore", "Make a disk from a restore point, or all disks from their newest",
+      {"backup restore alice@mon alice-mon", "backup restore --all --recovery-key first-site.key"});
+  CLI::Option* point =
+      restore.add_option("DISK", arguments.point, "DISK@SNAP, or DISK for its newest point");
+  restore.add_option("NAME", arguments.name, "The new disk; by default DISK");
+  restore.add_flag("--all", arguments.all, "Every tenant, or with --tenant that one")
+      ->excludes(point);
+  add_source_options(restore, arguments);
+  restore.callback([&] { run_restore(context, arguments); });
+
+  CLI::App& follow =
+      add_command(family, "follow", "Keep standby disks at another site's newest restore points",
+                  {"backup follow --recovery-key first-site.key"});
+  follow.add_flag("--demote", arguments.demote,
+                  "Make standbys of this site's disks of those names");
+  add_source_options(follow, arguments);
+  follow.callback([&] { run_follow(context, arguments); });
+
+  CLI::App& promote = add_command(family, "promote",
+                                  "Stop following, catch up, and let guests use the standby disks",
+                                  {"backup promote"});
+  promote.add_option("DISK", arguments.names, "Only these, as they are. The others follow on");
+  promote.add_flag("--as-is", arguments.as_is, "Do not read the bucket");
+  add_source_options(promote, arguments);
+  promote.callback([&] { run_promote(context, arguments); });
+}
+
+}  // namespace millpond::cli

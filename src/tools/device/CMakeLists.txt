@@ -1,0 +1,2 @@
+pkg_check_modules(device_libraries REQUIRED IMPORTED_TARGET GLOBAL fuse3 libnbd)
+millpond_library(tools_device runtime_os runtime_process PkgConfig::device_libraries)

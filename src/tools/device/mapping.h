@@ -1,0 +1,32 @@
+// Disks as block devices of this machine. A mapping is a loop device, on a file that a process of
+// its own serves from the host. The file's path names the host's socket and the disk, so the
+// kernel's list of loop devices is the only record, and cannot be out of date. These calls block.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tools/device/link.h"
+
+namespace millpond::device {
+
+struct Mapping {
+  std::string name;  // DISK or DISK@SNAPSHOT
+  std::string socket;
+  std::string device;
+};
+
+// By name.
+std::vector<Mapping> mappings();
+
+// Throws kDenied unless this process may make and remove mappings.
+void require_root();
+// If the disk has a mapping that works, returns that one, at the size that it last saw. Only
+// otherwise does it call `attach`, for the name of an export at `socket`.
+Mapping map(const std::string& name, const std::string& socket,
+            const std::function<std::string()>& attach);
+// Returns once its writes are durable and its process has ended. Throws kBusy if the device is
+// mounted, or open: then it goes once it is closed. With `force` its requests fail from now on.
+void unmap(const Mapping& mapping, bool force);
+
+}  // namespace millpond::device

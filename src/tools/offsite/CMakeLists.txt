@@ -1,0 +1,1 @@
+millpond_library(tools_offsite host_role manager_role tools_bucket)

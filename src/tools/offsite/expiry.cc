@@ -1,0 +1,128 @@
+#include "tools/offsite/expiry.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/admin/backups.h"
+#include "protocol/admin/schedules.h"
+#include "protocol/meta/retention.h"
+#include "runtime/base/wording.h"
+
+namespace millpond::offsite {
+namespace {
+
+constexpr uint64_t kExpiryWork = 450;
+constexpr Duration kExpiryLookInterval = 5s;
+// Both a pass and a pruning list the whole bucket, so together they get this part of the time.
+constexpr int kRestPerExpiry = 30;
+constexpr Duration kPruningInterval = 1h;
+
+class Expiry {
+ public:
+  Expiry(bucket::Options options, manager::ServiceParts& parts)
+      : options_(std::move(options)), parts_(parts) {}
+
+  Task<> look() {
+    meta::Reader reader(parts_.commands.context.meta);
+    std::vector<pb::Schedule> schedules;
+    for (auto& each : co_await reader.list(meta::all_schedules())) {
+      if (each.record.settings().has_keep_backups()) schedules.push_back(std::move(each.record));
+    }
+    if (schedules.empty() && !has_removed_) co_return;
+    // Restored metadata may have a shorter retention than was last asked for.
+    const auto cluster = co_await reader.get(meta::cluster_key());
+    if (!cluster || cluster->record.deletion_stopped()) co_return;
+    const meta::Bookmark here = co_await reader.bookmark();
+    const auto finished = co_await reader.changed_keys(meta::last_backups().text, passed_at_);
+    if (!finished || !finished->empty())
+      co_await remove(std::move(schedules), cluster->record.id());
+    passed_at_ = here;
+    if (has_removed_ && env_.now() >= next_pruning_) co_await prune();
+  }
+
+ private:
+  Task<> remove(std::vector<pb::Schedule> schedules, uint64_t site) {
+    const auto secrets = co_await parts_.keys.secrets_of(0);
+    const auto work = [=, now = env_.unix_seconds()](bucket::Repository& repository,
+                                                     const std::stop_token& /*stop*/) {
+      repository.unlock(secrets.master);
+      std::vector<bucket::Verified::Fault> unopened;  // such as another site's; they stay
+      const auto going = expired_by_schedules(repository.list({}, &unopened), schedules, site, now);
+      if (!going.empty()) repository.remove(going);
+      return going.size();
+    };
+    const size_t removed = co_await bucket_.run(access_to(options_), work);
+    if (removed == 0) co_return;
+    has_removed_ = true;
+    spdlog::info("{} expired", count_text(removed, "restore point"));
+  }
+
+  Task<> prune() {
+    next_pruning_ = env_.now() + kPruningInterval;
+    const auto secrets = co_await parts_.keys.secrets_of(0);
+    const auto work = [secrets](bucket::Repository& repository, const std::stop_token& /*stop*/) {
+      repository.unlock(secrets.master);
+      return repository.prune();
+    };
+    const bucket::Pruned pruned = co_await bucket_.run(access_to(options_), work);
+    has_removed_ = false;
+    for (const std::string& fault : pruned.faults) spdlog::warn("pruning the bucket: {}", fault);
+  }
+
+  const bucket::Options options_;
+  manager::ServiceParts& parts_;
+  Env& env_ = parts_.commands.context.env();
+  meta::Bookmark passed_at_;
+  bool has_removed_ = false;  // since the last pruning
+  Time next_pruning_ = Time::min();
+  BucketClient bucket_{env_};
+};
+
+}  // namespace
+
+std::vector<pb::PointName> expired_by_schedules(const bucket::Points& points,
+                                                const std::vector<pb::Schedule>& schedules,
+                                                uint64_t site, int64_t now) {
+  std::map<std::string, const pb::Schedule*> by_name;
+  for (const pb::Schedule& each : schedules) by_name[meta::full_name_of(each.settings())] = &each;
+  std::map<std::tuple<std::string, std::string, uint32_t>, std::vector<const pb::RestorePoint*>>
+      series;
+  for (const pb::RestorePoint& point : points) {
+    if (point.position().site() != site || !by_name.contains(point.schedule())) continue;
+    series[{point.schedule(), point.name().disk(), point.tenant().number()}].push_back(&point);
+  }
+  std::vector<pb::PointName> going;
+  for (const auto& [key, own] : series) {
+    const pb::Schedule& schedule = *by_name.at(own[0]->schedule());
+    const pb::ScheduleSettings& settings = schedule.settings();
+    // Those of an earlier tenant of its name are not this one's to remove.
+    if (!settings.tenant().empty() && schedule.tenant_number() != own[0]->tenant().number())
+      continue;
+    std::vector<std::string> names;
+    std::ranges::transform(own, back_inserter(names), &pb::RestorePoint::snapshot);
+    for (const size_t i : meta::expired(names, settings.schedule(), settings.keep_backups(),
+                                        meta::scheduled_name(settings.schedule(), now))) {
+      going.push_back(own[i]->name());
+    }
+  }
+  bucket::spare_images(going, points);
+  return going;
+}
+
+Task<> keep_expiring(bucket::Options options, manager::ServiceParts& parts) {
+  Env& env = parts.commands.context.env();
+  Expiry expiry(std::move(options), parts);
+  std::string last_trouble;
+  for (Duration rest{};;) {
+    co_await env.sleep(std::clamp(std::exchange(rest, {}), kExpiryLookInterval, kPruningInterval));
+    if (!parts.leads(kExpiryWork)) continue;
+    const Time began = env.now();
+    const Result<> done = co_await attempt(expiry.look());
+    rest = kRestPerExpiry * (env.now() - began);
+    const std::string trouble = done ? "" : done.error().what();
+    if (std::exchange(last_trouble, trouble) != trouble && !done) {
+      spdlog::warn("restore points cannot be expired: {}", trouble);
+    }
+  }
+}
+
+}  // namespace millpond::offsite

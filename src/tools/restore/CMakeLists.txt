@@ -1,0 +1,1 @@
+millpond_library(tools_restore host_role tools_backup tools_offsite)

@@ -1,0 +1,255 @@
+#include "tools/restore/receiver.h"
+
+#include <algorithm>
+
+#include "runtime/io/task_group.h"
+#include "tools/restore/disk_writer.h"
+#include "tools/restore/history.h"
+
+namespace millpond::restore {
+namespace {
+
+constexpr int kNamesPerCall = 500;
+constexpr int kMostThreadsPerDisk = 16;
+constexpr size_t kMostOwnBases = 4;
+// Each note of progress is a commit, so they grow rarer as the copy goes on.
+constexpr uint64_t kLeastBetweenNotes = 32 * kMiB;
+constexpr uint64_t kMostBetweenNotes = 8 * kGiB;
+
+// For an image whose own name is that of an ordinary disk without it.
+std::string spare_name(const pb::PointName& image) {
+  const size_t tenant = image.disk().find(':') + 1;
+  return fmt::format("{}-{:08x}", image.disk().substr(0, tenant + 90), image.identity() >> 32);
+}
+
+// Nobody waits for it: one that is lost costs only time, and only after an interruption.
+Task<> note_progress(admin::Client& admin, pb::ReceivingProgressRequest progress) {
+  co_await admin.call(admin::kReceivingProgress, std::move(progress));
+}
+
+}  // namespace
+
+Receiver::Receiver(const Means& means, Purpose purpose)
+    : means_(means),
+      purpose_(purpose),
+      slots_(means.threads),
+      home_(remote_, means.admin.env(), means.admin) {}
+
+Task<uint64_t> Receiver::look_at(std::set<std::string> disks) {
+  std::erase_if(disks, [this](const std::string& name) { return held_.contains(name); });
+  uint64_t site = 0;
+  do {
+    pb::HeldDisksRequest request;
+    while (!disks.empty() && request.names_size() < kNamesPerCall) {
+      request.add_names(disks.extract(disks.begin()).value());
+    }
+    const pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
+    for (const std::string& name : request.names()) held_[name];
+    for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
+    site = reply.site();
+  } while (!disks.empty());
+  co_return site;
+}
+
+const pb::HeldDisk* Receiver::held(const std::string& disk) const {
+  const auto found = held_.find(disk);
+  return found != held_.end() && found->second ? &*found->second : nullptr;
+}
+
+std::optional<Receiver::Base> Receiver::find_image(const pb::PointName& image) const {
+  for (const std::string& name : {image.disk(), spare_name(image)}) {
+    const pb::HeldDisk* disk = held(name);
+    if (disk == nullptr) continue;
+    const auto found =
+        std::ranges::find(disk->snapshots(), image.identity(), &pb::Snapshot::identity);
+    if (found != disk->snapshots().end()) return Base{name, *found, image};
+  }
+  return std::nullopt;
+}
+
+// An image may itself be a clone. One that the bucket does not have is done without.
+Task<> Receiver::add_images(std::vector<Wanted>& wanted) {
+  std::set<uint64_t> seen;
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    const pb::PointName image = wanted[i].point.image();
+    if (image.identity() == 0 || !seen.insert(image.identity()).second) continue;
+    images_.insert(image.identity());
+    const std::set names{image.disk(), spare_name(image)};
+    co_await look_at(names);
+    if (purpose_ == Purpose::kOneDisk || arrivals_.contains(image.identity()) || find_image(image))
+      continue;
+    const auto find = [repository = means_.repository, image](const std::stop_token&) {
+      return repository->find(image);
+    };
+    const auto point = co_await attempt(means_.blocking.run(find));
+    if (!point) arrivals_[image.identity()].fail(point.error());
+    if (!point || !*point) continue;
+    const pb::HeldDisk* disk = held(image.disk());
+    const bool is_taken = disk != nullptr && !disk->has_standby();
+    wanted.push_back({is_taken ? spare_name(image) : image.disk(), **point, true});
+    arrivals_[image.identity()];
+  }
+}
+
+// The best first. The last is no base at all.
+std::vector<std::optional<Receiver::Base>> Receiver::bases_for(const Wanted& wanted) const {
+  const pb::RestorePoint& point = wanted.point;
+  const std::optional<Base> image = find_image(point.image());
+  const pb::HeldDisk disk = held_.at(wanted.disk).value_or(pb::HeldDisk());
+  std::vector<std::optional<Base>> bases;
+  for (const pb::Snapshot& snapshot : disk.snapshots()) {
+    // After a reset to another image, the disk must share that one.
+    const bool is_it = snapshot.identity() == point.name().identity();
+    if (!is_it && image && snapshot.origin().layer() != image->snapshot.layer()) continue;
+    bases.emplace_back(Base{disk.name(), snapshot, point.name()})
+        ->point.set_identity(snapshot.identity());
+  }
+  const auto merit = [&](const std::optional<Base>& base) {
+    const uint64_t identity = base->snapshot.identity();
+    return std::tuple(identity == point.name().identity(), identity == point.base().identity(),
+                      identity == disk.standby().identity(), base->snapshot.created());
+  };
+  std::ranges::sort(bases, std::greater(), merit);
+  bases.resize(std::min(bases.size(), kMostOwnBases));
+  if (image) bases.push_back(image);
+  std::erase_if(bases, [&](const auto& base) { return base->snapshot.size() > point.size(); });
+  bases.emplace_back();
+  if (disk.standby().receiving().identity() == point.name().identity()) {
+    std::ranges::stable_partition(bases, [&](const std::optional<Base>& base) {
+      return (base ? base->snapshot.layer() : 0) == disk.standby().receiving().base();
+    });
+  }
+  return bases;
+}
+
+Task<Receiver::Failures> Receiver::receive(std::vector<Wanted> wanted, std::set<uint64_t> images) {
+  images_ = std::move(images);
+  std::set<std::string> names;
+  for (const Wanted& each : wanted) {
+    names.insert(each.disk);
+    arrivals_[each.point.name().identity()];
+  }
+  co_await look_at(std::move(names));
+  co_await add_images(wanted);
+  std::ranges::stable_sort(wanted, meta::is_before,
+                           [](const Wanted& each) { return each.point.position(); });
+  Failures failures;
+  std::vector<Task<>> tasks;
+  for (const Wanted& each : wanted) {
+    ++points_left_[each.disk];
+    tasks.push_back(settle(each, failures));
+  }
+  co_await run_all(means_.admin.env(), std::move(tasks));
+  co_return failures;
+}
+
+Task<> Receiver::settle(const Wanted& wanted, Failures& failures) {
+  const Result<> received = co_await attempt(receive_one(wanted));
+  const Promise<>& arrival = arrivals_.at(wanted.point.name().identity());
+  if (received) co_return arrival.set();
+  arrival.fail(received.error());
+  failures.emplace(wanted.disk, received.error());
+  // Thousands of disks must not each wait out the same outage.
+  if (received.error().code() == Code::kUnavailable && ++timeouts_ > means_.threads) {
+    throw Error(received.error());
+  }
+}
+
+Task<> Receiver::receive_one(const Wanted& wanted) {
+  const auto image = arrivals_.find(wanted.point.image().identity());
+  if (image != arrivals_.end()) co_await image->second.get();
+  const Semaphore::Permit turn = co_await turns_[wanted.disk].acquire();
+  const Semaphore::Permit slot = co_await slots_.acquire();
+  for (const std::optional<Base>& base : bases_for(wanted)) {
+    if (co_await try_from(wanted, base)) break;
+  }
+  if (--points_left_[wanted.disk] == 0 && !images_.contains(wanted.point.name().identity()))
+    co_return;
+  pb::HeldDisksRequest request;
+  request.add_names(wanted.disk);
+  const pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
+  for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
+}
+
+// False if the bucket cannot give the difference from that base.
+Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
+  pb::BeginReceivingRequest request;
+  request.set_name(wanted.disk);
+  request.set_identity(wanted.point.name().identity());
+  request.set_size(wanted.point.size());
+  request.set_host(means_.host);
+  request.set_follows(purpose_ == Purpose::kFollow && !wanted.only_snapshot);
+  if (const pb::HeldDisk* disk = held(wanted.disk)) request.set_at(disk->standby().identity());
+  std::optional<pb::PointName> from;
+  if (base) {
+    request.set_base(base->disk + "@" + base->snapshot.name());
+    request.set_base_identity(base->snapshot.identity());
+    from = base->point;
+  }
+  const pb::BeginReceivingReply begun = co_await means_.admin.call(admin::kBeginReceiving, request);
+  if (request.base_identity() != request.identity()) {
+    const Result<> copied = co_await attempt(copy(wanted, from, begun));
+    if (!copied && base && copied.error().code() == Code::kNotFound) co_return false;
+    unwrap(copied);
+  }
+  co_await finish(wanted, begun.incarnation());
+  co_return true;
+}
+
+Task<> Receiver::copy(const Wanted& wanted, std::optional<pb::PointName> from,
+                      pb::BeginReceivingReply begun) {
+  pb::ReceivingProgressRequest progress;
+  progress.set_name(wanted.disk);
+  progress.set_incarnation(begun.incarnation());
+  const int threads =
+      std::min(means_.threads / static_cast<int>(slots_.held()), kMostThreadsPerDisk);
+  return means_.blocking.run([progress, threads, from = std::move(from), begun = std::move(begun),
+                              point = wanted.point.name(), repository = means_.repository,
+                              total = means_.bytes,
+                              remote = remote_](const std::stop_token& stop) mutable {
+    DiskWriter writer(begun.uri());
+    std::atomic<uint64_t> written = 0;
+    uint64_t next_note = kLeastBetweenNotes;
+    bucket::Sink sink{.write = {}, .zero = {}, .threads = threads, .start = begun.through()};
+    sink.write = [&](uint64_t offset, const Bytes& data) {
+      if (stop.stop_requested()) throw Error(Code::kUnavailable, "interrupted");
+      writer.write(offset, data);
+      written += data.size();
+      *total += data.size();
+    };
+    sink.zero = [&](bucket::Range range) { writer.zero(range.offset, range.length); };
+    sink.reached = [&](uint64_t offset) {
+      if (written < next_note) return;
+      next_note = written + std::min<uint64_t>(written, kMostBetweenNotes);
+      writer.flush();
+      progress.set_through(offset);
+      remote.tell([progress](admin::Client& admin) { return note_progress(admin, progress); });
+    };
+    repository->read(point, from, sink);
+    writer.flush();
+  });
+}
+
+Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
+  const pb::RestorePoint& point = wanted.point;
+  pb::FinishReceivingRequest request;
+  request.set_name(wanted.disk);
+  request.set_incarnation(incarnation);
+  request.set_snapshot(point.snapshot());
+  request.set_created(point.created());
+  request.set_only_snapshot(wanted.only_snapshot);
+  const pb::HeldDisk* disk = held(wanted.disk);
+  request.set_keeps_previous(disk != nullptr && images_.contains(disk->standby().identity()));
+  *request.mutable_labels() = point.labels();
+  *request.mutable_limits() = point.limits();
+  request.set_promotes(purpose_ != Purpose::kFollow && points_left_[wanted.disk] == 1);
+  request.set_is_copy(wanted.disk != point.name().disk());
+  if (!request.is_copy()) {
+    request.set_is_protected(point.is_protected());
+    request.set_resets_on_stop(point.resets_on_stop());
+    *request.mutable_ancestry() = ancestry_after(point);
+  }
+  co_await means_.admin.call(admin::kFinishReceiving, request);
+}
+
+}  // namespace millpond::restore

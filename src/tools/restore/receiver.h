@@ -1,0 +1,83 @@
+// Brings restore points from the bucket into standby disks, many at a time, through one host on
+// this machine. It belongs to one event loop. Cancelling it at any moment harms nothing.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "protocol/admin/client.h"
+#include "protocol/admin/receiving.h"
+#include "runtime/io/sync.h"
+#include "runtime/os/blocking_calls.h"
+#include "tools/bucket/repository.h"
+
+namespace millpond::restore {
+
+// What all restoring works with. It outlives its users.
+struct Means {
+  admin::Client& admin;
+  BlockingCalls& blocking;
+  std::shared_ptr<bucket::Repository> repository;
+  std::string host;
+  int threads = 0;  // in all. Each holds some 20 MiB, and a disk takes at least one
+  // Counts the data that has been written.
+  std::shared_ptr<std::atomic<uint64_t>> bytes = std::make_shared<std::atomic<uint64_t>>();
+};
+
+struct Wanted {
+  std::string disk;
+  pb::RestorePoint point;
+  bool only_snapshot = false;  // as in FinishReceivingRequest
+};
+
+class Receiver {
+ public:
+  enum class Purpose : uint8_t {
+    kOneDisk,  // no other is made for its image
+    kRestore,
+    kFollow,  // the disks stay standbys
+  };
+  using Failures = std::map<std::string, Error>;  // by disk
+
+  Receiver(const Means& means, Purpose purpose);
+
+  // Asks the managers about those that it has not asked about. Gives this cluster's id.
+  Task<uint64_t> look_at(std::set<std::string> disks);
+  // Nothing if there was no such disk.
+  const pb::HeldDisk* held(const std::string& disk) const;
+
+  // Brings the images that they need first. The snapshots with the identities `images` are kept.
+  Task<Failures> receive(std::vector<Wanted> wanted, std::set<uint64_t> images = {});
+
+ private:
+  struct Base {
+    std::string disk;  // here
+    pb::Snapshot snapshot;
+    pb::PointName point;
+  };
+
+  Task<> add_images(std::vector<Wanted>& wanted);
+  std::optional<Base> find_image(const pb::PointName& image) const;
+  std::vector<std::optional<Base>> bases_for(const Wanted& wanted) const;
+  Task<> settle(const Wanted& wanted, Failures& failures);
+  Task<> receive_one(const Wanted& wanted);
+  Task<bool> try_from(const Wanted& wanted, std::optional<Base> base);
+  Task<> copy(const Wanted& wanted, std::optional<pb::PointName> from,
+              pb::BeginReceivingReply begun);
+  Task<> finish(const Wanted& wanted, uint64_t incarnation);
+
+  const Means& means_;
+  const Purpose purpose_;
+  std::map<std::string, std::optional<pb::HeldDisk>> held_;
+  std::set<uint64_t> images_;
+  std::map<uint64_t, Promise<>> arrivals_;  // by identity
+  std::map<std::string, Semaphore> turns_;  // by disk
+  std::map<std::string, int> points_left_;  // likewise
+  Semaphore slots_;
+  int timeouts_ = 0;
+  const Remote<admin::Client> remote_;
+  Remote<admin::Client>::Home home_;
+};
+
+}  // namespace millpond::restore

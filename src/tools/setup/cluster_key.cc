@@ -1,0 +1,78 @@
+#include "tools/setup/cluster_key.h"
+
+#include "runtime/os/files.h"
+#include "tools/setup/ownership.h"
+
+namespace millpond::setup {
+namespace {
+
+// Says which of two keys is the new one, on the machine where the change is made.
+std::filesystem::path note_of_new_key(const config::Config& config) {
+  return config.key_file + ".changing";
+}
+
+bool uses_new_key(const config::Config& config, const std::vector<tls::Key>& keys) {
+  if (!exists(note_of_new_key(config))) {
+    throw Error(Code::kInvalid,
+                "no change of the cluster's key is under way on this machine: `millpond "
+                "cluster-key add` begins one");
+  }
+  return keys.front().fingerprint() == os::read_file(note_of_new_key(config));
+}
+
+void save_keys(const config::Config& config, const std::vector<tls::Key>& keys) {
+  std::string text;
+  for (const tls::Key& key : keys) text += key.hex() + "\n";
+  replace_cluster_keys(config, text);
+}
+
+}  // namespace
+
+void replace_secret(const std::filesystem::path& file, const std::string& text) {
+  const std::filesystem::path draft = file.string() + ".new";
+  std::filesystem::remove(draft);
+  os::write_private_file(draft, text);
+  give_tree_to_owner_of(file.parent_path(), draft);
+  std::filesystem::rename(draft, file);
+  os::sync_parent(file);
+}
+
+void replace_cluster_keys(const config::Config& config, const std::string& text) {
+  const bool runs_manager =
+      std::ranges::count(config.managers, config.machine, &config::Manager::name) != 0;
+  if (runs_manager && config.master_key.fallback == config.key_file &&
+      !exists(config.master_key.file)) {
+    throw Error(Code::kInvalid,
+                "this machine derives the master key from the cluster's key. First store it, with "
+                "`millpond key show | millpond key restore`");
+  }
+  replace_secret(config.key_file, text);
+}
+
+void add_cluster_key(const config::Config& config) {
+  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  if (keys.size() > 1) return;
+  const tls::Key fresh = tls::Key::generate();
+  replace_secret(note_of_new_key(config), fresh.fingerprint());
+  save_keys(config, {keys.front(), fresh});
+}
+
+void use_new_cluster_key(const config::Config& config) {
+  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  if (uses_new_key(config, keys)) return;
+  if (keys.size() != 2)
+    throw Error(Code::kInvalid, "there is no new key: run `millpond cluster-key add` first");
+  save_keys(config, {keys.back(), keys.front()});
+}
+
+void drop_old_cluster_key(const config::Config& config) {
+  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  if (keys.size() > 1 && !uses_new_key(config, keys)) {
+    throw Error(Code::kInvalid,
+                "the old key is still in use: run `millpond cluster-key use` first");
+  }
+  if (keys.size() > 1) save_keys(config, {keys.front()});
+  std::filesystem::remove(note_of_new_key(config));
+}
+
+}  // namespace millpond::setup

@@ -1,0 +1,91 @@
+"""The HTTP API while managers die, and under their settings."""
+
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from typing import Callable
+
+import pytest
+from api import Api, Refused
+from cluster import MIB, Cluster, run, wait_until
+
+
+def test_a_key_outlasts_the_manager_that_was_carrying_it_out(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(managers=2)
+    first = Api.operator(cluster)
+    second = first.at(1)
+    first.post("disks", name="golden", size=MIB)
+    first.post("disks/golden/snapshots", name="v1")
+    call = {"snapshot": "golden@v1", "name": "d", "count": 300, "key": "k"}
+    # No call is answered until nodes have noted its commits.
+    nodes = cluster.processes("node")
+    with ThreadPoolExecutor() as pool:
+        cluster.freeze(*nodes)
+        cut_short = pool.submit(first.post, "clones", **call)
+        wait_until(lambda: second.names(prefix="d-"), "the first clones")
+        cluster.kill("manager0", "manager1")
+        assert cut_short.exception() is not None
+    cluster.thaw(*nodes)
+    cluster.start("manager1")
+    cluster.wait_for_member("node0", up=True)
+    names = second.post("clones", **call)["names"]
+    assert len(names) == 300 and second.names(prefix="d-") == names
+
+    second.delete("disks/d-0001")
+    cluster.start("manager0")
+    assert first.post("clones", **call)["names"] == names
+    assert first.names(prefix="d-") == names[1:]
+
+
+def restart_with(cluster: Cluster, settings: str) -> None:
+    cluster.kill("manager0")
+    text = cluster.config.read_text()
+    cluster.config.write_text(text.replace("api_address", f"{settings}\napi_address"))
+    cluster.start("manager0")
+
+
+def code_of(api: Api) -> str:
+    try:
+        api.get("disks")
+    except Refused as refusal:
+        return str(refusal.code)
+    return "ok"
+
+
+def test_one_tenant_s_flood_is_refused_and_another_is_served(cluster: Cluster) -> None:
+    operator = Api.operator(cluster)
+    loud, quiet = operator.new_tenant("loud"), operator.new_tenant("quiet")
+    second = loud.bearer("second")
+    loud.post("disks", name="golden", size=MIB)
+    loud.post("disks/golden/snapshots", name="v1")
+    restart_with(cluster, "api_rate = 1")
+    # A bulk call counts for its size.
+    loud.post("clones", snapshot="golden@v1", name="d", count=2000)
+    assert [code_of(each) for each in (loud, second, quiet)] == ["too_frequent"] * 2 + ["ok"]
+
+    guesser = Api(cluster, "", "quiet")
+    for guess in range(10_000):
+        guesser.token = f"{quiet.token[:-64]}{guess:064x}"
+        if (code := code_of(guesser)) != "unauthenticated":
+            break
+    assert (code, code_of(quiet)) == ("too_frequent", "ok")
+
+
+def test_an_operator_s_own_certificate(cluster: Cluster) -> None:
+    api = Api.operator(cluster)
+    api.get("disks")
+    certificate, key = cluster.dir / "own.crt", cluster.dir / "own.key"
+    run(
+        *("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=storage"),
+        *("-addext", f"subjectAltName=IP:{api.address[0]}", "-out", certificate, "-keyout", key),
+    )
+    restart_with(cluster, 'api_cert_file = "own.crt"\napi_key_file = "own.key"')
+    with pytest.raises(ssl.SSLCertVerificationError):
+        api.socket()
+    api.trust = ssl.create_default_context(cafile=certificate)
+    api.get("disks")
+
+    cluster.kill("manager0")
+    key.write_bytes((cluster.dir / "certs/client.key").read_bytes())
+    assert "must be a certificate and its key" in cluster.refused("manager")

@@ -1,0 +1,170 @@
+"""The commands that need only a bucket and the recovery key, on a stored bucket in MinIO."""
+
+import json
+import os
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import pytest
+from cluster import MIB, MILLPOND, Cluster, run
+from s3 import Bucket
+from s3_relay import FAULTS, relay_to
+
+STORED = Path(__file__).parents[1] / "fixtures" / "bucket-1"
+POINTS = ["acme:desk@s3", "acme:desk@s4", "acme:desk@s5", "acme:desk@s6", "golden@s1"]
+
+
+class Operator:
+    """Has a file with only [backup], and the recovery key."""
+
+    def __init__(self, bucket: Bucket, folder: Path) -> None:
+        self.bucket = bucket
+        self.config = folder / "bucket.toml"
+        self.key = folder / "recovery.key"
+        self.key.write_text("01" + "00" * 31)
+        self.configure()
+
+    def configure(self, **settings: str) -> None:
+        self.config.write_text("")
+        self.bucket.configure(self.config, prefix="site/a", **settings)
+
+    def backup(self, *words: str, status: int = 0) -> subprocess.CompletedProcess[str]:
+        key = ("--recovery-key", self.key)
+        return run(MILLPOND, "--config", self.config, "backup", *words, *key, status=status)
+
+    def points(self, *words: str) -> list[str]:
+        listed = json.loads(self.backup(*words, "--json").stdout)
+        return [f"{each['disk']}@{each['snapshot']}" for each in listed]
+
+
+@pytest.fixture
+def operator(bucket: Bucket, tmp_path: Path) -> Operator:
+    for file in filter(Path.is_file, STORED.rglob("*")):
+        bucket.put(f"site/a/{file.relative_to(STORED)}", file.read_bytes())
+    return Operator(bucket, tmp_path)
+
+
+def test_points_are_listed_expired_and_removed(operator: Operator, bucket: Bucket) -> None:
+    bucket.put("site/a/packs/acme/notes.txt", b"not Millpond's")
+    assert operator.points("ls") == POINTS
+    assert operator.points("ls", "golden") == ["golden@s1"]
+    assert operator.points("ls", "--tenant", "acme") == [each[5:] for each in POINTS[:4]]
+    assert "5 restore points, and found 0 faults" in operator.backup("verify").stdout
+    assert "no restore point" in operator.backup("verify", "absent", status=1).stderr
+
+    for mistake in (("rm", "golden"), ("expire", "--all"), ("expire", "--keep-last", "1")):
+        operator.backup(*mistake, status=2)
+    assert "image of acme:desk" in operator.backup("rm", "golden@s1", status=1).stderr
+    assert "has no golden@s2" in operator.backup("rm", POINTS[0], "golden@s2", status=1).stderr
+    expire = ("expire", "--all", "--keep-daily", "2")
+    assert operator.points(*expire, "--dry-run") == POINTS[:2]
+    assert operator.points("ls") == POINTS
+
+    before = bucket.size()
+    assert operator.points(*expire) == POINTS[:2]
+    assert operator.points("ls") == POINTS[2:] and bucket.size() < before
+    operator.backup("verify")
+    assert operator.points("rm", "golden", "acme:desk", "--all") == POINTS[2:]
+    assert list(bucket.objects("site/a/packs/")) == ["site/a/packs/acme/notes.txt"]
+    assert not bucket.objects("site/a/layers/")
+
+
+def test_damaged_and_missing_objects_are_named(operator: Operator, bucket: Bucket) -> None:
+    (pack,) = bucket.objects("site/a/packs/default/")
+    record = max(bucket.objects("site/a/points/acme/"))
+    sound = bucket.get(pack)
+    bucket.delete(pack)
+    bucket.put(record, bucket.get(record)[:-1])
+    faults = json.loads(operator.backup("verify", "--json", status=1).stdout)["faults"]
+    assert {each["error"]: len(each["points"]) for each in faults} == {
+        f"the bucket's object {pack.removeprefix('site/a/')} is missing": 5,
+        f"the bucket's object {record.removeprefix('site/a/')} is damaged": 1,
+    }
+    listing = operator.backup("ls", status=1)
+    assert "golden@s1" in listing.stdout and "acme:desk@0000000000000006" in listing.stderr
+    operator.backup("rm", "acme:desk@0000000000000006")
+    bucket.put(pack, sound)
+    operator.backup("verify")
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_commands_outlast_a_fault_in_every_request(operator: Operator, fault: str) -> None:
+    with relay_to(operator.bucket.server, [fault]) as relay:
+        operator.configure(endpoint=f"http://{relay.address}")
+        assert operator.points("rm", POINTS[0]) == POINTS[:1]
+        assert relay.requests["PUT"] and relay.requests["DELETE"]
+        assert "4 restore points, and found 0 faults" in operator.backup("verify").stdout
+
+
+def test_a_wrong_setting_is_named(operator: Operator) -> None:
+    def complaint(**settings: str) -> str:
+        operator.configure(**settings)
+        text = operator.backup("ls", status=1).stderr
+        assert operator.bucket.server.secret_key not in text
+        return text
+
+    wrong = operator.config.with_name("wrong.secret")
+    wrong.touch(0o600)
+    wrong.write_text("another")
+    assert "check `secret_key_file`" in complaint(secret_key_file=wrong.name)
+    assert "check `access_key`" in complaint(access_key="nobody")
+    assert "check `bucket`" in complaint(bucket="absent")
+    assert "without the bucket" in complaint(endpoint=operator.bucket.server.endpoint + "/b")
+    with socket.socket() as deaf:
+        deaf.bind(("127.0.0.1", 0))
+        assert "cannot reach" in complaint(endpoint=f"http://127.0.0.1:{deaf.getsockname()[1]}")
+    with relay_to(operator.bucket.server, ["throttle"] * 100) as relay:
+        assert "SlowDown" in complaint(endpoint=f"http://{relay.address}", retry_for="1s")
+        assert relay.requests["GET"] <= 8
+    operator.key.write_text("02" * 32)
+    assert "opens nothing" in complaint()
+
+
+def test_tls_checks_the_server_and_keeps_connections(operator: Operator, tmp_path: Path) -> None:
+    certificate, key = tmp_path / "s3.crt", tmp_path / "s3.key"
+    subject = ("-subj", "/CN=s3", "-addext", "subjectAltName=IP:127.0.0.1")
+    files = ("-keyout", key, "-out", certificate)
+    run("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", *subject, *files)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate, key)
+    with relay_to(operator.bucket.server, tls=tls) as relay:
+        operator.configure(endpoint=f"https://{relay.address}", retry_for="1s")
+        assert "certificate" in operator.backup("ls", status=1).stderr and not relay.requests
+        operator.configure(endpoint=f"https://{relay.address}", ca_file=certificate.name)
+        assert operator.points("rm", POINTS[0]) == POINTS[:1]
+        assert len(relay.connections) < relay.requests.total() / 3
+        operator.backup("verify")
+
+
+def test_a_rotation_ends_only_once_the_bucket_has_it(operator: Operator, cluster: Cluster) -> None:
+    # A rotation to the stored bucket's key makes it this cluster's.
+    master = cluster.dir / "master.key"
+    master.write_text(f"{operator.key.read_text()}\n{master.read_text()}")
+    cluster.cli("key", "rotate")
+    without = cluster.config.read_text()
+    operator.bucket.configure(cluster.config, prefix="site/a", access_key="nobody")
+    new_key = cluster.cli("key", "rotate", status=3).stdout
+    cluster.config.write_text(without)
+    operator.bucket.configure(cluster.config, prefix="site/a")
+    assert cluster.cli("key", "rotate").stdout == new_key
+    assert "opens nothing" in operator.backup("ls", status=1).stderr
+    operator.key.write_text(new_key)
+    operator.backup("verify")
+    assert "golden@s1" in cluster.cli("backup", "ls").stdout
+
+
+def test_a_backup_outlasts_every_fault(operator: Operator, cluster: Cluster) -> None:
+    with relay_to(operator.bucket.server, FAULTS) as relay:
+        endpoint = f"http://{relay.address}"
+        operator.bucket.configure(cluster.config, prefix="site/a", endpoint=endpoint)
+        cluster.kill_all()
+        cluster.start(*cluster.processes())
+        cluster.wait_for_health("ok")
+        cluster.create("d", "16M")
+        cluster.write("d", 0, os.urandom(9 * MIB))
+        cluster.cli("backup", "create", "d")
+    operator.key.write_text(cluster.cli("key", "show").stdout)
+    verified = json.loads(operator.backup("verify", "d", "--json").stdout)
+    assert verified["points"] == 1 and verified["bytes"] > 9 * MIB

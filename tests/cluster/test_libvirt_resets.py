@@ -1,0 +1,41 @@
+"""A clone that is reset when its VM stops, under the real libvirt."""
+
+from pathlib import Path
+
+from cluster import wait_until
+from libvirt_machine import create_guest, device_xml, domain_xml
+from test_libvirt import boot, site
+
+
+def test_a_stop_resets_a_disk_and_a_migration_or_a_save_does_not(tmp_path: Path) -> None:
+    with site(tmp_path) as (cluster, (a, b)):
+
+        def count() -> int:
+            cluster.cli("disk", "export", "desk", tmp_path / "disk", "--force")
+            return int.from_bytes((tmp_path / "disk").read_bytes()[512:516], "little")
+
+        def parent() -> str:
+            return str(cluster.json("disk", "info", "desk")["parent"])
+
+        create_guest(cluster, "golden", tmp_path)
+        for version in ("v1", "v2", "v3"):
+            cluster.cli("snapshot", "create", f"golden@{version}")
+        cluster.cli("clone", "golden@v1", "desk")
+        boot((a, b), domain_xml(device_xml(cluster, "desk")), tmp_path)
+        cluster.cli("disk", "on-stop", "desk", "--reset", "--to", "golden@v2")
+
+        a.migrate(b)
+        b.wait_for_work()
+        b.virsh("managedsave", "vm")
+        b.virsh("start", "vm")
+        b.wait_for_work()
+        assert parent() == "golden@v1" and count() > 0
+
+        b.virsh("destroy", "vm")
+        wait_until(lambda: parent() == "golden@v2", "the reset")
+        assert count() == 0
+
+        cluster.cli("disk", "on-stop", "desk", "--to", "golden@v3")
+        a.virsh("start", "vm")
+        assert parent() == "golden@v3"
+        a.virsh("destroy", "vm")

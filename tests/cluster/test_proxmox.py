@@ -1,0 +1,247 @@
+"""The plugin for Proxmox VE, through its own methods in the order in which `qm` calls them."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any, Iterator
+
+import pytest
+
+from clients import Clients, Qemu
+from cluster import KIB, MIB, MILLPOND, PATIENCE, Cluster, run, wait_until
+from conftest import SMALL
+from platforms import HERE, PLATFORMS, TENANT, Refused, Service, admit_platform
+from test_map import mapped, needs_devices, unmap_all, write
+
+pytestmark = needs_devices
+
+STORE = "pond"
+LINKS = Path("/run/millpond-pve")
+# These take the store's settings before its name. `path` has the volume between the two.
+SETTINGS_FIRST = ("clone_image", "rename_volume", "qemu_blockdev_options", "volume_")
+ENTER = """
+set -e
+mount --bind "$0/$1" /run/millpond-pve
+mount --bind "$0/etc" /etc
+mount --bind "$0/bin" /usr/local/bin
+shift
+exec "$@"
+"""
+
+
+class Site:
+    """Its nodes share /etc/pve, and each has its own links to devices."""
+
+    def __init__(self, cluster: Cluster, folder: Path, tasks: contextlib.ExitStack) -> None:
+        self.cluster, self.folder, self.tasks = cluster, folder, tasks
+        self.clients = tasks.enter_context(Clients(cluster))
+        for name in ("host0", "host1", "etc", "bin"):
+            (folder / name).mkdir()
+        (folder / "bin/millpond").symlink_to(MILLPOND)
+        LINKS.mkdir(0o700, exist_ok=True)
+        access = admit_platform(cluster)
+        self.settings = {
+            "millpond-urls": access.urls,
+            "millpond-certificate": str(access.certificate),
+            "millpond-tenant": TENANT,
+        }
+        self.task()("on_add_hook", "millpond-token", access.token)
+
+    def task(self, node: str = "host0", **env: str) -> "Task":
+        command = ["unshare", "--mount", "sh", "-c", ENTER, self.folder, node]
+        command += ["perl", "-T", "-I", PLATFORMS / "proxmox", HERE / "proxmox/node.pl", node]
+        service = Service(*command, env={"PATH": "/usr/local/bin:/usr/bin", **env})
+        self.tasks.callback(service.close)
+        return Task(self, service, node)
+
+
+class Task:
+    """One of Proxmox's workers."""
+
+    def __init__(self, site: Site, service: Service, node: str) -> None:
+        self.site, self.service, self.node = site, service, node
+
+    def __call__(self, method: str, *arguments: object) -> Any:
+        """Gives the first result."""
+        store = [STORE, self.site.settings][:: -1 if method.startswith(SETTINGS_FIRST) else 1]
+        return next(iter(self.service(method, *store, *arguments)), None)
+
+    def alloc(self, vmid: int, name: str | None = None, kib: int = 4096) -> str:
+        return str(self("alloc_image", vmid, "raw", name, kib))
+
+    def path(self, volume: str, snapshot: str | None = None) -> str:
+        return str(self.service("path", self.site.settings, volume, STORE, snapshot)[0])
+
+    def outside(self, link: str) -> str:
+        """The device that one of this node's links names."""
+        return os.readlink(self.site.folder / self.node / Path(link).relative_to(LINKS))
+
+    def tool(self, request: str, volume: str, snapshot: str | None = None) -> None:
+        self("activate_volume", volume, snapshot)
+        flags = ["-r"] if request.startswith("read") else []
+        run("qemu-io", "-f", "raw", *flags, "-c", f"{request} 0 4k", self.path(volume, snapshot))
+
+    def start(self, vmid: int, volume: str, *options: str) -> Qemu:
+        self("activate_volume", volume)
+        file = self("qemu_blockdev_options", volume, "10.0", {})
+        top = {"driver": "throttle", "throttle-group": "g", "node-name": "top"}
+        top["file"] = {"driver": "raw", "file": {**file, "node-name": "file"}}
+        monitor = self.site.clients.beside_sockets(f"{vmid}{self.node}")
+        link = self.site.folder / self.node / f"{vmid}.qmp"
+        link.unlink(missing_ok=True)
+        link.symlink_to(monitor)
+        machine = ["-machine", "accel=tcg", "-m", "32", "-qmp", f"unix:{monitor},server,nowait"]
+        disk = ["-object", "throttle-group,id=g", "-blockdev", json.dumps(top)]
+        disk += ["-device", "virtio-blk-pci,drive=top,id=disk"]
+        qemu = Qemu(*machine, *disk, *options, drive="-d disk/virtio-backend")
+        return self.site.clients.keep(qemu)
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
+    folder = tmp_path_factory.mktemp("pve")
+    cluster = Cluster(folder / "pond")
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.destroy)
+        cluster.up(**SMALL, open_by_name=False, managers=2)
+        stack.callback(unmap_all, cluster)
+        yield Site(cluster, folder, stack)
+
+
+def test_a_template_has_linked_clones_on_every_node(site: Site) -> None:
+    a, b = site.task(), site.task("host1")
+    disk, variables = a.alloc(100), a.alloc(100, kib=528)
+    a.tool("write -P 1", disk)
+    base = a("create_base", disk)
+    assert (base, variables) == ("base-100-disk-0", "vm-100-disk-1")
+    assert a("volume_size_info", variables) == 528 * KIB
+
+    clones = [a("clone_image", base, 101), b("clone_image", base, 101)]
+    assert clones == [f"{base}/vm-101-disk-0", f"{base}/vm-101-disk-1"]
+    assert [each["volid"] for each in a("list_images", 101)] == [f"{STORE}:{c}" for c in clones]
+    a.path(clones[1])
+    assert site.cluster.owner(f"{TENANT}:vm-101-disk-1") is None
+    a.tool("write -P 2", clones[0])
+    for task, volume in ((b, clones[1]), (a, base), (b, base)):
+        task.tool("read -P 1", volume)
+
+    moved = b("rename_volume", clones[0], 102).removeprefix(f"{STORE}:")
+    assert moved == f"{base}/vm-102-disk-0"
+    b.tool("read -P 2", moved)
+    for volume in (moved, clones[1], base, variables, variables):
+        b("free_image", volume)
+    assert [each for each in a("list_images") if int(each["vmid"]) < 200] == []
+
+
+def test_a_running_vm_is_snapshotted_grown_and_migrated(site: Site) -> None:
+    a, volume = site.task(), site.task().alloc(200)
+    source = a.start(200, volume)
+    assert source.does("write -P 1")
+    a("volume_snapshot", volume, "first")
+    assert source.does("write -P 2")
+    for attempt in (lambda: site.task("host1").start(200, volume), lambda: a("free_image", volume)):
+        with pytest.raises(Refused, match="in use on host0"):
+            attempt()
+    assert site.task()("qemu_blockdev_options", volume, "10.0", {})["driver"] == "nbd"
+
+    a("volume_resize", volume, 8 * MIB, True)
+    source.command("block_resize", node_name="top", size=8 * MIB)
+    site.cluster.restart_host("host0")
+    assert source.does("write -P 3", 7 * MIB)
+
+    address = f"unix:{site.clients.beside_sockets('memory')}"
+    b = site.task("host1", PVE_MIGRATED_FROM="host0")
+    destination = b.start(200, volume, "-incoming", address)
+    assert source.does("write -P 4")
+    source.command("migrate", uri=address)
+    wait_until(lambda: destination.command("query-status")["running"], "the switchover")
+    assert destination.does("read -P 4") and destination.does("write -P 5")
+    source.quit()
+    a("deactivate_volume", volume)
+    assert destination.does("read -P 3", 7 * MIB)
+    destination.quit()
+
+    a.tool("read -P 5", volume)
+    a.tool("read -P 1", volume, "first")
+    a.tool("read -P 1", a("clone_image", volume, 201, "first"))
+    a("volume_snapshot_rollback", volume, "first")
+    a.tool("read -P 1", volume)
+    disk = f"{TENANT}:{volume}"
+    site.cluster.cli("disk", "protect", disk)
+    with pytest.raises(Refused, match="protected"):
+        a("free_image", volume)
+    assert site.cluster.json("disk", "info", disk)["snapshots"] == 1
+    site.cluster.cli("disk", "unprotect", disk)
+    a("free_image", volume)
+    assert a("list_images", 200) == []
+
+
+def test_a_tpm_keeps_its_state_from_node_to_node(site: Site) -> None:
+    def start_and_stop_tpm(device: str) -> bytes:
+        control = site.clients.beside_sockets("tpm")
+        flags = ["--ctrl", f"type=unixio,path={control}", "--flags", "not-need-init,startup-clear"]
+        state = f"backend-uri=file://{device}"
+        with subprocess.Popen(["swtpm", "socket", "--tpm2", "--tpmstate", state, *flags]) as tpm:
+            try:
+                with socket.socket(socket.AF_UNIX) as link:
+                    wait_until(lambda: link.connect_ex(str(control)) == 0, "swtpm's socket")
+                    link.sendall(b"\0\0\0\3")  # shut down
+                    assert tpm.wait(PATIENCE) == 0
+            finally:
+                tpm.kill()
+        return Path(device).read_bytes()
+
+    a, b = site.task(), site.task("host1", PVE_MIGRATED_FROM="host0")
+    volume = a.alloc(300)
+    a("activate_volume", volume)
+    device = a("map_volume", volume)
+    assert a("map_volume", volume) == device
+    assert a("qemu_blockdev_options", volume, "10.0", {})["filename"] == device  # for a backup
+    state = start_and_stop_tpm(a.outside(device))
+    assert any(state)
+
+    b("activate_volume", volume)
+    device = b.outside(b("map_volume", volume))
+    assert Path(device).read_bytes() == state
+    start_and_stop_tpm(device)
+    a("deactivate_volume", volume)
+    b("free_image", volume)
+    assert mapped(site.cluster) == {}
+
+
+def test_a_cloud_init_drive_is_rewritten_under_its_vm(site: Site) -> None:
+    a, volume = site.task(), "vm-400-cloudinit"
+    path = a.path(volume)
+    a.alloc(400, volume)
+    a("activate_volume", volume)
+    assert a("qemu_blockdev_options", volume, "10.0", {})["filename"] == path
+    with open(a.outside(path), "rb") as drive:
+        site.task()("activate_volume", volume)
+        write(a.outside(path), b"new")
+        assert drive.read(3) == b"new"
+    a("deactivate_volume", volume)
+    assert site.cluster.read(f"{TENANT}:{volume}")[:3] == b"new"
+
+
+def test_mistakes_are_named_and_calls_outlast_a_manager(site: Site) -> None:
+    a = site.task()
+    untrusted = {**site.settings, "millpond-certificate": "/nowhere"}
+    for cause, mistake in {
+        "should start with": lambda: a.alloc(500, "vm-501-disk-0"),
+        "not the name of a Millpond volume": lambda: a("free_image", "vm-500-a/../b"),
+        "not the name of a snapshot": lambda: a("volume_snapshot_delete", "vm-500-a", ".."),
+        "are raw": lambda: a("alloc_image", 500, "qcow2", None, 1),
+        "token": lambda: a("on_add_hook", "millpond-token", "wrong"),
+        "/nowhere": lambda: a.service("status", STORE, untrusted),
+    }.items():
+        with pytest.raises(Refused, match=cause):
+            mistake()
+
+    site.cluster.kill("manager0")
+    assert a.alloc(500) == "vm-500-disk-0"
+    total, free, used, active = a.service("status", STORE, site.settings)
+    assert active and free > 0 and free + used == total
+    site.cluster.start("manager0")

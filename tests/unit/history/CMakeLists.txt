@@ -1,0 +1,1 @@
+millpond_test(history sim_cluster)

@@ -1,0 +1,171 @@
+// Clones that are freed from their images while they run.
+#include "protocol/admin/flatten.h"
+
+#include "protocol/meta/flattening.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class Flatten : public Site {
+ protected:
+  static constexpr uint64_t kImageBlocks = 6144;
+
+  // The pool is small, so that the copy takes several turns.
+  Flatten() : Site(96 * kMiB) {
+    create("gold", 2 * kImageBlocks);
+    client = open(0, "gold");
+    for (uint64_t block = 0; block < kImageBlocks; block += 256) {
+      EXPECT_TRUE(client->succeeds(client->send_write(block, in_image(block), 256)));
+    }
+    snapshot("gold@v1");
+    client->say_goodbye();
+    make_clone("gold@v1", "c");
+    client = open(1, "c");
+  }
+
+  static uint8_t in_image(uint64_t block) { return 1 + block / 256; }
+
+  void start(bool cancel = false) {
+    pb::FlattenRequest request;
+    request.add_names("c");
+    request.set_cancel(cancel);
+    admin::require_success(command(admin::kFlatten, request));
+  }
+  pb::FlattenProgress progress() {
+    pb::FlattenQuery query;
+    query.set_name("c");
+    return command(admin::kFlattenProgress, query);
+  }
+  void start_and_copy_some() {
+    start();
+    ASSERT_TRUE(eventually([&] { return progress().copied_bytes() > 0; }));
+    ASSERT_LT(progress().copied_bytes(), (kImageBlocks - 512) * kBlockBytes);
+  }
+  void finish() {
+    ASSERT_TRUE(eventually([&] { return progress().is_flat(); }, 1min)) << progress().trouble();
+  }
+  void remove_snapshot(const std::string& path) {
+    pb::RemoveRequest removal;
+    removal.add_names(path);
+    admin::require_success(command(admin::kRemoveSnapshots, removal));
+  }
+  void remove_image() {
+    remove_snapshot("gold@v1");
+    pb::RemoveRequest removal;
+    removal.add_names("gold");
+    removal.set_skip_trash(true);
+    admin::require_success(command(admin::kRemoveDisks, removal));
+  }
+  pb::Outcome reset_clone() {
+    client.reset();
+    pb::ResetRequest request;
+    request.add_names("c");
+    request.set_force(true);
+    return command(admin::kReset, request).outcomes(0);
+  }
+  // Those of "d" are left out.
+  std::vector<pb::Layer> final_layers() {
+    world.run_for(40s);
+    meta::Reader reader({stage.env, cluster.store()});
+    std::vector<pb::Layer> layers;
+    for (const auto& each : world.run(stage.process, reader.list(meta::layers()))) {
+      if (each.record.made_for() != record("d").id()) layers.push_back(each.record);
+    }
+    return layers;
+  }
+  static void expect_image_from(uint64_t first, Client& reader) {
+    for (uint64_t block = first; block < kImageBlocks; block += 97)
+      ASSERT_EQ(reader.read(block), in_image(block)) << block;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Flatten, testing::Range(1, 3));
+
+TEST_P(Flatten, FreesTheDiskAndItsSnapshotsAndCopiesEachBlockOnceUnderItsOwnKey) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 100, 256)));
+  ASSERT_TRUE(client->succeeds(client->send_trim(256 * kBlockBytes, kBlockBytes)));
+  ASSERT_TRUE(client->succeeds(client->send_trim(257 * kBlockBytes + 512, 512)));
+  const Bytes patched = client->read_bytes(257);
+  snapshot("c@old");
+  client->write(300, 101);
+  const ProbeCount by_manager("pool.repacked_by_manager");
+  start_and_copy_some();
+  snapshot("c@during");
+  client->write(301, 102);
+  finish();
+  EXPECT_EQ(by_manager(), 0);
+  remove_image();
+
+  uint64_t blocks = 0;
+  for (const pb::Layer& layer : final_layers()) {
+    EXPECT_EQ(layer.made_for(), record("c").id());
+    for (const pb::KeyName& key : layer.keys()) EXPECT_EQ(key.owner(), record("c").id());
+    blocks += layer.data_blocks();
+  }
+  EXPECT_NEAR(blocks, kImageBlocks, 8);
+  EXPECT_EQ(record("c").origin(), "");
+  // A host that has just started is given only the keys that the chain names.
+  restart(*cluster.members(sim::Role::kHost)[2]);
+  world.run_for(5s);
+  const std::unique_ptr<Client> old = open(2, "c@old");
+  for (Client* reader : {client.get(), old.get()}) {
+    EXPECT_EQ(reader->read(5), 100);
+    EXPECT_EQ(reader->read(256), 0);
+    EXPECT_TRUE(reader->read_bytes(257) == patched);
+    EXPECT_EQ(reader->read(301), reader == old.get() ? 2 : 102);
+    expect_image_from(512, *reader);
+  }
+}
+
+TEST_P(Flatten, GoesOnAfterTheManagerAndTheOwnerHaveDied) {
+  const ProbeCount by_owner("cleaner.flattened_writable");
+  start_and_copy_some();
+  client->write(0, 100);
+  host(1).kill();
+  manager().kill();
+  cluster.start(*cluster.members(sim::Role::kManager)[0]);
+  finish();
+  EXPECT_GT(by_owner(), 0);
+  remove_image();
+  EXPECT_EQ(final_layers().size(), 1U);
+  cluster.start(*cluster.members(sim::Role::kHost)[1]);
+  world.run_for(5s);
+  client = open(1, "c");
+  EXPECT_EQ(client->read(0), 100);
+  expect_image_from(1, *client);
+}
+
+TEST_P(Flatten, CopiesWhatAResetBringsBackIntoView) {
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 100, 256)));
+  world.run_for(3min);
+  start_and_copy_some();
+  ASSERT_EQ(reset_clone().error(), "");
+  finish();
+  remove_image();
+  EXPECT_EQ(final_layers().size(), 1U);
+  const sim::Program next(wires);
+  expect_image_from(0, *open(2, "c", next.name()));
+}
+
+// Were it a clone still, a reset could go back to a layer that the cleaner is dropping.
+TEST_P(Flatten, MakesTheDiskNoCloneBeforeItLetsGoOfTheImage) {
+  remove_image();
+  const ProbeCount moved("cleaner.flattened_writable");
+  start();
+  world.run_until([&] { return moved() > 0; });
+  EXPECT_EQ(record("c").origin(), "");
+}
+
+TEST_P(Flatten, ThatIsCancelledLeavesACloneAndNoCopy) {
+  const size_t before = final_layers().size();
+  start_and_copy_some();
+  start(/*cancel=*/true);
+  EXPECT_EQ(final_layers().size(), before);
+  EXPECT_FALSE(progress().is_running() || progress().is_flat());
+  EXPECT_EQ(record("c").origin(), "gold@v1");
+  expect_image_from(0, *client);
+}
+
+}  // namespace
+}  // namespace millpond::host

@@ -1,0 +1,51 @@
+// What managers do for the HTTP API.
+#include <gmock/gmock.h>
+
+#include "protocol/admin/tokens.h"
+#include "unit/manager/site.h"
+
+namespace millpond::manager {
+namespace {
+
+class ApiCalls : public Site {
+ protected:
+  void SetUp() override { start(1, 3, 1); }
+};
+
+TEST_F(ApiCalls, AreNotUrgentWhereCommandsAre) {
+  create("d");
+  std::vector<bool> urgent;
+  store.on_commit = [&](const pb::CommitRequest& commit) {
+    for (const pb::Entry& put : commit.puts()) {
+      if (put.key().starts_with(meta::all_snapshots().text)) urgent.push_back(commit.urgent());
+    }
+  };
+  snapshot("d@command");
+  auto request = about<pb::SnapshotRequest>("d@call");
+  request.mutable_intent()->set_can_wait(true);
+  ask(admin::kCreateSnapshot, request);
+  store.on_commit = nullptr;
+  EXPECT_THAT(urgent, testing::ElementsAre(true, false));
+}
+
+TEST_F(ApiCalls, KeepTheirFirstAnswerUnlessARefusalIsOvertakenByASuccess) {
+  pb::KeyedCallRequest request;
+  request.set_key("k");
+  request.mutable_call()->set_intent(1);
+  const Revision first = ask(admin::kBeginKeyedCall, request).revision();
+  request.mutable_call()->set_intent(2);
+  const pb::KeyedCallReply again = ask(admin::kBeginKeyedCall, request);
+  EXPECT_EQ(again.revision(), first);
+  EXPECT_EQ(again.call().intent(), 1);
+
+  *request.mutable_call() = again.call();
+  std::vector<uint32_t> kept;
+  for (const uint32_t status : {409, 404, 201, 409}) {
+    request.mutable_call()->set_status(status);
+    kept.push_back(ask(admin::kEndKeyedCall, request).call().status());
+  }
+  EXPECT_THAT(kept, testing::ElementsAre(409, 409, 201, 201));
+}
+
+}  // namespace
+}  // namespace millpond::manager

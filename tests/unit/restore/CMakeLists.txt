@@ -1,0 +1,1 @@
+millpond_test(restore tools_restore)
