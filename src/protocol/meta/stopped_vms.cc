@@ -58,25 +58,6 @@ Processes stopped_vms(const pb::Disk& disk, LastRecord last) {
   return is_void ? Processes() : disk.stopped_vms().processes();
 }
 
-<<<<<<< HEAD
-||||||| 47984c8f
-void set_stopped_vms(pb::Disk& disk, Processes processes) {
-  disk.clear_stopped_vms();
-  if (processes.empty()) return;
-  if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
-  disk.mutable_stopped_vms()->set_incarnation(disk.intent());
-  *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
-}
-
-=======
-void set_stopped_vms(pb::Disk& disk, Processes processes) {
-  disk.clear_stopped_vms();
-  if (processes.empty()) return;
-  if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
-  disk.mutable_stopped_vms()->set_incarnation(disk.intent());
-  *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
-}
-
 Processes vms_of(const pb::Disk& disk) {
   Processes vms;
   const auto add_attached = [&](bool in_use) {
@@ -94,7 +75,6 @@ Processes vms_of(const pb::Disk& disk) {
   return vms;
 }
 
->>>>>>> theirs
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
   if (attachment.incarnation() != disk.intent()) return;
   Processes processes = stopped_vms(disk, last);

@@ -18,15 +18,9 @@ inline constexpr uint32_t kNoSerial = UINT32_MAX;
 const pb::Process& vm_of(const pb::Attachment& attachment);
 
 Processes stopped_vms(const pb::Disk& disk, LastRecord last);
-<<<<<<< HEAD
-||||||| 47984c8f
-void set_stopped_vms(pb::Disk& disk, Processes processes);
-=======
-void set_stopped_vms(pb::Disk& disk, Processes processes);
 // Those that have opened it since it was last given other contents, as far as it still shows. The
 // latest is last.
 Processes vms_of(const pb::Disk& disk);
->>>>>>> theirs
 // For an attachment that is ceasing to be active.
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
