@@ -129,17 +129,6 @@ def test_a_restart_of_the_host_is_a_pause(
     a.wait_for_work()
 
 
-<<<<<<< HEAD
-||||||| 47984c8f
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request"
-)
-=======
-@pytest.mark.xfail(
-    not qemu_waits_for_hosts(),
-    strict=True, raises=pytest.fail.Exception, reason="QEMU reconnects only after a failed request",
-)
->>>>>>> theirs
 def test_an_idle_vm_migrates_after_its_hosts_restart(
     shared_cluster: Cluster, machines: Machines, vm: str
 ) -> None:

@@ -157,18 +157,8 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
 def test_a_cancelled_destination_is_cut_off(cluster: Cluster, writes: bool) -> None:
     cluster.create("vm", SIZE)
     guest = Guest(cluster, "vm")
-<<<<<<< HEAD
     visitor = cluster.open(name_on_host1(cluster, "vm"), "host1")
-    cluster.cli("disk", "migrate", "vm", "--cancel")
-||||||| 47984c8f
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    visitor = cluster.open("vm", "host1")
-    cluster.cli("disk", "migrate", "vm", "--cancel")
-=======
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    visitor = cluster.open("vm", "host1")
     assert cluster.cli("disk", "migrate", "vm", "--cancel").stderr == ""
->>>>>>> theirs
     with pytest.raises(nbd.Error):
         visitor.pwrite(bytes(BLOCK), 0) if writes else visitor.pread(BLOCK, 0)
     guest.advance()

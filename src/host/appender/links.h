@@ -36,7 +36,6 @@ class Links {
   LeaseHolders& appending_tenants() { return shared_.appending; }
   Condition& room_promised() { return shared_.room_promised; }
   admission::Credits& credits() { return shared_.credits; }
-  admission::TenantWindows& tenant_windows() { return shared_.tenant_windows; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
   void watch_stalls(std::function<Time()> since) { shared_.pool_stalled_since = std::move(since); }

@@ -24,7 +24,7 @@ constexpr Duration kUsableLease = log::kLease * 9 / 10;
 constexpr Duration kConfirmationsOverlapAfter = 20ms;
 constexpr Duration kBetweenRefusedAsks = 20ms;
 
-void add_tenure(pb::RenewRequest& request, DiskId disk, const LeaseHolder& holder) {
+void add_ownership(pb::RenewRequest& request, DiskId disk, const LeaseHolder& holder) {
   pb::Ownership& ownership = *request.add_disks();
   ownership.set_disk(disk);
   ownership.set_term(holder.term());
@@ -183,7 +183,7 @@ Task<> NodeLink::send_confirmation(std::shared_ptr<Condition> answered) {
   pb::RenewRequest request = empty_request();
   for (const DiskId disk : std::exchange(unconfirmed_, {})) {
     const auto found = shared_.holders.find(disk);
-    if (found != shared_.holders.end()) add_tenure(request, disk, *found->second);
+    if (found != shared_.holders.end()) add_ownership(request, disk, *found->second);
   }
   const Lease lease = next_lease();
   const Result<pb::RenewReply> reply = co_await attempt(call(request));
@@ -197,21 +197,8 @@ pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
   request.set_session(shared_.session);
   request.set_weight(shared_.credits.weight());
-<<<<<<< HEAD
-||||||| 47984c8f
-  request.set_waiting(shared_.credits.are_waited_for());
-  request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
-  request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
-=======
-  shared_.credits.add_loads(request, has_tenants_);
-  shared_.tenant_windows.report(request);
-  request.set_waiting(shared_.credits.are_waited_for());
-  request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
-  request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
->>>>>>> theirs
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());
-<<<<<<< HEAD
   request.set_stranded(shared_.lacks_logs && !shared_.holders.empty() &&
                        env().now() - kStrandedAfter >= shared_.directory.confirmed_at());
   return request;
@@ -229,33 +216,10 @@ Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
   request.mutable_room()->set_on_the_way(on_the_way);
   request.mutable_room()->set_stranded(stranded());
   const uint64_t asked_at = room_.ask(*request.mutable_room());
-  pb::RenewReply reply =
-      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
-||||||| 47984c8f
-  for (const auto& [disk, holder] : shared_.holders) {
-    if (!holder->uses(*this)) continue;
-    pb::Ownership& ownership = *request.add_disks();
-    ownership.set_disk(disk);
-    ownership.set_term(holder->term());
-    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
-  }
-  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
-  const pb::RenewReply reply =
-      co_await shared_.network.peer(address()).call(log::kRenew, request, kRenewTimeout);
-=======
-  for (const auto& [disk, holder] : shared_.holders) {
-    if (!holder->uses(*this)) continue;
-    pb::Ownership& ownership = *request.add_disks();
-    ownership.set_disk(disk);
-    ownership.set_term(holder->term());
-    if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
-  }
-  const Lease lease{.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
   rpc::Caller& node = shared_.network.peer(address());
   for (const pb::Ownership& ownership : request.disks())
     node.vouch(log::right_to(ownership.disk(), ownership.term()));
-  const pb::RenewReply reply = co_await node.call(log::kRenew, request, kRenewTimeout);
->>>>>>> theirs
+  pb::RenewReply reply = co_await node.call(log::kRenew, request, kRenewTimeout);
   if (reply.node() != node_ || reply.boot().size() != log::kBootIdBytes) {
     throw Error(Code::kUnavailable, "another node has taken the address of node {:x}", node_);
   }
@@ -266,12 +230,13 @@ Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
 
 Task<> NodeLink::renew() {
   pb::RenewRequest request = empty_request();
+  shared_.credits.add_loads(request, has_tenants_);
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
   for (const auto& [disk, holder] : shared_.holders) {
     if (!holder->uses(*this)) continue;
-    add_tenure(request, disk, *holder);
+    add_ownership(request, disk, *holder);
     if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
   const Lease lease = next_lease();
@@ -284,18 +249,11 @@ Task<> NodeLink::renew() {
   heard_ = env().now();
   const admission::Grant credits{
       .share = reply.share(), .burst = reply.burst(), .light_rate = reply.light_rate()};
-<<<<<<< HEAD
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : credits);
+  shared_.credits.set_boosts(node_, request, reply);
+  has_tenants_ = reply.has_tenants();
   grant(request, reply, lease);
 }
-||||||| 47984c8f
-  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
-=======
-  shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : grant);
-  shared_.credits.set_boosts(node_, request, reply);
-  shared_.tenant_windows.hear(request, reply);
-  has_tenants_ = reply.has_tenants();
->>>>>>> theirs
 
 void NodeLink::grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease) {
   const auto holder_of = [this](const pb::Ownership& ownership) -> LeaseHolder* {

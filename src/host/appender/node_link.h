@@ -20,7 +20,6 @@
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 #include "storage/admission/credits.h"
-#include "storage/admission/tenant_windows.h"
 
 namespace millpond::appender {
 
@@ -35,15 +34,8 @@ class NodeLink {
     SessionId session;
     Ticks ticks;
     admission::Credits credits{network.env()};
-<<<<<<< HEAD
-    Tenants tenants;
-    Tenants appending;  // those that have records unacknowledged
-||||||| 47984c8f
-    Tenants tenants;
-=======
-    admission::TenantWindows tenant_windows{network.env()};
-    LeaseHolders holders;
->>>>>>> theirs
+    LeaseHolders tenants;
+    LeaseHolders appending;  // those that have records unacknowledged
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     NodeId lossy = 0;         // it is asked last, even before it is left

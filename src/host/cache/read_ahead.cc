@@ -24,24 +24,12 @@ Task<> fetch_following(Library& library, Image& image, map::BlockRange range) {
   }
 }
 
-<<<<<<< HEAD
-Task<> try_to_fetch_sequel(Library& library, std::shared_ptr<Image> image, map::BlockRange range) {
-  // With no limit, or a slow manager would be asked again and again.
-  if (!co_await attempt(library.chain_of(*image)) ||
-      !co_await attempt(
-          with_timeout(library.env, kGuessTimeout, fetch_sequel(library, *image, range)))) {
-||||||| 47984c8f
-Task<> try_to_fetch_sequel(Library& library, std::shared_ptr<Image> image, map::BlockRange range) {
-  if (!co_await attempt(
-          with_timeout(library.env, kGuessTimeout, fetch_sequel(library, *image, range)))) {
-=======
 Task<> try_to_fetch_following(Library& library, std::shared_ptr<Image> image,
                               map::BlockRange range) {
   // With no limit, or a slow manager would be asked again and again.
   if (!co_await attempt(library.chain_of(*image)) ||
       !co_await attempt(
           with_timeout(library.env, kGuessTimeout, fetch_following(library, *image, range)))) {
->>>>>>> theirs
     probe("cache.guess_failed");
   }
 }

@@ -34,8 +34,7 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       claimed_(std::move(claim.reader)),
-      turnstile_(context.env, context.links.credits(), context.links.tenant_windows(),
-                 context.pool_guard, claim.disk.record),
+      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record),
       ownership_(
           context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
           [this] { on_end(); }),
@@ -98,7 +97,6 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
     co_await turnstile_.admit_read(length, position);
     request.note_admitted();
   }
-<<<<<<< HEAD
   const uint64_t renewal = appender_->ask_to_confirm();
   if (!has_lease()) co_await appender_->wait_for_lease(renewal);
   // The logs answer meanwhile. An error waits for them too: a new owner may have freed the blocks.
@@ -106,23 +104,6 @@ Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position posi
   if (!appender_->is_granted(renewal)) co_await appender_->wait_for_lease(renewal);
   if (data) request.finish(length);
   co_return unwrap(std::move(data));
-||||||| 47984c8f
-  if (!appender_->may_read_at_once()) {
-    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
-    co_await appender_->wait_for_lease();
-  }
-  Rope data = co_await reading_.read(offset, length);
-  request.finish(length);
-  co_return data;
-=======
-  if (!appender_->may_read_at_once()) {
-    const TimedWait timed(context_.env, {.queue = Queue::kLease, .disk = record().id()});
-    co_await appender_->wait_for_lease();
-  }
-  Rope data = co_await reading_.read(offset, length, turnstile_);
-  request.finish(length);
-  co_return data;
->>>>>>> theirs
 }
 
 Task<std::vector<nbd::Run>> Disk::allocation(uint64_t offset, uint64_t length) {
@@ -144,18 +125,9 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
     co_await turnstile_.pass(write.header(done), position_at(done));
     request.note_admitted();
   }
-<<<<<<< HEAD
   const int counted = ownership_.uses_second_key() ? 0 : 1;
   first_key_writes_ += counted;
   const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
-||||||| 47984c8f
-=======
-  admission::WindowGate::Request in_window = turnstile_.begin_write(write.size());
-  if (in_window.must_wait()) {
-    co_await turnstile_.await_window(in_window);
-    request.note_admitted();
-  }
->>>>>>> theirs
   if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {

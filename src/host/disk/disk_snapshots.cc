@@ -50,15 +50,9 @@ Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::E
     cut.set_layer(top.record.id());
     cut.set_through(appender_->acknowledged());
     transaction.expect(meta::layers() / top.record.id(), top.revision);
-<<<<<<< HEAD
     const uint64_t id = cluster::new_snapshot_id(context_.env, context_.directory.view().level());
-    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, id, intent);
-||||||| 47984c8f
-    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent);
-=======
-    next =
-        meta::add_snapshot(context_.env, transaction, disk, top.record, name, intent, {}, next_id);
->>>>>>> theirs
+    next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, id, intent, {},
+                              next_id);
     if (temporary) meta::mark_temporary(transaction, intent, disk, name);
   };
   const std::optional<Revision> revision =

@@ -12,15 +12,10 @@
 
 namespace millpond::disk {
 
-<<<<<<< HEAD
-inline bool may_pass(const Error& error) {
-  return error.code() == Code::kStale || pool::may_come_back(error.what());
-||||||| 47984c8f
-=======
 // A disk may have been flattened since a view was made, and its image's key then erased.
-inline bool may_mean_stale(const Error& error) {
-  return error.code() == Code::kStale || error.code() == Code::kNoKey;
->>>>>>> theirs
+inline bool may_pass(const Error& error) {
+  return error.code() == Code::kStale || error.code() == Code::kNoKey ||
+         pool::may_come_back(error.what());
 }
 
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
@@ -36,13 +31,7 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
-<<<<<<< HEAD
       if (!may_pass(error)) throw;
-||||||| 47984c8f
-      if (error.code() != Code::kStale) throw;
-=======
-      if (!may_mean_stale(error)) throw;
->>>>>>> theirs
       missed = error.what();
       if (error.code() == Code::kNoKey && reloads_for[missed] == kMostReloads) throw;
     }
@@ -76,13 +65,7 @@ Task<Rope> read_with_fresh_views(Env& env, Source& source, uint64_t offset, uint
     const std::shared_ptr<const LayerView> view = source.view();
     co_return co_await read(*view, offset, length);
   } catch (const Error& error) {
-<<<<<<< HEAD
     if (!may_pass(error)) throw;
-||||||| 47984c8f
-    if (error.code() != Code::kStale) throw;
-=======
-    if (!may_mean_stale(error)) throw;
->>>>>>> theirs
   }
   probe("disk.long_read_overtaken");
   std::vector<Task<Rope>> pieces;

@@ -10,16 +10,8 @@ namespace {
 
 static_assert(meta::kMaxDiskBytes / kBlockBytes < pool::kFirstPatch);
 
-<<<<<<< HEAD
-constexpr size_t kPatchReadsAtOnce = 64;
 // Under a longer change, or where a map cannot be read, patches are hidden without being looked
 // for.
-||||||| 47984c8f
-constexpr size_t kPatchReadsAtOnce = 64;
-// Under a longer change, patches are hidden without being looked for.
-=======
-// Under a longer change, patches are hidden without being looked for.
->>>>>>> theirs
 constexpr uint64_t kLongestSearch = 512;
 
 // False if a tag is not that of its entry.

@@ -168,7 +168,7 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
 
 }  // namespace
 
-Task<Rope> Reading::read(uint64_t offset, uint64_t length, admission::Turnstile& turnstile) const {
+Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
   clone.note_read(blocks_of(offset, length));
   boots.note_read(blocks_of(offset, length));
   pool::Favour favour = pool::Favour::kNo;
@@ -178,8 +178,6 @@ Task<Rope> Reading::read(uint64_t offset, uint64_t length, admission::Turnstile&
     boots.note_miss(blocks_of(offset, length));
     favour = co_await clone.note_miss(blocks_of(offset, length));
   }
-  admission::WindowGate::Request in_window = turnstile.begin_read(length);
-  if (in_window.must_wait()) co_await turnstile.await_window(in_window);
   co_return co_await read_with_fresh_views(
       context.env, stack, offset, length,
       [this, favour](const LayerView& view, uint64_t at, uint64_t bytes) {

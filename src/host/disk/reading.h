@@ -5,7 +5,6 @@
 #include "host/disk/boots.h"
 #include "host/disk/stack.h"
 #include "host/disk/tail.h"
-#include "storage/admission/turnstile.h"
 
 namespace millpond::disk {
 
@@ -22,7 +21,7 @@ struct Reading {
   // So that a disk whose logs are silent leaves most of the host's share to the others.
   mutable Semaphore fetching{context.budget.fetching() / 4};
 
-  Task<Rope> read(uint64_t offset, uint64_t length, admission::Turnstile& turnstile) const;
+  Task<Rope> read(uint64_t offset, uint64_t length) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;
 };
 

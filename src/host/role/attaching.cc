@@ -114,6 +114,15 @@ uint64_t migration_of(const pb::Disk& disk, const pb::Process& vm) {
   return follows && meta::is_pending(disk, id) ? id : 0;
 }
 
+bool changes_at_stop(const pb::Disk& disk) {
+  return disk.on_stop().has_next_image() || (disk.on_stop().reset() && !meta::vms_of(disk).empty());
+}
+
+bool is_last_and_unsaved(const pb::Disk& disk, const pb::Process& vm) {
+  const meta::Processes vms = meta::vms_of(disk);
+  return !vms.empty() && meta::is_same_process(*vms.rbegin(), vm);
+}
+
 void add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastRecord last) {
   const auto id_of = [](const pb::Attachment& each) { return each.client().id(); };
   if (std::ranges::count(disk.attachments(), id_of(attachment), id_of) != 0) return;
@@ -190,34 +199,35 @@ void Attaching::check_in_time(const Arrival& arrival) const {
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
 }
 
-<<<<<<< HEAD
-Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
-||||||| 47984c8f
-Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
-=======
-// A stop may go unreported, as when the VM's machine dies. So a boot looks too.
-Task<> Attaching::reset_if_set(pb::VmOrder order, std::optional<uint32_t> pid_at_boot) {
-  if (!order.ends_last_run() || order.read_only()) co_return;
-  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-  const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
-  const meta::Processes vms = meta::vms_of(disk);
-  const pb::OnStop& setting = disk.on_stop();
-  if (!setting.has_next_image() && (!setting.reset() || vms.empty())) co_return;
-  if (pid_at_boot) {
-    check_in_time(order, *pid_at_boot);
-  } else if (vms.empty() || !meta::is_same_process(*vms.rbegin(), order.resumes())) {
-    co_return;  // the word is late, and the next run may have been saved
-  }
+Task<> Attaching::report_stop(pb::Disk disk, Revision revision) {
   pb::VmStoppedRequest request;
   request.mutable_intent()->set_id(meta::new_id(context_.env));
-  request.mutable_intent()->set_revision(reader.revision());
+  request.mutable_intent()->set_revision(revision);
   request.mutable_intent()->set_actor("host " + context_.host);
   request.add_names(disk.name());
   admin::require_success(co_await uplink_.call(admin::kVmStopped, std::move(request)));
 }
 
-Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
->>>>>>> theirs
+Task<pb::Done> Attaching::end_vm(pb::VmOrder order) {
+  if (order.read_only() || order.name().contains('@')) co_return {};
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
+  // If the word is late, the next run may have been saved.
+  if (changes_at_stop(disk) && is_last_and_unsaved(disk, order.running()))
+    co_await report_stop(disk, reader.revision());
+  co_return {};
+}
+
+// A stop may go unreported, as when the VM's machine dies. And a boot gives up the last run's save.
+Task<> Attaching::end_last_run(const pb::VmOrder& order, const Arrival& arrival) {
+  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
+  if (!changes_at_stop(disk)) co_return;
+  check_in_time(arrival);
+  co_await report_stop(disk, reader.revision());
+}
+
+Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
@@ -231,7 +241,7 @@ Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, uint32_t pid) {
     attached.set_snapshot_id(id);
     co_return attached;
   }
-  co_await reset_if_set(order, pid);
+  if (order.boots() && !order.read_only()) co_await end_last_run(order, arrival);
   pb::Attachment attachment = meta::new_attachment(context_.env, context_.host, pb::Attachment::VM);
   attachment.set_pid_file(order.pid_file());
   if (order.has_running()) *attachment.mutable_client()->mutable_process() = order.running();
@@ -332,7 +342,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
 Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
-  const Places::Hold hold = disks_.hold(disk.id());
+  const Places::Ref ref = disks_.ref(disk.id());
   co_await clients_.await_departures(disk.id());
   const auto expect = [=, this](pb::Disk& record) {
     check_in_time(arrival);
@@ -381,11 +391,10 @@ Task<> Attaching::confirm_vm(pb::VmOrder order) {
   clients_.note_confirmed(disk.id(), own->client());
 }
 
-<<<<<<< HEAD
 Task<pb::PendingMigration> Attaching::keep_vm(pb::VmOrder order) {
   std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (disk && (order.migration() != 0 || order.has_drives())) {
-    const Places::Hold hold = disks_.hold(disk->id());
+    const Places::Ref ref = disks_.ref(disk->id());
     const auto keep = [order](pb::Disk& record) {
       meta::call_off(record, order.migration());
       for (pb::Attachment& each : *record.mutable_attachments()) {
@@ -407,7 +416,7 @@ Task<> Attaching::vouch_for_vm(pb::VmOrder order) {
   }
   std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (!disk) co_return;
-  const Places::Hold hold = disks_.hold(disk->id());
+  const Places::Ref ref = disks_.ref(disk->id());
   const auto vouch = [this, order](pb::Disk& record) {
     if (order.has_running()) return meta::forget_heir(record, order.running());
     meta::vouch_for(record, order.stamp(), disks_.last_record(record));
@@ -422,7 +431,7 @@ Task<> Attaching::vouch_for_vm(pb::VmOrder order) {
 Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
   const std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (!disk) co_return {};
-  const Places::Hold hold = disks_.hold(disk->id());
+  const Places::Ref ref = disks_.ref(disk->id());
   const auto let_go = [this, order](pb::Disk& record) {
     for (pb::Attachment& own : *record.mutable_attachments()) {
       if (is_for_vm(own, context_.host, order) && meta::is_active(record, own) &&
@@ -435,32 +444,6 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
   };
   co_await disks_.edit(disk->id(), clients_.tidying(let_go), true);
   co_return {};
-||||||| 47984c8f
-// The VM may have stopped by now, and a snapshot may have copied the list.
-Task<> Attaching::void_stamps(pb::VmOrder order) {
-  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
-  if (order.name().contains('@')) co_return;
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  const DiskId id = unwrap(disk).id();
-  const Places::Hold hold = disks_.hold(id);
-  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
-  co_await disks_.edit(id, raise);
-  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
-=======
-// The VM may have stopped by now, and a snapshot may have copied the list.
-Task<> Attaching::void_stamps(pb::VmOrder order) {
-  if (order.resumes().pid() == 0) throw Error(Code::kInvalid, "the order names no process");
-  if (order.name().contains('@')) co_return;
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  const DiskId id = unwrap(disk).id();
-  const Places::Ref ref = disks_.ref(id);
-  const auto raise = [vm = order.resumes()](pb::Disk& record) { meta::void_stamps(record, vm); };
-  co_await disks_.edit(id, raise);
-  co_await meta::void_stamps_in_snapshots(context_.meta, id, order.resumes());
-  co_await reset_if_set(std::move(order), std::nullopt);
->>>>>>> theirs
 }
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
@@ -475,21 +458,9 @@ Task<> Attaching::release_vm(pb::VmOrder order) {
   if (!path.snapshot.empty()) {
     co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());
   }
-<<<<<<< HEAD
   const std::optional<pb::Disk> disk = co_await read_disk_if_any(context_.meta, order.name());
   if (!disk) co_return;
-  const Places::Hold hold = disks_.hold(disk->id());
-||||||| 47984c8f
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  if (!disk) throw Error(disk.error());
-  const Places::Hold hold = disks_.hold(disk->id());
-=======
-  const Result<pb::Disk> disk = co_await attempt(read_disk(context_.meta, order.name()));
-  if (!disk && disk.error().code() == Code::kNotFound) co_return;
-  if (!disk) throw Error(disk.error());
   const Places::Ref ref = disks_.ref(disk->id());
->>>>>>> theirs
   if (const pb::Attachment* own = find_in_use(*disk, context_.host, order)) {
     co_await clients_.await_departures(disk->id(), std::bind_front(meta::is_same, own->client()));
   }

@@ -28,6 +28,7 @@ class Attaching {
   Task<pb::PendingMigration> keep_vm(pb::VmOrder order);
   Task<> vouch_for_vm(pb::VmOrder order);
   Task<pb::Done> unplug_from_vm(pb::VmOrder order);
+  Task<pb::Done> end_vm(pb::VmOrder order);
   Task<> release_vm(pb::VmOrder order);
 
  private:
@@ -35,17 +36,10 @@ class Attaching {
   Task<pb::VmAttached> try_attach_vm(const pb::VmOrder& order, const pb::Attachment& attachment,
                                      const Arrival& arrival);
   Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
-<<<<<<< HEAD
                    const Arrival& arrival);
+  Task<> end_last_run(const pb::VmOrder& order, const Arrival& arrival);
+  Task<> report_stop(pb::Disk disk, Revision revision);
   void check_in_time(const Arrival& arrival) const;
-||||||| 47984c8f
-                   uint32_t pid);
-  void check_in_time(const pb::VmOrder& order, uint32_t pid) const;
-=======
-                   uint32_t pid);
-  Task<> reset_if_set(pb::VmOrder order, std::optional<uint32_t> pid_at_boot);
-  void check_in_time(const pb::VmOrder& order, uint32_t pid) const;
->>>>>>> theirs
 
   rpc::Network& network_;
   cluster::Uplink& uplink_;

@@ -2,19 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
-<<<<<<< HEAD
-#include "host/role/snapshot_export.h"
-||||||| 47984c8f
-=======
 #include "host/role/other_hosts.h"
->>>>>>> theirs
+#include "host/role/snapshot_export.h"
 #include "protocol/control/host_methods.h"
-<<<<<<< HEAD
-#include "protocol/meta/migration.h"
-||||||| 47984c8f
-=======
 #include "protocol/keys/methods.h"
->>>>>>> theirs
+#include "protocol/meta/migration.h"
 #include "storage/cleaner/rewrite.h"
 
 namespace millpond::host {

@@ -212,14 +212,10 @@ class Host {
   Loops loops_;
   Dispatch dispatch_;
   appender::MarkKeeper marks_;
-<<<<<<< HEAD
   bool is_registered_ = false;
   Condition registered_;
   rpc::Router control_router_;
-||||||| 47984c8f
-=======
   UsageKeeper usage_;
->>>>>>> theirs
   std::optional<rpc::Server> control_;
   TaskGroup tasks_;
 };

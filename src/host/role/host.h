@@ -38,12 +38,8 @@ struct Options {
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
   LoopOptions loops{};
-<<<<<<< HEAD
   int64_t crashed_at = 0;  // in Unix seconds, if that is how its last run ended
-||||||| 47984c8f
-=======
   std::vector<Service> services{};
->>>>>>> theirs
 };
 
 // Runs until `stop` is set, then finishes the requests in flight and returns.

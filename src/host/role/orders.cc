@@ -70,6 +70,7 @@ Orders::Orders(disk::Context& context, OwnedDisks& disks, Clients& clients, Atta
   router_.on(control::kUnplugFromVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.unplug_from_vm(order); });
   });
+  router_.on(control::kEndVm, std::bind_front(&Attaching::end_vm, &attaching_));
   router_.on(control::kKeepVm, [this](const pb::VmOrder& order) {
     return despite_lost_races([this, order] { return attaching_.keep_vm(order); });
   });

@@ -50,6 +50,9 @@ inline constexpr rpc::Method<pb::VmOrder, pb::PendingMigration> kKeepVm{0x0527, 
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVouchForVm{0x0528, rpc::kToHosts};
 // The VM `running` no longer has the disk, though its QEMU may have had no connection to close.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kUnplugFromVm{0x0529, rpc::kToHosts};
+// The VM `running` has stopped with no save, and has not migrated. Carries out `disk on-stop`,
+// unless a save of it has been vouched for, or another has run since.
+inline constexpr rpc::Method<pb::VmOrder, pb::Done> kEndVm{0x052a, rpc::kToHosts};
 // Only hosts before 0.8.1 serve this. They take any memory of a stopped VM for a save, unless its
 // stamp has a lower serial than `resumes`.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f, rpc::kToHosts};

@@ -131,11 +131,10 @@ Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, cons
   const bool migrating = note == way_text(kMigrate, domain);
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
-<<<<<<< HEAD
   if (checks && note == way_text(kRestore, domain))
     return attach_for_restore(config, disks, domain);
   if (checks) disks.check_firmware();
-  attach(disks, domain);
+  attach(disks, domain, {.boots = checks});
   if (!checks) return {{kBoot, kRestore, kMigrate}};
   // No hook announces `virsh snapshot-revert`. Only snapshots can fit memory that is no save.
   try {
@@ -148,21 +147,6 @@ Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, cons
     return {{kBoot},
             with_advice(error.what(), "Boot it afresh, or repeat a restore or migration", domain)};
   }
-||||||| 47984c8f
-  if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
-  attach(disks, domain);
-  if (!checks || !disks.has_writable()) return {{kBoot, kRestore, kMigrate}};
-  return {{kBoot},
-          with_advice("this VM's memory was loaded with no check against its disks",
-                      "Repeat the command", domain)};
-=======
-  if (checks && note == way_text(kRestore, domain)) return attach_for_restore(disks, domain);
-  attach(disks, domain, {.boots = checks});
-  if (!checks || !disks.has_writable()) return {{kBoot, kRestore, kMigrate}};
-  return {{kBoot},
-          with_advice("this VM's memory was loaded with no check against its disks",
-                      "Repeat the command", domain)};
->>>>>>> theirs
 }
 
 void start(const config::Config& config, const VmDisks& disks, const Domain& domain) {
@@ -199,7 +183,6 @@ void check_started(const VmDisks& disks, const Domain& domain) {
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
 }
 
-<<<<<<< HEAD
 void note_stopped(const VmDisks& disks, Domain domain) {
   const std::optional<Status> last = read_status(status_file_of(domain.name));
   if (!domain.stamp || !last || !last->serial()) return;
@@ -214,6 +197,7 @@ void note_stopped(const VmDisks& disks, Domain domain) {
   if (!last->may_leave() && !disks.keep_stopped(domain.stamp->process)) {
     show_pid(meta::stay_file(pid_file_of(domain.name)), domain.stamp->process);
   }
+  if (last->job == Job::kNone && !last->may_leave()) disks.end(domain.stamp->process);
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 
@@ -252,20 +236,6 @@ void run_without_orders(const config::Config& config, const std::string& operati
       saved_drives_note(domain.name).leave(drives_text(disks, *domain.stamp));
     }
   }
-||||||| 47984c8f
-// The service voids the stamp of each memory image that it sees. This is for those that it missed.
-void note_stopped(const VmDisks& disks, const Domain& domain) {
-  const std::optional<Job> job = find_last_job(domain);
-  const bool lives_on = job == Job::kMigrationOut || (job == Job::kSave && is_service_running());
-  if (domain.stamp && job && !lives_on) disks.void_all_stamps(domain.stamp->process);
-=======
-// The service voids the stamp of each memory image that it sees. This is for those that it missed.
-void note_stopped(const VmDisks& disks, const Domain& domain) {
-  const std::optional<Job> job = find_last_job(domain);
-  const bool lives_on = job == Job::kMigrationOut || (job == Job::kSave && is_service_running());
-  if (domain.stamp && job && !lives_on)
-    disks.void_all_stamps(domain.stamp->process, job == Job::kNone);
->>>>>>> theirs
 }
 
 }  // namespace

@@ -129,9 +129,10 @@ Task<> keep_one(rpc::Network& network, const host::Options& host, pb::VmOrder or
   co_await send_patiently(network, host, control::kKeepVm, order);
 }
 
-Task<> release_one(rpc::Network& network, const host::Options& host, pb::VmOrder order) {
+Task<> tell_once(rpc::Network& network, const host::Options& host,
+                 rpc::Method<pb::VmOrder, pb::Done> method, pb::VmOrder order) {
   if (host.address.empty()) co_return;
-  co_await attempt(network.peer(host.address).call(control::kReleaseVm, order, kReleaseTimeout));
+  co_await attempt(network.peer(host.address).call(method, order, kReleaseTimeout));
 }
 
 Task<> leave_one(rpc::Network& network, const host::Options& host, const host::Options& another,
@@ -282,7 +283,7 @@ Attached VmDisks::attach(const Memory& memory) const {
   }
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
-    disk.order.set_ends_last_run(memory.boots);
+    disk.order.set_boots(memory.boots);
     disk.order.set_migrating(memory.migrating);
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
@@ -323,22 +324,12 @@ void VmDisks::keep(const pb::Process& process) const {
   });
 }
 
-<<<<<<< HEAD
 void VmDisks::note_drives(const Stamp& fresh) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = fresh.process;
     *disk.order.mutable_drives() = summary_of(fresh.drives, fresh.changes);
     return without_reply(send_patiently(network, *disk.host, control::kKeepVm, disk.order));
   });
-||||||| 47984c8f
-void VmDisks::void_all_stamps(pb::Process process) const {
-  process.set_serial(UINT32_MAX);
-  send_once(control::kVoidStamps, process);
-=======
-void VmDisks::void_all_stamps(pb::Process process, bool is_over) const {
-  process.set_serial(UINT32_MAX);
-  send_once(control::kVoidStamps, process, is_over);
->>>>>>> theirs
 }
 
 void VmDisks::leave(const pb::Process& process) const {
@@ -347,17 +338,8 @@ void VmDisks::leave(const pb::Process& process) const {
   });
 }
 
-<<<<<<< HEAD
 bool VmDisks::keep_stopped(const pb::Process& process) const try {
-||||||| 47984c8f
-void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method,
-                        const pb::Process& resumes) const {
-=======
-void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes,
-                        bool is_over) const {
->>>>>>> theirs
   for_each([&](rpc::Network& network, Disk disk) {
-<<<<<<< HEAD
     *disk.order.mutable_running() = process;
     return with_timeout(network.env(), kReleaseTimeout,
                         keep_one(network, *disk.host, disk.order, vm_));
@@ -365,6 +347,13 @@ void VmDisks::send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Pro
   return true;
 } catch (const Error&) {
   return false;
+}
+
+void VmDisks::end(const pb::Process& process) const {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.mutable_running() = process;
+    return tell_once(network, *disk.host, control::kEndVm, disk.order);
+  });
 }
 
 // A host of 0.8.0 needs no voucher.
@@ -394,17 +383,7 @@ void VmDisks::void_stamps_before(const pb::Process& fresh) const {
 
 void VmDisks::release() const {
   for_each([&](rpc::Network& network, const Disk& disk) {
-    return release_one(network, *disk.host, disk.order);
-||||||| 47984c8f
-    *disk.order.mutable_resumes() = resumes;
-    return without_reply(
-        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
-=======
-    *disk.order.mutable_resumes() = resumes;
-    disk.order.set_ends_last_run(is_over);
-    return without_reply(
-        attempt(network.peer(disk.host->address).call(method, disk.order, kReleaseTimeout)));
->>>>>>> theirs
+    return tell_once(network, *disk.host, control::kReleaseVm, disk.order);
   });
 }
 

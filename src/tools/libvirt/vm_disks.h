@@ -54,7 +54,6 @@ class VmDisks {
   // `is_plugged`: the VM has a drive for it already, and so knows its contents.
   void attach_to_running(const pb::Process& process, bool is_plugged) const;
   void confirm(const pb::Process& process) const;
-<<<<<<< HEAD
   // Calls off the migrations that it has not followed. Throws kStale if it begins another.
   void keep(const pb::Process& process) const;
   void note_drives(const Stamp& fresh) const;
@@ -65,18 +64,8 @@ class VmDisks {
   bool keep_stopped(const pb::Process& process) const;
   // For a VM that has migrated away. If its host is down, another lets the destination go on.
   void leave(const pb::Process& process) const;
-||||||| 47984c8f
-  // Those before the serial of `process`.
-  void void_stamps(const pb::Process& process) const;
-  // For a VM that has stopped with no save. A host that is away is not waited for.
-  void void_all_stamps(pb::Process process) const;
-=======
-  // Those before the serial of `process`.
-  void void_stamps(const pb::Process& process) const;
-  // For a VM that has stopped with no save. A host that is away is not waited for.
-  // If it `is_over`, nothing of its memory is left, and disks that are set to are reset.
-  void void_all_stamps(pb::Process process, bool is_over) const;
->>>>>>> theirs
+  // For a VM that has stopped with no save. If a host misses this, the next boot tells it.
+  void end(const pb::Process& process) const;
   // A host that misses this sees the process exit.
   void release() const;
 
@@ -88,13 +77,6 @@ class VmDisks {
         false;  // by TCP or through a proxy, so `host` may not be the one that serves it
   };
 
-<<<<<<< HEAD
-||||||| 47984c8f
-  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {}) const;
-=======
-  void send_once(rpc::Method<pb::VmOrder, pb::Done> method, const pb::Process& resumes = {},
-                 bool is_over = false) const;
->>>>>>> theirs
   // For all the disks at once. Each is tried, and then the first failure is thrown.
   void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
 

@@ -8,49 +8,9 @@ namespace {
 
 class Assumptions : public Site {
  protected:
-<<<<<<< HEAD
   explicit Assumptions(bool confirm_reads = true)
       : Site(256 * kMiB, 4 * kMiB, true, confirm_reads) {}
 
-||||||| 47984c8f
-  Task<> serve_with_confirmed_reads() {
-    rpc::Network network(host(0).env(), cluster.handshake());
-    co_await serve(network,
-                   {.name = host(0).name(),
-                    .managers = cluster.manager_addresses(),
-                    .address = host(0).name() + ":1",
-                    .socket = sim::Cluster::socket_of(host(0).name()),
-                    .memory_bytes = plan.host_bytes,
-                    .confirm_reads = true},
-                   {});
-  }
-  void confirm_reads() {
-    host(0).kill();
-    host(0).spawn(serve_with_confirmed_reads());
-    world.run_for(5s);
-    attach(0, /*force=*/true);
-    client = open(0);
-  }
-=======
-  Task<> serve_with_confirmed_reads() {
-    rpc::Network network(host(0).env(), cluster.handshake_for(host(0)));
-    co_await serve(network,
-                   {.name = host(0).name(),
-                    .managers = cluster.manager_addresses(),
-                    .address = host(0).name() + ":1",
-                    .socket = sim::Cluster::socket_of(host(0).name()),
-                    .memory_bytes = plan.host_bytes,
-                    .confirm_reads = true},
-                   {});
-  }
-  void confirm_reads() {
-    host(0).kill();
-    host(0).spawn(serve_with_confirmed_reads());
-    world.run_for(5s);
-    attach(0, /*force=*/true);
-    client = open(0);
-  }
->>>>>>> theirs
   // Meanwhile another host takes the disk, and writes.
   void stop_the_clock() {
     client->write(0, 1);

@@ -424,11 +424,7 @@ TEST_F(Images, GuessesAskSlowManagersOnlyOnceForTheChain) {
   stage.cluster.store().latency = {150ms, 150ms};
   sim::NbdClient client = open(0, "golden-0001");
   const sim::NbdClient neighbour = open(0, "golden-0002");
-<<<<<<< HEAD
   world.run_for(2s);  // for the host to hear that it is an image
-||||||| 47984c8f
-=======
->>>>>>> theirs
   for (uint64_t block = 0; block < kImageBlocks / 4; block += kReadBlocks) {
     EXPECT_TRUE(request(client, nbd::kCmdRead, block, kReadBlocks) ==
                 contents(1, block, kReadBlocks));

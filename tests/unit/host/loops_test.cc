@@ -21,12 +21,6 @@ class SeveralLoops : public ClientsSite {
   }
 
   Task<> serve_with_loops() {
-<<<<<<< HEAD
-||||||| 47984c8f
-    rpc::Network network(host(0).env(), cluster.handshake());
-=======
-    rpc::Network network(host(0).env(), cluster.handshake_for(host(0)));
->>>>>>> theirs
     const auto steer = [this, id = record().id()](DiskId disk) {
       return disk == id ? wanted : std::nullopt;
     };

@@ -763,17 +763,22 @@ class OnStop : public VmOrders {
   }
   static pb::VmOrder booting(size_t index) {
     pb::VmOrder order = order_for(index, "c");
-    order.set_ends_last_run(true);
+    order.set_boots(true);
     return order;
   }
   pb::VmOrder about_this_run(pb::VmOrder order) const {
     *order.mutable_resumes() = meta::to_record(running.process->name());
     return order;
   }
+  pb::VmOrder word_of_stop(size_t index) const {
+    pb::VmOrder word = order_for(index, "c");
+    *word.mutable_running() = meta::to_record(running.process->name());
+    return word;
+  }
   void stop(size_t index) {
-    const pb::VmOrder word = about_this_run(booting(index));
+    const pb::VmOrder word = word_of_stop(index);
     running = {};
-    ASSERT_TRUE(tell(index, control::kVoidStamps, word)) << refusal;
+    ASSERT_TRUE(tell(index, control::kEndVm, word)) << refusal;
   }
 
   Vm running;
@@ -818,7 +823,7 @@ TEST_P(OnStop, AStopThatNobodyReportedResetsAtTheNextBootAndKeepsTheSize) {
 }
 
 TEST_P(OnStop, LateWordOfAStopSparesALaterSave) {
-  const pb::VmOrder to_host = about_this_run(booting(0));
+  const pb::VmOrder to_host = word_of_stop(0);
   pb::VmStoppedRequest to_manager;
   to_manager.add_names("c");
   to_manager.mutable_intent()->set_id(5);
@@ -828,7 +833,7 @@ TEST_P(OnStop, LateWordOfAStopSparesALaterSave) {
   running.disk->write(0, 5);
   const pb::VmOrder resuming = about_this_run(order_for(1, "c"));
   running = {};
-  EXPECT_TRUE(tell(0, control::kVoidStamps, to_host));
+  EXPECT_TRUE(tell(0, control::kEndVm, to_host));
   world.run(stage.process, stage.network.peer(cluster.manager_addresses()[0])
                                .call(admin::kVmStopped, to_manager, kPatience));
   running = launch(1, resuming);
