@@ -79,6 +79,7 @@ void Client::persist(const std::function<void()>& requests) {
     try {
       return requests();
     } catch (const Error&) {
+      if (uri_.empty()) throw;
       if (nbd_aio_is_dead(handle_.get()) == 0 && nbd_aio_is_closed(handle_.get()) == 0) throw;
       deadline = std::min(deadline, Clock::now() + admin::kToolsReconnectFor);
       do {

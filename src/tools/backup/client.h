@@ -20,19 +20,11 @@ class Client {
     bool flagged = false;  // a hole of zeros, or dirty, as the context has it
   };
 
-<<<<<<< HEAD
   // The server must select one of `contexts`, for block status. `check` is called once each
   // connection is open, and may throw.
   Client(std::string uri, std::vector<std::string> contexts, std::function<void()> check = [] {});
-||||||| 47984c8f
-  // `context` is the one for block status.
-  Client(const std::string& uri, const std::string& context);
-=======
-  // `context` is the one for block status.
-  Client(const std::string& uri, const std::string& context);
-  // Runs `server`, which serves this one connection by socket activation.
+  // Runs `server`, which serves this one connection by socket activation. No other is made.
   explicit Client(std::vector<std::string> server);
->>>>>>> theirs
 
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);

@@ -152,7 +152,7 @@ uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_prog
 uint64_t write_differences(std::vector<std::string> server, const std::string& uri, uint64_t size,
                            const OnProgress& on_progress) {
   Client source(std::move(server));
-  Client disk(uri, LIBNBD_CONTEXT_BASE_ALLOCATION);
+  Client disk(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
   std::vector<bool> has_data(ceil_div(size, kMaxDataBytes));
   for (Client* side : {&source, &disk}) {
     for_each_run(*side, 0, size, [&](uint64_t offset, uint64_t length, bool hole) {

@@ -77,15 +77,9 @@ void import_disk(Context& context, const Transfer& transfer) {
   with_temporary(context, staged, create, [&] {
     fill(context, staged, host, [&](const pb::Outcome& attached) {
       Progress progress;
-<<<<<<< HEAD
-      source.copy_to(image_of(attached), shown_on(progress, "Importing " + transfer.name));
-||||||| 47984c8f
-      source.copy_to(uri, shown_on(progress, "Importing " + transfer.name));
-=======
       const auto show = shown_on(progress, "Importing " + transfer.name);
-      if (transfer.base.empty()) return source.copy_to(uri, show);
-      differing = backup::write_differences(source.server(), uri, source.size(), show);
->>>>>>> theirs
+      if (transfer.base.empty()) return source.copy_to(image_of(attached), show);
+      differing = backup::write_differences(source.server(), attached.uri(), source.size(), show);
     });
     pb::DetachRequest detach;
     detach.add_names(staged.name);

@@ -31,18 +31,10 @@ class Source {
   uint64_t size() const { return size_; }
   // "qcow2", or "qcow2, from disk.qcow2 in vm.tar".
   std::string describe() const;
-<<<<<<< HEAD
   // `disk` is a new one.
   void copy_to(const Image& disk, const OnProgress& on_progress) const;
-||||||| 47984c8f
-  // `uri` is that of a new disk.
-  void copy_to(const std::string& uri, const OnProgress& on_progress) const;
-=======
-  // `uri` is that of a new disk.
-  void copy_to(const std::string& uri, const OnProgress& on_progress) const;
   // The command that serves it over NBD, while this lasts.
   std::vector<std::string> server() const { return {"qemu-nbd", "--read-only", graph_}; }
->>>>>>> theirs
 
  private:
   // Puts the files' names in place of their handles, in what qemu-img has said.
