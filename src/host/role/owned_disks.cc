@@ -94,14 +94,14 @@ Task<uint32_t> strikes_after_crash(disk::Context& context, meta::Reader& reader,
   const bool is_counted = ref.held_until() != 0;  // by a manager
   if (!is_counted && context.crashed_at - ref.taken_at() >= meta::kProbation / 1s) co_return 0;
   const uint32_t strikes = ref.strikes() + (is_counted ? 0 : 1);
-  const int64_t ref = meta::hold_after(strikes, mix(context.session, disk.id())) / 1s;
+  const int64_t hold = meta::hold_after(strikes, mix(context.session, disk.id())) / 1s;
   const int64_t waited = context.env.unix_seconds() - context.crashed_at;
-  if (waited < 0 || waited >= ref) co_return strikes;
+  if (waited < 0 || waited >= hold) co_return strikes;
   const Error held(
       Code::kBusy,
       "{0} has crashed {1} times on taking disk {2}, and holds it back for {3} s more. "
       "To try it now, use `millpond disk attach {2}`",
-      context.host, strikes, disk.name(), ref - waited);
+      context.host, strikes, disk.name(), hold - waited);
   spdlog::warn("{}", held.what());
   throw Error(held);
 }

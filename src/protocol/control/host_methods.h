@@ -28,7 +28,8 @@ inline constexpr rpc::Method<pb::RenameOrder, pb::Done> kForgetName{0x0505, rpc:
 // exited, and throws kBusy, naming the client, if one is still in use.
 inline constexpr rpc::Method<pb::UnusedOrder, pb::Done> kRequireUnused{
     0x0520, rpc::kToHosts | rpc::kFromAnyHost};
-inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{0x0521, rpc::kToHosts};
+inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{
+    0x0521, rpc::kToHosts | rpc::kFromCheckedHosts};
 // Returns once the disk has no connection from before. Its clients keep their attachments.
 inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522, rpc::kToHosts};
 // From a VM's own machine, before its process starts or plugs the disk. It may be repeated. Throws
@@ -56,6 +57,10 @@ inline constexpr rpc::Method<pb::VmOrder, pb::Done> kEndVm{0x052a, rpc::kToHosts
 // Only hosts before 0.8.1 serve this. They take any memory of a stopped VM for a save, unless its
 // stamp has a lower serial than `resumes`.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f, rpc::kToHosts};
+// To the host of a migration's source. Returns once all of the VM's disks are its destination's.
+// Throws kBusy while the source may run, or if none of them ever will be.
+inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kHandOverVm{
+    0x0513, rpc::kToHosts | rpc::kFromCheckedHosts};
 // Reads and block status for a migration's destination. Both throw kBusy once it is over.
 inline constexpr rpc::Method<pb::VisitOrder, pb::VisitData> kVisitRead{
     0x0510, rpc::kToHosts | rpc::kFromCheckedHosts};
