@@ -62,7 +62,6 @@ class Ownership:
             visitors.add(link.id)
             if sent := first_done.get(link.id):
                 self._claims.append(Claim(link, sent.start, sent.end))
-        self._visits = [(link, opened) for link, opened in self._opened if link.id in visitors]
         self._switches = [sent for sent in changes if sent.connection in visitors]
         for old in self._claims:
             self._ousted[old.link.id] = self._claimed_elsewhere(old.link, old.end)
@@ -96,7 +95,6 @@ class Ownership:
                 life = self._history.life(self._disk, link.start)
                 excused = self._may_have_migrated(link, sent.end) or (
                     sent.changes and may_have_had_a_rival(self._history, life, link, sent.end))
-                excused = excused or self._was_left_behind(link, sent.end)
                 findings.check(Promise.NO_ERRORS, excused, self._disk, sent)
             elif sent.outcome == DONE and sent.changes and sent.start > ousted:
                 findings.broken(Promise.ONE_WRITER, self._disk, "had left its connection at",
@@ -135,29 +133,14 @@ class Ownership:
                    and links[switch.connection].host != link.host
                    for switch in self._switches)
 
-    def _was_left_behind(self, reader: Connection, by: float) -> bool:
-        """Whether a destination may have taken the disk unasked, since its source had closed it."""
-        return (reader.read_only
-                and any(link.host != reader.host and opened < by and link.end > reader.start
-                        for link, opened in self._visits)
-                and not any(link.host == reader.host and not link.read_only
-                            and opened < by < link.end for link, opened in self._opened))
-
     def _find_migrations(self) -> list[Leave]:
         words = ("disk", "migrate", self._disk)
         cancels = self._history.runs_of(*words, "--cancel")
         return [Leave(command.words[4], command.start,
-<<<<<<< HEAD
                       min((self._settled_by(cancel, command.words[4]) for cancel in cancels
-||||||| 47984c8f
-                      min((cancel.end for cancel in cancels
-=======
-                      min((self._in_force(cancel, command.words[4]) for cancel in cancels
->>>>>>> theirs
                            if cancel.start > latest_effect(command)), default=math.inf))
                 for command in self._history.runs_of(*words, "--to") if command.outcome != REFUSED]
 
-<<<<<<< HEAD
     def _settled_by(self, cancel: Command, host: str) -> float:
         """One that is refused as too late leaves the disk to the write that was under way."""
         if cancel.outcome != DONE and MOVED not in cancel.output:
@@ -166,16 +149,6 @@ class Ownership:
         is_late = f"{MOVED} {host}," in cancel.output
         return min((sent.end for sent in self._requests
                     if is_late and sent.changes and links[sent.connection].host == host
-||||||| 47984c8f
-=======
-    def _in_force(self, cancel: Command, host: str) -> float:
-        """One that says it came too late leaves the disk to the write that was under way."""
-        if f"has already moved to {host}\n" not in cancel.output:
-            return cancel.end
-        links = self._history.connections
-        return min((sent.end for sent in self._requests
-                    if sent.changes and links[sent.connection].host == host
->>>>>>> theirs
                     and sent.start < cancel.end < sent.end), default=cancel.end)
 
     def _was_taken(self, claim: Claim) -> bool:

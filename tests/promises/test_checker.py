@@ -195,22 +195,6 @@ def test_source_is_refused_before_the_destination_writes(planted: bool) -> None:
 
 
 @both
-@pytest.mark.parametrize("wrong", ["the source stays", "no destination came"])
-def test_reader_loses_a_disk_that_has_not_moved(planted: bool, wrong: str) -> None:
-    story = Story()
-    reader = story.open("a", "host0")
-    reader.read_only = True
-    story.command("disk migrate a --to host1")
-    if not planted or wrong != "no destination came":
-        story.open("a", "host1")
-    if not planted or wrong != "the source stays":
-        story.vm.end = story.now()
-    refused = story.read(reader, ZERO)
-    refused.outcome, refused.runs = "EPERM", []
-    story.expect(Promise.NO_ERRORS, planted)
-
-
-@both
 def test_snapshots_of_two_disks_are_of_two_instants(planted: bool) -> None:
     story = Story()
     story.command("disk create b --size 4096")
@@ -399,7 +383,6 @@ def test_destination_takes_the_disk_after_the_cancel(planted: bool, outcome: str
 
 
 @both
-<<<<<<< HEAD
 @pytest.mark.parametrize("answer", ["", "disk a has already moved to host2, so"])
 def test_write_under_way_does_not_outlast_a_cancel(planted: bool, answer: str) -> None:
     story = Story()
@@ -428,19 +411,6 @@ def test_source_writes_on_after_a_cancel_that_came_too_late(planted: bool) -> No
     if not planted:
         first.end = story.now()
         story.write(destination, 3)
-||||||| 47984c8f
-=======
-def test_cancel_does_not_say_that_it_came_too_late(planted: bool) -> None:
-    story = Story()
-    story.command("disk migrate a --to host1")
-    destination = story.open("a", "host1")
-    first = story.write(destination, 2)
-    warning = "" if planted else "has already moved to host1\n"
-    story.command("disk migrate a --cancel", DONE, warning)
-    story.write(story.vm, 1)
-    first.end = story.now()
-    story.write(destination, 3)
->>>>>>> theirs
     story.expect(Promise.ONE_WRITER, planted)
 
 
