@@ -20,10 +20,6 @@ millpond_fuzzer(nbd 10000 host_nbd sim_world)
 millpond_fuzzer(formats 100000 host_cache protocol_log storage_map protocol_meta storage_pool)
 millpond_fuzzer(history 1000 node_history sim_world)
 millpond_fuzzer(node 1000 node_log node_pool sim_world)
-<<<<<<< HEAD
+millpond_fuzzer(bucket 20000 tools_bucket)
 add_test(NAME a_log_starts_with_a_header_in_an_unprepared_chunk
          COMMAND node_fuzz ${CMAKE_CURRENT_SOURCE_DIR}/inputs/header-in-an-unprepared-chunk)
-||||||| 47984c8f
-=======
-millpond_fuzzer(bucket 20000 tools_bucket)
->>>>>>> theirs

@@ -79,13 +79,7 @@ class WatchedFile final : public File {
 
  private:
   Task<> timed(Task<> operation);
-<<<<<<< HEAD
-  Task<bool> try_write(uint64_t block, Bytes bytes);
   Task<bool> write_on_trial(uint64_t block, Bytes bytes);
-||||||| 47984c8f
-  Task<bool> try_write(uint64_t block, Bytes bytes);
-=======
->>>>>>> theirs
   Task<> keep_trying_writes();
   Task<> keep_trying_reads();
   Task<> keep_time();

@@ -20,7 +20,6 @@
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
 #include "storage/admission/tenant_shares.h"
-#include "storage/admission/tenant_windows.h"
 
 namespace millpond::logstore {
 namespace {
@@ -63,12 +62,8 @@ class Service::State {
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
-<<<<<<< HEAD
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
-||||||| 47984c8f
-=======
   bool may_release(const rpc::Connection& from, DiskId disk) const;
->>>>>>> theirs
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
   pb::Vitals vitals() const;
@@ -89,7 +84,6 @@ class Service::State {
   Reservations reservations_;
   admission::Governor governor_;
   admission::TenantShares tenants_;
-  admission::WindowDealer windows_;
   admission::LagMeter lag_{env_};
   Debt debt_;
   Fetcher fetcher_;
@@ -155,16 +149,9 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     peer.bytes_since_manager = 0;
   });
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
-<<<<<<< HEAD
     peers_.of(from)->bytes_since_manager = 0;
     reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
-    index_.release(release);
-||||||| 47984c8f
-  router_.on(log::kRelease, [this](const ConnectionPtr& /*from*/, const pb::Release& release) {
-    index_.release(release);
-=======
     if (may_release(*from, release.disk())) index_.release(release);
->>>>>>> theirs
   });
   require_grants(router_);
 }
@@ -335,7 +322,6 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
   if (!yields) tenants_.answer(now, request, reply);
-  windows_.answer(now, request, reply);
   reply.set_light_rate(yields ? 0 : granted.light_rate);
   for (const pb::Ownership& ownership : request.disks()) {
     if (!fences_.grant(ownership.disk(), ownership.term(), now)) *reply.add_fenced() = ownership;

@@ -157,7 +157,6 @@ Task<> Index::grow() {
   }
 }
 
-<<<<<<< HEAD
 Task<bool> Index::wipe_unused(uint64_t& first) {
   const Semaphore::Permit alone = co_await growing_.acquire();
   first = std::max(first, pages_.size());
@@ -165,13 +164,12 @@ Task<bool> Index::wipe_unused(uint64_t& first) {
   if (count > 0) co_await device_.zero_out({index_block(first, 0), 2 * count});
   first += count;
   co_return count > 0;
-||||||| 47984c8f
-=======
+}
+
 Task<> Index::confine(uint64_t pages) {
   const Semaphore::Permit alone = co_await growing_.acquire();
   if (pages_.size() > pages) throw Error(Code::kNoSpace, "the pool's index is full");
   max_pages_ = pages;
->>>>>>> theirs
 }
 
 Task<Slots> Index::take(size_t count) {

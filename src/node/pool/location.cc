@@ -43,6 +43,9 @@ Task<Bytes> salvage_table(File& file, const Location& location, bool& failed) {
 
 // The location keeps it, if all of it could be read.
 Task<Bytes> load_table(File& file, const Location& location, bool& failed) {
+  if (!location.reading_table) location.reading_table = std::make_shared<Semaphore>();
+  const Semaphore::Permit turn = co_await location.reading_table->acquire();
+  if (!location.table.empty()) co_return location.table;
   const Bytes table = co_await salvage_table(file, location, failed);
   if (!failed) location.table = table;
   co_return table;
@@ -64,12 +67,6 @@ Task<pool::SealedRun> read_interleaved(File& file, const Location& location, uin
                 run.data.mutable_data() + i * kBlockBytes);
   }
   co_return run;
-}
-
-Task<> keep_table(File& pool, const Location& location) {
-  if (!location.reading_table) location.reading_table = std::make_shared<Semaphore>();
-  const Semaphore::Permit turn = co_await location.reading_table->acquire();
-  if (location.table.empty()) location.table = co_await read_table(pool, location);
 }
 
 Bytes seals_in(const Bytes& table, uint32_t slot, uint32_t count) {
@@ -195,16 +192,8 @@ std::vector<Spot> find_spots(const Location& location, ByteSpan table, uint32_t 
 
 Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& location, uint32_t slot,
                                      uint32_t count, bool& failed) {
-<<<<<<< HEAD
   Bytes table = location.table;
   if (table.empty()) table = co_await load_table(files.pool, location, failed);
-||||||| 47984c8f
-  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
-  const Bytes table = location.table;
-=======
-  if (location.table.empty()) co_await keep_table(files.pool, location);
-  const Bytes table = location.table;
->>>>>>> theirs
   pool::SealedRun run{seals_in(table, slot, count), Bytes::allocate(count * kBlockBytes)};
   co_await gather_spots(env, files, location.runs, find_spots(location, table, slot, run.data),
                         failed);
@@ -214,16 +203,8 @@ Task<pool::SealedRun> read_scattered(Env& env, Files files, const Location& loca
 // A slot for which the table is damaged comes out as a plain block of zeros.
 Task<pool::SealedRun> read_packed(Env& env, Files files, const Location& location, uint32_t slot,
                                   uint32_t count, bool& failed) {
-<<<<<<< HEAD
   Bytes table = location.table;
   if (table.empty()) table = co_await load_table(files.pool, location, failed);
-||||||| 47984c8f
-  if (location.table.empty()) location.table = co_await read_table(files.pool, location);
-  const Bytes table = location.table;
-=======
-  if (location.table.empty()) co_await keep_table(files.pool, location);
-  const Bytes table = location.table;
->>>>>>> theirs
   const auto find = [&](uint32_t i) {
     return stretches_in(table, location.form, location.blocks, slot + i);
   };

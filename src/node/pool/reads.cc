@@ -1,12 +1,8 @@
 #include "node/pool/reads.h"
 
 #include "node/pool/mender.h"
-<<<<<<< HEAD
 #include "node/pool/weights.h"
-||||||| 47984c8f
-=======
 #include "protocol/pool/shard_of.h"
->>>>>>> theirs
 #include "storage/pool/cached_reader.h"
 
 namespace millpond::poolstore {

@@ -60,12 +60,8 @@ class Store {
                                            Pace pace = {}, IdSource id_if_new = {});
 
   NodeId id() const { return superblock_.node; }
-<<<<<<< HEAD
   uint64_t salt() const { return superblock_.salt; }
-||||||| 47984c8f
-=======
   uint64_t cluster() const { return superblock_.cluster; }
->>>>>>> theirs
   bool has_older_format() const { return superblock_.version < kPlainVersion; }
   // Raises the format too, so call it before any put. Throws kInvalid if the pool belongs to
   // another cluster.

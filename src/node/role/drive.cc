@@ -182,15 +182,9 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
                                                            .log_path = plan.options.log_path,
                                                            .store = reads});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.pool_address, 1);
-<<<<<<< HEAD
-  Witness witness(service->drive(), place.meta, plan.cleared);
-  co_await witness.recall();
-||||||| 47984c8f
-  Witness witness(service->drive(), place.meta, plan.cleared);
-=======
   history::Copy copy(env, service->store());
   Witness witness(service->drive(), copy, place.meta, plan.cleared);
->>>>>>> theirs
+  co_await witness.recall();
   // Opening the log raises its format, and another cluster could then not take the drive back.
   if (service->has_older_format()) co_await service->join(place.directory);
   OpenPool open{*service, listener->address(), witness};
@@ -328,18 +322,11 @@ Task<bool> Drive::works_again() const {
 }
 
 Task<pb::PoolReport> Drive::pool_report() const {
-<<<<<<< HEAD
   if (unopened_pool_.node() != 0) co_return unopened_pool_;
   co_return co_await pool_.call(env_, [](OpenPool& pool) {
     pb::PoolReport report = pool.service.report();
     *report.mutable_sight() = pool.witness.sight();
-||||||| 47984c8f
-  return pool_.call(env_, [](OpenPool& pool) { return pool.service.report(); });
-=======
-  return pool_.call(env_, [](OpenPool& pool) {
-    pb::PoolReport report = pool.service.report();
     report.set_address(pool.address);
->>>>>>> theirs
     return report;
   });
 }

@@ -47,6 +47,7 @@ class Process final : public Controls {
         options_(std::move(options)),
         shards_(options_.shards, options_.cache_bytes, options_.commit_memory),
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
+        uplink_home_(remote_uplink_, env_, uplink_),
         store_home_(remote_store_, env_, uplink_.meta().store) {}
 
   Task<> run(Remote<Controls> controls) {
@@ -177,21 +178,13 @@ class Process final : public Controls {
   shard::Shards shards_;
   std::vector<std::string> shard_addresses_;
   cluster::Uplink uplink_;
-<<<<<<< HEAD
   Remote<cluster::Uplink> remote_uplink_;
   Remote<cluster::Uplink>::Home uplink_home_;
+  Remote<meta::Store> remote_store_;
+  Remote<meta::Store>::Home store_home_;
   std::set<std::string> failed_pools_;
   Surroundings surroundings_{env_,    network_,         options_,     uplink_,
                              shards_, shard_addresses_, failed_pools_};
-||||||| 47984c8f
-  Remote<cluster::Uplink> remote_uplink_;
-  Remote<cluster::Uplink>::Home uplink_home_;
-  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
-=======
-  Remote<meta::Store> remote_store_;
-  Remote<meta::Store>::Home store_home_;
-  Surroundings surroundings_{env_, options_, uplink_, shards_, shard_addresses_};
->>>>>>> theirs
   Promise<> failure_;
 
   std::deque<DataThread> threads_;

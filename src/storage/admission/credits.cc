@@ -171,14 +171,8 @@ Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
       co_await credits_.changed_.wait_until(
           env.now() + std::clamp(std::chrono::ceil<Duration>(wait), kShortestWait, kLongestWait));
       collect(price);
-<<<<<<< HEAD
-      tab_paid_until_ = env.now();
-||||||| 47984c8f
-      heavy_until_ = env.now() + kHeavyAfterWait;
-=======
       has_waited_ = true;
-      heavy_until_ = env.now() + kHeavyAfterWait;
->>>>>>> theirs
+      tab_paid_until_ = env.now();
     }
   }
   balance_ -= price;

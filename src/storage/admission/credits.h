@@ -4,27 +4,15 @@
 // disks that want more get the same, whatever their depth, their request size or their host, and
 // one that wants less always has some saved and never waits.
 //
-<<<<<<< HEAD
 // Every write also adds to a tab, which the light rate pays off while the disk is not waiting. One
 // whose tab is short goes on whatever its balance, so a share that dips stops only the heavy disks.
 // The tab is kept between shortages too, since it tells the two apart when one begins.
-||||||| 47984c8f
-// A second balance earns the light rate, and pays for every write too. A disk that has not had to
-// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
-=======
-// A second balance earns the light rate, and pays for every write too. A disk that has not had to
-// wait lately goes on while that one lasts, so a share that dips stops only the heavy disks.
 //
 // A busy disk's earnings are also multiplied by its tenant's boost: see tenant_shares.h.
->>>>>>> theirs
 #pragma once
 
-<<<<<<< HEAD
 #include <functional>
-||||||| 47984c8f
-=======
 #include <list>
->>>>>>> theirs
 #include <map>
 
 #include "protocol/log/log.pb.h"

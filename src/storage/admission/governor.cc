@@ -140,7 +140,6 @@ double Governor::steady_fill(const LogState& log, double elapsed) {
   return live + dead_part_;
 }
 
-<<<<<<< HEAD
 // One modest disk takes much of a tiny log in a second. Room that was kept from it would be kept
 // for nobody.
 bool Governor::is_one_disks(const LogState& log) const {
@@ -153,15 +152,6 @@ double Governor::coming_fill(const LogState& log, double elapsed) {
   past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
   const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
   return log.fill < kOnset || is_one_disks(log) ? log.fill : log.fill + rise * kLookAheadSeconds;
-||||||| 47984c8f
-=======
-// A release frees no room while its chunks are pinned or shared, so a log can fill at a speed that
-// its releases seem to allow. Light disks need some room to be left until chunks do come free.
-double Governor::coming_fill(const LogState& log, double elapsed) {
-  past_fill_ += (log.fill - past_fill_) * std::min(elapsed / kRiseSmoothingSeconds, 1.0);
-  const double rise = std::max(log.fill - past_fill_, 0.0) / kRiseSmoothingSeconds;
-  return log.fill < kOnset ? log.fill : log.fill + rise * kLookAheadSeconds;
->>>>>>> theirs
 }
 
 // The wanted intake leaps whenever many chunks come free at once. Disks that have been held back
@@ -220,15 +210,8 @@ void Governor::update(Time now, const LogState& log) {
   const double corrected =
       released *
       correction(steady_fill(log, elapsed), coming_fill(log, elapsed), turn_seconds(log, released));
-<<<<<<< HEAD
   const double onset = is_one_disks(log) ? kBrakeFrom : kOnset;
   const double wanted = std::max({corrected, (onset - log.fill) * room / kShortestRushSeconds,
-||||||| 47984c8f
-      released * correction(steady_fill(log, elapsed), log.fill, turn_seconds(log, released));
-  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
-=======
-  const double wanted = std::max({corrected, (kOnset - log.fill) * room / kShortestRushSeconds,
->>>>>>> theirs
                                   (1 - log.fill) * room / kLongestFillSeconds, kLeastShare});
   const double target = steady_target(wanted, released, log, elapsed);
 

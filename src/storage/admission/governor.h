@@ -57,11 +57,7 @@ class Governor {
 
   double release_speed(const LogState& log);
   double steady_fill(const LogState& log, double elapsed);
-<<<<<<< HEAD
   bool is_one_disks(const LogState& log) const;
-||||||| 47984c8f
-=======
->>>>>>> theirs
   double coming_fill(const LogState& log, double elapsed);
   double steady_target(double wanted, double released, const LogState& log, double elapsed);
   double most_fraction(Time now, double usual_most, double elapsed) const;

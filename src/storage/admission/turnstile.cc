@@ -24,8 +24,6 @@ void Turnstile::set_limits(const pb::Limits& limits) {
 
 void Turnstile::set_tenant(uint32_t tenant, TenantTerms terms) {
   account_.set_tenant(tenant, terms.weight);
-  read_gate_.set_weight(terms.weight);
-  write_gate_.set_weight(terms.weight);
   if (std::exchange(terms_, terms) != terms) apply_limits();
 }
 
@@ -71,11 +69,6 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
     co_await account_.spend(
         credits_for(std::min(header.unpacked_bytes() + position.after, kPaidAtOnce)), gives_up);
   }
-}
-
-Task<> Turnstile::await_window(WindowGate::Request& request) {
-  const TimedWait wait = timed(Queue::kTail);
-  co_await request.wait();
 }
 
 Task<> Turnstile::take_room(log::RecordHeader header, Need need) {

@@ -9,7 +9,6 @@
 #include "storage/admission/limiter.h"
 #include "storage/admission/pacer.h"
 #include "storage/admission/pool_guard.h"
-#include "storage/admission/tenant_windows.h"
 
 namespace millpond::admission {
 
@@ -30,16 +29,8 @@ struct TenantTerms {
 
 class Turnstile {
  public:
-  Turnstile(Env& env, Credits& credits, TenantWindows& windows, PoolGuard& pool,
-            const pb::Disk& disk)
-      : env_(env),
-        disk_(disk.id()),
-        limiter_(env),
-        pacer_(env),
-        account_(credits),
-        pool_(pool),
-        read_gate_(windows, disk.tenant(), true),
-        write_gate_(windows, disk.tenant(), false) {}
+  Turnstile(Env& env, Credits& credits, PoolGuard& pool, DiskId disk)
+      : env_(env), disk_(disk), limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
 
   // Of the disk's own limits and its tenant's, the lower ones hold.
   void set_limits(const pb::Limits& limits);
@@ -62,11 +53,6 @@ class Turnstile {
   bool try_take_room(const log::RecordHeader& header, Need need = Need::kData);
   Task<> take_room(log::RecordHeader header, Need need = Need::kData);
 
-  // For what goes on to the nodes. Pass it to `await_window` if it must wait.
-  WindowGate::Request begin_read(uint64_t bytes) { return {read_gate_, bytes}; }
-  WindowGate::Request begin_write(uint64_t bytes) { return {write_gate_, bytes}; }
-  Task<> await_window(WindowGate::Request& request);
-
  private:
   void apply_limits();
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
@@ -77,8 +63,6 @@ class Turnstile {
   Pacer pacer_;
   Account account_;
   PoolGuard& pool_;
-  WindowGate read_gate_;
-  WindowGate write_gate_;
   Semaphore in_line_for_room_;
   pb::Limits limits_;
   TenantTerms terms_;

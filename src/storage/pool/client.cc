@@ -52,17 +52,9 @@ void append_data(Rope& data, SealedRuns& runs) {
   for (SealedRun& run : runs) data.push_back(std::move(run.data));
 }
 
-<<<<<<< HEAD
-// What is garbage on an unheard node need not be copied from it.
-std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory) {
-||||||| 47984c8f
-// What is garbage on an unheard node need not be copied from it.
-std::set<NodeId> keepers_of(const pb::Group& group) {
-=======
 }  // namespace
 
-std::set<NodeId> keepers_of(const pb::Group& group) {
->>>>>>> theirs
+std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory) {
   std::set<NodeId> nodes(group.nodes().begin(), group.nodes().end());
   for (const NodeId node : unheard_in(group, directory)) nodes.insert(node);
   return nodes;

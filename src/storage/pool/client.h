@@ -134,6 +134,6 @@ class Client : public BlockSource {
 };
 
 // What is garbage on an unheard node need not be copied from it.
-std::set<NodeId> keepers_of(const pb::Group& group);
+std::set<NodeId> keepers_of(const pb::Group& group, const cluster::Directory& directory);
 
 }  // namespace millpond::pool

@@ -121,15 +121,8 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
     for (Time since = asked; !has_ended;) {
       has_ended = co_await calls.wait_for_turn(extra_patience(round));
       if (has_ended || round.waited_for.size() != waiting) break;
-<<<<<<< HEAD
-      note_wait(round.lane(), nodes[i], asked);
-      if (!is_in_a_queue(round, nodes[i + 1], asked, std::exchange(since, env.now()))) break;
-||||||| 47984c8f
-      if (!is_in_a_queue(round, asked, std::exchange(since, env.now()))) break;
-=======
-      if (!is_in_a_queue(round, round.waited_for.back(), asked, std::exchange(since, env.now())))
+      if (!is_in_a_queue(round, nodes[i], nodes[i + 1], asked, std::exchange(since, env.now())))
         break;
->>>>>>> theirs
     }
     if (!has_ended && !round.complete) probe("pool.hedged_read");
   }
@@ -183,31 +176,16 @@ void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
 
 // With the budget spent, a read is not late if its connection has brought answers `since` the last
 // look, or if others of its kind have just taken about as long. The link is full, and a second copy
-<<<<<<< HEAD
 // would only cross it too. But if the `next` copy's node keeps no read waiting, the fault is one
 // node's.
-bool CopyReader::is_in_a_queue(const Round& round, NodeId next, Time asked, Time since) {
-  if (hedging_.has_credit() || !peers_.is_up(round.waited_for.back())) return false;
-  const Time busy_until = peers_.health(next).queues_until.at(std::to_underlying(round.lane()));
+bool CopyReader::is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since) {
+  note_wait(ask.lane(), node, asked);
+  if (hedging_.has_credit() || !peers_.is_up(node)) return false;
+  const Time busy_until = peers_.health(next).queues_until.at(std::to_underlying(ask.lane()));
   const bool had_time_to_show = since - asked >= kQueuedFrom;
   if (had_time_to_show && peers_.is_sound(next) && peers_.env().now() > busy_until) return false;
-  const Time heard =
-      peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
-  const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
-||||||| 47984c8f
-// would only cross it too.
-bool CopyReader::is_in_a_queue(const Round& round, Time asked, Time since) {
-  if (hedging_.has_credit() || !peers_.is_up(round.waited_for.back())) return false;
-  const Time heard =
-      peers_.reader(round.waited_for.back(), round.address, round.lane()).last_answered();
-  const auto& [at, took] = last_answers_.at(std::to_underlying(round.lane()));
-=======
-// would only cross it too.
-bool CopyReader::is_in_a_queue(const Ask& ask, NodeId node, Time asked, Time since) {
-  if (hedging_.has_credit() || !peers_.is_up(node)) return false;
   const Time heard = peers_.reader(node, ask.address, ask.lane()).last_answered();
   const auto& [at, took] = last_answers_.at(std::to_underlying(ask.lane()));
->>>>>>> theirs
   return heard > since ||
          (at + took / 2 > asked && peers_.env().now() < std::max(asked, heard) + 2 * took);
 }
@@ -280,20 +258,10 @@ void CopyReader::note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Ti
   hedging_.note_answer(now, now - asked);
   // One stall would otherwise hide another copy's slowness for dozens of reads.
   health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
-<<<<<<< HEAD
-  const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
+  const NodeId other = nodes.front() == node ? nodes.back() : nodes.front();
   const Health& rival = peers_.health(other);
   if (rival.read_latency > 0ns &&
       health.reads.answered(now, now - asked, rival.read_latency, rival.reads.slow_share())) {
-||||||| 47984c8f
-  const NodeId other = round.nodes[round.nodes.front() == node ? round.nodes.size() - 1 : 0];
-  const Duration rival = peers_.health(other).read_latency;
-  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
-=======
-  const NodeId other = nodes.front() == node ? nodes.back() : nodes.front();
-  const Duration rival = peers_.health(other).read_latency;
-  if (rival > 0ns && health.reads.answered(now, now - asked, rival))
->>>>>>> theirs
     probe("pool.slow_node_avoided");
   }
 }

@@ -69,18 +69,10 @@ class CopyReader {
                     Purpose purpose);
   void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
   void rank(Nodes& nodes, Address address);
-<<<<<<< HEAD
-  Duration extra_patience(const Round& round) const;
-  void note_wait(Lane lane, NodeId node, Time asked);
-  bool is_in_a_queue(const Round& round, NodeId next, Time asked, Time since);
-||||||| 47984c8f
-  Duration extra_patience(const Round& round) const;
-  bool is_in_a_queue(const Round& round, Time asked, Time since);
-=======
   int doubt(NodeId node);
   Duration extra_patience(const Ask& ask) const;
-  bool is_in_a_queue(const Ask& ask, NodeId node, Time asked, Time since);
->>>>>>> theirs
+  void note_wait(Lane lane, NodeId node, Time asked);
+  bool is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since);
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
   Task<> ask_next_copies(Batch& batch, std::span<const size_t> wanted);

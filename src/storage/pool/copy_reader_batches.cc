@@ -89,14 +89,14 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
   std::vector<SealedRun> runs;
   HedgedCalls calls(env, hedging_);
   calls.start(ask_for_steps(ask, node, std::move(steps), runs));
-  const auto is_last_copy = [&](size_t index) { return batch.unasked[index].empty(); };
-  if (std::ranges::all_of(wanted, is_last_copy)) {
-    co_await calls.wait_for_turn(kPatienceWithLastCopy);
-  }
+  const auto has_next_copy = [&](size_t index) { return !batch.unasked[index].empty(); };
+  const auto hedged = std::ranges::find_if(wanted, has_next_copy);
+  const NodeId next = hedged == wanted.end() ? node : batch.unasked[*hedged].front();
+  if (hedged == wanted.end()) co_await calls.wait_for_turn(kPatienceWithLastCopy);
   const Time asked = env.now();
   for (Time since = asked; calls.are_running();) {
     if (co_await calls.wait_for_turn(extra_patience(ask))) break;
-    if (!is_in_a_queue(ask, node, asked, std::exchange(since, env.now()))) break;
+    if (!is_in_a_queue(ask, node, next, asked, std::exchange(since, env.now()))) break;
   }
   if (runs.empty()) {
     probe("pool.hedged_batch");
@@ -114,6 +114,9 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
 Task<> CopyReader::ask_for_steps(Ask ask, NodeId node, std::vector<Step> steps,
                                  std::vector<SealedRun>& runs) {
   const Time start = peers_.env().now();
+  const absl::Cleanup ended = [this, lane = ask.lane(), node, start] {
+    note_wait(lane, node, start);
+  };
   try {
     runs = co_await read_steps(peers_, node, std::move(steps), ask.lane(), 5s);
     note_answer(ask, choices(ask.address), node, start);

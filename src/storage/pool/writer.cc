@@ -87,15 +87,6 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
   const uint64_t weight =
       kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
   const Semaphore::Permit permit = co_await state.write_window.acquire(size * kBlockBytes * weight);
-<<<<<<< HEAD
-  for (bool is_first_try = true;; is_first_try = false) {
-    const Placement placement = co_await place(size, origin);
-||||||| 47984c8f
-  for (bool is_first_try = true;; is_first_try = false) {
-    Result<Placement> placed = co_await attempt(place(size, origin));
-    ran_out_ |= !placed;
-    const Placement placement = unwrap(std::move(placed));
-=======
   int tries = 0;
   const auto send = [&](const Placement& placement, Transfer transfer) {
     ++tries;
@@ -108,10 +99,7 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
 Task<Address> Writer::have_written(uint32_t count, uint32_t size, Send send, const Origin* origin) {
   Client::State& state = *client_.state_;
   while (true) {
-    Result<Placement> placed = co_await attempt(place(size, origin));
-    ran_out_ |= !placed;
-    const Placement placement = unwrap(std::move(placed));
->>>>>>> theirs
+    const Placement placement = co_await place(size, origin);
     const Address address{.segment = next_, .group = placement.group};
     ++next_.counter;
     sent_.push_back({address.segment, address.group});
@@ -119,19 +107,7 @@ Task<Address> Writer::have_written(uint32_t count, uint32_t size, Send send, con
                             .count = count,
                             .group_version = placement.version,
                             .purpose = purpose_};
-<<<<<<< HEAD
-    const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, size); };
-    const bool stored = co_await state.reach.note_write(
-        deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves));
-||||||| 47984c8f
-    const MayLeave leaves = [&](NodeId node) { return is_first_try && may_leave(node, size); };
-    const bool stored =
-        co_await deliver_copies(state.peers, placement.nodes, transfer, shared, origin, leaves);
-    state.reach.note_write(stored);
-=======
-    const bool stored = co_await send(placement, transfer);
-    state.reach.note_write(stored);
->>>>>>> theirs
+    const bool stored = co_await state.reach.note_write(send(placement, transfer));
     if (stored) {
       Revision& oldest = groups_.try_emplace(placement.group, placement.revision).first->second;
       oldest = std::min(oldest, placement.revision);

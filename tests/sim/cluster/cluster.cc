@@ -58,13 +58,7 @@ bool is_part_of_recovery(const pb::CommitRequest& commit) {
 
 manager::MasterKey master_key_of(const Member& member) {
   if (!member.master_key) throw Error(Code::kNotFound, "its file is gone");
-<<<<<<< HEAD
   return {.secret = *member.master_key, .former = member.former_master_key};
-||||||| 47984c8f
-  return {*member.master_key};
-=======
-  return {.secret = *member.master_key, .previous = member.previous_master_key};
->>>>>>> theirs
 }
 
 // Only its own drives may stop a role. An operator erases those that it cannot start from.
@@ -261,18 +255,12 @@ Task<> Cluster::run_role(Member& member) {
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
                              .repair_delay = plan_.repair_delay,
-<<<<<<< HEAD
                              .keep_rebuild_room = plan_.keeps_rebuild_room,
-                             .master_key = std::bind_front(master_key_of, std::cref(member)),
-                             .shares_etcd = shares_store});
-||||||| 47984c8f
-                             .master_key = std::bind_front(master_key_of, std::cref(member))});
-=======
                              .was_founded = member.knows_cluster,
                              .note_founded = [&member] { member.knows_cluster = true; },
                              .master_key = std::bind_front(master_key_of, std::cref(member)),
+                             .shares_etcd = shares_store,
                              .open_segments = plan_.open_segments});
->>>>>>> theirs
   }
 }
 

@@ -45,12 +45,7 @@ struct Member {
   Condition reconfigured{};
   Duration started{};  // the true time at which a node last did
   std::optional<keys::Secret> master_key = true_master_key();
-<<<<<<< HEAD
   std::optional<keys::Secret> former_master_key{};
-||||||| 47984c8f
-=======
-  std::optional<keys::Secret> previous_master_key{};
->>>>>>> theirs
 };
 
 class Cluster {

@@ -2,13 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-<<<<<<< HEAD
-#include "protocol/pool/unreadable.h"
-||||||| 47984c8f
-=======
 #include "protocol/admin/bulk.h"
 #include "protocol/admin/flatten.h"
->>>>>>> theirs
+#include "protocol/pool/unreadable.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 #include "sim/cluster/workload.h"

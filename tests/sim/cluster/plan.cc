@@ -69,12 +69,8 @@ Plan Plan::draw(Random& random) {
   plan.more_loops = random.one_of({0, 1, 2, 3});
   plan.more_disks_a_loop = random.one_of({0, 0, 1});
   plan.restlessness = random.one_of({0.0, 0.1, 0.9});
-<<<<<<< HEAD
   plan.confirm_reads = random.chance(0.6);
-||||||| 47984c8f
-=======
   plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
->>>>>>> theirs
   return plan;
 }
 

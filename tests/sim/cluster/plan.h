@@ -37,25 +37,14 @@ struct Plan {
   bool pool_may_fill;
   bool keeps_rebuild_room = true;
   bool open_by_name = true;
-<<<<<<< HEAD
   bool confirm_reads = true;
-||||||| 47984c8f
-=======
   bool has_credentials = true;  // each host, in place of the cluster's key
   bool allows_all = true;       // or else a host takes only the disks that it is given
->>>>>>> theirs
 
   bool upgrades = false;      // hosts begin to pack only during the chaos
-<<<<<<< HEAD
   bool replaces_key = false;  // the master key, during the chaos
-||||||| 47984c8f
-  bool upgrades = false;  // hosts begin to pack only during the chaos
-  bool drill;             // one timed fault, instead of all that follows
-  Duration chaos;         // how long faults and clients run
-=======
   bool has_customer = false;  // see customers.h
   bool loses_etcd = false;    // it is emptied, damaged or put back
->>>>>>> theirs
   bool drill;                 // one timed fault, instead of all that follows
   Duration chaos;             // how long faults and clients run
   int fault_streams;

@@ -2,12 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-<<<<<<< HEAD
 #include "protocol/cluster/level.h"
-||||||| 47984c8f
-=======
 #include "runtime/base/probe.h"
->>>>>>> theirs
 #include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/cache_faults.h"
@@ -40,12 +36,8 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
   if (stage.plan.upgrades) actors.push_back(finish_upgrade(stage));
-<<<<<<< HEAD
   if (stage.plan.replaces_key) actors.push_back(replace_master_key(stage));
-||||||| 47984c8f
-=======
   if (stage.plan.has_customer) actors.push_back(race_for_quota(stage));
->>>>>>> theirs
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
@@ -104,13 +96,9 @@ Verdict run_scenario(uint64_t seed) {
   World world(seed);
   Plan plan = Plan::draw(world.random());
   plan.upgrades = seed % 5 == 4 && !plan.drill;
-<<<<<<< HEAD
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
-||||||| 47984c8f
-=======
   plan.has_customer = seed % 5 == 2;
   plan.loses_etcd = seed % 5 == 3;
->>>>>>> theirs
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
   stage.cluster.shares_store = seed % 6 == 1 && !plan.drill;

@@ -74,8 +74,7 @@ class TurnstileTest : public testing::Test {
   Credits credits{env};
   Unseen unseen;
   PoolGuard pool{env, directory, unseen};
-  TenantWindows windows{env};
-  Turnstile turnstile{env, credits, windows, pool, pb::Disk()};
+  Turnstile turnstile{env, credits, pool, 1};
   uint64_t written = 0;
 };
 
@@ -172,9 +171,6 @@ TEST_F(TurnstileTest, AHostTakesOnlyItsPartOfTheSlackUntilTheViewCouldShowIt) {
   EXPECT_GT(written_in(1s), 0);
 }
 
-<<<<<<< HEAD
-||||||| 47984c8f
-=======
 TEST_F(TurnstileTest, ALittleSlackSlowsWritesEvenly) {
   show_slack(8 * kMiB, Need::kData);
   Duration longest{};
@@ -193,11 +189,10 @@ TEST_F(TurnstileTest, ADiskDoesNotWaitForRoomBehindAnothersWholeQueue) {
   show_slack(64 * kMiB, Need::kData);
   start_writers(256);
   world.run_for(500ms);
-  Turnstile light(env, credits, windows, pool, pb::Disk());
+  Turnstile light(env, credits, pool, 2);
   EXPECT_LT(time_of(light.take_room({.length = kBlockBytes}, Need::kData)), 5ms);
 }
 
->>>>>>> theirs
 TEST_F(TurnstileTest, AWriteThatCompressesWellStopsAtTheLineToo) {
   show_slack(-int64_t{kMiB}, Need::kData);
   EXPECT_FALSE(pool.try_take(pool_bytes_for_pieces(0, kBlockBytes, 100), Need::kData));
