@@ -157,7 +157,6 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   co_return attached;
 }
 
-<<<<<<< HEAD
 // A host of 0.6.0 refuses newcomers while a client that has lost the disk may still run there,
 // until an operator asks for that host. The client itself stays shut out.
 void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced) {
@@ -171,8 +170,8 @@ void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host,
     if (pin.client().token() == 0) pin.set_state(pb::Attachment::ENDED);
     pb::Attachment::GetReflection()->MutableUnknownFields(&pin)->DeleteByNumber(kWitnessField);
   }
-||||||| 47984c8f
-=======
+}
+
 // A host with the cluster's key needs to be given nothing. But one with no node beside it may be
 // moved to a credential, and must not lose its clients' disks and snapshots then.
 bool must_be_given(const Context& context, const pb::Host& host) {
@@ -182,7 +181,6 @@ bool must_be_given(const Context& context, const pb::Host& host) {
   };
   return context.overview.directory().view().level() >= cluster::kTenantsLevel &&
          std::ranges::none_of(context.roster.records().nodes, is_beside);
->>>>>>> theirs
 }
 
 // What is left once the disk is on its host. Returns false if the command must go round again.
@@ -206,19 +204,10 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-<<<<<<< HEAD
-  const pb::Host* target = context.roster.host(host);
-  const bool is_old = target != nullptr && target->level() < cluster::kAttachmentsLevel;
+  const bool is_old = target.level() < cluster::kAttachmentsLevel;
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
     meta::unpin(record, request.askers(), host);
     if (is_old) lift_old_bar(record, seen, host, request.force());
-  });
-||||||| 47984c8f
-  co_return co_await try_change(
-      context, present, [&](pb::Disk& record) { meta::unpin(record, request.askers(), host); });
-=======
-  co_return co_await try_change(context, present, [&](pb::Disk& record) {
-    meta::unpin(record, request.askers(), host);
     if (is_by_name) record.set_given_to(given_to);
   });
 }
@@ -234,7 +223,6 @@ Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> pre
   transaction.expect(key, present.revision);
   transaction.put(key, snapshot);
   co_return (co_await transaction.commit()).has_value();
->>>>>>> theirs
 }
 
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
@@ -257,14 +245,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   // Any host that has been given a snapshot serves it when it is opened.
   if (!wanted.snapshot.empty()) {
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
-<<<<<<< HEAD
-    give_directions(outcome, host, meta::with_token(outcome.name(), meta::id_of(snapshot.record)));
-||||||| 47984c8f
-    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
-=======
     if (!co_await try_give_snapshot(context, snapshot, host)) co_return false;
-    give_directions(outcome, host, meta::with_token(outcome.name(), snapshot.record.layer()));
->>>>>>> theirs
+    give_directions(outcome, host, meta::with_token(outcome.name(), meta::id_of(snapshot.record)));
     co_return true;
   }
   // A migrating disk moves when it is written.

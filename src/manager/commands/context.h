@@ -51,17 +51,14 @@ struct Context {
   bool has_bucket = false;
 
   Env& env() const { return meta.env; }
-<<<<<<< HEAD
   uint64_t new_snapshot_id() const {
     return cluster::new_snapshot_id(env(), overview.directory().view().level());
-||||||| 47984c8f
-=======
+  }
   // A copy that reads and commits through `store`.
   Context through(meta::Store& store) const {
     Context copy = *this;
     std::construct_at(&copy.meta, meta::Client{env(), store, meta.patience, meta.mirror});
     return copy;
->>>>>>> theirs
   }
 };
 

@@ -339,13 +339,12 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
     return each.client().host() != name;
   };
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-    if (disk.removed()) return;
+    if (meta::is_gone(disk)) return;
     if (disk.owner() == name) return detaching.add_names(disk.name());
     if (!std::ranges::all_of(disk.attachments(), is_elsewhere)) away.push_back(disk);
   });
   *detaching.mutable_intent() = request.intent();
   detaching.mutable_intent()->set_revision(reader.revision());
-<<<<<<< HEAD
   pb::Outcomes outcomes = co_await detach(context, std::move(detaching));
   const pb::Outcomes others = co_await for_each_name(
       context, to_vector(away | std::views::transform(&pb::Disk::name)),
@@ -355,13 +354,6 @@ Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request) {
       });
   for (const pb::Outcome& other : others.outcomes()) {
     if (other.code() != 0) *outcomes.add_outcomes() = other;
-||||||| 47984c8f
-  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
-    if (disk && !disk->record.removed()) detaching.add_names(disk->record.name());
-=======
-  for (const auto& disk : co_await reader.get_all(std::move(keys))) {
-    if (disk && !meta::is_gone(disk->record)) detaching.add_names(disk->record.name());
->>>>>>> theirs
   }
   co_return outcomes;
 }

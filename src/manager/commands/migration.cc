@@ -109,7 +109,6 @@ void let_tokens_return(pb::Disk& disk, const std::string& host) {
   });
 }
 
-<<<<<<< HEAD
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
   const auto cancel = [migration = seen.migration().id()](pb::Disk& disk) {
     std::string moved_to = disk.migration().moved_to();
@@ -120,24 +119,6 @@ Task<bool> try_cancel(Context& context, pb::Disk seen) {
     if (moved_to.empty()) return;
     throw Error(Code::kBusy, "disk {} has already moved to {}, so its source cannot go on",
                 disk.name(), moved_to);
-||||||| 47984c8f
-Task<bool> try_cancel(Context& context, pb::Disk seen) {
-  co_return co_await try_change(context, co_await finish_if_moved(context, seen),
-                                [&](pb::Disk& disk) {
-                                  if (disk.migration().id() == seen.migration().id())
-                                    meta::cancel_migration(disk);
-                                });
-=======
-Task<bool> try_cancel(Context& context, pb::Disk seen, pb::Outcome& outcome) {
-  const uint64_t migration = seen.migration().id();
-  const auto cancel = [&](pb::Disk& disk) {
-    if (disk.migration().id() == migration) meta::cancel_migration(disk);
-    outcome.clear_warning();
-    if (const pb::Attachment* winner = meta::find_destination(disk, migration)) {
-      outcome.set_warning(fmt::format("nothing was called off: disk {} has already moved to {}",
-                                      disk.name(), winner->client().host()));
-    }
->>>>>>> theirs
   };
   co_return co_await try_change(context, co_await finish_if_moved(context, seen), cancel);
 }
@@ -197,7 +178,7 @@ Task<pb::Outcomes> migrate(Context& context, pb::MigrateRequest request) {
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
     return converge(context, [&, i] {
-      return request.host().empty() ? try_cancel(context, unwrap(disks[i]), outcome)
+      return request.host().empty() ? try_cancel(context, unwrap(disks[i]))
                                     : try_migrate(context, request, unwrap(disks[i]), outcome);
     });
   });

@@ -4,22 +4,14 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/lookup.h"
 #include "manager/commands/orders.h"
-<<<<<<< HEAD
-#include "protocol/meta/cuts.h"
-||||||| 47984c8f
-=======
 #include "manager/commands/protection.h"
 #include "manager/commands/scheduled_snapshots.h"
 #include "protocol/admin/backups.h"
+#include "protocol/meta/cuts.h"
 #include "protocol/meta/lifecycle.h"
->>>>>>> theirs
 #include "protocol/meta/migration.h"
-<<<<<<< HEAD
 #include "protocol/meta/obstacle.h"
-||||||| 47984c8f
-=======
 #include "protocol/meta/standby.h"
->>>>>>> theirs
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -91,20 +83,11 @@ Task<bool> release(Context& context, pb::Disk disk, Clients clients) {
 }
 
 Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients) {
-<<<<<<< HEAD
-||||||| 47984c8f
-  // Nobody serves it, and nobody wants what it has lost.
-  if (disk.removed() && !disk.loss().empty()) {
+  // Nobody serves it, and the next point replaces what it has lost.
+  if (disk.has_standby() && !disk.loss().empty()) {
     term_ = disk.term();
     co_return true;
   }
-=======
-  // Nobody serves it, and nobody wants what it has lost.
-  if ((meta::is_gone(disk) || disk.has_standby()) && !disk.loss().empty()) {
-    term_ = disk.term();
-    co_return true;
-  }
->>>>>>> theirs
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
   order.set_discard(true);

@@ -68,7 +68,6 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   co_return (co_await transaction.commit()).has_value();
 }
 
-<<<<<<< HEAD
 // Has `transaction` depend on the record that holds the layer's `whole_size`, and sets that if
 // given a size. Until a snapshot is destaged, that is the record of its disk.
 Task<uint64_t> whole_size_of(meta::Reader& reader, meta::Transaction& transaction,
@@ -89,8 +88,8 @@ Task<uint64_t> whole_size_of(meta::Reader& reader, meta::Transaction& transactio
   auto& cuts = *filler->record.mutable_cuts();
   const auto cut = std::ranges::find(cuts, id, &pb::Cut::layer);
   co_return cut == cuts.end() ? 0 : use(key, *filler, *cut);
-||||||| 47984c8f
-=======
+}
+
 // Whoever leaves a standby at a snapshot writes the disk's DiskBackup.
 Task<> expect_no_standby_at(meta::Reader& reader, meta::Transaction& transaction,
                             pb::Snapshot snapshot) {
@@ -100,7 +99,6 @@ Task<> expect_no_standby_at(meta::Reader& reader, meta::Transaction& transaction
   if (disk && disk->record.standby().snapshot() == snapshot.name()) {
     meta::refuse_standby(disk->record);
   }
->>>>>>> theirs
 }
 
 // The mark of a temporary that another command removes is left to the reaper.

@@ -4,12 +4,8 @@
 
 #include <algorithm>
 
-<<<<<<< HEAD
 #include "protocol/meta/attachments.h"
-||||||| 47984c8f
-=======
 #include "protocol/meta/lifecycle.h"
->>>>>>> theirs
 #include "protocol/meta/obstacle.h"
 #include "runtime/base/probe.h"
 
@@ -71,15 +67,9 @@ void Census::take(const pb::Entry& entry) {
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
-<<<<<<< HEAD
   disk.plain = !record_.owner().empty() && record_.plain_term() == record_.term();
   disk.first_key = !record_.owner().empty() && record_.tenant() == 0;
-  disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
-||||||| 47984c8f
-  disk.doubtful = record_.doubtful_term() != 0 && !record_.removed();
-=======
   disk.doubtful = record_.doubtful_term() != 0 && !meta::is_gone(record_);
->>>>>>> theirs
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
   disk.users.clear();
   for (const pb::Attachment& each : record_.attachments()) {

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "runtime/base/address.h"
-
 namespace millpond::manager {
 
 using pb::Problem;
@@ -39,26 +37,13 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
     add(status, one_to_spare ? Problem::WARNING : Problem::DEGRADED,
         fmt::format("the member of etcd at {} is down{}", address,
                     one_to_spare ? "" : ", so no further one may stop"),
-        "it does not answer, or has not caught up yet", "start it with `millpond etcd`");
+        "it does not answer, or has not caught up yet",
+        "start it with `millpond etcd` or, if it has been replaced, run `etcdctl member remove`");
   }
   if (members.size() == 2 && up == 2) {
     add(status, Problem::DEGRADED, "no member of etcd may stop", "it has two, and needs both",
         "add a third member");
   }
-}
-
-// A cluster with fewer machines has nowhere to put two more.
-void judge_lone_member(pb::ClusterStatus& status, const Roster::Records& records) {
-  if (status.etcd_members_size() != 1) return;
-  std::set<std::string> machines{std::string(host_of(status.etcd_members(0).address()))};
-  for (const pb::Node& node : records.nodes) machines.emplace(host_of(node.log_address()));
-  for (const auto& [name, host] : records.hosts) machines.emplace(host_of(host.address()));
-  if (machines.size() < 3) return;
-  add(status, Problem::DEGRADED, "no member of etcd may stop",
-      "it has only one, and with that one's drive every disk would be lost",
-      "add two members on other machines: give each an [etcd.NAME] table in every machine's "
-      "configuration, `millpond invite` it and start `millpond etcd` there. docs/etcd.md has the "
-      "steps");
 }
 
 }  // namespace millpond::manager

@@ -21,26 +21,12 @@ class Status {
         census_(context),
         losses_(context) {}
 
-<<<<<<< HEAD
-  // A crowd of askers, as after an outage, shares a few reports.
-  Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
-  const Losses& losses() const { return losses_; }
-||||||| 47984c8f
-  // A crowd of askers, as after an outage, shares a few reports.
-  Task<pb::ClusterStatus> answer(const pb::StatusRequest& request);
-=======
   // A crowd of askers, as after an outage, shares a few reports, and takes turns to be sent them.
   Task<pb::ClusterStatus> answer(pb::StatusRequest request);
->>>>>>> theirs
+  const Losses& losses() const { return losses_; }
 
-<<<<<<< HEAD
   std::function<void(pb::ClusterStatus&, size_t disks_with_first_key)> judge_keys;
-||||||| 47984c8f
-  std::function<void(pb::ClusterStatus&)> judge_keys;
-=======
-  std::function<void(pb::ClusterStatus&)> judge_keys;
   std::function<void(pb::ClusterStatus&)> complete;  // adds what other parts know, to each report
->>>>>>> theirs
 
  private:
   using Shared = std::shared_ptr<const pb::ClusterStatus>;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "manager/health/unusable_room.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/wording.h"
@@ -45,6 +46,12 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
         fmt::format("every write needs {} failure domains, and the nodes that work span {}",
                     view.copies(), all_domains.size()),
         "bring back the nodes named below, or add one in another failure domain");
+  } else if (domains.size() < view.copies()) {
+    add(status, Problem::DEGRADED, "a drain is set aside, and no further node may stop",
+        fmt::format("the pool needs {} failure domains, and the nodes that work and are not "
+                    "draining span {}",
+                    view.copies(), domains.size()),
+        "bring back the nodes that are down, or run `millpond node drain --cancel`");
   } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
     add(status, Problem::DEGRADED, "no further node may stop",
         fmt::format("{} copies need as many failure domains, and the nodes that take writes and "
@@ -109,16 +116,21 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
 }
 
 // Guests need room now, and after any one node stops.
-void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
-                const Diagnoses& diagnoses) {
+void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Diagnoses& diagnoses,
+                bool has_been_refusing) {
   const std::optional<admission::Room> room = admission::Room::of(view);
   if (!room) return;
   const int64_t slack = room->slack();
   status.set_writable_bytes(std::max<int64_t>(slack, 0));
-  const char* const remedy =
+  std::string remedy =
       "remove disks or snapshots, purge any trash, trim from the guests, or add a node";
+  if (const UnusableRoom unusable = unusable_room_in(view); unusable.bytes > 0) {
+    remedy += " outside " + names_text("failure domain", unusable.domains);
+  }
   if (admission::is_full(view)) {
-    return add(status, Problem::DEGRADED, "writes are refused", "the pool is full", remedy);
+    return add(status, Problem::DEGRADED,
+               has_been_refusing ? "writes are refused" : "writes are waiting for room",
+               "the pool is full", remedy);
   }
   if (room->is_spent()) {
     return add(status, Problem::DEGRADED, "writes are waiting for room",
@@ -151,10 +163,11 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view,
 }  // namespace
 
 void judge_storage(pb::ClusterStatus& status, const pb::ClusterView& view,
-                   const repair::Reports& reports, const Diagnoses& diagnoses) {
+                   const repair::Reports& reports, const Diagnoses& diagnoses,
+                   bool has_been_refusing) {
   judge_quorum(status, view);
   judge_pool(status, view, reports);
-  judge_room(status, view, diagnoses);
+  judge_room(status, view, diagnoses, has_been_refusing);
   judge_incomplete(status, view, reports);
 }
 

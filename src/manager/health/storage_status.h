@@ -9,6 +9,7 @@ namespace millpond::manager {
 
 // `status` has its nodes already.
 void judge_storage(pb::ClusterStatus& status, const pb::ClusterView& view,
-                   const repair::Reports& reports, const Diagnoses& diagnoses);
+                   const repair::Reports& reports, const Diagnoses& diagnoses,
+                   bool has_been_refusing);
 
 }  // namespace millpond::manager

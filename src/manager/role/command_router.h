@@ -25,10 +25,8 @@ Task<> require_noted(meta::Client meta, History& history, Reply& reply) {
   }
   // A host may have made the commit, through another manager.
   meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  if (!lineage || co_await history.insist(meta::sight_of(lineage->record, reader.revision()))) {
-    co_return;
-  }
+  const meta::Standing now = co_await meta::read_standing(reader);
+  if (now.lineage.revision == 0 || co_await history.insist(now.sight())) co_return;
   const Error unnoted =
       left_open(Error(Code::kUndecided,
                       "too few nodes answer to note the change, so it lasts only if etcd's "

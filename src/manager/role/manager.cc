@@ -19,12 +19,8 @@
 #include "manager/health/former_pools.h"
 #include "manager/health/problems.h"
 #include "manager/health/status.h"
-<<<<<<< HEAD
 #include "manager/health/upgrade.h"
-||||||| 47984c8f
-=======
 #include "manager/history/history.h"
->>>>>>> theirs
 #include "manager/images/bulletin.h"
 #include "manager/images/librarian.h"
 #include "manager/keys/erasure.h"
@@ -34,13 +30,9 @@
 #include "manager/membership/lapses.h"
 #include "manager/membership/notaries.h"
 #include "manager/membership/old_programs.h"
-<<<<<<< HEAD
 #include "manager/membership/outreach.h"
 #include "manager/membership/pool_limit.h"
-||||||| 47984c8f
-=======
 #include "manager/membership/rebased_store.h"
->>>>>>> theirs
 #include "manager/membership/strays.h"
 #include "manager/recovery/recovery.h"
 #include "manager/repair/repair.h"
@@ -52,10 +44,8 @@
 #include "protocol/admin/tenants.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
-#include "protocol/cluster/usage.h"
 #include "protocol/meta/copied_store.h"
 #include "protocol/meta/receipts.h"
-#include "protocol/meta/tenants.h"
 #include "runtime/rpc/old_release.h"
 
 namespace millpond::manager {
@@ -79,137 +69,6 @@ constexpr Duration kLedgerGraceForEachHost = 500us;
 constexpr uint64_t kRepairWork = 1;
 constexpr uint64_t kPinsWork = 20;
 constexpr uint64_t kSweepWork = 2;
-
-<<<<<<< HEAD
-Attempt attempt_of(const Env& env, const pb::Intent& intent) {
-  Attempt attempt{.era = intent.era()};
-  if (intent.has_clock_ns()) {
-    // A time that is yet to come is from before this machine restarted.
-    const Time greeted{Duration(intent.clock_ns())};
-    attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
-  }
-  return attempt;
-}
-
-// Only nodes could tell if etcd came back without the change.
-template <class Reply>
-Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
-  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
-  if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
-  }
-  // A host may have made the commit, through another manager.
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const meta::Standing now = co_await meta::read_standing(reader);
-  if (now.lineage.revision == 0 || co_await notaries.insist(now.sight())) co_return;
-  const Error unnoted =
-      left_open(Error(Code::kUndecided,
-                      "too few nodes answer to note the change, so it lasts only if etcd's "
-                      "data is not put back before they do"));
-  if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
-      if (!is_done(outcome)) continue;
-      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
-      outcome.set_error(unnoted.what());
-    }
-  } else {
-    throw Error(unnoted);
-  }
-}
-
-template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
-                      Task<Reply> (*command)(Context&, Request), Request request) {
-  if constexpr (requires { request.intent(); }) {
-    // Clones are made all or none, and harm nothing if they come late.
-    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
-    Askers::Watch asker(askers, request.intent());
-    EraStore store(shared.meta.store, request.intent().era(), asker);
-    Context context{
-        shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
-        shared.roster,   shared.liveness,
-        shared.overview, shared.hosts,
-        shared.cleaner,  attempt_of(shared.env(), request.intent())};
-    context.attempt.asker = &asker;
-    context.count_clones = shared.count_clones;
-    const bool must_be_noted = request.intent().must_be_noted();
-    Result<Reply> reply = co_await attempt(command(context, std::move(request)));
-    if (context.attempt.in_doubt) asker.outlast_attempt();
-    if (reply && must_be_noted) co_await require_noted(shared.meta, notaries, *reply);
-    co_return unwrap(std::move(reply));
-  } else {
-    co_return co_await command(shared, std::move(request));
-  }
-||||||| 47984c8f
-Attempt attempt_of(const Env& env, const pb::Intent& intent) {
-  Attempt attempt{.era = intent.era()};
-  if (intent.has_clock_ns()) {
-    // A time that is yet to come is from before this machine restarted.
-    const Time greeted{Duration(intent.clock_ns())};
-    attempt.cut_by = greeted > env.now() ? env.now() : greeted + admin::kCutWindow;
-  }
-  return attempt;
-}
-
-// Only nodes could tell if etcd came back without the change.
-template <class Reply>
-Task<> require_noted(meta::Client meta, Notaries& notaries, Reply& reply) {
-  const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
-  if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
-  }
-  // A host may have made the commit, through another manager.
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  if (!lineage || co_await notaries.insist(meta::sight_of(lineage->record, reader.revision()))) {
-    co_return;
-  }
-  const Error unnoted =
-      left_open(Error(Code::kUndecided,
-                      "too few nodes answer to note the change, so it lasts only if etcd's "
-                      "data is not put back before they do"));
-  if constexpr (std::same_as<Reply, pb::Outcomes>) {
-    for (pb::Outcome& outcome : *reply.mutable_outcomes()) {
-      if (!is_done(outcome)) continue;
-      outcome.set_code(static_cast<uint32_t>(unnoted.code()));
-      outcome.set_error(unnoted.what());
-    }
-  } else {
-    throw Error(unnoted);
-  }
-}
-
-template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Askers& askers, Notaries& notaries,
-                      Task<Reply> (*command)(Context&, Request), Request request) {
-  if constexpr (requires { request.intent(); }) {
-    // Clones are made all or none, and harm nothing if they come late.
-    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
-    Askers::Watch asker(askers, request.intent());
-    EraStore store(shared.meta.store, request.intent().era(), asker);
-    Context context{
-        shared.network,  {shared.env(), store, shared.meta.patience, shared.meta.mirror},
-        shared.roster,   shared.liveness,
-        shared.overview, shared.hosts,
-        shared.cleaner,  attempt_of(shared.env(), request.intent())};
-    context.attempt.asker = &asker;
-    context.count_clones = shared.count_clones;
-    const bool must_be_noted = request.intent().must_be_noted();
-    Result<Reply> reply = co_await attempt(command(context, std::move(request)));
-    if (context.attempt.in_doubt) asker.outlast_attempt();
-    if (reply && must_be_noted) co_await require_noted(shared.meta, notaries, *reply);
-    co_return unwrap(std::move(reply));
-  } else {
-    co_return co_await command(shared, std::move(request));
-  }
-=======
-Task<bool> has_records_of_tenants_level(meta::Client meta) {
-  meta::Reader reader(meta);
-  const auto is_made = [](const auto& tenant) { return tenant.record.number() != 0; };
-  if (std::ranges::any_of(co_await reader.list(meta::tenants()), is_made)) co_return true;
-  co_return !(co_await reader.list(cluster::host_usages())).empty();
->>>>>>> theirs
-}
 
 class Manager {
  public:
@@ -242,7 +101,6 @@ class Manager {
   Task<pb::AdminDone> trust_metadata(pb::HelloRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
-  Task<> recall_level();
   Task<> once_founded(std::function<void()> note);
   Task<> watch_etcd_room(std::function<std::vector<std::string>()> full_members);
 
@@ -280,11 +138,6 @@ class Manager {
   ServiceParts service_parts_{commands_, keys_, peers_, std::bind_front(&Manager::leads, this)};
   Librarian librarian_;
   Bulletin bulletin_;
-<<<<<<< HEAD
-  std::map<std::string, Time> told_of_full_member_;
-  Time foreigner_heard_ = Time::min();
-||||||| 47984c8f
-=======
   access::Gate gate_{context_.network,
                      store_,
                      roster_,
@@ -293,7 +146,8 @@ class Manager {
                       .commit = std::bind_front(&Manager::commit, this),
                       .pulse = std::bind_front(&Manager::answer_pulse, this)}};
   Timetable timetable_{context_, askers_, std::bind_front(&Manager::leads, this)};
->>>>>>> theirs
+  std::map<std::string, Time> told_of_full_member_;
+  Time foreigner_heard_ = Time::min();
   Time next_question_ = Time::min();
   uint32_t gaps_ = 0;
   Time gaps_good_until_ = Time::min();
@@ -304,13 +158,7 @@ class Manager {
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
       checksummed_(store),
-<<<<<<< HEAD
-      store_(env_, checksummed_, options.copies, options.shares_etcd),
-||||||| 47984c8f
-      store_(env_, checksummed_, options.copies),
-=======
-      store_(env_, rebased_, options.copies, options.was_founded),
->>>>>>> theirs
+      store_(env_, rebased_, options.copies, options.shares_etcd, options.was_founded),
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       recovery_(network, store, store_, liveness_),
@@ -319,14 +167,8 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
-<<<<<<< HEAD
-      old_programs_(network, store_, roster_, overview_),
-||||||| 47984c8f
-      old_programs_(network, roster_, overview_),
-=======
       history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
-      old_programs_(network, roster_, overview_),
->>>>>>> theirs
+      old_programs_(network, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       outreach_(network, options.address, roster_, liveness_, hosts_),
@@ -369,27 +211,16 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
-<<<<<<< HEAD
   status_.judge_keys = [this](pb::ClusterStatus& status, size_t open_disks) {
     // A layer lists a key only from its first destage.
     const auto or_disks = [=](size_t layers) { return std::max(layers, open_disks); };
     keys_.describe(status, context_.cleaner.layers_to_rekey().transform(or_disks));
-  };
-||||||| 47984c8f
-  status_.judge_keys = std::bind_front(&KeyService::describe, &keys_);
-  peers_.presume_level(options.least_level);
-=======
-  status_.judge_keys = [this](pb::ClusterStatus& status) {
-    keys_.describe(status);
     erasures_.describe(status);
   };
   status_.complete = std::bind_front(&Manager::complete, this);
   context_.has_bucket = options.has_bucket;
-  peers_.presume_level(options.least_level);
-  tasks_.spawn(recall_level());
   if (!options.was_founded && options.note_founded)
     tasks_.spawn(once_founded(options.note_founded));
->>>>>>> theirs
   add_routes();
   add_lifecycle_routes();
   const auto sweeps = [this] { return leads(kSweepWork); };
@@ -401,7 +232,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(forget_pins(context_, [this] { return leads(kPinsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
   tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
-  const auto tends_records = [this] { return leads(kRepairWork) && !store_.went_back_unasked(); };
+  const auto tends_records = [this] { return leads(kRepairWork); };
   tasks_.spawn(let_orders_lapse(meta_, roster_, liveness_, tends_records));
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
@@ -484,70 +315,12 @@ void Manager::add_routes() {
   on(admin::kHello, &Manager::hello);
   on(admin::kStartEra, &Manager::new_era);
   on(admin::kDiskInfo, &Manager::paced_disk_info);
-<<<<<<< HEAD
-  on(admin::kAttach, attach);
-  on(admin::kDetach, detach);
-  on(admin::kRemoveDisks, remove_disks);
-  on(admin::kResize, resize);
-  on(admin::kRename, rename);
-  on(admin::kRollback, rollback);
-  on(admin::kReset, reset);
-  on(admin::kSetLimits, set_limits);
-  on(admin::kAcceptLoss, accept_any_loss);
-  on(admin::kMigrate, migrate);
-  on(admin::kDisconnect, disconnect);
-  on(admin::kRenew, renew);
-  on(admin::kCreateSnapshot, create_snapshot);
-  on(admin::kCreateSnapshots, create_snapshots);
-  on(admin::kAdopt, adopt);
-  on(admin::kListSnapshots, list_snapshots);
-  on(admin::kRemoveSnapshots, remove_snapshots);
-  on(admin::kClone, clone);
-  on(admin::kCheck, check);
-  on(admin::kResumeDeletion, resume_deletion);
-  on(admin::kDrainNode, drain_node);
-  on(admin::kExcuseNode, excuse_node);
-  on(admin::kReplaceLog, replace_log);
-  on(admin::kRemoveNode, remove_node);
-  on(admin::kDrainHost, drain_host);
-  on(admin::kRemoveHost, remove_host);
-  on(admin::kStatus, &Manager::status);
   on(admin::kTrustMetadata, &Manager::trust_metadata);
-||||||| 47984c8f
-  on(admin::kAttach, attach);
-  on(admin::kDetach, detach);
-  on(admin::kRemoveDisks, remove_disks);
-  on(admin::kResize, resize);
-  on(admin::kRename, rename);
-  on(admin::kRollback, rollback);
-  on(admin::kReset, reset);
-  on(admin::kSetLimits, set_limits);
-  on(admin::kAcceptLoss, accept_any_loss);
-  on(admin::kMigrate, migrate);
-  on(admin::kDisconnect, disconnect);
-  on(admin::kRenew, renew);
-  on(admin::kCreateSnapshot, create_snapshot);
-  on(admin::kCreateSnapshots, create_snapshots);
-  on(admin::kAdopt, adopt);
-  on(admin::kListSnapshots, list_snapshots);
-  on(admin::kRemoveSnapshots, remove_snapshots);
-  on(admin::kClone, clone);
-  on(admin::kCheck, check);
-  on(admin::kResumeDeletion, resume_deletion);
-  on(admin::kDrainNode, drain_node);
-  on(admin::kExcuseNode, excuse_node);
-  on(admin::kReplaceLog, replace_log);
-  on(admin::kRemoveNode, remove_node);
-  on(admin::kDrainHost, drain_host);
-  on(admin::kRemoveHost, remove_host);
-  on(admin::kStatus, &Manager::status);
-=======
   router_.on(admin::kReadAuditLog, std::bind_front(read_audit_log, context_.meta));
   router_.on(admin::kCheck,
              std::bind_front(check_while_asked, std::ref(context_), std::ref(askers_)));
   router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
   serve_tenants();
->>>>>>> theirs
 }
 
 void Manager::serve_tenants() {
@@ -569,7 +342,6 @@ void Manager::complete(pb::ClusterStatus& status) {
       image.set_bytes_without_third_copy(copies->bytes_under_three);
     }
   });
-<<<<<<< HEAD
   if (foreigner_heard_ > env_.now() - kReconnection) {
     add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
         "etcd was empty when a manager started, or is not the one that they used",
@@ -585,12 +357,9 @@ void Manager::complete(pb::ClusterStatus& status) {
   if (roster_.records().revision != 0) {
     judge_upgrade(status, roster_.records(), peers_, overview_.runs_old_program());
   }
-||||||| 47984c8f
-=======
   timetable_.describe(status);
   access::warn_of_keys(status, context_, peers_);
   history_.describe(status);
->>>>>>> theirs
   std::set<std::string> too_old = old_programs_.refused();
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.is_too_old) too_old.insert("the manager at " + peer.address);
@@ -609,7 +378,6 @@ Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   old_programs_.check(pulse.heartbeat());
-<<<<<<< HEAD
   if (store_.is_foreign(pulse.cluster())) {
     foreigner_heard_ = env_.now();
     throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
@@ -617,24 +385,15 @@ Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   if (!pulse.full_etcd_member().empty()) {
     told_of_full_member_[pulse.full_etcd_member()] = env_.now();
   }
-||||||| 47984c8f
-=======
   // Only a member is believed: word of a later state stops every change to the disks.
-  store_.hear_of(pulse.leap(), pulse.revision());
+  store_.hear_of(pulse.cluster(), pulse.leap(), pulse.revision());
   return answer_pulse(std::move(pulse));
 }
 
 Task<pb::PulseReply> Manager::answer_pulse(pb::Pulse pulse) {
->>>>>>> theirs
   const bool from_peer = !pulse.has_heartbeat();
   const SessionId session = pulse.heartbeat().host().session();
   const uint64_t highest = liveness_.hear(std::move(*pulse.mutable_heartbeat()), pulse.number());
-<<<<<<< HEAD
-  store_.hear_of(pulse.cluster(), pulse.leap(), pulse.revision());
-||||||| 47984c8f
-  store_.hear_of(pulse.leap(), pulse.revision());
-=======
->>>>>>> theirs
   // Otherwise a process that has outlived a restore would never be given a view again.
   if (pulse.leap() < store_.leap() && pulse.revision() > roster_.records().revision) {
     pulse.clear_revision();
@@ -718,66 +477,10 @@ Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   co_return reply;
 }
 
-<<<<<<< HEAD
 Task<pb::AdminDone> Manager::trust_metadata(pb::HelloRequest /*request*/) {
   store_.excuse_unheard();
   co_await roster_.refresh(kOperatorPatience);
   co_return {};
-}
-
-Task<> Manager::sweep(std::string prefix, Duration life) {
-  for (;;) {
-    const Revision old = roster_.records().revision;
-    co_await env_.sleep(life);
-    if (leads(kSweepWork)) co_await attempt(erase_old(prefix, old));
-  }
-}
-
-Task<> Manager::erase_old(std::string prefix, Revision through) {
-  meta::Reader reader(meta_);
-  std::vector<pb::Entry> old = co_await reader.list_entries(std::move(prefix));
-  std::erase_if(old, [&](const pb::Entry& entry) { return entry.revision() > through; });
-  for (const auto some : in_pieces(old, meta::kMaxOperations)) {
-    meta::Transaction transaction(meta_);
-    for (const pb::Entry& entry : some) {
-      const meta::Key<pb::Ticket> key{entry.key()};
-      transaction.expect(key, entry.revision());
-      transaction.erase(key);
-    }
-    co_await transaction.commit();
-||||||| 47984c8f
-Task<> Manager::sweep(std::string prefix, Duration life) {
-  for (;;) {
-    const Revision old = roster_.records().revision;
-    co_await env_.sleep(life);
-    if (leads(kSweepWork)) co_await attempt(erase_old(prefix, old));
-  }
-}
-
-Task<> Manager::erase_old(std::string prefix, Revision through) {
-  meta::Reader reader(meta_);
-  std::vector<pb::Entry> old = co_await reader.list_entries(std::move(prefix));
-  std::erase_if(old, [&](const pb::Entry& entry) { return entry.revision() > through; });
-  for (const auto some : in_pieces(old, meta::kMaxOperations)) {
-    meta::Transaction transaction(meta_);
-    for (const pb::Entry& entry : some) {
-      const meta::Key<pb::Ticket> key{entry.key()};
-      transaction.expect(key, entry.revision());
-      transaction.erase(key);
-    }
-    co_await transaction.commit();
-=======
-// Otherwise a manager that has been away since this one started would count as not upgraded.
-Task<> Manager::recall_level() {
-  while (roster_.records().revision == 0) co_await roster_.changed().wait();
-  const auto may_be_old = [](const auto& peer) { return peer.level < cluster::kTenantsLevel; };
-  for (; std::ranges::any_of(peers_.all(), may_be_old); co_await env_.sleep(1s)) {
-    const Result<bool> was_reached = co_await attempt(has_records_of_tenants_level(meta_));
-    if (!was_reached) continue;
-    if (*was_reached) peers_.presume_level(cluster::kTenantsLevel);
-    co_return;
->>>>>>> theirs
-  }
 }
 
 }  // namespace

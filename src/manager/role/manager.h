@@ -26,17 +26,11 @@ struct Options {
   bool was_founded = false;
   std::function<void()> note_founded{};
   MasterKeySource master_key{};  // required
-<<<<<<< HEAD
   bool shares_etcd = false;      // it is the operator's, so it may have other clients
-||||||| 47984c8f
-  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
-=======
-  uint32_t least_level = 0;      // that a manager needs to read this cluster's configuration
   uint64_t open_segments = 0;    // for tests: in place of cleaner::kOpenSegments
   bool has_bucket = true;        // for backups, in its configuration
   // See service.h. Each may add routes until it first suspends, and runs until it is cancelled.
   std::vector<std::function<Task<>(ServiceParts&)>> services{};
->>>>>>> theirs
 };
 
 // Runs until cancelled.

@@ -41,13 +41,9 @@ void define(CLI::App& app, Context& context) {
   add_slow_command(app, context);
   add_role_commands(app, context);
   add_setup_commands(app, context);
-<<<<<<< HEAD
   add_metadata_commands(app, context);
-||||||| 47984c8f
-=======
   add_api_commands(app, context);
   add_audit_command(app, context);
->>>>>>> theirs
   add_key_commands(app, context);
   add_manual_commands(app, context);
   add_dev_commands(app, context);

@@ -19,13 +19,9 @@ void add_role_commands(CLI::App& app, Context& context);
 void add_top_command(CLI::App& app, Context& context);
 void add_slow_command(CLI::App& app, Context& context);
 void add_setup_commands(CLI::App& app, Context& context);
-<<<<<<< HEAD
 void add_metadata_commands(CLI::App& app, Context& context);
-||||||| 47984c8f
-=======
 void add_api_commands(CLI::App& app, Context& context);  // `token` and `api`
 void add_audit_command(CLI::App& app, Context& context);
->>>>>>> theirs
 void add_key_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);

@@ -119,9 +119,6 @@ TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
   EXPECT_LT(composed(), 50);
 }
 
-<<<<<<< HEAD
-||||||| 47984c8f
-=======
 TEST_F(LargeSite, ACrowdTakesTurnsForItsReports) {
   std::vector<Task<pb::ClusterStatus>> askers;
   askers.reserve(500);
@@ -133,7 +130,6 @@ TEST_F(LargeSite, ACrowdTakesTurnsForItsReports) {
   EXPECT_GT(world.now() - start, 1400ms);
 }
 
->>>>>>> theirs
 Task<> put_parts(meta::Client meta, int count) {
   pb::BootPart part;
   part.mutable_ranges()->Resize(20'000, 1);

@@ -36,12 +36,8 @@ class ScriptedStore : public Store {
   }
 
   std::function<void(const pb::CommitRequest&)> instead_of_answering;
-<<<<<<< HEAD
   std::function<void()> before_read;
-||||||| 47984c8f
-=======
   std::function<bool(const pb::CommitRequest&)> refuses;
->>>>>>> theirs
   int entries_read = 0;
   int commits = 0;
 
