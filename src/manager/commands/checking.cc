@@ -35,7 +35,6 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
   report.set_mended(copies.mended_segments);
   for (const std::string& problem : copies.problems) report.add_faults(problem);
 
-<<<<<<< HEAD
   const Result<> mapped =
       co_await attempt(has_lost_group(directory) ? map_all_pointers(context)
                                                  : map_pointers_to(context, copies.damaged));
@@ -43,20 +42,11 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
     report.add_faults(fmt::format("large writes that are not yet destaged may be damaged: {}",
                                   mapped.error().what()));
   }
-  const cleaner::MapReport maps = co_await context.cleaner.check_maps(
-      repair::suspects_of(context.network, directory, context.meta, copies));
-  co_await repair::record_loss_finding(context.meta, maps);
-||||||| 47984c8f
-  const cleaner::MapReport maps = co_await context.cleaner.check_maps(
-      repair::suspects_of(context.network, directory, context.meta, copies));
-  co_await record_loss_finding(context.meta, maps);
-=======
   cleaner::MapReport& maps = checkpoint.maps;
   co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies), cleaner::Scope::kAll,
       maps);
-  co_await record_loss_finding(context.meta, maps);
->>>>>>> theirs
+  co_await repair::record_loss_finding(context.meta, maps);
   if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);

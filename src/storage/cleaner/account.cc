@@ -14,18 +14,11 @@ uint64_t Account::restock(LayerId layer, std::span<const pool::StoredSegment> se
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
     const auto known = stock_.find(segment);
-<<<<<<< HEAD
     if (known == stock_.end()) {
-      fresh += size_of(segment, segment.blocks);
+      if (segment.id.layer == layer) fresh += size_of(segment, segment.blocks);
       // The last scan may have named it before any node did.
       if (needs_weighing(segment, live_in(segment))) next_weighing_ = now;
     }
-||||||| 47984c8f
-    if (known == stock_.end()) fresh += size_of(segment, segment.blocks);
-=======
-    if (known == stock_.end() && segment.id.layer == layer)
-      fresh += size_of(segment, segment.blocks);
->>>>>>> theirs
     stock.emplace_hint(stock.end(), segment,
                        known == stock_.end() ? Origin{.time = now} : known->second);
   }
@@ -82,7 +75,7 @@ std::vector<pool::SegmentId> Account::pass_on_sizes(Tally& tally) const {
 void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
   first_scanned_ = std::min(first_scanned_, now);
   next_search_ = now + std::min<Duration>(now - first_scanned_, 1h);
-  // The gaps grow, since a node of an older release never tells.
+  // The gaps grow, since its nodes may be away for long.
   const bool weighed = pass_on_sizes(tally).empty();
   unweighed_since_ = weighed ? kNever : std::min(unweighed_since_, now);
   next_weighing_ = weighed ? kNever : now + std::clamp<Duration>(now - unweighed_since_, 2s, 10min);

@@ -11,8 +11,9 @@
 namespace millpond::cleaner {
 namespace {
 
-// A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
-// block that they find dead. The share is smaller when the result is needed.
+// A layer is scanned again once this share of its stored bytes may have died, so scans cost a
+// bounded amount for each block that they find dead. The share is smaller when the result is
+// needed.
 constexpr uint64_t kScanDivisorAtLeisure = 8;
 constexpr uint64_t kScanDivisorWhenShort = 64;
 constexpr size_t kScansInFlight = 16;
@@ -131,7 +132,13 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
   const uint64_t live = sample.size_of(layer->record.data_blocks() + pages);
   const uint64_t stored = totals.footprint;
   const uint64_t garbage = stored - std::min(stored, live);
-  set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
+  const uint64_t least_live =
+      drifts_.contains(id) ? sample.size - std::min(sample.size, drifts_.at(id)) : live;
+  set_share(id, {.live = live,
+                 .garbage = garbage,
+                 .own_live = mine ? live : 0,
+                 .own_garbage = mine ? garbage : 0,
+                 .doubt = live - std::min(live, least_live)});
   return fresh;
 }
 
@@ -147,7 +154,9 @@ uint64_t Accounts::restock(const Stock& stock, const Census::Layer& layer, Time 
     fresh = account.restock(id, segments_on(shelves), seen);
   }
   if (account.has_unconverted()) unconverted_.insert(id);
-  if (const std::optional<uint64_t> drift = account.drift(layer)) drifts_[id] = *drift;
+  if (const std::optional<uint64_t> drift = account.drift(layer, tools_.meta.env.now())) {
+    drifts_[id] = *drift;
+  }
   reviewed_.insert(id);
   untidy_.insert(id);
   if (std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed / 4) ||
@@ -166,21 +175,26 @@ void Accounts::set_share(LayerId id, Totals share) {
   const Totals old = std::exchange(shares_[id], share);
   total_.live += share.live - old.live;
   total_.garbage += share.garbage - old.garbage;
+  total_.own_live += share.own_live - old.own_live;
+  total_.doubt += share.doubt - old.doubt;
   total_.own_garbage += share.own_garbage - old.own_garbage;
   if (share.live + share.garbage == 0) shares_.erase(id);
 }
 
 Task<bool> Accounts::scan(const Census& census, Space space, bool converts, Duration slice) {
   Env& env = tools_.meta.env;
-  goal_ = set_goal(space);
+  goal_ = set_own_goal(space, total_.own_live, total_.own_garbage);
   unscanned_.clear();
-  const uint64_t divisor = goal_.blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
+  const Goal at_worst =
+      set_own_goal(space, total_.own_live - total_.doubt, total_.own_garbage + total_.doubt);
+  const bool is_short = set_goal(space).blocks > 0 || at_worst.blocks > 0;
+  const uint64_t divisor = is_short ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
   std::vector<std::pair<uint64_t, const Census::Layer*>> due;
   for (const auto& [id, drift] : drifts_) {
     const Census::Layer& layer = *census.find(id);
     if (tools_.pages.tired(8)) co_await tools_.pages.rest();
-    const bool wanted = space.idle || space.overdrawn ||
-                        drift > layer.record.data_blocks() / divisor ||
+    const bool wanted = space.idle || space.overdrawn || drift > share_of(id).live / divisor ||
+                        accounts_.at(id).wants_weighing(env.now()) ||
                         std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
                         (converts && accounts_.at(id).wants_search(layer, env.now()));
     if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
@@ -215,8 +229,7 @@ Task<> Accounts::scan(const Census::Layer& layer, Time deadline) {
     co_return;
   }
   const Time began = env.now();
-  Result<Tally> tally = co_await attempt(with_timeout(
-      env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
+  Result<Tally> tally = co_await attempt(with_timeout(env, kWorkTimeout, read_and_weigh(layer)));
   if (tally) {
     const LayerId id = layer.record.id();
     drifts_.erase(id);
@@ -228,6 +241,12 @@ Task<> Accounts::scan(const Census::Layer& layer, Time deadline) {
   } else {
     rest(layer.record.id(), tally.error(), began);
   }
+}
+
+Task<Tally> Accounts::read_and_weigh(const Census::Layer& layer) {
+  Tally tally = co_await tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record));
+  co_await scales_.weigh(tally, accounts_.at(layer.record.id()).pass_on_sizes(tally));
+  co_return tally;
 }
 
 void Accounts::rest(LayerId layer, const Error& error, Time began) {

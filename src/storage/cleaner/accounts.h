@@ -5,6 +5,7 @@
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/change_notifier.h"
 #include "storage/cleaner/image_layout.h"
+#include "storage/cleaner/scales.h"
 #include "storage/cleaner/stock.h"
 
 namespace millpond::cleaner {
@@ -18,11 +19,13 @@ class Accounts {
   struct Totals {
     uint64_t live = 0;
     uint64_t garbage = 0;
-    uint64_t own_garbage = 0;  // in this manager's layers
+    uint64_t own_live = 0;  // in this manager's layers
+    uint64_t own_garbage = 0;
+    uint64_t doubt = 0;  // how much of `own_live` a scan may prove to be garbage
   };
 
-  Accounts(Tools tools, std::function<bool(LayerId)> is_mine, ImageLayout& images)
-      : tools_(tools), is_mine_(std::move(is_mine)), images_(images) {}
+  Accounts(Tools tools, Scales& scales, std::function<bool(LayerId)> is_mine, ImageLayout& images)
+      : tools_(tools), scales_(scales), is_mine_(std::move(is_mine)), images_(images) {}
 
   // To be told of every change to the census and the stock. Only those layers are looked at again.
   void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
@@ -69,8 +72,10 @@ class Accounts {
   uint64_t restock(const Stock& stock, const Census::Layer& layer, Time seen);
   void set_share(LayerId id, Totals share);
   Task<> scan(const Census::Layer& layer, Time deadline);
+  Task<Tally> read_and_weigh(const Census::Layer& layer);
 
   Tools tools_;
+  Scales& scales_;
   std::function<bool(LayerId)> is_mine_;
   ImageLayout& images_;
 

@@ -282,104 +282,12 @@ Task<Names> read_names(meta::Client meta, Revision revision) {
   co_return names;
 }
 
-<<<<<<< HEAD
-struct Look {
-  Findings findings;
-  uint64_t layers = 0;
-  Names names;  // not in the first look
-};
-
-// Examines the layers in use, or only the `undecided` ones and those that have absorbed them.
-Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const Suspects& suspects,
-                       Scope scope, const std::optional<LayerSet>& undecided) {
-  Look look;
-  // In this order, a committed segment is absent only if it has been deleted.
-  const Census census = co_await take_census(tools.meta);
-  if (undecided) look.names = co_await read_names(tools.meta, census.revision);
-  std::optional<Inventory> inventory;
-  if (scope == Scope::kAll) inventory = co_await take_inventory(tools, directory);
-  std::set<const Census::Layer*> heirs;
-  for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
-  if (undecided) {
-    heirs.clear();
-    for (const LayerId id : *undecided) heirs.insert(census.heir_of(id));
-  }
-
-  // With a cache of its own, every page comes from the pool.
-  PagesWithinReach source(tools, inventory);
-  map::PageCache pages(tools.meta.env, source, 16 * kMiB, pool::Purpose::kUpkeep);
-  Examination examination({tools.pool, pages, tools.meta}, census,
-                          inventory ? &*inventory : nullptr, suspects);
-  std::vector<Task<>> tasks;
-  for (const auto& [id, layer] : census.layers) {
-    const bool is_due = (scope == Scope::kAll && !undecided) || heirs.contains(&layer);
-    if (layer.in_use && is_due) tasks.push_back(examination.examine(id));
-  }
-  look.layers = tasks.size();
-  co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
-  look.findings = examination.take_findings();
-  co_return look;
-}
-
-||||||| 47984c8f
-struct Look {
-  Findings findings;
-  uint64_t layers = 0;
-  Names names;  // only in a second look
-};
-
-// Examines the layers in use, or only those with `earlier` findings.
-Task<Look> examine_all(Tools tools, const cluster::Directory& directory, const Suspects& suspects,
-                       Scope scope, const Findings* earlier) {
-  Look look;
-  // In this order, a committed segment is absent only if it has been deleted.
-  const Census census = co_await take_census(tools.meta);
-  if (earlier != nullptr) look.names = co_await read_names(tools.meta, census.revision);
-  std::optional<Inventory> inventory;
-  if (scope == Scope::kAll) inventory = co_await take_inventory(tools, directory);
-  std::set<const Census::Layer*> heirs;
-  for (const auto& [segment, suspect] : suspects) heirs.insert(census.heir_of(segment.layer));
-
-  // With a cache of its own, every page comes from the pool.
-  PagesWithinReach source(tools, inventory);
-  map::PageCache pages(tools.meta.env, source, 16 * kMiB, pool::Purpose::kUpkeep);
-  Examination examination({tools.pool, pages, tools.meta}, census,
-                          inventory ? &*inventory : nullptr, suspects);
-  std::vector<Task<>> tasks;
-  for (const auto& [id, layer] : census.layers) {
-    if (!layer.in_use || (earlier != nullptr && !earlier->contains(id))) continue;
-    if (scope == Scope::kAll || heirs.contains(&layer)) tasks.push_back(examination.examine(id));
-  }
-  look.layers = tasks.size();
-  co_await run_all(tools.meta.env, std::move(tasks), kLayersInFlight);
-  look.findings = examination.take_findings();
-  co_return look;
-}
-
-=======
->>>>>>> theirs
 void keep_worst(Harm& known, const Harm& harm) {
   if (harm.kind > known.kind || (harm.kind == known.kind && harm.offset < known.offset)) {
     known = harm;
   }
 }
 
-<<<<<<< HEAD
-void add_to(MapReport& report, Names& names, LayerId id, std::string_view what,
-            const Harms& victims, Harm::Kind at_worst) {
-  report.problems.push_back(fmt::format("layer {:016x}: {}", id, what));
-  for (const auto& [layer, harm] : victims) {
-    if (harm.kind == Harm::kNone) continue;
-    for (const std::string& name : names[layer]) {
-      keep_worst(report.victims[name], {std::min(harm.kind, at_worst), harm.offset});
-    }
-  }
-}
-
-}  // namespace
-||||||| 47984c8f
-}  // namespace
-=======
 class Audit {
  public:
   Audit(Tools tools, Stock& stock, const Suspects& suspects, Scope scope, MapReport& report)
@@ -391,17 +299,19 @@ class Audit {
     report_.layers = report_.sound_layers;
     while (!left_.empty()) {
       const LayerSet layers = take_some();
-      const Findings first = co_await examine(layers);
-      if (!first.empty() || !left_.empty()) co_await taker_.update();
-      if (!first.empty()) co_await confirm(first);
+      co_await judge(layers);
+      if (!left_.empty()) co_await taker_.update();
       report_.layers += layers.size();
       report_.layers_left -= std::min<uint64_t>(report_.layers_left, layers.size());
-      if (!report_.problems.empty() || left_.empty()) continue;
+      if (!problems_.empty() || left_.empty()) continue;
       report_.sound_below = *left_.begin();
       report_.sound_layers = report_.layers;
     }
-    if (omitted_ > 0)
-      report_.problems.push_back(fmt::format("and {} more faults in maps", omitted_));
+    report_.problems.assign(problems_.begin(), problems_.end());
+    if (problems_.size() <= kMaxProblems) co_return;
+    report_.problems.resize(kMaxProblems);
+    report_.problems.push_back(
+        fmt::format("and {} more faults in maps", problems_.size() - kMaxProblems));
   }
 
  private:
@@ -455,87 +365,48 @@ class Audit {
     co_await run_all(tools_.meta.env, std::move(tasks), kLayersInFlight);
     co_return examination.take_findings();
   }
->>>>>>> theirs
 
-<<<<<<< HEAD
-Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
-                           const Suspects& suspects, Scope scope) {
-  constexpr size_t kMaxProblems = 100;
-  MapReport report;
-  Evidence evidence;
-  std::optional<LayerSet> undecided;
-  for (int looks = 1; !undecided || !undecided->empty(); ++looks) {
-    Look look = co_await examine_all(tools, directory, suspects, scope, undecided);
-    if (looks == 1) report.layers = look.layers;
-    undecided.emplace();
-    for (const auto& [id, found] : look.findings) {
-      for (const auto& [words, finding] : found.faults) {
-        const Evidence::Verdict verdict = evidence.judge(found, words);
-        if (verdict == Evidence::kReal) {
-          add_to(report, look.names, id, words, finding.victims, Harm::kLost);
-        } else if (verdict == Evidence::kUndecided && looks == kMostLooks) {
-          add_to(report, look.names, id, words + ", or it changed during every look",
-                 finding.victims, Harm::kOutOfReach);
-        } else if (verdict == Evidence::kUndecided) {
-          undecided->insert(id);
-||||||| 47984c8f
-Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
-                           const Suspects& suspects, Scope scope) {
-  constexpr size_t kMaxProblems = 100;
-  // What a cleaner deleted after the first census, no map names by the second.
-  Look first = co_await examine_all(tools, directory, suspects, scope, nullptr);
-  MapReport report{.layers = first.layers};
-  if (first.findings.empty()) co_return report;
-  Look second = co_await examine_all(tools, directory, suspects, scope, &first.findings);
-  for (const auto& [id, findings] : second.findings) {
-    for (const auto& [problem, victims] : findings) {
-      if (!first.findings[id].contains(problem)) continue;
-      report.problems.push_back(problem);
-      for (const auto& [layer, harm] : victims) {
-        if (harm.kind == Harm::kNone) continue;
-        for (const std::string& name : second.names[layer]) keep_worst(report.victims[name], harm);
-=======
-  // What a cleaner deleted after the first census, no map names by the second.
-  Task<> confirm(const Findings& first) {
-    LayerSet layers;
-    for (const auto& [id, findings] : first) {
-      const Census::Layer* layer = census().find(id);
-      // One that has been merged is looked at in its heir.
-      (layer != nullptr && layer->in_use ? layers : left_).insert(id);
-    }
-    Names names = co_await read_names(tools_.meta, census().revision);
-    for (const auto& [id, findings] : co_await examine(std::move(layers))) {
-      for (const auto& [problem, victims] : findings) {
-        if (!first.at(id).contains(problem)) continue;
-        if (report_.problems.size() < kMaxProblems) {
-          report_.problems.push_back(problem);
-        } else {
-          ++omitted_;
-        }
-        for (const auto& [layer, harm] : victims) {
-          if (harm.kind == Harm::kNone) continue;
-          for (const std::string& name : names[layer]) keep_worst(report_.victims[name], harm);
->>>>>>> theirs
+  // Looks again at those with a fault, or at their heirs, until each is known to be real or not.
+  Task<> judge(LayerSet layers) {
+    Evidence evidence;
+    Names names;  // the first look proves nothing
+    for (int looks = 1; !layers.empty(); ++looks) {
+      const Findings findings = co_await examine(std::exchange(layers, {}));
+      LayerSet undecided;
+      for (const auto& [id, found] : findings) {
+        for (const auto& [words, finding] : found.faults) {
+          const Evidence::Verdict verdict = evidence.judge(found, words);
+          if (verdict == Evidence::kReal) {
+            add_fault(names, id, words, finding.victims, Harm::kLost);
+          } else if (verdict == Evidence::kUndecided && looks == kMostLooks) {
+            add_fault(names, id, words + ", or it changed during every look", finding.victims,
+                      Harm::kOutOfReach);
+          } else if (verdict == Evidence::kUndecided) {
+            undecided.insert(id);
+          }
         }
       }
+      if (undecided.empty()) break;
+      for (const auto& [id, found] : findings) evidence.add(found);
+      co_await taker_.update();
+      names = co_await read_names(tools_.meta, census().revision);
+      for (const LayerId id : undecided) {
+        const Census::Layer* heir = census().heir_of(id);
+        if (heir != nullptr && heir->in_use) layers.insert(heir->record.id());
+      }
     }
-    for (const auto& [id, found] : look.findings) evidence.add(found);
   }
-<<<<<<< HEAD
-  std::ranges::sort(report.problems);
-  report.problems.erase(std::ranges::unique(report.problems).begin(), report.problems.end());
-  if (const size_t count = report.problems.size(); count > kMaxProblems) {
-    report.problems.resize(kMaxProblems);
-    report.problems.push_back(fmt::format("and {} more faults in maps", count - kMaxProblems));
+
+  void add_fault(Names& names, LayerId id, std::string_view what, const Harms& victims,
+                 Harm::Kind at_worst) {
+    problems_.insert(fmt::format("layer {:016x}: {}", id, what));
+    for (const auto& [layer, harm] : victims) {
+      if (harm.kind == Harm::kNone) continue;
+      for (const std::string& name : names[layer]) {
+        keep_worst(report_.victims[name], {std::min(harm.kind, at_worst), harm.offset});
+      }
+    }
   }
-  co_return report;
-||||||| 47984c8f
-  if (const size_t count = report.problems.size(); count > kMaxProblems) {
-    report.problems.resize(kMaxProblems);
-    report.problems.push_back(fmt::format("and {} more faults in maps", count - kMaxProblems));
-  }
-  co_return report;
-=======
 
   Tools tools_;
   Stock& stock_;
@@ -545,7 +416,7 @@ Task<MapReport> audit_maps(Tools tools, const cluster::Directory& directory,
   CensusTaker taker_{tools_.meta};
   // The layers in segments' names. A merge may give those to a layer that has had its turn.
   LayerSet left_;
-  size_t omitted_ = 0;
+  std::set<std::string> problems_;
 };
 
 }  // namespace
@@ -554,7 +425,6 @@ Task<> audit_maps(Tools tools, Stock& stock, const Suspects& suspects, Scope sco
                   MapReport& report) {
   Audit audit(tools, stock, suspects, scope, report);
   co_await audit.run();
->>>>>>> theirs
 }
 
 }  // namespace millpond::cleaner

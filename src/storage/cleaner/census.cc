@@ -97,13 +97,7 @@ Task<> CensusTaker::read_all(meta::Reader& reader) {
   for (const auto& [id, absorber] : census_.absorbers) touched_.insert(id);
   census_ = {};
   users_.clear();
-<<<<<<< HEAD
-||||||| 47984c8f
-  addresses_.clear();
-=======
   clones_.clear();
-  addresses_.clear();
->>>>>>> theirs
   const auto take = [this](auto method) { return std::bind_front(method, this); };
   co_await reader.scan_entries(meta::layers().text, take(&CensusTaker::put_layer));
   co_await reader.scan_entries(meta::hosts().text, take(&CensusTaker::take_host));

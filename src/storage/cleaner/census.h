@@ -111,19 +111,9 @@ class CensusTaker {
   meta::Bookmark taken_at_;
   Census census_;
   LayerSet touched_;
-<<<<<<< HEAD
-  bool has_missed_ = false;                       // a layer that was looked for, in this update
-  absl::flat_hash_map<std::string, User> users_;  // by key
-||||||| 47984c8f
-  bool has_missed_ = false;                       // a layer that was looked for, in this update
-  absl::flat_hash_map<std::string, User> users_;  // by key
-  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
-=======
   bool has_missed_ = false;                   // a layer that was looked for, in this update
   absl::btree_map<std::string, User> users_;  // by key
   absl::flat_hash_map<LayerId, uint32_t> clones_;
-  absl::flat_hash_map<std::string, std::string> addresses_;  // by a host's key
->>>>>>> theirs
 };
 
 Task<Census> take_census(meta::Client meta);

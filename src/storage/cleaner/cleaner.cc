@@ -7,12 +7,8 @@
 #include "protocol/keys/ring.h"
 #include "storage/cleaner/audit.h"
 #include "storage/cleaner/collector.h"
-<<<<<<< HEAD
-#include "storage/cleaner/rekeying.h"
-||||||| 47984c8f
-=======
 #include "storage/cleaner/flattener.h"
->>>>>>> theirs
+#include "storage/cleaner/rekeying.h"
 #include "storage/cleaner/reshaper.h"
 #include "storage/cleaner/rotation.h"
 #include "storage/cleaner/usage.h"
@@ -73,55 +69,27 @@ struct Cleaner::State {
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
-<<<<<<< HEAD
-        stock(network, cluster, tools),
-        scales(network, cluster),
-||||||| 47984c8f
-        stock(network, cluster, tools),
-=======
         stock(network, cluster, tools, options.open_segments),
->>>>>>> theirs
+        scales(network, cluster),
         taker(meta),
         images(env, cluster, options.images),
         executor(tools, network, writer,
                  {std::bind_front(&ImageLayout::is_of_image, &images), options.trusted_hosts}),
         flattener(meta, cluster, executor, options.is_mine),
         reshaper(tools, executor, options.is_mine),
-<<<<<<< HEAD
         rekeyer(env, executor, options.is_mine),
-        collector(tools, executor, scales, cluster, options.is_mine, images) {}
-||||||| 47984c8f
-        collector(tools, executor, cluster, options.is_mine, images) {}
-=======
-        accounts(tools, options.is_mine, images),
+        accounts(tools, scales, options.is_mine, images),
         rotation(env, stock, accounts, images, options.open_segments),
         relocator(tools, accounts, images),
         collector(tools, executor, cluster, accounts, relocator) {}
->>>>>>> theirs
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {
     meta::Reader reader(tools.meta);
     co_await reader.get(meta::cluster_key());
-<<<<<<< HEAD
-    const bool converts = has_data_to_convert();
-    collector.set_converting(converts);
-    const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
-    if (reader.revision() != revision || converts || rekeys || collector.has_surplus() ||
-        collector.has_images_to_move()) {
-      last_change = env.now();
-    }
-||||||| 47984c8f
-    const bool converts = has_data_to_convert();
-    collector.set_converting(converts);
-    if (reader.revision() != revision || converts || collector.has_surplus() ||
-        collector.has_images_to_move()) {
-      last_change = env.now();
-    }
-=======
     relocator.set_converting(has_data_to_convert());
-    if (reader.revision() != revision || relocator.has_work()) last_change = env.now();
->>>>>>> theirs
+    const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
+    if (reader.revision() != revision || rekeys || relocator.has_work()) last_change = env.now();
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
@@ -140,12 +108,8 @@ struct Cleaner::State {
     LayerSet touched = taker.take_touched();
     executor.change_notifier().note(touched);
     reshaper.note(touched);
-<<<<<<< HEAD
     rekeyer.note(census, touched);
-||||||| 47984c8f
-=======
     stock.note_records(read_all ? LayerSet() : touched);
->>>>>>> theirs
     touched.merge(stock.take_touched());
     accounts.note(touched);
     if (std::exchange(revision, census.revision) != census.revision) flattener.wake();
@@ -196,14 +160,10 @@ struct Cleaner::State {
   Executor executor;
   Flattener flattener;
   Reshaper reshaper;
-<<<<<<< HEAD
   Rekeyer rekeyer;
-||||||| 47984c8f
-=======
   Accounts accounts;
   Rotation rotation;
   Relocator relocator;
->>>>>>> theirs
   Collector collector;
 
   Revision revision = 0;
@@ -256,47 +216,15 @@ std::optional<ImageCopies> Cleaner::copies_of_image(LayerId layer) const {
 
 const std::string& Cleaner::broken_link() const { return state_->broken_link; }
 
-<<<<<<< HEAD
 std::optional<size_t> Cleaner::layers_to_rekey() const {
   return state_->revision == 0 ? std::nullopt : std::optional(state_->rekeyer.layers_left());
 }
 
-Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
-  std::vector<uint64_t> bytes;
-  // Cleaning may delete the pages of a census's maps: then go on with a new one.
-  for (int failures = 0; bytes.size() < layers.size();) {
-    const Census census = co_await take_census(state_->tools.meta);
-    while (bytes.size() < layers.size()) {
-      const Result<uint64_t> blocks =
-          co_await attempt(count_exclusive(state_->pages, census, layers[bytes.size()]));
-      if (!blocks && blocks.error().code() == Code::kStale && ++failures < kAttemptsToCount) break;
-      bytes.push_back(unwrap(blocks) * kBlockBytes);
-      failures = 0;
-    }
-  }
-  co_return bytes;
-||||||| 47984c8f
-Task<std::vector<uint64_t>> Cleaner::exclusive_bytes(std::vector<LayerId> layers) {
-  std::vector<uint64_t> bytes;
-  // Cleaning may delete the pages of a census's maps: then go on with a new one.
-  for (int failures = 0; bytes.size() < layers.size();) {
-    const Census census = co_await take_census(state_->tools.meta);
-    while (bytes.size() < layers.size()) {
-      const Result<uint64_t> blocks =
-          co_await attempt(count_exclusive(state_->pages, census, layers[bytes.size()]));
-      if (!blocks && blocks.error().code() == Code::kStale && ++failures < kAttemptsToCount) break;
-      bytes.push_back(unwrap(blocks) * kBlockBytes);
-      failures = 0;
-    }
-  }
-  co_return bytes;
-=======
 Usage& Cleaner::usage() { return state_->usage; }
 
 std::optional<uint64_t> Cleaner::stored_bytes(const pb::Layer& layer) const {
   if (!state_->stock.has_listed_all()) return std::nullopt;
   return state_->stock.totals_of(layer).bytes;
->>>>>>> theirs
 }
 
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {

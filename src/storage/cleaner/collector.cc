@@ -17,27 +17,6 @@ constexpr Duration kIdleAfter = 8s;
 // slowed down while the cleaner sees no need for more.
 constexpr double kReactionSeconds = 8;
 
-<<<<<<< HEAD
-// A layer is scanned again once this share of its stored bytes may have died, so scans cost a
-// bounded amount for each block that they find dead. The share is smaller when the result is
-// needed.
-constexpr uint64_t kScanDivisorAtLeisure = 8;
-constexpr uint64_t kScanDivisorWhenShort = 64;
-constexpr size_t kScansInFlight = 16;
-
-constexpr Duration kRestAfterFailure = 2s;
-constexpr Duration kRestAfterDamage = 1min;
-||||||| 47984c8f
-// A layer is scanned again once this share of it has died, so scans cost a bounded amount for each
-// block that they find dead. The share is smaller when the result is needed.
-constexpr uint64_t kScanDivisorAtLeisure = 8;
-constexpr uint64_t kScanDivisorWhenShort = 64;
-constexpr size_t kScansInFlight = 16;
-
-constexpr Duration kRestAfterFailure = 2s;
-constexpr Duration kRestAfterDamage = 1min;
-=======
->>>>>>> theirs
 // A segment that has waited this long for its commit will not get one.
 constexpr Duration kAbandonedAfter = 15s;
 
@@ -102,244 +81,23 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   round.space.room = room.value_or(0);
   round.space.overdrawn =
       room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
-<<<<<<< HEAD
-  std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
-  const bool was_behind = is_behind();
-  if (room) urgency_ = set_own_goal(round.space, total_.own_live, round.own_garbage).urgency;
-  executor_.change_notifier().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
-  if (!dead.empty()) probe("cleaner.swept");
-  co_await executor_.erase(std::move(dead));
-
-  co_await scan_layers(round);
-  if (room) co_await clean_layers(round);
-  co_return round.more;
-}
-
-// Brings up to date the accounts of the layers whose segments have changed, following merges, and
-// sizes up the pool. Returns the segments whose layer is gone.
-Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
-  const Census& census = round.census;
-  notice_new_split(census);
-  note(images_.follow(census));
-  LayerSet due = touched_;
-  for (const LayerId id : std::exchange(touched_, {})) {
-    if (const Census::Layer* heir = census.heir_of(id)) {
-      due.insert(heir->record.id());
-    } else {
-      orphaned_.insert(id);
-    }
-  }
-  uint64_t fresh = 0;
-  for (const LayerId id : due) {
-    fresh += review(stock, census, id);
-    const auto account = accounts_.find(id);
-    const size_t segments = account == accounts_.end() ? 0 : account->second.size();
-    if (tools_.pages.tired(8 + 4 * segments)) co_await tools_.pages.rest();
-  }
-  round.space.live = total_.live;
-  round.space.garbage = total_.garbage;
-  round.own_garbage = total_.own_garbage;
-||||||| 47984c8f
-  executor_.change_notifier().set_room_needed(is_behind() || round.space.overdrawn);
-  std::vector<pool::StoredSegment> dead = co_await restock(stock, round);
-  if (!dead.empty()) probe("cleaner.swept");
-  co_await executor_.erase(std::move(dead));
-
-  co_await scan_layers(round);
-  if (room) co_await clean_layers(round);
-  co_return round.more;
-}
-
-// Brings up to date the accounts of the layers whose segments have changed, following merges, and
-// sizes up the pool. Returns the segments whose layer is gone.
-Task<std::vector<pool::StoredSegment>> Collector::restock(const Stock& stock, Round& round) {
-  const Census& census = round.census;
-  notice_new_split(census);
-  note(images_.follow(census));
-  LayerSet due = touched_;
-  for (const LayerId id : std::exchange(touched_, {})) {
-    if (const Census::Layer* heir = census.heir_of(id)) {
-      due.insert(heir->record.id());
-    } else {
-      orphaned_.insert(id);
-    }
-  }
-  uint64_t fresh = 0;
-  for (const LayerId id : due) {
-    fresh += review(stock, census, id);
-    const auto account = accounts_.find(id);
-    const size_t segments = account == accounts_.end() ? 0 : account->second.size();
-    if (tools_.pages.tired(8 + 4 * segments)) co_await tools_.pages.rest();
-  }
-  round.space.live = total_.live;
-  round.space.garbage = total_.garbage;
-  round.own_garbage = total_.own_garbage;
-=======
-  executor_.change_notifier().set_room_needed(is_behind() || round.space.overdrawn);
   const uint64_t fresh = co_await accounts_.restock(stock, census);
   round.space.live = accounts_.totals().live;
   round.space.garbage = accounts_.totals().garbage;
   round.own_garbage = accounts_.totals().own_garbage;
->>>>>>> theirs
   watch_inflow(fresh - std::min(fresh, std::exchange(own_page_blocks_, 0)), round);
+  const bool was_behind = is_behind();
+  if (room) urgency_ = own_goal(round).urgency;
+  executor_.change_notifier().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
 
   std::vector<pool::StoredSegment> orphans = accounts_.orphans(stock, census);
   if (!orphans.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(orphans));
 
-<<<<<<< HEAD
-// When a manager comes or goes, any layer may become this one's or cease to be.
-void Collector::notice_new_split(const Census& census) {
-  uint64_t split = 0;
-  for (uint64_t bit = 0; bit < 64; ++bit) split |= uint64_t{is_mine_(mix(1, bit))} << bit;
-  if (std::exchange(split_, split) == split) return;
-  for (const auto& [id, layer] : census.layers) touched_.insert(id);
-}
-
-// Works out again all that is kept about one layer. Returns the blocks in segments that are new.
-uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id) {
-  drifts_.erase(id);
-  pressing_.erase(id);
-  unconverted_.erase(id);
-  const Census::Layer* layer = census.find(id);
-  const bool in_use = layer != nullptr && layer->in_use;
-  const bool mine = in_use && is_mine_(id);
-  if (!mine) {
-    accounts_.erase(id);
-    reviewed_.erase(id);
-    untidy_.erase(id);
-  }
-  if (!in_use) {
-    set_share(id, {});
-    images_.forget(id);
-    return 0;
-  }
-
-  uint64_t stored = 0;
-  Sample sample;
-  uint64_t editions = 1;
-  const Shelves shelves = shelves_of(stock, layer->record);
-  for (const Stock::Shelf* shelf : shelves) {
-    stored += shelf->footprint;
-    sample = {sample.slots + shelf->contents.slots, sample.size + shelf->contents.size};
-    editions = mix(editions, shelf->edition);
-  }
-  images_.count(layer->record, shelves, mine);
-  uint64_t fresh = 0;
-  uint64_t live = layer->record.data_blocks();
-  uint64_t least_live = UINT64_MAX;
-  if (mine) {
-    const Time now = tools_.meta.env.now();
-    Account& account = accounts_[id];
-    if (std::exchange(account.editions, editions) != editions) {
-      fresh = account.restock(segments_on(shelves), now);
-    }
-    live += account.page_blocks();
-    sample = account.believed_live();
-    if (account.has_unconverted()) unconverted_.insert(id);
-    if (const std::optional<uint64_t> drift = account.drift(*layer, now)) {
-      drifts_[id] = *drift;
-      least_live = sample.size - std::min(sample.size, *drift);
-    }
-    reviewed_.insert(id);
-    untidy_.insert(id);
-    if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
-        account.has_pending(*layer, kNever) || account.has_many_small()) {
-      pressing_.insert(id);
-    }
-  }
-  live = sample.size_of(live);
-  const uint64_t garbage = stored - std::min(stored, live);
-  set_share(id, {.live = live,
-                 .garbage = garbage,
-                 .own_live = mine ? live : 0,
-                 .own_garbage = mine ? garbage : 0,
-                 .doubt = live - std::min(live, least_live)});
-  return fresh;
-}
-
-void Collector::set_share(LayerId id, Share share) {
-  const Share old = std::exchange(shares_[id], share);
-  total_.live += share.live - old.live;
-  total_.garbage += share.garbage - old.garbage;
-  total_.own_live += share.own_live - old.own_live;
-  total_.doubt += share.doubt - old.doubt;
-  total_.own_garbage += share.own_garbage - old.own_garbage;
-  if (share.live + share.garbage == 0) shares_.erase(id);
-||||||| 47984c8f
-// When a manager comes or goes, any layer may become this one's or cease to be.
-void Collector::notice_new_split(const Census& census) {
-  uint64_t split = 0;
-  for (uint64_t bit = 0; bit < 64; ++bit) split |= uint64_t{is_mine_(mix(1, bit))} << bit;
-  if (std::exchange(split_, split) == split) return;
-  for (const auto& [id, layer] : census.layers) touched_.insert(id);
-}
-
-// Works out again all that is kept about one layer. Returns the blocks in segments that are new.
-uint64_t Collector::review(const Stock& stock, const Census& census, LayerId id) {
-  drifts_.erase(id);
-  pressing_.erase(id);
-  unconverted_.erase(id);
-  const Census::Layer* layer = census.find(id);
-  const bool in_use = layer != nullptr && layer->in_use;
-  const bool mine = in_use && is_mine_(id);
-  if (!mine) {
-    accounts_.erase(id);
-    reviewed_.erase(id);
-    untidy_.erase(id);
-  }
-  if (!in_use) {
-    set_share(id, {});
-    images_.forget(id);
-    return 0;
-  }
-
-  uint64_t stored = 0;
-  Sample sample;
-  uint64_t editions = 1;
-  const Shelves shelves = shelves_of(stock, layer->record);
-  for (const Stock::Shelf* shelf : shelves) {
-    stored += shelf->footprint;
-    sample = {sample.slots + shelf->contents.slots, sample.size + shelf->contents.size};
-    editions = mix(editions, shelf->edition);
-  }
-  images_.count(layer->record, shelves, mine);
-  uint64_t fresh = 0;
-  uint64_t live = layer->record.data_blocks();
-  if (mine) {
-    Account& account = accounts_[id];
-    if (std::exchange(account.editions, editions) != editions) {
-      fresh = account.restock(segments_on(shelves), tools_.meta.env.now());
-    }
-    live += account.page_blocks();
-    sample = account.believed_live();
-    if (account.has_unconverted()) unconverted_.insert(id);
-    if (const std::optional<uint64_t> drift = account.drift(*layer)) drifts_[id] = *drift;
-    reviewed_.insert(id);
-    untidy_.insert(id);
-    if (std::cmp_greater(layer->record.absorbed_size(), kMaxAbsorbed / 4) ||
-        account.has_pending(*layer, kNever) || account.has_many_small()) {
-      pressing_.insert(id);
-    }
-  }
-  live = sample.size_of(live);
-  const uint64_t garbage = stored - std::min(stored, live);
-  set_share(id, {.live = live, .garbage = garbage, .own_garbage = mine ? garbage : 0});
-  return fresh;
-}
-
-void Collector::set_share(LayerId id, Share share) {
-  const Share old = std::exchange(shares_[id], share);
-  total_.live += share.live - old.live;
-  total_.garbage += share.garbage - old.garbage;
-  total_.own_garbage += share.own_garbage - old.own_garbage;
-  if (share.live + share.garbage == 0) shares_.erase(id);
-=======
   round.more = co_await accounts_.scan(census, round.space, relocator_.is_converting(), slice);
   co_await erase_dead(round);
   if (room) co_await clean_layers(round);
   co_return round.more;
->>>>>>> theirs
 }
 
 void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
@@ -356,78 +114,12 @@ void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
   round.space.idle = now >= busy_until_;
 }
 
-<<<<<<< HEAD
-Task<> Collector::scan_layers(Round& round) {
-  Env& env = tools_.meta.env;
-  const Goal at_worst =
-      set_own_goal(round.space, total_.own_live - total_.doubt, total_.own_garbage + total_.doubt);
-  const bool is_short = set_goal(round.space).blocks > 0 || at_worst.blocks > 0;
-  const uint64_t divisor = is_short ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
-  std::vector<std::pair<uint64_t, const Census::Layer*>> due;
-  for (const auto& [id, drift] : drifts_) {
-    const Census::Layer& layer = *round.census.find(id);
-    if (tools_.pages.tired(8)) co_await tools_.pages.rest();
-    const auto share = shares_.find(id);
-    const uint64_t live = share == shares_.end() ? 0 : share->second.live;
-    const bool wanted = round.space.idle || round.space.overdrawn || drift > live / divisor ||
-                        accounts_.at(id).wants_weighing(env.now()) ||
-                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
-                        (converts_ && accounts_.at(id).wants_search(layer, env.now()));
-    if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
-  }
-  std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
-  round.deadline = env.now() + round.slice;
-  std::vector<Task<>> scans;
-  scans.reserve(due.size());
-  for (const auto& [drift, layer] : due) scans.push_back(scan(round, *layer));
-  co_await run_all(env, std::move(scans), kScansInFlight);
+Goal Collector::own_goal(const Round& round) const {
+  return set_own_goal(round.space, accounts_.totals().own_live, round.own_garbage);
+}
 
-  std::vector<pool::StoredSegment> dead;
-  for (const LayerId id : std::exchange(reviewed_, {})) {
-    if (executor_.change_notifier().spares(id)) {
-      reviewed_.insert(id);
-      continue;
-    }
-    Account& account = accounts_.at(id);
-    std::ranges::copy(account.take_dead(), back_inserter(dead));
-    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
-  }
-||||||| 47984c8f
-Task<> Collector::scan_layers(Round& round) {
-  Env& env = tools_.meta.env;
-  const uint64_t divisor =
-      set_goal(round.space).blocks > 0 ? kScanDivisorWhenShort : kScanDivisorAtLeisure;
-  std::vector<std::pair<uint64_t, const Census::Layer*>> due;
-  for (const auto& [id, drift] : drifts_) {
-    const Census::Layer& layer = *round.census.find(id);
-    if (tools_.pages.tired(8)) co_await tools_.pages.rest();
-    const bool wanted = round.space.idle || round.space.overdrawn ||
-                        drift > layer.record.data_blocks() / divisor ||
-                        std::cmp_greater(layer.record.absorbed_size(), kMaxAbsorbed) ||
-                        (converts_ && accounts_.at(id).wants_search(layer, env.now()));
-    if (wanted && env.now() >= accounts_.at(id).rest_until) due.emplace_back(drift, &layer);
-  }
-  std::ranges::sort(due, std::greater(), [](const auto& entry) { return entry.first; });
-  round.deadline = env.now() + round.slice;
-  std::vector<Task<>> scans;
-  scans.reserve(due.size());
-  for (const auto& [drift, layer] : due) scans.push_back(scan(round, *layer));
-  co_await run_all(env, std::move(scans), kScansInFlight);
-
-  std::vector<pool::StoredSegment> dead;
-  for (const LayerId id : std::exchange(reviewed_, {})) {
-    if (executor_.change_notifier().spares(id)) {
-      reviewed_.insert(id);
-      continue;
-    }
-    Account& account = accounts_.at(id);
-    std::ranges::copy(account.take_dead(), back_inserter(dead));
-    if (tools_.pages.tired(8 + 2 * account.size())) co_await tools_.pages.rest();
-  }
-=======
 Task<> Collector::erase_dead(Round& round) {
   std::vector<pool::StoredSegment> dead = co_await accounts_.take_dead(executor_.change_notifier());
->>>>>>> theirs
   uint64_t freed = 0;
   for (const pool::StoredSegment& segment : dead) freed += footprint(segment);
   freed = std::min(freed, round.own_garbage);
@@ -437,54 +129,9 @@ Task<> Collector::erase_dead(Round& round) {
   co_await executor_.erase(std::move(dead));
 }
 
-<<<<<<< HEAD
-Task<> Collector::scan(Round& round, const Census::Layer& layer) {
-  Env& env = tools_.meta.env;
-  if (env.now() > round.deadline) {
-    round.more = true;
-    co_return;
-  }
-  const Time began = env.now();
-  Result<Tally> tally = co_await attempt(with_timeout(env, kWorkTimeout, read_and_weigh(layer)));
-  if (tally) {
-    const LayerId id = layer.record.id();
-    accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
-    for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
-  } else {
-    rest(layer.record.id(), tally.error(), began);
-  }
-}
-
-Task<Tally> Collector::read_and_weigh(const Census::Layer& layer) {
-  Tally tally = co_await tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record));
-  co_await scales_.weigh(tally, accounts_.at(layer.record.id()).pass_on_sizes(tally));
-  co_return tally;
-}
-
-||||||| 47984c8f
-Task<> Collector::scan(Round& round, const Census::Layer& layer) {
-  Env& env = tools_.meta.env;
-  if (env.now() > round.deadline) {
-    round.more = true;
-    co_return;
-  }
-  const Time began = env.now();
-  Result<Tally> tally = co_await attempt(with_timeout(
-      env, kWorkTimeout, tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record))));
-  if (tally) {
-    const LayerId id = layer.record.id();
-    accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
-    for (LayerSet* set : {&touched_, &reviewed_, &untidy_}) set->insert(id);
-  } else {
-    rest(layer.record.id(), tally.error(), began);
-  }
-}
-
-=======
->>>>>>> theirs
 Task<> Collector::clean_layers(Round& round) {
   Env& env = tools_.meta.env;
-  const Goal goal = set_own_goal(round.space, total_.own_live, round.own_garbage);
+  const Goal goal = own_goal(round);
   urgency_ = goal.urgency;
   const double share =
       static_cast<double>(round.own_garbage + 1) / static_cast<double>(round.space.garbage + 1);

@@ -5,18 +5,7 @@
 #include "storage/cleaner/executor.h"
 #include "storage/cleaner/gaps.h"
 #include "storage/cleaner/headroom.h"
-<<<<<<< HEAD
-#include "storage/cleaner/image_layout.h"
-#include "storage/cleaner/scales.h"
-#include "storage/cleaner/stock.h"
-#include "storage/cleaner/surplus.h"
-||||||| 47984c8f
-#include "storage/cleaner/image_layout.h"
-#include "storage/cleaner/stock.h"
-#include "storage/cleaner/surplus.h"
-=======
 #include "storage/cleaner/relocator.h"
->>>>>>> theirs
 
 namespace millpond::cleaner {
 
@@ -25,19 +14,10 @@ std::optional<uint64_t> guest_room(const pb::ClusterView& view);
 
 class Collector {
  public:
-<<<<<<< HEAD
-  Collector(Tools tools, Executor& executor, Scales& scales, const cluster::Directory& directory,
-            std::function<bool(LayerId)> is_mine, ImageLayout& images)
-||||||| 47984c8f
-  Collector(Tools tools, Executor& executor, const cluster::Directory& directory,
-            std::function<bool(LayerId)> is_mine, ImageLayout& images)
-=======
   Collector(Tools tools, Executor& executor, const cluster::Directory& directory,
             Accounts& accounts, Relocator& relocator)
->>>>>>> theirs
       : tools_(tools),
         executor_(executor),
-        scales_(scales),
         directory_(directory),
         accounts_(accounts),
         relocator_(relocator) {}
@@ -53,36 +33,10 @@ class Collector {
 
  private:
   struct Round;
-<<<<<<< HEAD
-  // A layer's part in the totals, in blocks.
-  struct Share {
-    uint64_t live = 0;
-    uint64_t garbage = 0;
-    uint64_t own_live = 0;
-    uint64_t own_garbage = 0;
-    uint64_t doubt = 0;  // how much of `own_live` a scan may prove to be garbage
-  };
-||||||| 47984c8f
-  // A layer's part in the totals, in blocks.
-  struct Share {
-    uint64_t live = 0;
-    uint64_t garbage = 0;
-    uint64_t own_garbage = 0;
-  };
-=======
->>>>>>> theirs
 
   void watch_inflow(uint64_t fresh_blocks, Round& round);
-<<<<<<< HEAD
-  Task<> scan_layers(Round& round);
-  Task<> scan(Round& round, const Census::Layer& layer);
-  Task<Tally> read_and_weigh(const Census::Layer& layer);
-||||||| 47984c8f
-  Task<> scan_layers(Round& round);
-  Task<> scan(Round& round, const Census::Layer& layer);
-=======
+  Goal own_goal(const Round& round) const;
   Task<> erase_dead(Round& round);
->>>>>>> theirs
   Task<> clean_layers(Round& round);
   Task<std::vector<Holding>> choose_work(const Census& census, Goal goal, Gaps gaps);
   bool may_order(const Census::Layer& layer) const;
@@ -90,7 +44,6 @@ class Collector {
 
   Tools tools_;
   Executor& executor_;
-  Scales& scales_;
   const cluster::Directory& directory_;
   Accounts& accounts_;
   Relocator& relocator_;

@@ -1,13 +1,7 @@
 #include "storage/cleaner/executor.h"
 
-<<<<<<< HEAD
-#include "protocol/meta/catalog.h"
-#include "protocol/meta/last_backup.h"
-||||||| 47984c8f
-#include "protocol/meta/catalog.h"
-=======
 #include "protocol/meta/copied_store.h"
->>>>>>> theirs
+#include "protocol/meta/last_backup.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"

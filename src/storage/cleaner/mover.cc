@@ -15,11 +15,6 @@ constexpr size_t kLookupsInFlight = 16;
 constexpr size_t kLeastApartBlocks = 16;
 constexpr Duration kBootListPatience = 500ms;
 
-bool has_second_key(const pool::Block& block) {
-  return pool::is_packed(block.data) &&
-         packing::key_of(block.data).tenant == packing::kSecondTenant;
-}
-
 }  // namespace
 
 Task<> Mover::learn_boot_order() {
@@ -150,25 +145,6 @@ Task<> Mover::write_survivors() {
     co_await write_segment(left.first(count));
     left = left.subspan(count);
   }
-<<<<<<< HEAD
-  // Blocks with a former key will soon be dead, and others must not keep them on the drive.
-  const auto later = std::ranges::stable_partition(blocks, std::not_fn(has_second_key));
-  std::vector<pool::Block> apart(later.begin(), later.end());
-  blocks.erase(later.begin(), later.end());
-  co_await write(std::move(blocks));
-  co_await write(std::move(apart));
-}
-
-Task<> Mover::write(std::vector<pool::Block> blocks) {
-  if (blocks.empty()) co_return;
-  const pool::Address first = co_await sink_.write(blocks);
-  for (size_t i = 0; i < blocks.size(); ++i) {
-    map::append(moves_, {{pool::block_of(blocks[i].tag), 1}, first + i});
-||||||| 47984c8f
-  const pool::Address first = co_await sink_.write(blocks);
-  for (size_t i = 0; i < blocks.size(); ++i) {
-    map::append(moves_, {{block_of(blocks[i]), 1}, first + i});
-=======
   survivors_.clear();
 }
 
@@ -177,7 +153,6 @@ Task<> Mover::write_segment(std::span<Survivor> survivors) {
   const pool::Address first{segment.id, segment.group};
   for (size_t i = 0; i < survivors.size(); ++i) {
     map::append(moves_, {{survivors[i].number(), 1}, first + i});
->>>>>>> theirs
   }
   *cleaned_.add_survivors() = to_message(segment);
 }

@@ -47,13 +47,8 @@ class Mover {
   Task<> find_out(uint64_t block, pool::Address address, uint8_t& live);
   Task<> write_fuller_kind();
   Task<> write_survivors();
-<<<<<<< HEAD
-  Task<> write(std::vector<pool::Block> blocks);
-||||||| 47984c8f
-=======
   Task<> write_segment(std::span<Survivor> survivors);
   Task<pool::StoredSegment> store(std::span<Survivor> survivors);
->>>>>>> theirs
 
   Tools tools_;
   map::LayerMap map_;

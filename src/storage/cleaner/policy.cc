@@ -27,16 +27,13 @@ constexpr double kNearlyAsGood = 0.64;
 constexpr Duration kMergeAgeWhenBusy = 10min;
 constexpr ptrdiff_t kMergeCountWhenIdle = 8;
 
-<<<<<<< HEAD
 // So that a roomy pool does not look full.
 uint64_t most_garbage_for(uint64_t live) { return live / 2; }
-||||||| 47984c8f
-=======
+
 bool is_worth_moving(const Candidate& candidate, const Goal& goal) {
   return candidate.on_budget ||
          candidate.use() <= (goal.budget ? kMostUseWithoutBudget : goal.most_use);
 }
->>>>>>> theirs
 
 // The least rank among the best candidates that together free `goal.blocks`.
 double cutoff(const std::vector<Holding>& holdings, const Goal& goal, const Ranking& ranking) {
@@ -117,7 +114,8 @@ Goal set_own_goal(const Space& space, uint64_t live, uint64_t garbage) {
   const auto part = static_cast<uint64_t>(__uint128_t{std::min(goal.blocks, 2 * space.garbage)} *
                                           (garbage + 1) / (space.garbage + 1));
   // It has weighed only its own layers, and may take the others' garbage for live data.
-  goal.blocks = std::max(part, garbage - std::min(garbage, most_garbage_for(live)));
+  const uint64_t excess = garbage - std::min(garbage, most_garbage_for(live));
+  goal.blocks = std::max(part, excess);
   return goal;
 }
 

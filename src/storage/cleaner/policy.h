@@ -42,12 +42,8 @@ struct Candidate {
   uint32_t live = 0;  // slots, or fewer
   Duration age{};
   bool survivors = false;  // the cleaner wrote it
-<<<<<<< HEAD
   uint32_t weight = 0;     // the size of the live slots, if a node has told it
-||||||| 47984c8f
-=======
   bool on_budget = false;  // it is a victim only because the budget allows
->>>>>>> theirs
 
   // The room that they are likely to take, and about the most that they can.
   uint64_t live_size() const { return weight == 0 ? size_of(segment, live) : most_size(); }

@@ -77,6 +77,12 @@ std::vector<pool::Block> repack(std::vector<pool::Block> blocks, const packing::
 
 }  // namespace
 
+Task<packing::KeyName> current_key(meta::Reader& reader, uint64_t owner, uint32_t tenant) {
+  if (tenant > packing::kSecondTenant) co_return {owner, tenant};
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  co_return {owner, cluster ? cluster->record.keystore().tenant() : packing::kDefaultTenant};
+}
+
 Task<> rekey(Tools tools, pb::Layer& layer, pool::SegmentSink& sink, pb::Cleaned& cleaned) {
   if (std::ranges::none_of(layer.keys(), keys::is_of_default)) co_return;
   const map::LayerMap map(tools.pages, layer);

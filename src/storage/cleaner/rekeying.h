@@ -11,6 +11,9 @@ namespace millpond::cleaner {
 // The most that one order reads, or writes.
 inline constexpr uint32_t kRekeyedBlocks = pool::kMaxSegmentBlocks;
 
+// The key to pack blocks under now, for a disk or a layer that has `tenant` in its record.
+Task<packing::KeyName> current_key(meta::Reader& reader, uint64_t owner, uint32_t tenant);
+
 // The part of rewrite() for an order that `rekeys`.
 Task<> rekey(Tools tools, pb::Layer& layer, pool::SegmentSink& sink, pb::Cleaned& cleaned);
 

@@ -13,15 +13,11 @@ namespace {
 
 // Merging a child's entries into its parent in batches of this many bounds the memory.
 constexpr size_t kMergeExtents = 65536;
-<<<<<<< HEAD
 // An owner does not destage during a merge, so a larger map is only sampled.
 constexpr size_t kMostPagesTried = 4096;
 constexpr size_t kPagesInFlight = 32;
-||||||| 47984c8f
-=======
 // For a smaller order, reading the boot list could cost more than all the rest.
 constexpr uint64_t kLeastBlocksToArrange = 256;
->>>>>>> theirs
 
 class CountingSink : public pool::SegmentSink {
  public:
@@ -179,39 +175,20 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
   pb::Cleaned cleaned;
   CountingSink counting(sink, cleaned);
   if (order.absorb() != 0) co_await absorb(tools, layer, counting, transaction);
-<<<<<<< HEAD
   if (order.rekeys()) co_await rekey(tools, layer, counting, cleaned);
-||||||| 47984c8f
-=======
   if (order.new_parent() != 0) co_await replace_parent(tools, layer, order, transaction);
->>>>>>> theirs
 
   const map::LayerMap map(tools.pages, layer);
   Mover mover(tools, co_await map.apply(zeros_for_unread(order), counting), counting, remote,
               cleaned);
   if (order.converts()) {
-<<<<<<< HEAD
     meta::Reader reader(tools.meta);
-    const auto cluster = co_await reader.get(meta::cluster_key());
-    const packing::KeyName name{layer.id(), cluster ? cluster->record.keystore().tenant() : 0};
-    const packing::Keys found = co_await tools.pool.keys().get({name});
-    mover.convert(*found.find(name),
-                  layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
-||||||| 47984c8f
-    // Plain data is from before there were other tenants.
-    const packing::KeyName name{.owner = layer.id()};
-    const packing::Keys found = co_await tools.pool.keys().get({name});
-    mover.convert(*found.find(name),
-                  layer.disk() == 0 ? packing::Effort::kThorough : packing::Effort::kQuick);
-=======
-    // Plain data is from before there were other tenants.
-    const packing::KeyName name{.owner = layer.id()};
+    const packing::KeyName name = co_await current_key(reader, layer.id(), layer.tenant());
     pb::Repacking conversion;
     *conversion.mutable_key() = keys::stored(name);
     conversion.set_only_plain(true);
     conversion.set_thorough(layer.disk() == 0);
     mover.convert(conversion);
->>>>>>> theirs
     keys::add_to(layer, name);
   }
   if (blocks_in_victims(order) >= kLeastBlocksToArrange) co_await mover.learn_boot_order();
@@ -238,19 +215,7 @@ Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::
 uint64_t memory_for(const pb::Cleaning& order) {
   // An extent is in a list or two, and then in a row of a page.
   constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
-<<<<<<< HEAD
-  uint64_t blocks = order.rekeys() ? kRekeyedBlocks : 0;
-  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
-    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
-  }
-||||||| 47984c8f
-  uint64_t blocks = 0;
-  for (const Victims* victims : {&order.victims(), &order.cold_victims()}) {
-    for (const pb::Segment& victim : *victims) blocks += victim.blocks();
-  }
-=======
-  const uint64_t blocks = blocks_in_victims(order);
->>>>>>> theirs
+  const uint64_t blocks = blocks_in_victims(order) + (order.rekeys() ? kRekeyedBlocks : 0);
   return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * pool::kMostStoredBytes *
              (order.converts() || order.rekeys() ? 2 : 1) +
          (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;

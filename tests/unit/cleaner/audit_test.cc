@@ -1,6 +1,7 @@
 // `check` looks at a map more than once. What changes between its looks must hide no loss.
 #include "site.h"
-#include "storage/cleaner/executor.h"
+#include "storage/cleaner/census.h"
+#include "storage/cleaner/layer_writer.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -19,10 +20,12 @@ Task<> keep_taking_terms(Site& site, LayerId id) {
 
 Task<> merge_after(Site& site, Duration delay, Census::Layer child) {
   co_await site.host.env().sleep(delay);
-  Executor executor(site.tools, site.network, [](LayerId) { return false; });
+  LayerWriter writer(site.tools);
   pb::Cleaning order;
   order.set_absorb(child.record.parent());
-  co_await executor.carry_out(child, order);
+  order.set_disk(child.record.disk());
+  order.set_layer(child.record.id());
+  co_await writer.carry_out({.order = order});
 }
 
 Task<MapReport> check_after(Site& site, Duration delay) {

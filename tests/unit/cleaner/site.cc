@@ -72,16 +72,10 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
   for (auto entry = data.begin(); entry != data.end();) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
-<<<<<<< HEAD
-      const Bytes plain = data_of(entry->second, noise_in(entry->first));
-      blocks.push_back({entry->first, plain, checksum(plain)});
-||||||| 47984c8f
-      blocks.push_back({entry->first, data_of(entry->second), checksum(data_of(entry->second))});
-=======
       const auto [block, seed] = *entry;
-      const Bytes bytes = fixed_data.contains(block) ? fixed_data.at(block) : data_of(seed);
-      blocks.push_back({block, bytes, checksum(bytes)});
->>>>>>> theirs
+      const Bytes plain =
+          fixed_data.contains(block) ? fixed_data.at(block) : data_of(seed, noise_in(block));
+      blocks.push_back({block, plain, checksum(plain)});
       if (!packs_with) continue;
       blocks.back() = pool::pack(blocks.back(), *packs_with);
       keys::add_to(layer, packs_with->name);

@@ -2,12 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "runtime/base/mix.h"
-<<<<<<< HEAD
-#include "sim/cluster/audit.h"
-||||||| 47984c8f
-=======
 #include "runtime/base/outcome.h"
->>>>>>> theirs
+#include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -160,11 +156,6 @@ TEST_P(LostSnapshots, AnOwnedDiskThatWasResetToOneCanBeResetAgain) {
   EXPECT_EQ(open(1, "other@s")->read(0), 5);
 }
 
-<<<<<<< HEAD
-TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersHaveAWayOn) {
-||||||| 47984c8f
-TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
-=======
 TEST_P(LostSnapshots, ARefusalToAcceptTheLossShouldLeaveNothingOpen) {
   write_noise();
   snapshot("d@s");
@@ -174,8 +165,7 @@ TEST_P(LostSnapshots, ARefusalToAcceptTheLossShouldLeaveNothingOpen) {
   expect_to_fail("it is a plain refusal", !says_left_open(why));
 }
 
-TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersShouldHaveAWayOn) {
->>>>>>> theirs
+TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersHaveAWayOn) {
   reset_an_owned_disk_to_noise();
   reset("d", "other@s");
   lose_logs();

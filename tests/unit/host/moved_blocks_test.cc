@@ -176,28 +176,8 @@ TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomBeforeAQuickWriterIsRefused) {
   write_past_the_room(0s);
 }
 
-<<<<<<< HEAD
 TEST_P(MovedBlocksInASmallPool, GiveUpTheirRoomThoughAHostHasMissedTheMove) {
   write_past_the_room(200ms);
-||||||| 47984c8f
-  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
-  create("more", 256 * kMiB / kBlockBytes);
-  client = open(0, "more");
-  for (uint64_t i = 0; i < room + 8; ++i) {
-    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
-    world.run_for(200ms);
-  }
-=======
-  const uint64_t room = command(admin::kStatus, {}).writable_bytes() / kMiB;
-  create("more", 256 * kMiB / kBlockBytes);
-  client = open(0, "more");
-  for (uint64_t i = 0; i < room + 8; ++i) {
-    ASSERT_TRUE(client->succeeds(client->send_write(i * 256, 3, 256), 1min)) << i << " of " << room;
-    world.run_for(200ms);
-  }
-  // The last write may have fitted just before the cleaner's next round.
-  world.run_for(10s);
->>>>>>> theirs
   manager().kill();
   wires.heal_all();
   bool is_answered = true;
