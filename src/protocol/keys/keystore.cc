@@ -75,7 +75,6 @@ std::string first_keystore(const Secret& master) {
   return wrap_keys(master, {{packing::kDefaultTenant, derive(master, "default tenant")}});
 }
 
-<<<<<<< HEAD
 std::string second_keystore(const Secret& former, const Secret& master) {
   const std::string first = first_keystore(former);
   TenantKeys tenants = unwrap_keys(former, first);
@@ -92,12 +91,7 @@ std::string first_part_of(const std::string& keystore) {
   return parsed.SerializeAsString();
 }
 
-pb::KeystoreRecord record_of(const std::string& keystore) {
-||||||| 47984c8f
-pb::KeystoreRecord record_of(const std::string& keystore) {
-=======
 std::string digest_of(std::string_view bytes) {
->>>>>>> theirs
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest;
   SHA256(bytes_in(bytes).data(), bytes.size(), digest.data());
   return {digest.begin(), digest.end()};

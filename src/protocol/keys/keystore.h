@@ -30,7 +30,6 @@ TenantKeys unwrap_keys(const Secret& master, const std::string& keystore);
 // the recovery key gives it even if every copy is lost.
 std::string first_keystore(const Secret& master);
 
-<<<<<<< HEAD
 // The one that follows if `master` replaces `former`: the first, and after it both tenants' keys
 // under `master`. So neither master key loses anything that it opened.
 std::string second_keystore(const Secret& former, const Secret& master);
@@ -40,15 +39,10 @@ inline bool extends(std::string_view later, std::string_view earlier) {
   return later.size() > earlier.size() && later.starts_with(earlier);
 }
 
-// What the metadata keeps of it. `master` is the latest, or zero if the bytes are no keystore.
-||||||| 47984c8f
-// What the metadata keeps of it. `master` is zero if the bytes are no keystore.
-=======
 // SHA-256.
 std::string digest_of(std::string_view bytes);
 
-// What the metadata keeps of it. `master` is zero if the bytes are no keystore.
->>>>>>> theirs
+// What the metadata keeps of it. `master` is the latest, or zero if the bytes are no keystore.
 pb::KeystoreRecord record_of(const std::string& keystore);
 
 }  // namespace millpond::keys

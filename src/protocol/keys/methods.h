@@ -18,7 +18,6 @@ inline constexpr rpc::Method<pb::KeyTableOffer, pb::KeyTableCopy> kMergeKeyTable
 // From a manager that lacks the master key to another, which asks no third.
 inline constexpr rpc::Method<pb::KeyNames, pb::DerivedKeys> kDeriveForPeer{0x0289};
 inline constexpr rpc::Method<pb::TenantNumbers, pb::TenantNumbers> kMakeKeyForPeer{0x0aa1};
-inline constexpr rpc::Method<pb::MasterKeyCheck, pb::MasterKeyCheck> kRotateForPeer{0x0aa2};
 
 // From a manager to another, or to a host. It answers once it has no key of those tenants, and will
 // take none.
@@ -27,8 +26,5 @@ inline constexpr rpc::Method<pb::TenantNumbers, pb::TenantNumbers> kForgetTenant
 // From an operator to a manager. Throws kNoKey if the cluster has another master key. The answer's
 // `master` is zero if it has none yet.
 inline constexpr rpc::Method<pb::MasterKeyCheck, pb::MasterKeyCheck> kCheckMasterKey{0x0688};
-// Likewise. Makes that the master key, which some manager must have beside the present one, and
-// answers as above once every node has every key under it. Repeating it is harmless.
-inline constexpr rpc::Method<pb::MasterKeyCheck, pb::MasterKeyCheck> kRotateMasterKey{0x0aaf};
 
 }  // namespace millpond::keys

@@ -24,7 +24,7 @@ const packing::Key* Ring::find(packing::KeyName name) const {
 }
 
 bool Ring::want(packing::KeyName name) {
-  if (erased_.contains(name.tenant)) return false;
+  if (is_erased(name.tenant)) return false;
   if (find(name) != nullptr) return true;
   if (wanted_.empty()) fetching_.spawn(fetch_wanted());
   wanted_.try_emplace(name);
@@ -34,22 +34,29 @@ bool Ring::want(packing::KeyName name) {
 Task<packing::Keys> Ring::get(std::vector<packing::KeyName> names) {
   std::vector<Promise<>> awaited;
   for (const packing::KeyName name : names) {
-    if (!erased_.contains(name.tenant) && !want(name)) awaited.push_back(wanted_.at(name));
+    if (!is_erased(name.tenant) && !want(name)) awaited.push_back(wanted_.at(name));
   }
   for (const Promise<>& arrival : awaited) co_await arrival.get();
   packing::Keys keys;
   for (const packing::KeyName name : names) {
-    if (erased_.contains(name.tenant)) throw tenant_was_erased(name);
+    if (is_erased(name.tenant)) throw tenant_was_erased(name);
     keys.add(*find(name));
   }
   co_return keys;
 }
 
+bool Ring::is_erased(uint32_t tenant) const {
+  const std::lock_guard lock(known_->mutex);
+  return known_->erased.contains(tenant);
+}
+
 void Ring::forget(uint32_t tenant) {
-  if (tenant == packing::kDefaultTenant || !erased_.insert(tenant).second) return;
+  if (packing::customer_of(tenant) == packing::kDefaultTenant) return;
+  const std::lock_guard lock(known_->mutex);
+  if (!known_->erased.insert(tenant).second) return;
   std::array<uint64_t, 4> noise{};
   std::ranges::generate(noise, std::ref(meta_.env));
-  for (auto& [name, key] : keys_) {
+  for (auto& [name, key] : known_->keys) {
     if (name.tenant == tenant) key.secret = std::bit_cast<packing::Secret>(noise);
   }
 }
@@ -85,13 +92,13 @@ Task<pb::DerivedKeys> Ring::ask(pb::KeyNames names) {
 
 Result<> Ring::keep(const pb::KeyName& asked, const pb::DerivedKey& given) {
   packing::Key key{.name = name_of(asked)};
-  if (erased_.contains(key.name.tenant)) return std::unexpected(tenant_was_erased(key.name));
+  const std::lock_guard lock(known_->mutex);
+  if (known_->erased.contains(key.name.tenant)) return std::unexpected(tenant_was_erased(key.name));
   if (name_of(given.name()) != key.name || given.secret().size() != key.secret.size()) {
     return std::unexpected(
         Error(Code::kNoKey, "{} cannot be had: {}", describe(key.name), given.refusal()));
   }
   std::ranges::copy(given.secret(), key.secret.begin());
-  const std::lock_guard lock(known_->mutex);
   known_->keys.emplace(key.name, key);
   return {};
 }

@@ -20,16 +20,10 @@ class Ring {
  public:
   explicit Ring(meta::Client meta);
 
-<<<<<<< HEAD
   // Before any other call. From now on each has every key that the other fetches, on any thread.
   void share_keys(const Ring& other) { known_ = other.known_; }
 
-  // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
-||||||| 47984c8f
-  // Null unless it has been fetched. The key lasts as long as the ring, and never changes.
-=======
   // Null unless it has been fetched. The key lasts as long as the ring.
->>>>>>> theirs
   const packing::Key* find(packing::KeyName name) const;
   // Whether it has the key. If not, it begins to fetch it.
   bool want(packing::KeyName name);
@@ -39,16 +33,18 @@ class Ring {
   // the keys is missing or wrong.
   Task<packing::Keys> get(std::vector<packing::KeyName> names);
 
-  // Writes over that tenant's keys, and takes none again. `find` then gives a useless key, since
-  // none would have a disk write plain blocks.
+  // Writes over that tenant's keys, and takes none again, nor does a ring that shares them. `find`
+  // then gives a useless key. No disk of the tenant may be open.
   void forget(uint32_t tenant);
 
  private:
   struct Known {
     Mutex mutex;
     absl::node_hash_map<packing::KeyName, packing::Key> keys;
+    std::set<uint32_t> erased;
   };
 
+  bool is_erased(uint32_t tenant) const;
   Task<> fetch_wanted();
   Task<pb::DerivedKeys> ask(pb::KeyNames names);
   Result<> keep(const pb::KeyName& asked, const pb::DerivedKey& given);
@@ -56,7 +52,6 @@ class Ring {
   meta::Client meta_;
   std::shared_ptr<Known> known_ = std::make_shared<Known>();
   std::map<packing::KeyName, Promise<>> wanted_;
-  std::set<uint32_t> erased_;
   TaskGroup fetching_;
 };
 

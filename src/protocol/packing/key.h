@@ -16,6 +16,16 @@ inline constexpr uint32_t kDefaultTenant = 0;
 // It takes the place of `default` when the master key is replaced.
 inline constexpr uint32_t kSecondTenant = 1;
 
+// Whose data it is, given the tenant in a disk's record or a key's name.
+constexpr uint32_t customer_of(uint32_t tenant) {
+  return tenant == kSecondTenant ? kDefaultTenant : tenant;
+}
+// The tenant whose key encrypts what is now written for `tenant`. `of_default` is the cluster's:
+// that of its view, or of its keystore's record.
+constexpr uint32_t current_key_tenant(uint32_t tenant, uint32_t of_default) {
+  return customer_of(tenant) == kDefaultTenant ? std::max(tenant, of_default) : tenant;
+}
+
 struct KeyName {
   uint64_t owner = 0;  // the disk that wrote the block, or the layer in which it was converted
   uint32_t tenant = kDefaultTenant;
