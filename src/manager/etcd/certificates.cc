@@ -97,27 +97,9 @@ Identity parse_identity(const ServerCertificate& pem) {
           Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
 }
 
-<<<<<<< HEAD
 Identity read_identity(const Credentials& files) {
-  const std::string secret = os::read_private_file(files.key);
-  const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
-  const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
-  require(key && certificate);
-  Identity identity{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                    Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
-||||||| 47984c8f
-Identity load(const Credentials& files) {
-  const std::string secret = os::read_private_file(files.key);
-  const Bio key(BIO_new_mem_buf(secret.c_str(), -1));
-  const Bio certificate(BIO_new_file(files.certificate.c_str(), "r"));
-  require(key && certificate);
-  Identity identity{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                    Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
-=======
-Identity load(const Credentials& files) {
   Identity identity = parse_identity(
       {.certificate = os::read_file(files.certificate), .key = os::read_private_file(files.key)});
->>>>>>> theirs
   require(identity.key && identity.certificate);
   return identity;
 }
@@ -128,7 +110,6 @@ std::string alternative_name(const std::string& host) {
   return (address ? "IP:" : "DNS:") + host;
 }
 
-<<<<<<< HEAD
 Certificate from_pem(const std::string& text) {
   const Bio memory(BIO_new_mem_buf(text.c_str(), -1));
   return Certificate(PEM_read_bio_X509(memory.get(), nullptr, nullptr, nullptr));
@@ -166,18 +147,7 @@ std::vector<std::string> hosts_in(const Certificate& certificate) {
   return hosts;
 }
 
-}  // namespace
-
-void create_authority(const std::filesystem::path& directory) {
-  Identity authority = draft("Millpond's etcd authority");
-||||||| 47984c8f
-}  // namespace
-
-void create_authority(const std::filesystem::path& directory) {
-  Identity authority = draft("Millpond's etcd authority");
-=======
 Identity as_authority(Identity authority) {
->>>>>>> theirs
   sign(authority, authority,
        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
         {NID_key_usage, "critical,keyCertSign"}});
@@ -198,11 +168,6 @@ Identity issue(const Identity& authority, const std::string& name,
     extensions.emplace_back(NID_subject_alt_name, absl::StrJoin(hosts, ",", append));
   }
   Identity identity = draft(name);
-<<<<<<< HEAD
-  sign(identity, read_identity(credentials_in(directory, kAuthority)), std::move(extensions));
-||||||| 47984c8f
-  sign(identity, load(credentials_in(directory, kAuthority)), std::move(extensions));
-=======
   sign(identity, authority, std::move(extensions));
   return identity;
 }
@@ -225,9 +190,8 @@ void create_authority(const std::filesystem::path& directory) {
 
 Credentials issue_certificate(const std::filesystem::path& directory, const std::string& name,
                               const std::vector<std::string>& hosts) {
->>>>>>> theirs
   Credentials files = credentials_in(directory, name);
-  save(issue(load(credentials_in(directory, kAuthority)), name, hosts), files);
+  save(issue(read_identity(credentials_in(directory, kAuthority)), name, hosts), files);
   return files;
 }
 

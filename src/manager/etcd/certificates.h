@@ -23,13 +23,11 @@ Credentials issue_certificate(const std::filesystem::path& directory, const std:
 // Whether whoever dials `host` would accept that certificate's names. Throws if it is unreadable.
 bool is_valid_for(const std::filesystem::path& certificate, const std::string& host);
 
-<<<<<<< HEAD
 // With which etcd accepts the peer that has `wanted`, and none of the `others`. All are PEM.
 // Nothing if they have the same names.
 std::optional<std::string> flag_to_admit(const std::string& wanted,
                                          const std::vector<std::string>& others);
-||||||| 47984c8f
-=======
+
 // All as PEM.
 struct ServerCertificate {
   std::string authority;
@@ -44,7 +42,6 @@ ServerCertificate issue_from_secret(ByteSpan secret, const std::string& name,
 // An operator's own, with no authority. Throws kInvalid unless the two belong together.
 ServerCertificate load_server_certificate(const std::filesystem::path& certificate,
                                           const std::filesystem::path& key);
->>>>>>> theirs
 
 // The files that issue_certificate writes.
 Credentials credentials_in(const std::filesystem::path& directory, const std::string& name);

@@ -204,9 +204,13 @@ class Starter {
       known_cluster_ = shelf_.cluster();
     }
     const Start from_disk{arguments("new", options_.members)};
-    if (others_.empty()) co_return from_disk;
+    if (others_.empty()) {
+      if (shelf_.has_log() || options_.founding) co_return from_disk;
+      throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
+                  self_.name);
+    }
     // First, since a founder that runs takes seconds to say that it has no quorum.
-    if (roll_call_ || !shelf_.has_log()) {
+    if (options_.founding && (roll_call_ || !shelf_.has_log())) {
       if (co_await roll_call(network).may_found()) co_return from_disk;
     }
     const std::optional<View> view = co_await ask_others();

@@ -36,19 +36,11 @@ struct MemberOptions {
   std::vector<MemberAddress> members;  // all of them, with this one
   Credentials credentials;             // this member's
   std::string token;                   // unique to the cluster
-<<<<<<< HEAD
   // Whether this member knows of no time when it was in a quorum. It starts with no data and no
   // quorum to join only if the same is true of all: otherwise it could help to elect a member that
   // lacks committed entries.
   bool founding = true;
   std::string vote_mark = {};  // a file outside its data: when it last came to vote, in Unix ms
-||||||| 47984c8f
-  // Whether this member knows of no time when it was in a quorum. It starts with no data and no
-  // quorum to join only if the same is true of all: otherwise it could help to elect a member that
-  // lacks committed entries.
-  bool founding = true;
-=======
->>>>>>> theirs
   std::set<std::string> excused = {};  // those that the operator has said to start without
 };
 

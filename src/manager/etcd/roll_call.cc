@@ -370,7 +370,6 @@ Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
 }
 
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
-<<<<<<< HEAD
   if (has_lapsed_) {
     throw Error(Code::kUnavailable,
                 "its restore has lapsed: since then etcd has run without it, most members have "
@@ -378,11 +377,6 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
                 "data, stop this one and restore the newest backup");
   }
   if (!log_ && !is_founding()) {
-||||||| 47984c8f
-  if (!log_ && !is_founding()) {
-=======
-  if (!log_ && !count_clusters(others).empty()) {
->>>>>>> theirs
     throw Error(Code::kUnavailable,
                 "it has no data, and the other members have no quorum. If most have no data, move "
                 "the others' aside too, start them all, and run `millpond metadata recover`");

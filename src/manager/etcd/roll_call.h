@@ -82,13 +82,7 @@ class RollCall {
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
   Task<pb::BackupPart> give_backup(pb::BackupQuery query);
-<<<<<<< HEAD
   bool is_founding() const { return options_.founding && !has_lapsed_ && (!log_ || log_->unused); }
-||||||| 47984c8f
-  bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
-=======
-  bool is_founding() const { return !log_ || log_->unused; }
->>>>>>> theirs
   bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.

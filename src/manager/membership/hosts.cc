@@ -7,12 +7,8 @@
 #include <map>
 #include <optional>
 
-<<<<<<< HEAD
 #include "protocol/cluster/methods.h"
-||||||| 47984c8f
-=======
 #include "protocol/meta/catalog.h"
->>>>>>> theirs
 
 namespace millpond::manager {
 namespace {
@@ -239,23 +235,15 @@ Task<Bytes> Hosts::send(std::string name, uint16_t method, Rope order,
   std::optional<Result<Bytes>> answer;
   Condition answered;
   TaskGroup call(network_.env());
-<<<<<<< HEAD
   int lane = 0;
   while (open_orders_[{name, lane}] == kOrdersPerLane)
     lane = std::max(lane, cluster::kQuietLane) + 1;
   int& open = ++open_orders_[{name, lane}];
   const absl::Cleanup close = [&open] { --open; };
   rpc::Caller& peer = network_.peer(host.address(), lane);
-  call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
-||||||| 47984c8f
-  rpc::Caller& peer = network_.peer(host.address());
-  call.spawn(deliver(peer.call_bytes(method, std::move(order), kLongestOrder), answer, answered));
-=======
-  rpc::Caller& peer = network_.peer(host.address());
   for (const rpc::Right permit : permits) peer.vouch(permit);
   call.spawn(deliver(peer.call_bytes({method, rpc::kToHosts}, std::move(order), kLongestOrder),
                      answer, answered));
->>>>>>> theirs
   for (;;) {
     co_await answered.wait_until(network_.env().now() + kCheckInterval);
     if (answer) break;

@@ -126,13 +126,9 @@ Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
   co_await leap_all(meta, meta::disks(), plan);
   co_await leap_all(meta, meta::layers(), plan);
   co_await leap_all(meta, meta::groups(), plan);
-<<<<<<< HEAD
   // The note has gone back too, and knows nothing of what was freed later.
   co_await attempt(meta::wear_backup(meta, pb::LastBackup::FREED));
-||||||| 47984c8f
-=======
   co_await erase_tokens(meta, plan);
->>>>>>> theirs
 }
 
 }  // namespace millpond::manager

@@ -343,7 +343,16 @@ uint32_t Overview::least_level(bool passes_over_gone) const {
   return level;
 }
 
-<<<<<<< HEAD
+bool Overview::knows_one_below(uint32_t level) const {
+  const auto is_below = [level](const auto& record) { return record.level() < level; };
+  const auto said_so = [level](const Peers::Peer& peer) {
+    return peer.answered != Time::min() && peer.level < level;
+  };
+  return std::ranges::any_of(peers_.all(), said_so) ||
+         std::ranges::any_of(roster_.records().nodes, is_below) ||
+         std::ranges::any_of(roster_.records().hosts | std::views::values, is_below);
+}
+
 bool Overview::runs_old_program() const {
   const auto is_old = [](uint32_t level) { return level < cluster::kAttachmentsLevel; };
   bool runs = false;
@@ -372,17 +381,6 @@ uint32_t Overview::level() const {
   if (reached < cluster::kRacksLevel)
     return std::clamp(least_level(false), reached, cluster::kAttachmentsLevel);
   return std::max(programs_level(), reached);
-||||||| 47984c8f
-=======
-bool Overview::knows_one_below(uint32_t level) const {
-  const auto is_below = [level](const auto& record) { return record.level() < level; };
-  const auto said_so = [level](const Peers::Peer& peer) {
-    return peer.answered != Time::min() && peer.level < level;
-  };
-  return std::ranges::any_of(peers_.all(), said_so) ||
-         std::ranges::any_of(roster_.records().nodes, is_below) ||
-         std::ranges::any_of(roster_.records().hosts | std::views::values, is_below);
->>>>>>> theirs
 }
 
 void Overview::add_groups(pb::ClusterView& view) const {

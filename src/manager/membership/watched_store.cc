@@ -5,12 +5,8 @@
 #include <algorithm>
 
 #include "manager/membership/leap.h"
-<<<<<<< HEAD
-#include "protocol/cluster/level.h"
-||||||| 47984c8f
-=======
 #include "manager/membership/rebased_store.h"
->>>>>>> theirs
+#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -35,7 +31,6 @@ bool in_roster(std::string_view key) {
          key.starts_with(meta::groups().text);
 }
 
-<<<<<<< HEAD
 // It does no harm if it is applied late, so it needs no Transaction.
 pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& changes,
                                     const pb::LastChange& last) {
@@ -48,8 +43,8 @@ pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& chan
   put.set_key(compare.key());
   put.set_value(meta::encode_value(0, meta::with_change(changes.record, last)));
   return request;
-||||||| 47984c8f
-=======
+}
+
 // These say who holds the copy, and so cannot wait for it.
 bool reads_only_roster(const pb::ReadRequest& request) {
   return std::ranges::all_of(request.ranges(), [](const pb::KeyRange& range) {
@@ -65,7 +60,6 @@ Revision last_change_in(const pb::ReadReply& reply) {
     last = std::max(last, result.entries(0).revision());
   }
   return last;
->>>>>>> theirs
 }
 
 }  // namespace
@@ -113,16 +107,9 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   sight.set_leap(leap());
   const Revision floor = highest_;
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
-<<<<<<< HEAD
   // Commits can bring an old store up to the revision that it had, before any read sees it.
   if (reply && reply->revision() - (reply->makers() != 0 ? 1 : 0) < floor) {
     suspect("it has used a revision twice", sight.leap());
-||||||| 47984c8f
-=======
-  // The nodes have had another revision of that number.
-  if (reply && reply->revision() < floor + (reply->makers() != 0 ? 1 : 0)) {
-    suspect("its revision has fallen", sight.leap());
->>>>>>> theirs
     throw Error(Code::kUnavailable, "the metadata has gone back in time");
   }
   if (reply && reply->applied() && refutes) distrust();
@@ -136,18 +123,12 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && !refutes) {
     sight.set_revision(reply->revision());
-<<<<<<< HEAD
-    if (is_shared_) {
+    const bool has_copy = waits && co_await await_copy(sight, needs_copy);
+    if (changes && is_shared_) {
       co_await record_change(reply->revision());
       sight = recorded_;
     }
-    co_await have_nodes_remember(std::move(sight));
-||||||| 47984c8f
-    co_await have_nodes_remember(std::move(sight));
-=======
-    const bool has_copy = waits && co_await await_copy(sight, needs_copy);
-    if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
->>>>>>> theirs
+    if (changes && (is_shared_ || !has_copy)) co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);
 }
@@ -274,12 +255,8 @@ Task<WatchedStore::Found> WatchedStore::find() {
   request.set_urgent(true);
   request.add_ranges()->set_begin(meta::cluster_key().text);
   request.add_ranges()->set_begin(meta::lineage_key().text);
-<<<<<<< HEAD
   request.add_ranges()->set_begin(meta::last_changes_key().text);
-||||||| 47984c8f
-=======
   request.add_ranges()->set_begin(recovery_key().text);
->>>>>>> theirs
   const pb::ReadReply reply = co_await read_and_compare(request);
   Found found;
   found.store_id = reply.store_id();
@@ -294,7 +271,7 @@ Task<WatchedStore::Found> WatchedStore::find() {
   for (const pb::Entry& entry : reply.results(2).entries()) {
     found.changes = meta::Reader::decode<pb::LastChanges>(entry);
   }
-  for (const pb::Entry& entry : reply.results(2).entries()) {
+  for (const pb::Entry& entry : reply.results(3).entries()) {
     pb::Recovery recovery;
     meta::decode_value(entry, recovery);
     found.is_being_filled = !recovery.done();
@@ -305,18 +282,6 @@ Task<WatchedStore::Found> WatchedStore::find() {
 // `sights` are from before `found` was read.
 Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   const pb::Lineage& lineage = found.lineage.record;
-<<<<<<< HEAD
-  if (found.cluster.revision == 0 && (cluster_.id() != 0 || heard_.cluster() != 0)) {
-    distrust();
-    throw Error(
-        Code::kNotFound,
-        "it is empty, though the cluster runs. Correct its addresses, put its data back, or "
-        "restore a backup");
-  }
-||||||| 47984c8f
-  if (found.cluster.revision == 0 && cluster_.id() != 0) suspect("it is empty", leap());
-=======
->>>>>>> theirs
   if (lineage.has_refuted()) {
     suspect("a node has seen a later state", std::max(lineage.leap(), lineage.refuted()));
   }
@@ -426,27 +391,15 @@ void WatchedStore::trust(Found found) {
   if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
   ledger_.set_history(found.history);
   to_pass_.reset();
-<<<<<<< HEAD
   is_excused_ = false;
-  unasked_ = found.lineage.record.unasked();
-||||||| 47984c8f
-  unasked_ = found.lineage.record.unasked();
-=======
->>>>>>> theirs
   seen_ = meta::sight_of(found.lineage.record, found.revision);
   cluster_ = std::move(found.cluster.record);
 }
 
 Task<> WatchedStore::settle_cluster() {
   for (;;) {
-<<<<<<< HEAD
     std::vector sights{seen_, heard_, recorded_};
-||||||| 47984c8f
-    std::vector sights{seen_, heard_};
-=======
-    std::vector sights{seen_, heard_};
     const bool had_cluster = was_founded_ || cluster_.id() != 0 || heard_.revision() != 0;
->>>>>>> theirs
     Found found = co_await find();
     const pb::Cluster& cluster = found.cluster.record;
     const pb::Lineage& lineage = found.lineage.record;

@@ -7,12 +7,8 @@
 #include <string>
 
 #include "manager/membership/ledger.h"
-<<<<<<< HEAD
-#include "manager/membership/unheard.h"
-||||||| 47984c8f
-=======
 #include "manager/membership/recent_records.h"
->>>>>>> theirs
+#include "manager/membership/unheard.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
@@ -24,39 +20,24 @@
 namespace millpond::manager {
 
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
-<<<<<<< HEAD
-// change, and whether the store has gone back in time. If it has, no request gets through until
-// its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
-// with the other records is safe. If nobody restored it, no disk can be opened or changed until
-// deletion is resumed, since guests would be given older bytes than they wrote.
-//
-// Only the nodes can tell a manager that starts whether the store has gone back. So it serves
-// nothing until enough of them have, or another manager serves.
-||||||| 47984c8f
-// change, and whether the store has gone back in time. If it has, no request gets through until
-// its counters have leapt and Cluster.deletion_stopped is set, so whoever reads that flag together
-// with the other records is safe. If nobody restored it, no disk can be opened or changed until
-// deletion is resumed, since guests would be given older bytes than they wrote.
-=======
 // change, and whether the store has gone back in time. After the restore of a backup, no request
 // gets through until its counters have leapt and Cluster.deletion_stopped is set, so whoever reads
 // that flag together with the other records is safe. If nobody restored it, or it has been emptied,
 // none does until it has been recovered: see manager/recovery/recovery.h.
->>>>>>> theirs
+//
+// Only the nodes can tell a manager that starts whether the store has gone back. So it serves
+// nothing until enough of them have, or another manager serves.
 class WatchedStore : public meta::Store {
  public:
-<<<<<<< HEAD
-  // `is_shared`: other programs may raise the store's revision too.
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool is_shared)
-      : env_(env), store_(store), copies_(copies), is_shared_(is_shared), mirror_(env) {}
-||||||| 47984c8f
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies)
-      : env_(env), store_(store), copies_(copies), mirror_(env) {}
-=======
-  // With `was_founded`, an empty store is never taken for a new cluster's.
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool was_founded = false)
-      : env_(env), store_(store), copies_(copies), was_founded_(was_founded), mirror_(env) {}
->>>>>>> theirs
+  // `is_shared`: other programs may raise the store's revision too. With `was_founded`, an empty
+  // store is never taken for a new cluster's.
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool is_shared, bool was_founded)
+      : env_(env),
+        store_(store),
+        copies_(copies),
+        is_shared_(is_shared),
+        was_founded_(was_founded),
+        mirror_(env) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -119,13 +100,7 @@ class WatchedStore : public meta::Store {
   // What an inspection reads.
   struct Found : meta::Standing {
     meta::Versioned<pb::Cluster> cluster;
-<<<<<<< HEAD
-||||||| 47984c8f
-    meta::Versioned<pb::Lineage> lineage;
-=======
-    meta::Versioned<pb::Lineage> lineage;
     bool is_being_filled = false;
->>>>>>> theirs
     uint64_t history = 0;
     uint64_t store_id = 0;
   };
@@ -143,24 +118,14 @@ class WatchedStore : public meta::Store {
   void distrust();
   // The store needs a leap past `leap`.
   void suspect(std::string_view evidence, uint32_t leap);
-<<<<<<< HEAD
-  Task<> refuse_while_unasked();
   void check_may_serve(uint64_t cluster) const;
-||||||| 47984c8f
-  Task<> refuse_while_unasked();
-=======
   [[noreturn]] void await_recovery(std::string_view why);
->>>>>>> theirs
 
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
-<<<<<<< HEAD
   bool is_shared_;
-||||||| 47984c8f
-=======
   bool was_founded_;
->>>>>>> theirs
   meta::Mirror mirror_;
   RecentRecords recent_;
   Ledger ledger_;
@@ -168,19 +133,13 @@ class WatchedStore : public meta::Store {
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
-<<<<<<< HEAD
   pb::Sight recorded_;   // when it last recorded a change of its own
   Semaphore recording_{1};
-  bool unasked_ = false;
   std::vector<std::string> unheard_;
-  bool is_excused_ = false;          // its next start waits for no node
-  Revision committed_ = 0;           // its last change since the last inspection
-||||||| 47984c8f
-  bool unasked_ = false;
-=======
+  bool is_excused_ = false;  // its next start waits for no node
+  Revision committed_ = 0;   // its last change since the last inspection
   bool needs_recovery_ = false;
   Semaphore inspecting_{1};
->>>>>>> theirs
   bool started_ = false;             // the lineage has this manager's start
   Revision highest_ = 0;             // that the store is known to have reached
   std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this

@@ -104,13 +104,16 @@ pb::Sight decode(const Bytes& block) {
 
 Task<pb::Sight> read_note(File& pool) {
   const Result<Bytes> block =
-<<<<<<< HEAD
       co_await attempt(pool.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   co_return block ? decode(*block) : pb::Sight();
 }
 
 Task<> Witness::recall() {
   sight_ = co_await read_note(pool_);
+  const Result<pb::HistoryState> held = co_await attempt(copy_.describe());
+  if (held && !meta::is_as_late(sight_, held->sight())) {
+    sight_ = meta::with_restores_of(sight_, held->sight());
+  }
   if (!(co_await attempt(poolstore::read_keystore(meta_.env, pool_))).value_or("").empty()) {
     sight_.set_level(std::max(sight_.level(), cluster::kRacksLevel));
   }
@@ -119,21 +122,6 @@ Task<> Witness::recall() {
 Task<> Witness::run() {
   is_running_ = true;
   if (sight_.cluster() == 0) clear();
-||||||| 47984c8f
-      co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
-  sight_ = block ? decode(*block) : pb::Sight();
-  if (sight_->cluster() == 0) clear();
-  changed_.notify_all();
-=======
-      co_await attempt(pool_.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
-  const Result<pb::HistoryState> held = co_await attempt(copy_.describe());
-  sight_ = block ? decode(*block) : pb::Sight();
-  if (held && !meta::is_as_late(*sight_, held->sight())) {
-    sight_ = meta::with_restores_of(*sight_, held->sight());
-  }
-  if (sight_->cluster() == 0) clear();
-  changed_.notify_all();
->>>>>>> theirs
   for (;;) {
     co_await attempt(look());
     if (is_wanted_) continue;

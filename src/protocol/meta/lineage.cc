@@ -114,7 +114,7 @@ Task<bool> refute(Client client, pb::Sight sight) {
   probe("node.metadata_refuted");
   spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
                 sight.revision());
-  record = with_refutation(lineage, sight.leap());
+  record = with_refutation(standing.lineage, sight.leap());
   // If it was accepted once, this is not a restore that leapt too short.
   if ((sight.origin() != 0 && sight.origin() == record.origin()) ||
       find_restore(sight, record.restore()) != nullptr) {

@@ -36,7 +36,6 @@ namespace fs = std::filesystem;
 
 Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
-<<<<<<< HEAD
 // Exists once the member has voted. It lies outside the member's data, so that a member whose data
 // is lost does not take itself for the founder of a new, empty cluster.
 fs::path founded_mark(const etcd::MemberOptions& member) {
@@ -88,26 +87,6 @@ Task<> end_if_covered(Env& env, etcd::MemberOptions member, int process) {
 // then watches its folder, and its room if no manager does. It ends with the member. Call this
 // before any thread is started.
 os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member) {
-||||||| 47984c8f
-// Exists once the member has voted. It lies outside the member's data, so that a member whose data
-// is lost does not take itself for the founder of a new, empty cluster.
-fs::path founded_mark(const etcd::MemberOptions& member) {
-  return fs::path(member.credentials.certificate).replace_extension(".founded");
-}
-
-Task<> promote(Env& env, etcd::MemberOptions member) {
-  co_await etcd::await_member(env, member);
-  if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
-}
-
-// Leaves a process behind that, once the result is closed, sees the member through to its vote. It
-// ends with the member. Call this before any thread is started.
-os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
-=======
-// Leaves a process behind that, once the result is closed, sees the member through to its vote. It
-// ends with the member. Call this before any thread is started.
-os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
->>>>>>> theirs
   const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> ends{};
   const pid_t child = self && pipe2(ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
@@ -123,7 +102,6 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
   char nothing = 0;
   std::ignore = read(ends[0], &nothing, 1);
   try {
-<<<<<<< HEAD
     context.run([&](rpc::Network& network) {
       Env& env = network.env();
       std::vector<Task<>> tasks;
@@ -133,12 +111,6 @@ os::Descriptor fork_promoter(const etcd::MemberOptions& member) {
         tasks.push_back(report_lack_of_room(network, context.config().manager_addresses, member));
       }
       return either(env, readable(env, self.get()), run_all(env, std::move(tasks)));
-||||||| 47984c8f
-    os::run([&](Env& env) { return either(env, readable(env, self.get()), promote(env, member)); });
-=======
-    os::run([&](Env& env) {
-      return either(env, readable(env, self.get()), etcd::await_member(env, member));
->>>>>>> theirs
     });
   } catch (const std::exception& error) {
     complain(error.what());
@@ -251,13 +223,8 @@ void run_etcd(Context& context, const std::string& name) {
   become_folders_owner(member);
   config::require_usable(member);
   setup::check_etcd(member);
-<<<<<<< HEAD
   member.founding = !fs::exists(founded_mark(member));
   member.vote_mark = founded_mark(member);
-||||||| 47984c8f
-  member.founding = !fs::exists(founded_mark(member));
-=======
->>>>>>> theirs
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(context, member);

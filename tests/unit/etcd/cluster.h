@@ -22,7 +22,7 @@ namespace millpond::etcd {
 
 class TestCluster {
  public:
-  TestCluster(Env& env, size_t size) : env_(env), pids_(size) {
+  TestCluster(Env& env, size_t size) : env_(env), pids_(size), has_run_(size) {
     create_authority(directory_.path());
     // A member's ports are free while it is down, so each test process has an address to itself.
     const pid_t pid = getpid();
@@ -56,18 +56,9 @@ class TestCluster {
     return {.name = members_[i].name,
             .directory = directory_ / members_[i].name,
             .members = members_,
-<<<<<<< HEAD
             .credentials = credentials_in(directory_.path(), members_[i].name),
             .token = "test",
             .founding = !has_run_[i]};
-||||||| 47984c8f
-            .credentials = credentials_in(directory_.path(), "member"),
-            .token = "test",
-            .founding = !has_run_[i]};
-=======
-            .credentials = credentials_in(directory_.path(), "member"),
-            .token = "test"};
->>>>>>> theirs
   }
 
   Task<> launch(size_t i) { return launch_as(i, member(i)); }
@@ -93,6 +84,7 @@ class TestCluster {
     for (std::string& argument : arguments) pointers.push_back(argument.data());
     pointers.push_back(nullptr);
     const std::string log = directory_ / (members_[i].name + ".log");
+    has_run_[i] = true;
     std::array<int, 2> ends{};
     CHECK(pipe2(ends.data(), O_CLOEXEC) == 0);
     pids_[i] = fork();
@@ -126,6 +118,7 @@ class TestCluster {
   void reinstall(size_t i) {
     kill(i);
     std::filesystem::remove_all(member(i).directory);
+    has_run_[i] = false;
   }
 
   bool is_running(size_t i) const { return pids_[i] != 0; }
@@ -164,6 +157,7 @@ class TestCluster {
   os::ScratchDirectory directory_;
   std::vector<MemberAddress> members_;
   std::vector<pid_t> pids_;
+  std::vector<bool> has_run_;
   std::map<size_t, std::vector<std::string>> arguments_;
 };
 

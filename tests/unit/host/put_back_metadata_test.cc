@@ -23,26 +23,12 @@ class PutBackMetadata : public Site {
     for (sim::Member* member : members) cluster.start(*member);
   }
   void restart_all_with(Copy copy) { restart_with(std::move(copy), cluster.members()); }
-<<<<<<< HEAD
   std::string problems() {
     const pb::ClusterStatus status = command(admin::kStatus, admin::health_request());
     std::string text;
     for (const pb::Problem& each : status.problems())
       text += each.why() + ": " + each.action() + "\n";
     return text;
-||||||| 47984c8f
-  bool is_alarmed() {
-    const pb::ClusterStatus status = command(admin::kStatus, {});
-    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
-      return problem.why().contains("no backup was restored");
-    });
-=======
-  bool is_alarmed() {
-    const pb::ClusterStatus status = command(admin::kStatus, admin::health_request());
-    return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
-      return problem.why().contains("no backup was restored");
-    });
->>>>>>> theirs
   }
   void expect_alarm() {
     world.run_for(5s);
@@ -211,7 +197,6 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   open(0, "new")->write(0, 1);
 }
 
-<<<<<<< HEAD
 TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutLeavesTwoOfFiveNodesDown) {
   const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
   world.run_for(10s);
@@ -302,13 +287,8 @@ TEST_P(PutBackMetadata, ThatIsEmptyBecomesNoNewClusterUnderARunningOne) {
   client->write(0, 1);
 }
 
-TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
-||||||| 47984c8f
-TEST_P(PutBackMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
-=======
 TEST_P(PutBackMetadata, IsRecoveredWithTheWritesOfAnOwnerThatItHadForgotten) {
   create("removed");
->>>>>>> theirs
   Copy old = copy_when_detached();
   pb::RemoveRequest removal;
   removal.add_names("removed");
