@@ -19,7 +19,8 @@ constexpr size_t kToldAtOnce = 128;
 keys::Table erasures_of(const pb::TenantNumbers& tenants) {
   std::vector<keys::TableEntry> entries;
   for (const uint32_t tenant : tenants.numbers()) {
-    if (tenant != packing::kDefaultTenant) entries.push_back(keys::TableEntry::erasure(tenant));
+    if (packing::customer_of(tenant) == packing::kDefaultTenant) continue;
+    entries.push_back(keys::TableEntry::erasure(tenant));
   }
   return keys::Table(std::move(entries));
 }

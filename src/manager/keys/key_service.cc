@@ -14,7 +14,6 @@ constexpr Duration kMasterKeyInterval = 2s;
 constexpr Duration kStepInterval = 1s;
 constexpr Duration kHurriedStepInterval = 50ms;
 constexpr Duration kLongestWait = 2s;
-constexpr Duration kSearchTime = 1s;
 
 constexpr std::string_view kRestoreRemedy =
     "on that manager's machine, give the recovery key to `millpond key restore`";
@@ -42,8 +41,6 @@ void KeyService::route(rpc::Router& router) {
   router.on(cluster::kDeriveKeys, std::bind_front(&KeyService::derive, this));
   router.on(keys::kDeriveForPeer, std::bind_front(&KeyService::derive_here, this));
   router.on(keys::kMakeKeyForPeer, std::bind_front(&KeyService::make_key_here, this));
-  router.on(keys::kRotateForPeer, std::bind_front(&KeyService::rotate_here, this));
-  router.on(keys::kRotateMasterKey, std::bind_front(&KeyService::rotate, this));
   router.on(keys::kCheckMasterKey, std::bind_front(&KeyService::check, this));
 }
 
@@ -53,40 +50,16 @@ bool KeyService::serves() const {
 
 Error KeyService::locked_error() const {
   return {Code::kNoKey, "the manager at {} cannot open the keystore, since {}; {}",
-          peers_.self().address,
-          trouble_.empty() ? "it lacks a master key that is still in use" : trouble_,
+          peers_.self().address, trouble_.empty() ? "it lacks the master key" : trouble_,
           kRestoreRemedy};
-}
-
-std::optional<keys::Secret> KeyService::unwrap_entry(const keys::TableEntry& entry) const {
-  const auto master = masters_.find(entry.master);
-  if (master == masters_.end()) return std::nullopt;
-  return keys::unwrap_key(master->second, entry.tenant, entry.wrapped);
-}
-
-bool KeyService::wraps_any_key(uint64_t master) const {
-  return master == record().master() ||
-         std::ranges::count(table_.table().entries(), master, &keys::TableEntry::master) != 0;
-}
-
-Task<> KeyService::read_master_key() {
-  const Semaphore::Permit alone = co_await reading_source_.acquire();
-  master_ = co_await attempt(compute(meta_.env, source_));
-  for (auto& [fingerprint, key] : masters_) {
-    if (!wraps_any_key(fingerprint)) explicit_bzero(key.data(), key.size());
-  }
-  std::erase_if(masters_, [this](const auto& each) { return !wraps_any_key(each.first); });
-  if (*master_) {
-    for (const auto& key : {std::optional((*master_)->secret), (*master_)->previous}) {
-      if (key) masters_[keys::fingerprint_of(*key)] = *key;
-    }
-  }
-  wake_.notify_all();
 }
 
 // So a key that is restored needs no restart, and one that is lost is reported before the next.
 Task<> KeyService::follow_master_key() {
-  for (;; co_await meta_.env.sleep(kMasterKeyInterval)) co_await read_master_key();
+  for (;; co_await meta_.env.sleep(kMasterKeyInterval)) {
+    master_ = co_await attempt(compute(meta_.env, source_));
+    wake_.notify_all();
+  }
 }
 
 Task<> KeyService::follow_roster() {
@@ -98,8 +71,7 @@ Task<> KeyService::run() {
   for (;;) {
     if (record().digest().empty()) co_await attempt(create());
     if (!record().digest().empty()) {
-      co_await attempt(follow_rotation());
-      open();
+      open(co_await may_begin_replacement());
       const std::string& latest = second_.empty() ? keystore_ : second_;
       copies_.offer(latest);
       if (!record().is_on_nodes() || !second_.empty()) co_await attempt(record_if_durable(latest));
@@ -128,17 +100,16 @@ Task<> KeyService::create() {
   });
 }
 
-void KeyService::open() {
+void KeyService::open(bool may_replace) {
   if (std::exchange(digest_, record().digest()) != record().digest()) {
     keystore_.clear();
     tenants_.clear();
   }
-<<<<<<< HEAD
   const auto is_recorded = [this](const std::string& keystore) {
     return keys::record_of(keystore).digest() == digest_;
   };
   if (keystore_.empty()) keystore_ = copies_.find(is_recorded);
-  second_ = choose_second();
+  second_ = choose_second(may_replace);
   if (!tenants_.empty()) return;
   if (const keys::Secret* master = key_in_use()) {
     const std::optional<keys::Secret>& former = (*master_)->former;
@@ -150,28 +121,7 @@ void KeyService::open() {
   } else if (!second_.empty()) {
     tenants_ = keys::unwrap_keys((*master_)->secret, second_);
     tenants_.erase(packing::kSecondTenant);
-||||||| 47984c8f
-  if (keystore_.empty()) keystore_ = copies_.find(record());
-  if (!tenants_.empty() || !*master_) return;
-  const keys::Secret& master = (*master_)->secret;
-  if (keystore_.empty()) {
-    std::string first = keys::first_keystore(master);
-    if (keys::record_of(first).digest() == digest_) keystore_ = std::move(first);
-=======
-  if (keystore_.empty()) keystore_ = copies_.find(record());
-  for (const auto& [fingerprint, master] : masters_) {
-    if (!tenants_.empty()) return;
-    if (keystore_.empty()) {
-      std::string first = keys::first_keystore(master);
-      if (keys::record_of(first).digest() == digest_) keystore_ = std::move(first);
-    }
-    tenants_ = keys::unwrap_keys(master, keystore_);
   }
-  if (const keys::TableEntry* entry = table_.table().find(packing::kDefaultTenant)) {
-    if (const auto key = unwrap_entry(*entry)) tenants_.emplace(entry->tenant, *key);
->>>>>>> theirs
-  }
-<<<<<<< HEAD
 }
 
 const keys::Secret* KeyService::key_in_use() const {
@@ -198,18 +148,36 @@ std::vector<std::string> KeyService::managers_without(uint64_t master) const {
   return addresses;
 }
 
+const Peers::Peer* KeyService::manager_ahead() const {
+  const auto ahead = std::ranges::find_if(peers_.all(), [this](const Peers::Peer& peer) {
+    return peer.master != 0 && peer.master != record().master() && peer.key_trouble.empty();
+  });
+  return ahead == peers_.all().end() ? nullptr : &*ahead;
+}
+
+bool KeyService::is_replacement_agreed() const {
+  const keys::Secret* former = key_in_use();
+  return former != nullptr && former != &(*master_)->secret &&
+         keystore_ == keys::first_keystore(*former) &&
+         managers_without(keys::fingerprint_of((*master_)->secret)).empty() && copies_.commonest();
+}
+
+// No tenant is made once a manager has the new key, so a search that begins then misses none.
+Task<bool> KeyService::may_begin_replacement() {
+  if (!is_replacement_agreed()) co_return false;
+  co_await look_for_customers();
+  co_return !has_customers();
+}
+
 // A node's copy proves that every manager has had the key, so metadata that has gone back catches
 // up without them.
-std::string KeyService::choose_second() const {
+std::string KeyService::choose_second(bool may_replace) const {
   if (!*master_ || record().tenant() != packing::kDefaultTenant) return {};
   const uint64_t own = keys::fingerprint_of((*master_)->secret);
   if (own == record().master()) return {};
   if (!find_second(0).empty()) return find_second(own);
-  const keys::Secret* former = key_in_use();
-  const bool is_due = former != nullptr && keystore_ == keys::first_keystore(*former) &&
-                      overview_.level() >= cluster::kSecondKeyLevel &&
-                      managers_without(own).empty() && copies_.commonest();
-  return is_due ? keys::second_keystore(*former, (*master_)->secret) : "";
+  if (!may_replace || !is_replacement_agreed()) return {};
+  return keys::second_keystore(*key_in_use(), (*master_)->secret);
 }
 
 Task<> KeyService::record_if_durable(std::string keystore) {
@@ -223,10 +191,6 @@ Task<> KeyService::record_if_durable(std::string keystore) {
     stored.set_is_on_nodes(true);
     return true;
   });
-||||||| 47984c8f
-  tenants_ = keys::unwrap_keys(master, keystore_);
-=======
->>>>>>> theirs
 }
 
 void KeyService::note_trouble() {
@@ -234,14 +198,7 @@ void KeyService::note_trouble() {
   if (!*master_) {
     trouble = fmt::format("it has no master key: {}", master_->error().what());
   } else if (const uint64_t own = keys::fingerprint_of((*master_)->secret);
-<<<<<<< HEAD
              !record().digest().empty() && key_in_use() == nullptr && second_.empty()) {
-||||||| 47984c8f
-             !record().digest().empty() && own != record().master()) {
-=======
-             !record().digest().empty() && own != record().master() &&
-             (*master_)->previous.transform(keys::fingerprint_of) != record().master()) {
->>>>>>> theirs
     trouble = fmt::format("its master key has the fingerprint {:016x}, and the cluster's {:016x}",
                           own, record().master());
   } else if (record().digest().empty() && (*master_)->is_on_every_machine &&
@@ -258,9 +215,7 @@ void KeyService::note_trouble() {
   peers_.self().master = *master_ ? keys::fingerprint_of((*master_)->secret) : 0;
 }
 
-Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change,
-                                 meta::Store* store) {
-  const meta::Client client{meta_.env, store != nullptr ? *store : meta_.store, meta_.patience};
+Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change) {
   for (;;) {
     meta::Reader reader(meta_, meta::Urgency::kUrgent);
     auto cluster = co_await reader.get(meta::cluster_key());
@@ -268,17 +223,11 @@ Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change
     pb::KeystoreRecord& stored = *cluster->record.mutable_keystore();
     const std::string before = stored.SerializeAsString();
     if (!change(stored) || stored.SerializeAsString() == before) break;
-<<<<<<< HEAD
     // A keystore begins encryption, so older managers must be kept out from the same moment.
     if (overview_.programs_level() >= cluster::kOwnLevel) {
       cluster->record.set_level(std::max(cluster->record.level(), cluster::kOwnLevel));
     }
     meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
-||||||| 47984c8f
-    meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
-=======
-    meta::Transaction transaction(client, meta::Urgency::kUrgent);
->>>>>>> theirs
     transaction.expect(meta::cluster_key(), cluster->revision);
     transaction.put(meta::cluster_key(), cluster->record);
     if (const std::optional<Revision> revision = co_await transaction.commit()) {
@@ -296,47 +245,6 @@ Task<> KeyService::wait_until_open() {
     if (co_await stepped_.wait_until(deadline)) continue;
     throw Error(Code::kUnavailable, "the keystore is not on enough nodes yet");
   }
-}
-
-// Another manager may have made their keys.
-Task<> KeyService::look_for_tenants(const pb::KeyNames& names) {
-  const auto are_known = [&] {
-    return std::ranges::all_of(names.names(), [this](const pb::KeyName& name) {
-      return tenants_.contains(name.tenant()) || table_.table().find(name.tenant()) != nullptr;
-    });
-  };
-  if (are_known()) co_return;
-  const Time began = meta_.env.now();
-  table_.survey();
-  while (!are_known() && !table_.lacking({}, began).empty()) {
-    if (!co_await table_.answered().wait_until(began + kSearchTime)) break;
-  }
-  if (!are_known() && !table_.are_durable({}, began)) {
-    throw Error(Code::kUnavailable, "too few nodes answer to find a tenant's key");
-  }
-}
-
-// Throws if another manager may be able to give it.
-Result<keys::Secret> KeyService::key_of(uint32_t tenant) const {
-  if (tenants_.contains(tenant)) return tenants_.at(tenant);
-  const keys::TableEntry* entry = table_.table().find(tenant);
-  if (entry == nullptr) {
-    return std::unexpected(
-        Error(Code::kNoKey, "the nodes that answer have no key for that tenant"));
-  }
-  if (entry->is_erased()) return std::unexpected(Error(Code::kNoKey, "that tenant was erased"));
-  if (const std::optional<keys::Secret> key = unwrap_entry(*entry)) return *key;
-  throw locked_error();
-}
-
-Task<KeyService::Secrets> KeyService::secrets_of(uint32_t tenant) {
-  pb::KeyNames names;
-  names.add_names()->set_tenant(tenant);
-  co_await wait_until_open();
-  co_await look_for_tenants(names);
-  const auto master = masters_.find(record().master());
-  if (master == masters_.end()) throw locked_error();
-  co_return Secrets{master->second, unwrap(key_of(tenant))};
 }
 
 Task<pb::DerivedKeys> KeyService::derive_here(pb::KeyNames names) {
@@ -366,7 +274,6 @@ Task<pb::DerivedKeys> KeyService::derive(pb::KeyNames names) {
 }
 
 Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
-  const Time began = meta_.env.now();
   co_await roster_.refresh(kLongestWait);
   if (record().digest().empty()) {
     const bool has_one = master_ && *master_ && !(*master_)->is_on_every_machine;
@@ -388,19 +295,20 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
       return stored.master() == request.master();
     });
   }
-  if (!record().former_masters().empty()) co_await table_.spread({}, kSearchTime);
-  const bool is_sure = table_.lacking(table_.table(), began).empty();
-  for (const uint64_t former : record().former_masters()) {
-    is_sure && !wraps_any_key(former) ? request.add_retired(former) : request.add_needed(former);
+  if (request.asks_for_tenants()) {
+    co_await look_for_customers();
+    request.set_has_tenants(has_customers());
   }
   co_return request;
 }
 
 void KeyService::describe_replacement(pb::ClusterStatus& status) const {
-  const auto ahead = std::ranges::find_if(peers_.all(), [this](const Peers::Peer& peer) {
-    return peer.master != 0 && peer.master != record().master() && peer.key_trouble.empty();
-  });
-  if (ahead != peers_.all().end()) {
+  const Peers::Peer* ahead = manager_ahead();
+  if (ahead != nullptr && second_.empty() && has_customers()) {
+    add(status, pb::Problem::WARNING, "the new master key cannot be used",
+        "there are tenants, and their keys cannot be replaced",
+        "give the former recovery key to `millpond key restore` on every manager's machine");
+  } else if (ahead != nullptr) {
     const std::vector<std::string> behind = managers_without(ahead->master);
     add(status, pb::Problem::WARNING, "the new master key is not in use yet",
         "it waits for " + (behind.empty() ? "the nodes" : names_text("manager", behind)),
@@ -431,7 +339,7 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
         "wait. The conversion needs free room and those disks' hosts, and stops while deletion "
         "does");
   }
-<<<<<<< HEAD
+  describe_table(status);
   if (!serves()) return;
   if (const std::string later = find_second(0); second_.empty() && !later.empty()) {
     add(status, pb::Problem::WARNING,
@@ -442,22 +350,6 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
   } else if (const auto nodes =
                  copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
              !nodes.empty()) {
-||||||| 47984c8f
-  if (!serves()) return;
-  if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {
-=======
-  for (const auto& [node, why] : table_.refusals()) {
-    add(status, pb::Problem::WARNING, fmt::format("node {} does not take tenants' keys", node), why,
-        "replace its drive");
-  }
-  if (master_ && *master_ && (*master_)->previous) {
-    add(status, pb::Problem::WARNING, "a change of the master key is not finished",
-        fmt::format("the manager at {} has the former key too", peers_.self().address),
-        "run `millpond key rotate` on its machine");
-  }
-  if (!serves() || keystore_.empty()) return;
-  if (const auto nodes = copies_.nodes_with_other_than(keystore_); !nodes.empty()) {
->>>>>>> theirs
     add(status, pb::Problem::WARNING, "another keystore is on " + names_text("node", nodes),
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",

@@ -2,14 +2,8 @@
 // keys that hosts ask for. See docs/formats/keys.md.
 //
 // The cluster's record names one keystore, and no key of any other is given out. Nor is one before
-<<<<<<< HEAD
 // the record says that the nodes have it. If the master key is replaced, the record goes on to the
-// second keystore, which has all that the first had.
-||||||| 47984c8f
-// the record says that the nodes have it.
-=======
-// the record says that the nodes have it. Later tenants' keys are in the key table.
->>>>>>> theirs
+// second keystore, which has all that the first had. Other tenants' keys are in the key table.
 #pragma once
 
 #include "manager/keys/keystore_copies.h"
@@ -30,12 +24,6 @@ class KeyService {
   void route(rpc::Router& router);
   // If this manager cannot open the keystore, it asks the others.
   Task<pb::DerivedKeys> derive(pb::KeyNames names);
-<<<<<<< HEAD
-  // `unconverted` is Cleaner::layers_to_rekey().
-  void describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const;
-||||||| 47984c8f
-  void describe(pb::ClusterStatus& status) const;
-=======
   // Draws a tenant's number and its key, and returns the number once the key is durable.
   Task<uint32_t> make_tenant_key();
   struct Secrets {
@@ -45,8 +33,8 @@ class KeyService {
   // For the bucket of backups. Throws kNoKey if this manager lacks either.
   Task<Secrets> secrets_of(uint32_t tenant);
   TableCopies& table() { return table_; }
-  void describe(pb::ClusterStatus& status) const;
->>>>>>> theirs
+  // `unconverted` is Cleaner::layers_to_rekey().
+  void describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const;
 
  private:
   const pb::KeystoreRecord& record() const { return roster_.records().cluster.keystore(); }
@@ -54,28 +42,27 @@ class KeyService {
   bool is_locked() const { return tenants_.empty() && !trouble_.empty(); }
 
   Error locked_error() const;
-  // Nothing if it is erased, or this manager lacks its master key.
-  std::optional<keys::Secret> unwrap_entry(const keys::TableEntry& entry) const;
-  bool wraps_any_key(uint64_t master) const;
 
-  Task<> read_master_key();
   Task<> follow_master_key();
   Task<> follow_roster();
   Task<> run();
   Task<> create();
-  void open();
+  void open(bool may_replace);
   // Whichever of this manager's master keys the record names.
   const keys::Secret* key_in_use() const;
   // A node's keystore that follows the recorded one, under that master key, or any for zero.
   std::string find_second(uint64_t master) const;
   std::vector<std::string> managers_without(uint64_t master) const;
-  std::string choose_second() const;
+  // Null unless a manager has been given a master key to replace the recorded one.
+  const Peers::Peer* manager_ahead() const;
+  bool is_replacement_agreed() const;
+  Task<bool> may_begin_replacement();
+  std::string choose_second(bool may_replace) const;
   Task<> record_if_durable(std::string keystore);
   void describe_replacement(pb::ClusterStatus& status) const;
   void note_trouble();
-  // Does nothing if `change` returns false. It commits through `store`, if there is one.
-  Task<> change_record(std::function<bool(pb::KeystoreRecord&)> change,
-                       meta::Store* store = nullptr);
+  // Does nothing if `change` returns false.
+  Task<> change_record(std::function<bool(pb::KeystoreRecord&)> change);
 
   // Asks the other managers if this one throws kNoKey.
   template <class Request, class Reply>
@@ -95,22 +82,19 @@ class KeyService {
   }
 
   Task<> wait_until_open();
-  Task<> look_for_tenants(const pb::KeyNames& names);
-  Result<keys::Secret> key_of(uint32_t tenant) const;
   Task<pb::DerivedKeys> derive_here(pb::KeyNames names);
   Task<pb::MasterKeyCheck> check(pb::MasterKeyCheck request);
 
-  // key_changes.cc
+  // tenant_keys.cc
+  bool has_customers() const;
+  Task<> look_for_customers();
+  Task<> look_for_tenants(const pb::KeyNames& names);
+  Result<keys::Secret> key_of(uint32_t tenant) const;
+  void require_no_replacement() const;
   Task<pb::TenantNumbers> make_key_here(pb::TenantNumbers reply);
   Task<> keep_new_key(keys::TableEntry entry);
   Task<> make_durable(keys::Table entries);
-  Task<> spread_to_all();
-  Task<pb::MasterKeyCheck> rotate(pb::MasterKeyCheck request);
-  Task<pb::MasterKeyCheck> rotate_here(pb::MasterKeyCheck request);
-  Task<> commit_master(const pb::MasterKeyCheck& request);
-  Task<> finish_rotation();
-  Task<> follow_rotation();
-  void rewrap();
+  void describe_table(pb::ClusterStatus& status) const;
 
   rpc::Network& network_;
   meta::Client meta_;
@@ -122,9 +106,6 @@ class KeyService {
   KeystoreCopies copies_;
   TableCopies table_;
   MasterKeySource source_;
-  Semaphore reading_source_;
-  // By fingerprint: what the source has, and what it had that is still needed.
-  std::map<uint64_t, keys::Secret> masters_;
   std::optional<Result<MasterKey>> master_;  // once it has been looked for
   std::string digest_;                       // in the record that the next two are of
   std::string keystore_;

@@ -11,16 +11,10 @@
 
 namespace millpond::manager {
 
-<<<<<<< HEAD
-// Every node gets one, so any node that a disk needs has one too. It is only ever extended.
-||||||| 47984c8f
-// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
-=======
 // Whether the nodes that count are in as many failure domains as data would be.
 bool are_enough_nodes(const Roster& roster, const std::function<bool(const pb::Node&)>& counts);
 
-// Every node gets one, so any node that a disk needs has one too. None is ever replaced.
->>>>>>> theirs
+// Every node gets one, so any node that a disk needs has one too. It is only ever extended.
 class KeystoreCopies {
  public:
   // `changed` is notified after each answer.

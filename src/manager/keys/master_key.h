@@ -13,13 +13,8 @@ struct MasterKey {
   // The cluster was set up without one, so it may come from another secret, and no operator has
   // been told to keep it.
   bool is_derived = false;
-<<<<<<< HEAD
   bool is_on_every_machine = false;                      // the cluster's key gives it
   std::optional<packing::Secret> former = std::nullopt;  // that it replaces
-||||||| 47984c8f
-=======
-  std::optional<packing::Secret> previous = {};  // while the master key is being changed
->>>>>>> theirs
 };
 
 // Throws if it cannot be read. It may block, and is called on any thread.

@@ -27,7 +27,7 @@ const TableEntry* Table::find(uint32_t tenant) const {
 bool Table::covers(const TableEntry& entry) const {
   const TableEntry* own = find(entry.tenant);
   return own != nullptr &&
-         std::pair(own->generation, own->master) >= std::pair(entry.generation, entry.master);
+         std::pair(own->generation, own->wrapper) >= std::pair(entry.generation, entry.wrapper);
 }
 
 Table Table::beyond(const Table& other) const {

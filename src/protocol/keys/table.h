@@ -1,4 +1,4 @@
-// The key table: every tenant's key, wrapped by the master key. Its copies are merged, never
+// The key table: every tenant's key, wrapped by a key of the keystore. Its copies are merged, never
 // replaced, and merging gives the same result in any order. So it needs no one writer, and an old
 // copy can neither lose a key nor bring an erased one back. See docs/formats/keys.md.
 #pragma once
@@ -15,9 +15,9 @@ namespace millpond::keys {
 struct TableEntry {
   static constexpr uint32_t kErased = UINT32_MAX;
 
-  static TableEntry wrap(uint32_t tenant, const Secret& key, const Secret& master,
+  static TableEntry wrap(uint32_t tenant, const Secret& key, const Secret& wrapper,
                          uint32_t generation) {
-    return {tenant, generation, fingerprint_of(master), wrap_key(master, tenant, key)};
+    return {tenant, generation, fingerprint_of(wrapper), wrap_key(wrapper, tenant, key)};
   }
   static TableEntry erasure(uint32_t tenant) { return {tenant, kErased}; }
 
@@ -25,8 +25,8 @@ struct TableEntry {
   auto operator<=>(const TableEntry&) const = default;
 
   uint32_t tenant = 0;
-  uint32_t generation = 0;  // how often the master key had been changed
-  uint64_t master = 0;      // its fingerprint
+  uint32_t generation = 0;  // how often the master key had been replaced
+  uint64_t wrapper = 0;     // the fingerprint of the key that unwraps it
   Wrapped wrapped{};
 };
 static_assert(sizeof(TableEntry) == 56);

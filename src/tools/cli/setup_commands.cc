@@ -11,14 +11,7 @@
 #include "runtime/base/address.h"
 #include "runtime/os/block_device.h"
 #include "runtime/os/files.h"
-<<<<<<< HEAD
-||||||| 47984c8f
-#include "tools/setup/backup.h"
-=======
 #include "tools/cli/credential_commands.h"
-#include "tools/cli/recover_command.h"
-#include "tools/setup/backup.h"
->>>>>>> theirs
 #include "tools/setup/setup.h"
 
 namespace millpond::cli {
@@ -255,153 +248,13 @@ void add_join(CLI::App& app, Context& context) {
   });
 }
 
-<<<<<<< HEAD
-||||||| 47984c8f
-Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
-  for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
-  for (const std::string& name : names) {
-    if (co_await etcd::start_without(network, config.etcd_members.front().members, name) == 0) {
-      throw Error(Code::kNotFound, "no member of etcd is waiting: start the others first");
-    }
-  }
-}
-
-void add_start_without(CLI::App& family, Context& context) {
-  auto& names = context.make<std::vector<std::string>>();
-  CLI::App& command = add_command(
-      family, "start-without",
-      "Have waiting members of etcd trust their disks. If one is an old copy, commits are lost",
-      {"metadata start-without c"});
-  add_operands(command, "NAME", names, "The members that cannot be started");
-  command.callback([&] {
-    context.run([&](rpc::Network& network) { return excuse(network, context.config(), names); });
-  });
-}
-
-void add_backups(CLI::App& app, Context& context) {
-  CLI::App& family = add_family(app, "metadata", "Back up, restore and restart what etcd holds");
-  auto& file = context.make<std::string>();
-  CLI::App& backup =
-      add_command(family, "backup", "Write the metadata, as of one instant, to a file",
-                  {"metadata backup /var/backups/millpond.db"});
-  add_operand(backup, "FILE", file, "A new file");
-  auto& stopped = context.make<std::string>();
-  backup
-      .add_option("--from-stopped", stopped,
-                  "With no quorum left: read the folder of this stopped member, on its machine")
-      ->type_name("NAME");
-  backup.callback([&] {
-    if (file == "-")
-      throw Error(Code::kInvalid, "the metadata cannot go to standard output: name a file");
-    const config::Config& config = context.config();
-    if (stopped.empty()) return setup::back_up(config.etcd, file);
-    setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped), file);
-  });
-
-  auto& name = context.make<std::string>();
-  CLI::App& restore =
-      add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
-                  {"metadata restore /var/backups/millpond.db"});
-  add_operand(restore, "FILE", file, "The backup");
-  restore
-      .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
-      ->type_name("NAME");
-  restore.callback([&] {
-    const config::Config& config = context.config();
-    const std::string former =
-        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
-    if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
-    fmt::print(stderr, "Start the cluster.{}\n",
-               config.etcd_members.size() == 1
-                   ? ""
-                   : " The other members take the backup from this one, unless most members "
-                     "still have their data: then first restore it on those too.");
-  });
-  add_start_without(family, context);
-}
-
-=======
-Task<> excuse(rpc::Network& network, const config::Config& config, std::vector<std::string> names) {
-  for (const std::string& name : names) config::find_own(config, config.etcd_members, "etcd", name);
-  for (const std::string& name : names) {
-    if (co_await etcd::start_without(network, config.etcd_members.front().members, name) == 0) {
-      throw Error(Code::kNotFound, "no member of etcd is waiting: start the others first");
-    }
-  }
-}
-
-void add_start_without(CLI::App& family, Context& context) {
-  auto& names = context.make<std::vector<std::string>>();
-  CLI::App& command = add_command(
-      family, "start-without",
-      "Have waiting members of etcd trust their disks. If one is an old copy, commits are lost",
-      {"metadata start-without c"});
-  add_operands(command, "NAME", names, "The members that cannot be started");
-  command.callback([&] {
-    context.run([&](rpc::Network& network) { return excuse(network, context.config(), names); });
-  });
-}
-
-void add_backups(CLI::App& app, Context& context) {
-  CLI::App& family = add_family(app, "metadata", "Recover, back up and restore what etcd holds");
-  add_recover_command(family, context);
-  auto& file = context.make<std::string>();
-  CLI::App& backup =
-      add_command(family, "backup", "Write the metadata, as of one instant, to a file",
-                  {"metadata backup /var/backups/millpond.db"});
-  add_operand(backup, "FILE", file, "A new file");
-  auto& stopped = context.make<std::string>();
-  backup
-      .add_option("--from-stopped", stopped,
-                  "With no quorum left: read the folder of this stopped member, on its machine")
-      ->type_name("NAME");
-  backup.callback([&] {
-    if (file == "-")
-      throw Error(Code::kInvalid, "the metadata cannot go to standard output: name a file");
-    const config::Config& config = context.config();
-    if (stopped.empty()) return setup::back_up(config.etcd, file);
-    setup::back_up_stopped(config::find_own(config, config.etcd_members, "etcd", stopped), file);
-  });
-
-  auto& name = context.make<std::string>();
-  CLI::App& restore =
-      add_command(family, "restore", "Replace the data of a stopped member of etcd with a backup",
-                  {"metadata restore /var/backups/millpond.db"});
-  add_operand(restore, "FILE", file, "The backup");
-  restore
-      .add_option("--name", name, "Which [etcd.NAME]; by default the only one, or this machine's")
-      ->type_name("NAME");
-  restore.callback([&] {
-    const config::Config& config = context.config();
-    const std::string former =
-        setup::restore(config::find_own(config, config.etcd_members, "etcd", name), file);
-    if (!former.empty()) fmt::print(stderr, "The former data is kept in {}.\n", former);
-    fmt::print(stderr,
-               "The restore ends every API token: make new ones. Repeat any `host revoke`, "
-               "`host remove` and `host allow --remove` since the backup.\n");
-    fmt::print(stderr, "Start the cluster.{}\n",
-               config.etcd_members.size() == 1
-                   ? ""
-                   : " The other members take the backup from this one, unless most members "
-                     "still have their data: then first restore it on those too.");
-  });
-  add_start_without(family, context);
-}
-
->>>>>>> theirs
 }  // namespace
 
 void add_setup_commands(CLI::App& app, Context& context) {
   add_init(app, context);
   add_invite(app, context);
   add_join(app, context);
-<<<<<<< HEAD
-||||||| 47984c8f
-  add_backups(app, context);
-=======
   add_cluster_key_commands(app, context);
-  add_backups(app, context);
->>>>>>> theirs
 }
 
 }  // namespace millpond::cli

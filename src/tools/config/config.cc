@@ -44,7 +44,7 @@ class Loader {
   explicit Loader(Examined examined) : examined_(std::move(examined)) {}
 
   Config load(const Section& root, const fs::path& file) {
-    root.allow({"cluster", "etcd", "manager", "node", "host", "vault", "backup"});
+    root.allow({"cluster", "etcd", "manager", "node", "host", "backup"});
     if (root.empty())
       root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
@@ -64,7 +64,6 @@ class Loader {
     }
     read_etcd(root, cluster);
     read_master_key(cluster);
-    if (root.has("vault")) config_.master_key.vault.emplace(root.table("vault"));
     read_managers(root, cluster);
     for (const Section& section : processes(root, "node")) add_node(section);
     const std::vector<Section> hosts = processes(root, "host");

@@ -2,11 +2,8 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
-#include <optional>
 
 #include "manager/keys/master_key.h"
-#include "tools/config/vault.h"
 
 namespace millpond::config {
 
@@ -15,7 +12,6 @@ inline constexpr const char* kMasterKeyFile = "master.key";
 struct MasterKeyFiles {
   std::filesystem::path file;
   // In a cluster that was set up without that file: the secret that stands in for it.
-<<<<<<< HEAD
   std::filesystem::path fallback;
   std::filesystem::path cluster_key;
 
@@ -25,14 +21,6 @@ struct MasterKeyFiles {
   // Of the key that `key` replaces. Its name ties it to that one, so that no other is taken for
   // new.
   std::filesystem::path former(const packing::Secret& key) const;
-||||||| 47984c8f
-  std::filesystem::path fallback;
-=======
-  std::filesystem::path fallback{};
-  std::optional<Vault> vault{};  // in place of both
-
-  std::string name() const { return vault ? vault->name() : file.string(); }
->>>>>>> theirs
 };
 
 // For a new cluster only. It keeps one that is there.
@@ -41,31 +29,12 @@ void create_master_key(const MasterKeyFiles& files);
 // Throws as tls::Key::load does.
 manager::MasterKey load_master_key(const MasterKeyFiles& files);
 
-<<<<<<< HEAD
 // Gives a derived key its own file, so that it outlasts the secret that it came from.
 void pin_master_key(const MasterKeyFiles& files);
 
 // Returns where it has moved a file that held anything else, or an empty path. Throws kNotFound
 // for a link to nowhere, whose drive may only be unmounted.
 std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key);
-||||||| 47984c8f
-// Returns where it has moved a file that held anything else, or an empty path.
-std::filesystem::path restore_master_key(const MasterKeyFiles& files, const packing::Secret& key);
-=======
-struct MasterKeyChange {
-  manager::MasterKey wanted;
-  // Otherwise what is replaced stays, in another file or as an older version in Vault.
-  bool destroys_former = false;
-};
-
-// Stores what `decide` makes of the present key, in one step that no other change can come between.
-// A new file passes through `prepare` before it takes its place. Returns where the former is kept,
-// if it is.
-std::string change_master_key(
-    const MasterKeyFiles& files,
-    const std::function<MasterKeyChange(const std::optional<manager::MasterKey>&)>& decide,
-    const std::function<void(const std::filesystem::path&)>& prepare);
->>>>>>> theirs
 
 // Keeps `former` in a file of its own, and then puts `key` in its place. Throws kInvalid if every
 // machine has `key`.

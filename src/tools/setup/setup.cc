@@ -59,7 +59,7 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
   };
   if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) {
     add("client", config.etcd.credentials);
-    if (!config.master_key.vault && (has_master_key || config.master_key.fallback.empty())) {
+    if (has_master_key || config.master_key.fallback.empty()) {
       files["master_key"] = config.master_key.file;
     }
   }
@@ -242,7 +242,6 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
 
   config::Config config = draft.parse();
   require_outward(place, managers_of(config));
-<<<<<<< HEAD
   // One node stores nothing, so this is where one drive would come to hold every disk's fate.
   if (machine.runs_node && config.etcd_members.size() == 1 && !machine.takes_lone_etcd) {
     throw Error(Code::kInvalid,
@@ -250,13 +249,11 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 "Name three machines in `millpond init`, or add two members as docs/etcd.md says. "
                 "For a trial, join with --lone-etcd",
                 config.etcd_members.front().name);
-||||||| 47984c8f
-=======
+  }
   if (host_only) {
     os::create_directories(config.file.parent_path());
     take_credential(draft, invitation);
     return config;
->>>>>>> theirs
   }
   const std::map<std::string, fs::path> secrets =
       secrets_of(config, name, invitation.secrets.contains("master_key"));

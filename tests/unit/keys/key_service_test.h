@@ -8,6 +8,7 @@
 #include "protocol/keys/methods.h"
 #include "protocol/keys/names.h"
 #include "sim/cluster/stage.h"
+#include "unit/keys/plan.h"
 
 namespace millpond::keys {
 
@@ -18,20 +19,6 @@ using testing::HasSubstr;
 class KeyServiceTest : public testing::TestWithParam<int> {
  protected:
   static constexpr Secret kOtherMaster{9};
-
-  static sim::Plan make_plan() {
-    sim::Plan plan{};
-    plan.copies = 2;
-    plan.nodes = 4;
-    plan.hosts = 1;
-    plan.managers = 3;
-    plan.log_bytes = 4 * kMiB;
-    plan.pool_bytes = 64 * kMiB;
-    plan.cache_bytes = kMiB;
-    plan.host_bytes = 64 * kMiB;
-    plan.repair_delay = 1min;
-    return plan;
-  }
 
   template <class Request, class Reply>
   Result<Reply> call(const std::string& address, rpc::Method<Request, Reply> method,
@@ -51,6 +38,11 @@ class KeyServiceTest : public testing::TestWithParam<int> {
     return key && key->secret() == derive_key(tenant_key, stored({.owner = 5})).secret();
   }
   std::string address_of(size_t manager) const { return cluster.manager_addresses()[manager]; }
+  // As an operator does if too few nodes can confirm it.
+  void trust_metadata(size_t manager) {
+    world.run_for(1s);
+    unwrap(call(address_of(manager), admin::kTrustMetadata, {}));
+  }
   pb::ClusterStatus status(size_t manager = 0) {
     return unwrap(call(address_of(manager), admin::kStatus, {}));
   }
@@ -83,6 +75,9 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   void forget_keystore() {
     pb::Cluster changed = record();
     changed.clear_keystore();
+    put_record(changed);
+  }
+  void put_record(const pb::Cluster& changed) {
     pb::CommitRequest request;
     request.add_puts()->set_key(meta::cluster_key().text);
     request.mutable_puts(0)->set_value(meta::encode_value(1, changed));
@@ -90,7 +85,7 @@ class KeyServiceTest : public testing::TestWithParam<int> {
   }
 
   sim::World world{static_cast<uint64_t>(GetParam())};
-  const sim::Plan plan = make_plan();
+  const sim::Plan plan = make_plan(/*nodes=*/4, /*managers=*/3);
   sim::Stage stage{world, plan};
   sim::Cluster& cluster = stage.cluster;
   const std::vector<Member*> managers = cluster.members(Role::kManager);

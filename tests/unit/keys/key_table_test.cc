@@ -94,83 +94,83 @@ TEST_P(KeyTableTest, EitherSideOfOneNodeIsEnoughAndAScrubMendsTheOther) {
 
 TEST_P(KeyTableTest, ItHoldsThousandsAndThenSaysThatItIsFull) {
   std::vector<TableEntry> many;
-  for (uint32_t i = 1; i < 2339; ++i) many.push_back(TableEntry::wrap(i, {1}, master, 0));
+  for (uint32_t i = 2; i <= 2340; ++i) many.push_back(TableEntry::wrap(i, {1}, tenant_key, 0));
   ASSERT_EQ(offer(0, Table(many))->refusal(), "");
   world.run_for(11s);
   const uint32_t last = make();
   const std::string secret = secret_of(last);
   EXPECT_EQ(world.run(stage.process, making(0)).error().code(), Code::kNoSpace);
-  ASSERT_TRUE(rotate(0, kOtherMaster));
-  restart_with_only(kOtherMaster);
+  restart_with_only(master);
   EXPECT_EQ(secret_of(last, 1), secret);
 }
 
-TEST_P(KeyTableTest, ARotationKeepsEveryKeyAndLeavesNoneUnderTheOldMasterKey) {
+TEST_P(KeyTableTest, OnlyTheNewMasterKeyOpensATenantMadeAfterAReplacement) {
+  give_second_key();
+  world.run_for(10s);
   const uint32_t tenant = make();
   const std::string secret = secret_of(tenant);
-  const Wrapped wrapped = table_on(0).find(tenant)->wrapped;
-  EXPECT_THAT(unwrap(rotate(1, kOtherMaster)).retired(),
-              testing::ElementsAre(fingerprint_of(master)));
-  EXPECT_EQ(drives_with(wrapped), 0);
-  EXPECT_EQ(secret_of(tenant, 2), secret);
-  world.run_for(3s);
-  EXPECT_EQ(status().health(), "degraded");
-  restart_with_only(master);
-  EXPECT_EQ(secret_of(tenant), "");
-  restart_with_only(kOtherMaster);
-  EXPECT_EQ(secret_of(tenant), secret);
-  EXPECT_TRUE(gives_the_key(0));
-  EXPECT_EQ(status().health(), "ok");
+  for (const Secret& former : {master, tenant_key}) {
+    EXPECT_FALSE(unwrap_key(former, tenant, table_on(0).find(tenant)->wrapped));
+  }
+  restart_with_only(sim::second_master_key());
+  EXPECT_NE(secret, "");
+  EXPECT_EQ(secret_of(tenant, 1), secret);
 }
 
-TEST_P(KeyTableTest, MetadataFromBeforeARotationTakesThePresentMasterKey) {
+TEST_P(KeyTableTest, TheMasterKeyIsNotReplacedUntilEveryTenantIsErased) {
   const uint32_t tenant = make();
-  const std::string secret = secret_of(tenant);
-  ASSERT_TRUE(rotate(0, kOtherMaster));
-  cut_power();
-  forget_keystore();
-  restart_with_only(kOtherMaster);
-  EXPECT_TRUE(gives_the_key(0));
-  EXPECT_EQ(secret_of(tenant), secret);
-  EXPECT_EQ(record().keystore().master(), fingerprint_of(kOtherMaster));
-}
-
-TEST_P(KeyTableTest, ARotationIsRefusedWhileANodeIsAway) {
-  nodes[3]->process.kill();
-  EXPECT_THAT(rotate(0, kOtherMaster).error().what(), HasSubstr(nodes[3]->name()));
+  pb::MasterKeyCheck question;
+  question.set_master(fingerprint_of(master));
+  question.set_asks_for_tenants(true);
+  EXPECT_TRUE(unwrap(call(address_of(2), kCheckMasterKey, question)).has_tenants());
+  give_second_key();
+  world.run_for(20s);
   EXPECT_EQ(record().keystore().master(), fingerprint_of(master));
-  EXPECT_NE(secret_of(make()), "");
+  EXPECT_THAT(status().DebugString(), HasSubstr("the new master key cannot be used"));
+  ASSERT_TRUE(offer(1, Table({TableEntry::erasure(tenant)})));
+  world.run_for(20s);
+  EXPECT_EQ(record().keystore().master(), fingerprint_of(sim::second_master_key()));
 }
 
-TEST_P(KeyTableTest, OfTwoRotationsAtOnceOneIsRefused) {
-  const uint32_t tenant = make();
-  const std::string secret = secret_of(tenant);
-  cluster.store().latency = {20ms, 20ms};
-  std::vector<Task<Result<pb::MasterKeyCheck>>> both;
-  both.push_back(rotating(0, {20}, 0));
-  both.push_back(rotating(1, {21}, 1));
-  const auto results = world.run(stage.process, gather(stage.env, std::move(both)));
-  ASSERT_NE(results[0].has_value(), results[1].has_value());
-  EXPECT_EQ(record().keystore().generation(), 1);
-  restart_with_only(results[0] ? Secret{20} : Secret{21});
-  EXPECT_EQ(secret_of(tenant), secret);
+TEST_P(KeyTableTest, NoTenantIsMadeWhileTheMasterKeyIsBeingReplaced) {
+  sim::give_second_master_key(*managers[1]);
+  world.run_for(5s);
+  for (const size_t manager : {0, 1}) {
+    const auto made = world.run(stage.process, making(manager));
+    ASSERT_FALSE(made);
+    EXPECT_THAT(made.error().what(), HasSubstr("is being replaced"));
+  }
+  EXPECT_TRUE(table_on(0).empty());
 }
 
-TEST_P(KeyTableTest, AManagerThatSleptThroughARotationMakesNoKeyUnderTheOldMasterKey) {
-  make();
-  nodes[3]->process.pause();  // the manager waits for it before it draws the key
-  const Promise<Result<pb::TenantNumbers>> made;
-  TaskGroup tasks(stage.env);
-  tasks.spawn(relay(making(2), made));
-  world.run_for(20ms);
-  managers[2]->process.pause();
+TEST_P(KeyTableTest, ATenantThatRacesAReplacementIsRefusedOrPreventsIt) {
+  nodes[3]->process.pause();  // which draws out the making
+  give_second_key();
+  world.run_for(stage.random.between(0ms, 1500ms));
+  const auto made = world.run(stage.process, making(2));
   nodes[3]->process.resume();
-  ASSERT_TRUE(rotate(0, kOtherMaster));
-  managers[0]->process.kill();
-  managers[2]->process.resume();
-  const auto answer = world.run(stage.process, made.get());
-  restart_with_only(kOtherMaster);
-  EXPECT_TRUE(!answer || !secret_of(answer->numbers(0)).empty());
+  world.run_for(30s);
+  const bool is_first = made && table_on(0).find(made->numbers(0))->generation == 0;
+  EXPECT_NE(is_first, record().keystore().tenant() != 0);
+}
+
+// Only nodes that are away during the whole replacement have its key.
+TEST_P(KeyTableTest, TheNewMasterKeyOpensATenantThatAReplacementMissed) {
+  give_second_key();
+  world.run_for(10s);
+  ASSERT_TRUE(offer(0, Table({TableEntry::wrap(7, {7}, tenant_key, 0)})));
+  restart_with_only(sim::second_master_key());
+  EXPECT_EQ(secret_of(7), derive_key(Secret{7}, stored({.owner = 5})).secret());
+  EXPECT_THAT(status().DebugString(), HasSubstr("former master key opens the data of 1 tenant"));
+}
+
+TEST_P(KeyTableTest, NoCallErasesEitherKeyOfDefault) {
+  pb::TenantNumbers both;
+  both.add_numbers(packing::kDefaultTenant);
+  both.add_numbers(packing::kSecondTenant);
+  ASSERT_TRUE(call(address_of(0), kForgetTenants, both));
+  world.run_for(15s);
+  EXPECT_TRUE(table_on(0).empty());
 }
 
 class KeyTableUnderFaultsTest : public KeyTableTest {
@@ -193,6 +193,10 @@ class KeyTableUnderFaultsTest : public KeyTableTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, KeyTableUnderFaultsTest, testing::Range(1, 13));
 
 TEST_P(KeyTableUnderFaultsTest, NoKeyThatWasGivenIsLostOrChanged) {
+  const bool replaces = GetParam() % 2 == 0;
+  if (replaces) give_second_key();
+  world.run_for(10s);
+  const Secret own = replaces ? sim::second_master_key() : master;
   std::map<uint32_t, std::string> secrets{{0, secret_of(0)}};
   for (uint8_t round = 1; round <= 3; ++round) {
     std::vector<Task<Result<pb::TenantNumbers>>> makings;
@@ -200,11 +204,7 @@ TEST_P(KeyTableUnderFaultsTest, NoKeyThatWasGivenIsLostOrChanged) {
     for (const auto& made : disturb(std::move(makings))) {
       if (made) secrets[made->numbers(0)] = secret_of(made->numbers(0));
     }
-    std::vector<Task<Result<pb::MasterKeyCheck>>> rotation;
-    rotation.push_back(rotating(round % 3, {round, 1}, 0));
-    disturb(std::move(rotation));
-    ASSERT_EQ(unwrap(rotate(round % 3, {round, 1})).retired_size(), round);
-    restart_with_only({round, 1});
+    restart_with_only(own);
     for (const auto& [tenant, secret] : secrets) {
       ASSERT_NE(secret, "");
       ASSERT_EQ(secret_of(tenant, round % 2), secret);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/keys/table.h"
+#include "sim/cluster/key_replacement.h"
 #include "unit/keys/key_service_test.h"
 
 namespace millpond::keys {
@@ -42,21 +43,13 @@ class KeyTableTest : public KeyServiceTest {
     node.damaged = true;
     for (sim::Drive* file : node.files()) file->wipe();
   }
-  // As `key rotate` does on the machine of `manager`.
-  Task<Result<pb::MasterKeyCheck>> rotating(size_t manager, const Secret& key, size_t through) {
-    Member& own = *managers[manager];
-    if (own.master_key != key) own.previous_master_key = std::exchange(own.master_key, key);
-    pb::MasterKeyCheck request;
-    request.set_master(fingerprint_of(key));
-    return attempt(stage.network.peer(address_of(through)).call(kRotateMasterKey, request, 1min));
-  }
-  Result<pb::MasterKeyCheck> rotate(size_t manager, const Secret& key, size_t through = 0) {
-    return world.run(stage.process, rotating(manager, key, through));
+  void give_second_key() {
+    for (Member* manager : managers) sim::give_second_master_key(*manager);
   }
   void restart_with_only(const Secret& key) {
     cut_power();
     give_managers(key);
-    for (Member* manager : managers) manager->previous_master_key.reset();
+    for (Member* manager : managers) manager->former_master_key.reset();
     start(cluster.members());
   }
 };

@@ -37,6 +37,19 @@ TEST_F(RingTest, HundredsOfAsksShareOneCall) {
   EXPECT_EQ(secrets.size(), names.size());
 }
 
+TEST_F(RingTest, AnErasedTenantsKeysGoFromEveryRingThatSharesThemAndTheSecondKeyNever) {
+  Ring other{{process.env(), store}};
+  other.share_keys(ring);
+  other.forget(7);
+  other.forget(packing::kSecondTenant);
+  EXPECT_FALSE(ring.want({.owner = 1, .tenant = 7}));
+  const Outcomes outcomes =
+      get_side_by_side({{.owner = 1, .tenant = 7}, {.owner = 1, .tenant = packing::kSecondTenant}});
+  ASSERT_FALSE(outcomes[0]);
+  EXPECT_THAT(outcomes[0].error().what(), testing::HasSubstr("erased"));
+  EXPECT_TRUE(outcomes[1]);
+}
+
 TEST_F(RingTest, KeysOutlastTheManagers) {
   ASSERT_TRUE(get_side_by_side({{.owner = 1}})[0]);
   store.available = false;
