@@ -99,7 +99,7 @@ Task<std::optional<Inventory>> take_inventory(pool::Peers& peers, std::set<NodeI
   std::set<GroupId> groups;
   for (const pb::GroupView& view : peers.directory().view().groups()) {
     groups.insert(view.group().id());
-    for (const NodeId node : pool::keepers_of(view.group())) {
+    for (const NodeId node : pool::keepers_of(view.group(), peers.directory())) {
       if (nodes.contains(node)) kept[node].insert(view.group().id());
     }
   }

@@ -190,7 +190,7 @@ bool Stock::has_missed_group_returned() const {
   return std::ranges::any_of(missed_, [this](GroupId group) {
     const pb::GroupView* view = peers_.directory().group(group);
     return view != nullptr &&
-           std::ranges::any_of(pool::keepers_of(view->group()),
+           std::ranges::any_of(pool::keepers_of(view->group(), peers_.directory()),
                                [this](NodeId id) { return answering_.contains(id); });
   });
 }
