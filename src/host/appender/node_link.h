@@ -34,7 +34,7 @@ class NodeLink {
     SessionId session;
     Ticks ticks;
     admission::Credits credits{network.env()};
-    LeaseHolders tenants;
+    LeaseHolders holders;
     LeaseHolders appending;  // those that have records unacknowledged
     Window window;
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back

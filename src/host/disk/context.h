@@ -81,7 +81,7 @@ struct Context {
         budget(shared.budget),
         links(network, directory, host, session),
         pool_guard(env, directory, shared.unseen),
-        room_poll(network, directory, pool_guard, [this] { return !links.tenants().empty(); }),
+        room_poll(network, directory, pool_guard, [this] { return !links.holders().empty(); }),
         pool(network, directory, meta, budget.blocks),
         keys(pool.keys()),
         pages(env, pool, budget.pages),

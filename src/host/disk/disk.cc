@@ -34,7 +34,7 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       claimed_(std::move(claim.reader)),
-      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record),
+      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
       ownership_(
           context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
           [this] { on_end(); }),
