@@ -423,8 +423,7 @@ Task<> Destager::look_for_needless_cuts() {
   if (!fills_snapshot() || tail_.zeroed_bytes() == 0 || now < next_look_at_cuts_) co_return;
   next_look_at_cuts_ = now + kBetweenLooksAtCuts;
   const pb::Disk disk = ownership_.record();
-  meta::Reader reader = meta::Reader::certain(context_.meta);
-  if (co_await meta::count_needed_cuts(reader, disk) == 0) {
+  if (co_await meta::ask_for_needed_cuts(context_.meta, disk) == 0) {
     needless_cut_ = disk.cuts().rbegin()->layer();
   }
 }

@@ -37,7 +37,7 @@ void Changes::decode(const pb::Entry& put, google::protobuf::Message& record) co
 }
 
 void Changes::compare(google::protobuf::Message& before, google::protobuf::Message& after,
-                      std::initializer_list<int> free) const {
+                      std::span<const int> free) const {
   const google::protobuf::Descriptor& type = *before.GetDescriptor();
   for (const int number : free) {
     for (auto* record : {&before, &after})

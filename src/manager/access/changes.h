@@ -4,12 +4,13 @@
 
 #include <google/protobuf/message.h>
 
-#include <initializer_list>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "manager/access/fields.h"
 #include "manager/access/host_caller.h"
 
 namespace millpond::access {
@@ -57,7 +58,13 @@ class Changes {
 
   // Throws if the two differ in a field whose number is not among `free`.
   template <class Record>
-  void require_same_but(Record before, Record after, std::initializer_list<int> free) const {
+  void require_same_but(Record before, Record after, const std::vector<int>& free) const {
+    compare(before, after, free);
+  }
+  // Or in one that is not for `Who` to set.
+  template <Setter Who, class Record>
+  void require_set_by(Record before, Record after) const {
+    static const std::vector<int> free = fields_of(*Record::descriptor(), Who);
     compare(before, after, free);
   }
 
@@ -66,7 +73,7 @@ class Changes {
  private:
   void decode(const pb::Entry& put, google::protobuf::Message& record) const;
   void compare(google::protobuf::Message& before, google::protobuf::Message& after,
-               std::initializer_list<int> free) const;
+               std::span<const int> free) const;
 
   Entries present_;
   std::map<std::string, const pb::Entry*> left_;  // null for an erase

@@ -10,6 +10,7 @@
 #include "protocol/cluster/usage.h"
 #include "protocol/images/images.h"
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/given.h"
 #include "protocol/meta/marks.h"
 
 namespace millpond::access {
@@ -94,17 +95,25 @@ void take_own_records(Changes& changes) {
   }
 }
 
-void check_stopped_vms(Changes& changes, const meta::Key<pb::Snapshot>& key) {
+// Any host may void a save, since the disk may have left it by then. Only one that has the disk may
+// vouch for a save, and none may list another VM.
+Task<> check_stopped_vms(Changes& changes, meta::Key<pb::Snapshot> key) {
   HostCaller& host = changes.host;
   const auto [before, after] = changes.take_edit(key);
-  changes.require_same_but(before, after, {pb::Snapshot::kStoppedVmsFieldNumber});
-  // Any host may void a save, since the disk may have left it by then. None may make one fit.
+  changes.require_set_by<Setter::kGivenHost>(before, after);
+  bool vouches = false;
   for (const pb::Process& vm : after.stopped_vms()) {
-    const auto fitted = [&vm](const pb::Process& old) {
-      return meta::is_same_process(old, vm) && old.serial() <= vm.serial();
-    };
-    host.require(std::ranges::any_of(before.stopped_vms(), fitted), "make a save fit a snapshot");
+    const auto old = std::ranges::find_if(before.stopped_vms(),
+                                          std::bind_front(meta::is_same_process, std::cref(vm)));
+    host.require(old != before.stopped_vms().end(), "make a save fit a snapshot");
+    vouches = vouches || old->SerializeAsString() != vm.SerializeAsString();
   }
+  if (!vouches) co_return;
+  meta::Reader reader = host.reader();
+  const auto disk = co_await reader.get(meta::disks() / before.disk());
+  if (!disk) throw Error(Code::kStale, "the snapshot's disk has been removed");
+  if (!host.is_named_in(disk->record) && !co_await host.is_given(disk->record))
+    throw meta::not_given(disk->record.name(), host.name());
 }
 
 Task<> check_boots(Changes& changes, meta::Key<pb::Image> key, KeyRights& keys) {
@@ -130,27 +139,26 @@ void check_audit_entries(Changes& changes, const rpc::Handshake& handshake) {
   }
 }
 
-Task<std::optional<DiskChange>> check_all(Changes& changes, const CommitContext& context) {
-  std::optional<DiskChange> disk;
-  if (const auto disks = changes.keys_under(meta::disks().text); !disks.empty()) {
-    disk = co_await check_disk(changes, {disks.front()});
-    check_audit_entries(changes, context.handshake);
-  }
+Task<std::vector<DiskChange>> check_all(Changes& changes, const CommitContext& context) {
+  std::vector<DiskChange> disks;
+  for (const std::string& key : changes.keys_under(meta::disks().text))
+    disks.push_back(co_await check_disk(changes, {key}));
+  if (!disks.empty()) check_audit_entries(changes, context.handshake);
   for (const std::string& key : changes.keys_under(meta::all_snapshots().text))
-    check_stopped_vms(changes, {key});
+    co_await check_stopped_vms(changes, {key});
   for (const std::string& key : changes.keys_under(images::records().text))
     co_await check_boots(changes, {key}, context.keys);
   check_registration(changes, context.roster);
   take_own_records(changes);
   for (const std::string& key : changes.keys_under(""))
     changes.host.require(false, fmt::format("change {:?}", key));
-  co_return disk;
+  co_return disks;
 }
 
 struct Checked {
   pb::CommitRequest request;
   std::vector<meta::Key<pb::Disk>> disks;
-  std::optional<DiskChange> disk;
+  std::vector<DiskChange> changed;
 };
 
 // A commit is applied only to the records that it was checked against. So one that expects others
@@ -169,7 +177,7 @@ Task<Checked> check_against(HostCaller& host, pb::CommitRequest request, meta::R
   }
   if (!must_fail) {
     Changes changes(host, request, std::move(present));
-    checked.disk = co_await check_all(changes, context);
+    checked.changed = co_await check_all(changes, context);
   }
   checked.request = std::move(request);
   co_return checked;
@@ -211,7 +219,7 @@ Task<pb::CommitReply> commit_for(HostCaller& host, pb::CommitRequest request,
   host.require(std::max(request.compares_size(), request.puts_size() + request.erases_size()) <=
                    meta::kMaxOperations,
                "change so much");
-  auto [checked, disks, disk] = co_await check(host, std::move(request), context);
+  auto [checked, disks, changed] = co_await check(host, std::move(request), context);
   const pb::CommitReply reply = co_await context.commit(checked);
   for (pb::Entry& put : *checked.mutable_puts()) {
     put.set_revision(reply.revision());
@@ -219,11 +227,15 @@ Task<pb::CommitReply> commit_for(HostCaller& host, pb::CommitRequest request,
   }
   if (!reply.applied()) {
     if (!disks.empty()) co_await grant_after_failure(host, std::move(disks), reply.revision());
-  } else if (disk && disk->after.term() != disk->before.term()) {
-    context.keys.note_owned(host, disk->after, *disk->filling);
-    co_await grant_all(host, disk->after, reply.revision(), &*disk->filling);
-  } else if (disk && disk->after.layer() != disk->before.layer()) {
-    grant_new_layers(host, disk->after);
+    co_return reply;
+  }
+  for (const auto& [before, after, filling] : changed) {
+    if (after.term() != before.term()) {
+      context.keys.note_owned(host, after, *filling);
+      co_await grant_all(host, after, reply.revision(), &*filling);
+    } else if (after.layer() != before.layer()) {
+      grant_new_layers(host, after);
+    }
   }
   co_return reply;
 }

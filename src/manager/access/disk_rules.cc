@@ -30,6 +30,7 @@ void check_clients(Changes& changes, const DiskChange& disk, bool is_given) {
       };
       all.erase(std::remove_if(all.begin(), all.end(), is_own), all.end());
       record.clear_stopped_vms();
+      record.clear_inherited_stamps();
       return record.SerializeAsString();
     };
     if (!host.is_named_in(disk.before) || then.contains(host.name()) ||
@@ -61,7 +62,26 @@ void check_owner(Changes& changes, const DiskChange& disk) {
   pb::DiskRef listed;
   listed.set_disk(after.id());
   listed.set_owner_session(after.owner_session());
-  changes.require_same_but(listed, changes.take_new(meta::owned_by(host.name()) / after.id()), {});
+  changes.require_set_by<Setter::kOwner>(
+      listed, changes.take_new(meta::owned_by(host.name()) / after.id()));
+}
+
+// The tenant `default` has a second key, and a disk goes on to it for good.
+void check_keys_in_log(const HostCaller& host, const DiskChange& disk) {
+  const auto& [before, after, filling] = disk;
+  host.require(after.tenant() == before.tenant() || (before.tenant() == packing::kDefaultTenant &&
+                                                     after.tenant() == packing::kSecondTenant),
+               "change Disk.tenant");
+  host.require(after.plain_term() == before.plain_term() || after.plain_term() == 0 ||
+                   after.plain_term() == after.term(),
+               "call another term plain");
+}
+
+bool is_own_key(const pb::KeyName& key, const Disk& disk, LayerId layer) {
+  const uint32_t customer = packing::customer_of(key.tenant());
+  if (key.owner() == disk.id()) return customer == packing::customer_of(disk.tenant());
+  // Plain blocks, which a layer may have absorbed from any image, are all of `default`.
+  return key.owner() == layer && (customer == packing::kDefaultTenant || customer == disk.tenant());
 }
 
 // A manager has chosen the new layer's id, since segments and keys are named by it.
@@ -86,14 +106,12 @@ void check_snapshot(Changes& changes, const DiskChange& disk) {
   meant.set_disk(before.id());
   meant.set_layer(before.layer());
   meant.set_size(before.size());
+  meant.set_number(after.snapshots_taken());
   *meant.mutable_ancestry() = before.ancestry();
   meant.mutable_origin()->set_path(before.origin());
   meant.mutable_origin()->set_layer(before.origin_layer());
   meant.mutable_origin()->set_disk(before.origin_disk());
-  changes.require_same_but(meant, made,
-                           {pb::Snapshot::kNameFieldNumber, pb::Snapshot::kCreatedFieldNumber,
-                            pb::Snapshot::kIntentFieldNumber, pb::Snapshot::kIdentityFieldNumber,
-                            pb::Snapshot::kStoppedVmsFieldNumber});
+  changes.require_set_by<Setter::kOwner>(meant, made);
 
   if (made.intent() != 0)
     changes.require_same_but({}, changes.take_new(meta::receipt(made.intent())), {});
@@ -138,20 +156,18 @@ Layer check_filling(Changes& changes, const DiskChange& disk, LayerId id, bool i
   host.require(terms == (ends_term ? 1 : 0), "begin that term of a layer");
 
   Layer most = with_permitted_parent(changes, std::move(before), after);
-  if (is_finished) most.clear_disk();
-  keys::add_to(most, keys::name_of(disk.before));
-  keys::add_to(most, {.owner = id});
+  if (is_finished) {
+    most.clear_disk();
+    most.set_whole_size(disk.before.cuts().empty() ? 0 : disk.before.cuts(0).whole_size());
+  }
   for (const pb::KeyName& key : after.keys()) {
-    host.require(!keys::add_to(most, keys::name_of(key)), "name another's key in a layer");
+    host.require(is_own_key(key, disk.before, id) || !keys::add_to(most, keys::name_of(key)),
+                 "name another's key in a layer");
   }
   const std::set<LayerId> absorbed(most.absorbed().begin(), most.absorbed().end());
   for (const LayerId layer : after.absorbed())
     host.require(absorbed.contains(layer), "claim another layer's segments");
-  changes.require_same_but(
-      std::move(most), after,
-      {Layer::kTermFieldNumber, Layer::kFloorFieldNumber, Layer::kStraightTermFieldNumber,
-       Layer::kStraightFloorFieldNumber, Layer::kMapFieldNumber, Layer::kDataBlocksFieldNumber,
-       Layer::kKeysFieldNumber, Layer::kAbsorbedFieldNumber});
+  changes.require_set_by<Setter::kOwner>(std::move(most), after);
   return std::move(after);
 }
 
@@ -159,10 +175,14 @@ Layer check_filling(Changes& changes, const DiskChange& disk, LayerId id, bool i
 void check_layers(Changes& changes, DiskChange& disk) {
   std::vector<LayerId> meant = layers_of(disk.before);
   const LayerId filling = meant.front();
-  if (disk.after.layer() != disk.before.layer()) {
+  const bool is_cut = disk.after.layer() != disk.before.layer();
+  if (is_cut) {
     check_snapshot(changes, disk);
     meant.push_back(disk.after.layer());
   }
+  changes.host.require(
+      disk.after.snapshots_taken() == disk.before.snapshots_taken() + (is_cut ? 1 : 0),
+      "miscount a disk's snapshots");
   const std::vector<LayerId> found = layers_of(disk.after);
   const bool is_finished = found.size() < meant.size();
   if (is_finished) meant.erase(meant.begin());
@@ -183,18 +203,11 @@ Task<DiskChange> check_disk(Changes& changes, meta::Key<Disk> key) {
 
   if (disk.before.owner() == host.name() || disk.after.owner() == host.name()) {
     check_owner(changes, disk);
+    check_keys_in_log(host, disk);
     check_layers(changes, disk);
-    changes.require_same_but(
-        disk.before, disk.after,
-        {Disk::kAttachmentsFieldNumber, Disk::kMigrationFieldNumber, Disk::kStoppedVmsFieldNumber,
-         Disk::kWithdrawalsFieldNumber, Disk::kTermFieldNumber, Disk::kOwnerFieldNumber,
-         Disk::kOwnerSessionFieldNumber, Disk::kLayerFieldNumber, Disk::kCutsFieldNumber,
-         Disk::kDestagedFieldNumber, Disk::kEpochsFieldNumber, Disk::kLossFieldNumber,
-         Disk::kObstacleFieldNumber, Disk::kDoubtfulTermFieldNumber});
+    changes.require_set_by<Setter::kOwner>(disk.before, disk.after);
   } else {
-    changes.require_same_but(disk.before, disk.after,
-                             {Disk::kAttachmentsFieldNumber, Disk::kMigrationFieldNumber,
-                              Disk::kStoppedVmsFieldNumber, Disk::kWithdrawalsFieldNumber});
+    changes.require_set_by<Setter::kGivenHost>(disk.before, disk.after);
   }
   co_return disk;
 }

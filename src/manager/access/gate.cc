@@ -5,6 +5,7 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/casualties.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/cuts.h"
 #include "protocol/meta/given.h"
 #include "runtime/base/probe.h"
 
@@ -13,6 +14,7 @@ namespace millpond::access {
 Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster& roster,
            rpc::Router& router, Handlers handlers)
     : trust_(network.handshake().trust()),
+      store_(store),
       meta_{network.env(), store, 0s, &store.mirror()},
       roster_(roster),
       handlers_(std::move(handlers)),
@@ -31,6 +33,7 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
                            throw rpc::forbid(from.peer(), "ask about another's layers");
                        }
                      });
+  router.on(cluster::kCountNeededCuts, std::bind_front(&Gate::count_needed_cuts, this));
   // It may look for a manager, and may keep no command alive.
   router.for_hosts(admin::kHello,
                    [&router](const rpc::Connection& /*from*/, pb::HelloRequest hello) {
@@ -56,6 +59,12 @@ HostCaller Gate::admit(rpc::Connection& from, bool is_urgent) const {
   return {from, meta_, is_urgent};
 }
 
+// Another cluster's records would have a sound commit refused, and not sent to another manager.
+void Gate::check_is_ours(uint64_t cluster) const {
+  if (store_.is_foreign(cluster))
+    throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
+}
+
 Task<pb::ReadReply> Gate::read(rpc::Connection& from, pb::ReadRequest request) {
   HostCaller host = admit(from, request.urgent());
   co_return co_await read_for(host, std::move(request), handlers_.read);
@@ -63,6 +72,7 @@ Task<pb::ReadReply> Gate::read(rpc::Connection& from, pb::ReadRequest request) {
 
 Task<pb::CommitReply> Gate::commit(rpc::Connection& from, pb::CommitRequest request) {
   HostCaller host = admit(from, request.urgent());
+  check_is_ours(request.cluster());
   co_return co_await commit_for(host, std::move(request), commits_);
 }
 
@@ -99,6 +109,13 @@ Task<pb::Casualties> Gate::find_casualties(pb::CasualtiesQuery query) {
   co_return found;
 }
 
+Task<pb::NeededCuts> Gate::count_needed_cuts(pb::Disk disk) {
+  meta::Reader reader = meta::Reader::certain(meta_);
+  pb::NeededCuts needed;
+  needed.set_count(co_await meta::count_needed_cuts(reader, std::move(disk)));
+  co_return needed;
+}
+
 // The one command that a host gives. It does only what an operator has set on the disk.
 Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
                               pb::VmStoppedRequest request) {
@@ -119,6 +136,7 @@ Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
 }
 
 Task<pb::PulseReply> Gate::pulse(rpc::Connection& from, pb::Pulse pulse) {
+  check_is_ours(pulse.cluster());
   const HostCaller host(from, meta_, true);
   pb::Heartbeat own;
   own.mutable_host()->Swap(pulse.mutable_heartbeat()->mutable_host());
@@ -127,6 +145,8 @@ Task<pb::PulseReply> Gate::pulse(rpc::Connection& from, pb::Pulse pulse) {
   require_own_session(host, roster_, own.host().session());
   pulse.mutable_heartbeat()->Swap(&own);
   pulse.clear_changed();
+  pulse.clear_manager();
+  pulse.clear_full_etcd_member();
   return handlers_.pulse(std::move(pulse));
 }
 

@@ -25,16 +25,19 @@ class Gate {
 
  private:
   HostCaller admit(rpc::Connection& from, bool is_urgent = true) const;
+  void check_is_ours(uint64_t cluster) const;
   Task<pb::ReadReply> read(rpc::Connection& from, pb::ReadRequest request);
   Task<pb::CommitReply> commit(rpc::Connection& from, pb::CommitRequest request);
   Task<pb::DerivedKeys> derive_keys(rpc::Connection& from, pb::KeyNames names);
   Task<pb::PulseReply> pulse(rpc::Connection& from, pb::Pulse pulse);
   Task<pb::Casualties> find_casualties(pb::CasualtiesQuery query);
+  Task<pb::NeededCuts> count_needed_cuts(pb::Disk disk);
   Task<Rope> report_stops(const rpc::Router& router, rpc::Connection& from,
                           pb::VmStoppedRequest request);
   Task<> follow_revocations();
 
   rpc::Trust& trust_;
+  const manager::WatchedStore& store_;
   const meta::Client meta_;
   manager::Roster& roster_;
   const Handlers handlers_;

@@ -13,10 +13,11 @@ namespace {
 
 // The starts of the keys that any host may list, and of those that it may read if it knows them.
 constexpr auto kListed = std::to_array<std::string_view>({"node/", "image/", "disk/", "snapshot/"});
-constexpr auto kKnown = std::to_array<std::string_view>(
-    {"cluster", "era", "group/", "host/", "marks/", "name/", "layer/", "boot/", "tenant/",
-     // To find out whether its own commit was applied.
-     "ticket/", "temporary/", "audit/new/"});
+constexpr auto kKnown =
+    std::to_array<std::string_view>({"cluster", "era", "lineage", "group/", "host/", "marks/",
+                                     "name/", "layer/", "boot/", "tenant/",
+                                     // To find out whether its own commit was applied.
+                                     "ticket/", "temporary/", "audit/new/"});
 
 bool is_within(const pb::KeyRange& range, std::string_view prefix) {
   return range.begin().starts_with(prefix) &&
@@ -146,6 +147,7 @@ Task<pb::ReadReply> read_for(HostCaller& host, pb::ReadRequest request,
       pb::ReadRequest rest;
       *rest.add_ranges() = range;
       rest.set_revision(reply.revision());
+      rest.set_cluster(request.cluster());
       result = (co_await read(std::move(rest))).results(0);
     }
   }

@@ -134,7 +134,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   cluster::answer_echoes(router_);
   router_.on(cluster::kTryDrive,
              std::bind_front(&drive::WatchedFile::try_now, &storage_->device.drive()));
-  router_.on(cluster::kFigures, [this](const pb::FiguresRequest& /*request*/) {
+  router_.on(cluster::kNodeFigures, [this](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_log() = report();
     figures.mutable_log()->clear_renewals();

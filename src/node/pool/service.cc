@@ -293,7 +293,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   handlers.router().on(keys::kMergeKeyTable,
                        std::bind_front(&Store::merge_key_table, state.store.get()));
   if (route_rest) route_rest(handlers.router());
-  handlers.router().on(cluster::kFigures, [&](const pb::FiguresRequest& /*request*/) {
+  handlers.router().on(cluster::kNodeFigures, [&](const pb::FiguresRequest& /*request*/) {
     pb::Figures figures;
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();

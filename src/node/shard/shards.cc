@@ -38,7 +38,7 @@ Task<> Shards::serve(size_t index, rpc::Network& network, std::unique_ptr<Listen
   router.on(pool::kReadSteps, [&env, this](pb::ReadStepsRequest request) {
     return poolstore::answer_steps(env, reader(env), std::move(request));
   });
-  router.on(cluster::kFigures,
+  router.on(cluster::kNodeFigures,
             [&env](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env, {}); });
   const Remote<Shard>::Home home(shards_[index], env, shard);
   const rpc::Server server(network, std::move(listener), router);

@@ -9,6 +9,9 @@
 namespace millpond::cluster {
 
 inline constexpr rpc::Method<pb::FiguresRequest, pb::Figures> kFigures{0x0210, rpc::kToHosts};
+// The same call, as a node serves it. A host's figures name its disks, and are kept from other
+// hosts.
+inline constexpr decltype(kFigures) kNodeFigures{kFigures.id, rpc::kFromAnyHost};
 
 // Adds one thread's figures to those of others. `part` may have only unsigned numbers, text, and
 // rows of those. Rows that begin with the same text are added up.

@@ -45,6 +45,14 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
   return gist | 1;
 }
 
+template <class Reply>
+Task<std::optional<Reply>> if_served(Task<Reply> call) {
+  Result<Reply> reply = co_await attempt(std::move(call));
+  if (!reply && std::string_view(reply.error().what()).ends_with(rpc::kNotServed))
+    co_return std::nullopt;
+  co_return unwrap(std::move(reply));
+}
+
 }  // namespace
 
 Managers::Managers(rpc::Network& network, const std::vector<std::string>& addresses,
@@ -89,10 +97,11 @@ Task<pb::DerivedKeys> ManagerCalls::derive_keys(pb::KeyNames names) {
 }
 
 Task<std::optional<pb::Casualties>> ManagerCalls::find_casualties(pb::CasualtiesQuery query) {
-  Result<pb::Casualties> found = co_await attempt(call(kFindCasualties, std::move(query), false));
-  if (!found && std::string_view(found.error().what()).ends_with(rpc::kNotServed))
-    co_return std::nullopt;
-  co_return unwrap(std::move(found));
+  return if_served(call(kFindCasualties, std::move(query), false));
+}
+
+Task<std::optional<pb::NeededCuts>> ManagerCalls::count_needed_cuts(pb::Disk disk) {
+  return if_served(call(kCountNeededCuts, std::move(disk), false));
 }
 
 Task<> Managers::beat() {

@@ -24,6 +24,7 @@ class ManagerCalls : public meta::Store {
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
   Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override;
   Task<std::optional<pb::Casualties>> find_casualties(pb::CasualtiesQuery query) override;
+  Task<std::optional<pb::NeededCuts>> count_needed_cuts(pb::Disk disk) override;
 
   // One attempt, which ends with kUnavailable if its manager falls silent or loses etcd while
   // another serves. It throws kDenied only if no manager has ever taken this process's key, and

@@ -20,6 +20,7 @@ inline constexpr rpc::Method<pb::KeyNames, pb::DerivedKeys> kDeriveKeys{0x0188,
                                                                         rpc::kFromCheckedHosts};
 inline constexpr rpc::Method<pb::CasualtiesQuery, pb::Casualties> kFindCasualties{
     0x0ad0, rpc::kFromCheckedHosts};
+inline constexpr rpc::Method<pb::Disk, pb::NeededCuts> kCountNeededCuts{0x0ad3, rpc::kFromAnyHost};
 
 inline constexpr rpc::Method<pb::Pulse, pb::PulseReply> kPulse{0x0201, rpc::kFromCheckedHosts};
 inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{0x0202,
@@ -48,8 +49,8 @@ inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};
 inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kTryLinks{0x0232, rpc::kToHosts};
 
 // From a manager to a host, or to a node's shard.
-inline constexpr rpc::Method<pb::Introduction, pb::Echo> kIntroduce{0x0250};
+inline constexpr rpc::Method<pb::Introduction, pb::Echo> kIntroduce{0x0250, rpc::kToHosts};
 // From a manager to a host: which of these nodes tell it that their logs and pools work.
-inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kFindSound{0x0251};
+inline constexpr rpc::Method<pb::NodeIds, pb::NodeIds> kFindSound{0x0251, rpc::kToHosts};
 
 }  // namespace millpond::cluster

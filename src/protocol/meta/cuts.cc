@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/meta/keys.h"
+#include "protocol/meta/retry.h"
 
 namespace millpond::meta {
 
@@ -22,6 +23,17 @@ Task<int> count_needed_cuts(Reader& reader, pb::Disk disk) {
     if (layer.disk() != disk.id()) keep(layer.parent());
   });
   co_return needed;
+}
+
+Task<int> ask_for_needed_cuts(Client meta, pb::Disk disk) {
+  for (Retry retry(meta, Urgency::kNormal);;) {
+    const auto needed = co_await attempt(meta.store.count_needed_cuts(disk));
+    if (needed && *needed) co_return (*needed)->count();
+    if (needed) break;
+    co_await retry.after(needed.error());
+  }
+  Reader reader = Reader::certain(meta);
+  co_return co_await count_needed_cuts(reader, std::move(disk));
 }
 
 }  // namespace millpond::meta

@@ -52,6 +52,11 @@ class Store {
     co_return std::nullopt;
   }
 
+  // Likewise for count_needed_cuts.
+  virtual Task<std::optional<pb::NeededCuts>> count_needed_cuts(pb::Disk /*disk*/) {
+    co_return std::nullopt;
+  }
+
   struct Member {
     std::string address;
     bool up = false;                          // it votes, in a quorum
