@@ -40,7 +40,7 @@ Appender::~Appender() { stop(); }
 void Appender::stop() {
   if (std::exchange(stopped_, true)) return;
   links_.holders().erase(disk_);
-  links_.appending_tenants().erase(disk_);
+  links_.appending_holders().erase(disk_);
   for (Pending& pending : pending_) pending.done.notify_all();
   pending_.clear();
   leased_.notify_all();
@@ -116,7 +116,7 @@ uint64_t Appender::on_the_way_to(const NodeLink& link) const {
 Seq Appender::append(log::Record record) {
   check_running();
   if (pending_.empty()) {
-    links_.appending_tenants().emplace(disk_, static_cast<LeaseHolder*>(this));
+    links_.appending_holders().emplace(disk_, static_cast<LeaseHolder*>(this));
     busy_or_idle_.notify_all();
   }
   for (const Member& member : members_) member.link->take_room(record.data.size());
@@ -344,7 +344,7 @@ void Appender::advance() {
     send_until(pending_.front(), copies_);
   }
   if (!pending_.empty()) return;
-  links_.appending_tenants().erase(disk_);
+  links_.appending_holders().erase(disk_);
   // Withdraws the hedging timer, which would otherwise wake the host for nothing.
   busy_or_idle_.notify_all();
 }

@@ -33,7 +33,7 @@ class Links {
   Window& window() { return shared_.window; }
   WriteRates& write_rates() { return write_rates_; }
   LeaseHolders& holders() { return shared_.holders; }
-  LeaseHolders& appending_tenants() { return shared_.appending; }
+  LeaseHolders& appending_holders() { return shared_.appending; }
   Condition& room_promised() { return shared_.room_promised; }
   admission::Credits& credits() { return shared_.credits; }
   // Logs are told if the host cannot destage, and keep their room for those that can.
