@@ -20,7 +20,8 @@ constexpr auto kFields = std::to_array<Fields>({
      "plain_term snapshots_taken"},
     {"Disk", Setter::kManager,
      "id name size origin origin_layer origin_disk created limits intent made_temporary removed "
-     "given_to withheld given_up_nodes is_protected trashed on_stop labels standby ancestry"},
+     "given_to withheld given_up_nodes is_protected trashed on_stop labels standby ancestry "
+     "first_id"},
 
     {"DiskRef", Setter::kOwner, "strikes taken_at"},
     {"DiskRef", Setter::kManager, "disk owner_session held_until"},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/commands/bulk_snapshots.h"
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/level.h"
@@ -24,11 +25,29 @@ Task<bool> commit_disk(meta::Transaction& transaction, const pb::Disk& disk, Rev
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<pb::HeldDisk> describe_held(meta::Reader& reader, pb::Disk disk) {
+pb::HeldDisk describe_briefly(const pb::Disk& disk) {
   pb::HeldDisk held;
   held.set_name(disk.name());
+  held.set_first_id(meta::first_id_of(disk));
+  held.set_incarnation(disk.intent());
   if (disk.has_standby()) *held.mutable_standby() = disk.standby();
   *held.mutable_ancestry() = disk.ancestry();
+  return held;
+}
+
+Task<> describe_held_tenant(meta::Reader& reader, std::string name, pb::HeldDisks& reply) {
+  const auto tenant = co_await attempt(meta::find_tenant(reader, name));
+  if (!tenant && tenant.error().code() == Code::kNotFound) co_return;
+  *reply.mutable_tenant() = unwrap(tenant).record;
+  pb::ListDisksRequest listing;
+  listing.set_tenant(name);
+  for (const pb::Disk& disk : co_await lasting_disks(reader, std::move(listing))) {
+    *reply.add_disks() = describe_briefly(disk);
+  }
+}
+
+Task<pb::HeldDisk> describe_held(meta::Reader& reader, pb::Disk disk) {
+  pb::HeldDisk held = describe_briefly(disk);
   for (const auto& [record, revision] : co_await reader.list(meta::snapshots(disk.id()))) {
     pb::Snapshot& snapshot = *held.add_snapshots();
     snapshot.set_name(record.name());
@@ -128,7 +147,9 @@ Task<std::optional<SeenSnapshot>> find_base(meta::Reader& reader,
 
 Task<> expect_following(meta::Reader& reader, meta::Transaction& transaction, std::string tenant) {
   const auto following = co_await reader.get(meta::followings() / tenant);
-  if (!following) throw Error(Code::kBusy, "tenant {} is not followed any more", tenant);
+  if (!following || following->record.has_ended()) {
+    throw Error(Code::kBusy, "tenant {} is not followed any more", tenant);
+  }
   transaction.expect(meta::followings() / tenant, following->revision);
 }
 
@@ -140,6 +161,10 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   if (disk.intent() == request.intent().id()) co_return true;
   if (!disk.has_standby()) throw meta::disk_exists(disk.name());
   if (disk.standby().identity() != request.at()) refuse_replaced(disk);
+  if (disk.standby().snapshot().empty()) disk.set_first_id(request.first_id());
+  if (disk.first_id() != request.first_id() && meta::first_id_of(disk) != request.first_id()) {
+    refuse_replaced(disk);
+  }
   const std::string tenant(meta::tenant_of(disk.name()));
   meta::Transaction transaction(context.meta);
   if (request.follows()) co_await expect_following(reader, transaction, tenant);
@@ -228,15 +253,17 @@ void take_settings(pb::Disk& disk, const pb::FinishReceivingRequest& request) {
   }
 }
 
-void note_last_backup(Context& context, meta::Transaction& transaction, const pb::Snapshot& point) {
+pb::DiskBackup backup_of(Context& context, const pb::Snapshot& point) {
   pb::DiskBackup last;
   last.set_disk(point.disk());
+  last.set_name(point.backed_up_as());
   last.set_snapshot(point.name());
   last.set_layer(point.layer());
   last.set_identity(meta::identity_of(point));
+  last.set_number(point.number());
   last.set_created(point.created());
   last.set_finished(context.env().unix_seconds());
-  transaction.put(meta::last_backups() / point.disk(), last);
+  return last;
 }
 
 // Makes a snapshot of the writable layer.
@@ -256,9 +283,11 @@ Task<pb::Snapshot> add_point(Context& context, meta::Reader& reader, meta::Trans
     point.set_name(fmt::format("{:.90}-{:08x}", point.name(), point.identity() >> 32));
   }
   as_ordinary(disk, [&] {
-    meta::add_snapshot(context.env(), transaction, disk, top, point.name(), request.intent().id(),
+    meta::add_snapshot(context.env(), transaction, disk, top, point.name(),
+                       context.new_snapshot_id(), request.intent().id(),
                        {.identity = point.identity(), .created = point.created()});
   });
+  point.set_number(disk.snapshots_taken());
   co_return point;
 }
 
@@ -275,6 +304,7 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
   transaction.put(meta::receipt(request.intent().id()), {});
   as_ordinary(disk, [&] { begin_incarnation(disk, request.intent().id()); });
   if (!request.only_snapshot()) take_settings(disk, request);
+  disk.set_snapshots_taken(std::max(disk.snapshots_taken(), request.last_number()));
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   finish_layer(transaction, top);
   const std::optional<SeenSnapshot> held =
@@ -289,7 +319,10 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
   disk.mutable_standby()->clear_receiving();
   if (!request.only_snapshot()) {
     stand_at(disk, point, !held);
-    if (!request.is_copy()) note_last_backup(context, transaction, point);
+    pb::DiskBackup last = backup_of(context, point);
+    last.set_name(request.backed_up_as());
+    last.set_owns_snapshot(request.is_owned() && !held);
+    if (!last.name().empty()) transaction.put(meta::last_backups() / disk.id(), last);
     if (request.promotes()) disk.clear_standby();
   }
   co_return co_await commit_disk(transaction, disk, revision);
@@ -318,14 +351,17 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
       co_await adds_nothing_to(reader, top.record, sent->snapshot.layer())) {
     co_await expect_snapshot(reader, transaction, *sent);
     point = sent->snapshot;
-    note_last_backup(context, transaction, point);
+    const auto last = co_await reader.get(meta::last_backups() / disk.id());
+    const bool is_last = last && last->record.layer() == point.layer();
+    transaction.put(meta::last_backups() / disk.id(),
+                    is_last ? last->record : backup_of(context, point));
   } else {
     point.set_name(name);
     point.set_identity(meta::new_id(context.env()));
     point.set_created(context.env().unix_seconds());
     co_await has_taken(reader, point.identity(), disk, name);
-    meta::add_snapshot(context.env(), transaction, disk, top.record, name, 0,
-                       {.identity = point.identity()});
+    meta::add_snapshot(context.env(), transaction, disk, top.record, name,
+                       context.new_snapshot_id(), 0, {.identity = point.identity()});
     finish_layer(transaction, top);
   }
   begin_incarnation(disk, meta::new_id(context.env()));
@@ -366,6 +402,7 @@ Task<pb::HeldDisks> held_disks(Context& context, pb::HeldDisksRequest request) {
   if (const auto cluster = co_await reader.get(meta::cluster_key())) {
     reply.set_site(cluster->record.id());
   }
+  if (!request.tenant().empty()) co_await describe_held_tenant(reader, request.tenant(), reply);
   pb::Intent at;
   at.set_revision(reader.revision());
   std::vector<Task<pb::HeldDisk>> listings;

@@ -9,6 +9,7 @@ namespace millpond::meta {
 inline Prefix<pb::BackupJob> backup_jobs() { return {"backup-job/"}; }  // by the snapshot's layer
 inline Prefix<pb::DiskBackup> last_backups() { return {"last-backup/"}; }  // by disk
 inline Key<pb::BackupTrouble> backup_trouble_key() { return {"backup-trouble"}; }
+inline Key<pb::ExpiryTrouble> expiry_trouble_key() { return {"expiry-trouble"}; }
 
 inline pb::BackupJob backup_job_for(const Env& env, const pb::Snapshot& snapshot) {
   pb::BackupJob job;

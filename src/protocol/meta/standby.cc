@@ -19,7 +19,10 @@ void refuse_standby(const pb::Disk& disk) {
 }
 
 bool is_before(const pb::SitePosition& a, const pb::SitePosition& b) {
-  return std::pair(a.created(), a.revision()) < std::pair(b.created(), b.revision());
+  if (a.number() == 0 || b.number() == 0) {
+    return std::pair(a.created(), a.number()) < std::pair(b.created(), b.number());
+  }
+  return a.number() < b.number();
 }
 
 bool reaches(const Ancestry& ancestry, const pb::SitePosition& position) {

@@ -5,17 +5,29 @@
 
 #include "protocol/meta/keys.h"
 #include "protocol/meta/standby.pb.h"
+#include "protocol/meta/tenants.pb.h"
 
 namespace millpond::meta {
 
 inline Prefix<pb::Following> followings() { return {"following/"}; }  // by tenant
+// In place of a tenant's name, for the Following that takes up each new tenant of the bucket.
+inline constexpr std::string_view kLaterTenants = "*";
+
+// What a disk or a tenant is known by in the bucket, and at every site that restores it. Its name
+// is only a label there. That of `default` is zero.
+inline uint64_t first_id_of(const pb::Disk& disk) {
+  return disk.first_id() != 0 ? disk.first_id() : disk.id();
+}
+inline uint64_t first_id_of(const pb::Tenant& tenant) {
+  return tenant.first_id() != 0 ? tenant.first_id() : tenant.intent();
+}
 
 // Throws kDenied for a standby disk.
 void refuse_standby(const pb::Disk& disk);
 
 using Ancestry = google::protobuf::RepeatedPtrField<pb::SitePosition>;
 
-// For two of one site.
+// For two of one disk at one site.
 bool is_before(const pb::SitePosition& a, const pb::SitePosition& b);
 // Whether it has that position, or a later one of the same site.
 bool reaches(const Ancestry& ancestry, const pb::SitePosition& position);

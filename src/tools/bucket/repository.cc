@@ -128,7 +128,7 @@ std::vector<pb::RestorePoint> Repository::list(const Selection& selection,
   });
   std::ranges::sort(points, {}, [](const pb::RestorePoint& each) {
     return std::tuple(std::string_view(each.name().disk()), each.created(),
-                      each.position().revision(), each.name().identity());
+                      each.position().number(), each.name().identity());
   });
   return points;
 }

@@ -145,7 +145,7 @@ Task<std::optional<pb::Disk>> find_subject(meta::Reader& reader, const pb::Backu
   for (const auto& [snapshot, revision] : snapshots) {
     if (snapshot.layer() != job.layer()) continue;
     *order.mutable_snapshot() = snapshot;
-    order.mutable_point()->mutable_position()->set_revision(revision);
+    order.mutable_point()->mutable_position()->set_number(snapshot.number());
     co_return disk->record;
   }
   co_return std::nullopt;

@@ -51,7 +51,7 @@ void DiskWriter::send(std::unique_lock<std::mutex>& lock) {
   try {
     if (!client) {
       const std::lock_guard one_at_a_time(connecting_);
-      client = std::make_unique<backup::Client>(uri_, "base:allocation");
+      client = std::make_unique<backup::Client>(uri_, std::vector<std::string>{"base:allocation"});
     }
     client->write(batch);
     lock.lock();

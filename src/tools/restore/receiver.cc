@@ -243,8 +243,8 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   *request.mutable_labels() = point.labels();
   *request.mutable_limits() = point.limits();
   request.set_promotes(purpose_ != Purpose::kFollow && points_left_[wanted.disk] == 1);
-  request.set_is_copy(wanted.disk != point.name().disk());
-  if (!request.is_copy()) {
+  if (wanted.disk == point.name().disk()) {
+    request.set_backed_up_as(point.name().disk());
     request.set_is_protected(point.is_protected());
     request.set_resets_on_stop(point.resets_on_stop());
     *request.mutable_ancestry() = ancestry_after(point);

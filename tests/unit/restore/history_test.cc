@@ -32,7 +32,7 @@ TEST(History, GoesByAncestryAndNotByClocks) {
 
 TEST(History, OrdersThePointsOfOneSecond) {
   Points points{point(kA, 5), point(kA, 5), point(kA, 5)};
-  points[1].mutable_position()->set_revision(1);
+  points[1].mutable_position()->set_number(1);
   EXPECT_EQ(&newest_of(points, {kB}), &points[1]);
 }
 
