@@ -10,6 +10,22 @@
 #include "runtime/base/probe.h"
 
 namespace millpond::access {
+namespace {
+
+// Of the disks that had these names at `revision`. Returns that, or the present one for zero.
+Task<Revision> require_given(HostCaller& host, Revision revision,
+                             const google::protobuf::RepeatedPtrField<std::string>& names) {
+  meta::Reader then = host.reader(revision);
+  meta::Reader now = host.reader();
+  for (const std::string& name : names) {
+    const DiskId id = (co_await meta::find_disk(then, meta::parse_path(name).disk)).record.id();
+    const auto disk = co_await now.get(meta::disks() / id);
+    if (!disk || !co_await host.is_given(disk->record)) throw meta::not_given(name, host.name());
+  }
+  co_return then.revision();
+}
+
+}  // namespace
 
 Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster& roster,
            rpc::Router& router, Handlers handlers)
@@ -42,6 +58,7 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
                    });
   router.for_hosts(admin::kVmStopped,
                    std::bind_front(&Gate::report_stops, this, std::cref(router)));
+  router.for_hosts(admin::kAttach, std::bind_front(&Gate::attach, this, std::cref(router)));
   tasks_.spawn(follow_revocations());
 }
 
@@ -116,23 +133,32 @@ Task<pb::NeededCuts> Gate::count_needed_cuts(pb::Disk disk) {
   co_return needed;
 }
 
-// The one command that a host gives. It does only what an operator has set on the disk.
+// It does only what an operator has set on the disk.
 Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
                               pb::VmStoppedRequest request) {
   HostCaller host = admit(from);
-  meta::Reader then = host.reader(request.intent().revision());
-  meta::Reader now = host.reader();
-  for (const std::string& name : request.names()) {
-    const DiskId id = (co_await meta::find_disk(then, name)).record.id();
-    const auto disk = co_await now.get(meta::disks() / id);
-    if (!disk || !co_await host.is_given(disk->record)) throw meta::not_given(name, host.name());
-  }
   pb::Intent intent;
   intent.set_id(meta::new_id(meta_.env));
-  intent.set_revision(then.revision());
+  intent.set_revision(co_await require_given(host, request.intent().revision(), request.names()));
   intent.set_actor("host " + host.name());
   *request.mutable_intent() = intent;
   co_return co_await router.calls.at(admin::kVmStopped.id)(flatten(rpc::encode(request)));
+}
+
+// For `disk map` on the host's machine. The host could make such an attachment by itself.
+Task<Rope> Gate::attach(const rpc::Router& router, rpc::Connection& from,
+                        pb::AttachRequest request) {
+  HostCaller host = admit(from);
+  host.require(request.host() == host.name() && request.needs_id() && !request.force() &&
+                   !request.for_libvirt(),
+               "attach a disk: give commands on a machine that has the cluster's key");
+  request.clear_askers();
+  pb::Intent& intent = *request.mutable_intent();
+  intent.set_revision(co_await require_given(host, intent.revision(), request.names()));
+  intent.set_actor("host " + host.name());
+  intent.clear_source();
+  intent.clear_asker();
+  co_return co_await router.calls.at(admin::kAttach.id)(flatten(rpc::encode(request)));
 }
 
 Task<pb::PulseReply> Gate::pulse(rpc::Connection& from, pb::Pulse pulse) {

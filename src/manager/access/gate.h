@@ -6,6 +6,7 @@
 
 #include "manager/access/commits.h"
 #include "manager/membership/roster.h"
+#include "protocol/admin/admin.pb.h"
 #include "protocol/admin/lifecycle_methods.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "runtime/rpc/network.h"
@@ -34,6 +35,7 @@ class Gate {
   Task<pb::NeededCuts> count_needed_cuts(pb::Disk disk);
   Task<Rope> report_stops(const rpc::Router& router, rpc::Connection& from,
                           pb::VmStoppedRequest request);
+  Task<Rope> attach(const rpc::Router& router, rpc::Connection& from, pb::AttachRequest request);
   Task<> follow_revocations();
 
   rpc::Trust& trust_;

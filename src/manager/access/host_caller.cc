@@ -21,6 +21,7 @@ bool HostCaller::is_named_in(const pb::Disk& disk) const {
 }
 
 Task<bool> HostCaller::is_allowed(std::string disk) {
+  if (connection.granted({Kind::kAnyDisk, 0})) co_return true;
   if (!allowance_) {
     meta::Reader now = reader();
     auto found = co_await now.get(meta::allowances() / name());

@@ -17,7 +17,8 @@ inline constexpr rpc::Method<pb::HelloRequest, pb::HelloReply> kStartEra{0x0602}
 inline constexpr rpc::Method<pb::CreateDiskRequest, pb::AdminDone> kCreateDisk{0x0610};
 inline constexpr rpc::Method<pb::ListDisksRequest, pb::DiskList> kListDisks{0x0611};
 inline constexpr rpc::Method<pb::DiskInfoRequest, pb::DiskInfo> kDiskInfo{0x0612};
-inline constexpr rpc::Method<pb::AttachRequest, pb::Outcomes> kAttach{0x0613};
+inline constexpr rpc::Method<pb::AttachRequest, pb::Outcomes> kAttach{0x0613,
+                                                                      rpc::kFromCheckedHosts};
 // Returns once the disks' logs are destaged. A disk with no owner is left as it is.
 inline constexpr rpc::Method<pb::DetachRequest, pb::Outcomes> kDetach{0x0614};
 // Refuses, with kBusy, a disk that has a client or a snapshot.

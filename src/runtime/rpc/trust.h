@@ -39,6 +39,7 @@ struct Right {
     kAbsorb = 18,    // to merge the layer `subject` into its child
     kChain = 19,     // to have the keys of the layer `subject`, and of its ancestors
     kFlatten = 20,   // to make the layer `subject` a parent
+    kAnyDisk = 21,   // to take any disk, since its machine has the cluster's key anyway
   };
   using Name = std::pair<Kind, uint64_t>;
 

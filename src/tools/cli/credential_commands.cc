@@ -33,6 +33,9 @@ void add_credential_commands(CLI::App& family, Context& context) {
   revoke.callback([&] {
     revoking.set_now_us(config::next_serial());
     context.call(admin::kRevokeHost, revoking);
+    fmt::print(stderr,
+               "A machine that runs a node or a manager also has the cluster's key. If this one "
+               "does, change that too: see `millpond cluster-key`.\n");
   });
 }
 
@@ -45,7 +48,7 @@ void add_cluster_key_commands(CLI::App& app, Context& context) {
       fmt::print(
           "Restart this machine's roles. Then, one machine at a time, those that only run a host "
           "last:\n"
-          "  millpond invite NAME [--host-only] | ssh NAME sudo millpond join --keys\n"
+          "  millpond invite NAME | ssh NAME sudo millpond join --keys\n"
           "and restart its roles. Take the next step only once every machine has had this one.\n");
     });
   };

@@ -206,7 +206,7 @@ void add_invite(CLI::App& app, Context& context) {
   add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
   auto& host_only = context.make<bool>();
   command.add_flag("--host-only", host_only,
-                   "It only runs VMs: give it a credential of its own, and not the cluster's key");
+                   "It only runs VMs: leave the cluster's key out of the invitation");
   command.callback([&] { fmt::print("{}\n", setup::invite(context.config(), name, host_only)); });
 }
 
@@ -236,7 +236,7 @@ void add_join(CLI::App& app, Context& context) {
   add_machine(command, machine);
   auto& only_keys = context.make<bool>();
   command.add_flag("--keys", only_keys,
-                   "It has joined already: replace only the cluster's key, or its credential");
+                   "It has joined already: replace only its cluster key and its credential");
   command.callback([&] {
     if (only_keys) {
       setup::take_keys(context.config(), read_invitation(file));

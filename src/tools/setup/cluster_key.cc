@@ -46,6 +46,13 @@ void replace_cluster_keys(const config::Config& config, const std::string& text)
                 "it. First replace the master key, with `millpond key replace`");
   }
   replace_secret(config.key_file, text);
+  // Each keeps its serial, so that one which was revoked stays so.
+  for (const auto& [host, file] : config.credential_files) {
+    if (!std::filesystem::exists(file)) continue;
+    const rpc::Identity holder = tls::Credential::load(file).holder;
+    replace_secret(file,
+                   tls::Credential::issue(tls::Key::load_all(config.key_file), holder).text());
+  }
 }
 
 void add_cluster_key(const config::Config& config) {

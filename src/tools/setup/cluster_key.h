@@ -14,6 +14,7 @@ void add_cluster_key(const config::Config& config);
 void use_new_cluster_key(const config::Config& config);
 void drop_old_cluster_key(const config::Config& config);
 
+// Also issues the credentials of this machine's hosts again, since they come of the key.
 void replace_cluster_keys(const config::Config& config, const std::string& text);
 // In one step, and for the owner of its folder.
 void replace_secret(const std::filesystem::path& file, const std::string& text);

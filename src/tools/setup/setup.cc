@@ -15,9 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Only one that holds a credential needs the later of these.
+// Only one without the cluster's key needs the later of these.
 constexpr int kFirstInvitationVersion = 1;
 constexpr int kInvitationVersion = 2;
+constexpr const char* kClusterKey = "cluster_key";
 constexpr const char* kCredential = "credential";
 constexpr const char* kCredentialFile = "host.credential";
 
@@ -51,7 +52,7 @@ std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
 // Where the secrets of the machine `name` are kept, by their names in an invitation.
 std::map<std::string, fs::path> secrets_of(const config::Config& config, const std::string& name,
                                            bool has_master_key) {
-  std::map<std::string, fs::path> files{{"cluster_key", config.key_file}};
+  std::map<std::string, fs::path> files{{kClusterKey, config.key_file}};
   const auto add = [&](const std::string& role, const etcd::Credentials& credentials) {
     files["authority"] = credentials.authority;
     files[role + "_certificate"] = credentials.certificate;
@@ -135,10 +136,14 @@ Error already_set_up(const fs::path& file) {
           file.string()};
 }
 
+bool runs_more_than_a_host(const config::Config& config, const std::string& name) {
+  return std::ranges::count(config.managers, name, &config::Manager::name) != 0 ||
+         std::ranges::count(config.etcd_members, name, &etcd::MemberOptions::name) != 0 ||
+         (name == config.machine && !config.nodes.empty());
+}
+
 void require_only_host(const config::Config& config, const std::string& name) {
-  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0 ||
-      std::ranges::count(config.etcd_members, name, &etcd::MemberOptions::name) != 0 ||
-      (name == config.machine && !config.nodes.empty())) {
+  if (runs_more_than_a_host(config, name)) {
     throw Error(
         Code::kInvalid,
         "{} runs more than a host, so it needs the cluster's key: invite it without --host-only",
@@ -146,14 +151,13 @@ void require_only_host(const config::Config& config, const std::string& name) {
   }
 }
 
-// The draft has the host's table.
-void take_credential(config::Draft& draft, const Invitation& invitation) {
-  const std::string& text = invitation.secrets.at(kCredential);
-  if (tls::Credential::parse(text).holder.host != invitation.name) throw not_an_invitation();
-  const fs::path file = draft.parse().credential_files.at(invitation.name);
-  replace_secret(file, text);
-  draft.save();
-  give_tree_to_owner_of(draft.file().parent_path(), draft.file());
+const std::string& credential_in(const Invitation& invitation) {
+  const auto found = invitation.secrets.find(kCredential);
+  if (found == invitation.secrets.end() ||
+      tls::Credential::parse(found->second).holder.host != invitation.name) {
+    throw not_an_invitation();
+  }
+  return found->second;
 }
 
 }  // namespace
@@ -184,6 +188,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   for (const auto& [name, place] : founders)
     draft.add("manager", name, {{"address", place.address(Port::kManager)}});
   describe_machine(draft, self->name, self->place, machine);
+  if (machine.runs_host) draft.set("host", self->name, {"credential_file", kCredentialFile});
 
   // The file comes last, so that an attempt which fails can be made again.
   config::Config config = draft.parse();
@@ -192,6 +197,8 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   config::create_root_secrets(config);
   config::create_master_key(config.master_key);
   config::issue_missing_certificates(config);
+  for (const auto& [host, path] : config.credential_files)
+    replace_secret(path, config::issue_credential(config, host));
   draft.save();
   give_to_folder_owner(config);
   return config;
@@ -203,10 +210,10 @@ std::string invite(const config::Config& config, const std::string& name, bool h
   shared.remove_all("node");
   shared.remove_all("host");
   Invitation invitation{.name = name, .configuration = shared.text()};
+  invitation.secrets[kCredential] = config::issue_credential(config, name);
   if (host_only) {
     require_only_host(config, name);
     invitation.millpond_invitation = kInvitationVersion;
-    invitation.secrets[kCredential] = config::issue_credential(config, name);
     return nlohmann::json(invitation).dump(2);
   }
   for (const etcd::MemberOptions& member : config.etcd_members) {
@@ -222,7 +229,8 @@ std::string invite(const config::Config& config, const std::string& name, bool h
 config::Config join(const fs::path& file, const std::string& invitation_text,
                     const std::string& address, Machine machine) {
   const Invitation invitation = parse_invitation(invitation_text);
-  const bool host_only = invitation.secrets.contains(kCredential);
+  const bool has_credential = invitation.secrets.contains(kCredential);
+  const bool host_only = has_credential && !invitation.secrets.contains(kClusterKey);
   if (host_only && (!machine.runs_host || !machine.drives.empty() || !machine.pool.empty() ||
                     !machine.log.empty())) {
     throw Error(Code::kInvalid,
@@ -237,7 +245,8 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 place.host);
   }
   describe_machine(draft, name, place, machine);
-  if (host_only) draft.set("host", name, {"credential_file", kCredentialFile});
+  const bool takes_credential = has_credential && machine.runs_host;
+  if (takes_credential) draft.set("host", name, {"credential_file", kCredentialFile});
   if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
 
   config::Config config = draft.parse();
@@ -250,18 +259,16 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 "For a trial, join with --lone-etcd",
                 config.etcd_members.front().name);
   }
-  if (host_only) {
-    os::create_directories(config.file.parent_path());
-    take_credential(draft, invitation);
-    return config;
-  }
-  const std::map<std::string, fs::path> secrets =
+  std::map<std::string, fs::path> secrets =
       secrets_of(config, name, invitation.secrets.contains("master_key"));
+  if (takes_credential && !runs_more_than_a_host(config, name)) secrets.erase(kClusterKey);
   for (const auto& [key, path] : secrets) {
     if (!invitation.secrets.contains(key)) throw not_an_invitation();
   }
+  const std::string credential = takes_credential ? credential_in(invitation) : "";
   os::create_directories(config.file.parent_path());
   for (const auto& [key, path] : secrets) write_secret(path, invitation.secrets.at(key));
+  if (takes_credential) replace_secret(config.credential_files.at(name), credential);
   draft.save();
   give_to_folder_owner(config);
   return config;
@@ -277,24 +284,24 @@ void take_keys(const config::Config& config, const std::string& invitation_text)
   if (std::ranges::find_first_of(managers, config.manager_addresses) == managers.end()) {
     throw Error(Code::kInvalid, "the invitation is to another cluster: it names other managers");
   }
-  if (invitation.secrets.contains(kCredential)) {
+  config::Draft draft(config.file, config.text);
+  const bool has_credential = config.credential_files.contains(name);
+  const bool keeps_key =
+      invitation.secrets.contains(kClusterKey) && (!has_credential || fs::exists(config.key_file));
+  if (keeps_key) {
+    replace_cluster_keys(config, invitation.secrets.at(kClusterKey));
+    if (!has_credential) return;
+  } else {
     require_only_host(config, name);
     config::find_own(config, config.hosts, "host", name);
-    config::Draft draft(config.file, config.text);
-    if (!config.credential_files.contains(name))
-      draft.set("host", name, {"credential_file", kCredentialFile});
-    take_credential(draft, invitation);
-    fs::remove(config.key_file);
-    return;
+    if (!has_credential) draft.set("host", name, {"credential_file", kCredentialFile});
   }
-  if (!invitation.secrets.contains("cluster_key")) throw not_an_invitation();
-  if (config.credential_files.contains(name) && !fs::exists(config.key_file)) {
-    throw Error(Code::kInvalid,
-                "{} has a credential of its own, and this invitation holds the cluster's key: "
-                "invite it with --host-only",
-                name);
+  replace_secret(draft.parse().credential_files.at(name), credential_in(invitation));
+  if (!has_credential) {
+    draft.save();
+    give_tree_to_owner_of(config.file.parent_path(), config.file);
   }
-  replace_cluster_keys(config, invitation.secrets.at("cluster_key"));
+  if (!keeps_key) fs::remove(config.key_file);
 }
 
 }  // namespace millpond::setup

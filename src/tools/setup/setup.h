@@ -18,19 +18,20 @@ namespace millpond::setup {
 config::Config init(const std::filesystem::path& file, const std::vector<std::string>& machines,
                     int copies, const Machine& machine);
 
-// All that the machine `name` needs to join, secrets included: the cluster's key and, only if it
-// runs them, the master key and the certificates of its manager and its member of etcd. With
-// `host_only` its one secret is a credential for its host.
+// All that the machine `name` needs to join, secrets included: a credential for its host, the
+// cluster's key and, only if it runs them, the master key and the certificates of its manager and
+// its member of etcd. With `host_only` its one secret is the credential.
 std::string invite(const config::Config& config, const std::string& name, bool host_only = false);
 
 // Writes `file` and the secrets from an invitation. An empty `address` stands for the one in the
-// invitation, or else the one from which this machine reaches the managers. Joining again in the
-// same way changes nothing. Throws kExists or kInvalid.
+// invitation, or else the one from which this machine reaches the managers. One that only runs a
+// host keeps no key but its credential. Joining again in the same way only renews that. Throws
+// kExists or kInvalid.
 config::Config join(const std::filesystem::path& file, const std::string& invitation,
                     const std::string& address, Machine machine);
 
-// Replaces the cluster's key, or the host's credential, of a machine that has joined already. One
-// that gets a credential loses the key. Throws kInvalid.
+// Replaces the cluster's key and the host's credential of a machine that has joined already, as far
+// as it has them. An invitation without the key puts a credential in its place. Throws kInvalid.
 void take_keys(const config::Config& config, const std::string& invitation);
 
 }  // namespace millpond::setup
