@@ -1252,13 +1252,14 @@ components:
       properties:
         host: {type: string, description: "By default the disk's owner, or the least loaded"}
         kind: &kind {$ref: "#/components/schemas/ClientKind"}
+        multi_conn: {type: boolean, description: "For a tool that makes several connections at once, and is behind no proxy"}
         force: {type: boolean, description: "Take a disk that is in use, and cut off its client"}
     ClientKind:
       enum: [vm, tool, relayed, libvirt]
       default: vm
       description: |
         `vm`: one process with one connection; the attachment ends when that closes the disk.
-        `tool`: one process at a time, such as `qemu-img`, with any number of connections.
+        `tool`: one process at a time, with one connection. fio, `qemu-img`, `nbdcopy` and `nbdinfo` get any number, and so does every program with `multi_conn`.
         `relayed`: a client that is remote or behind a proxy.
         `libvirt`: gives the disk's plain name, for a VM whose attachment Millpond's libvirt hook makes.
     Detach:

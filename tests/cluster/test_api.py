@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterator
 
+import nbd
 import pytest
 from api import OPERATIONS, SUCCEEDED, Api, Refused, read_answer
 from cluster import KIB, MIB, Cluster, wait_until
@@ -86,6 +87,21 @@ def write(api: Api, disk: str, data: bytes) -> None:
 def read(api: Api, path: str) -> bytes:
     export = api.post(f"disks/{path}/attach", host="host0", kind="tool")["export"]
     return api.cluster.read(export, 0, KIB)
+
+
+def test_a_tool_has_one_connection_unless_it_asks_for_more(api: Api) -> None:
+    api.post("disks", name="d", size=MIB)
+    name = api.post("disks/d/attach", host="host0", kind="tool")["export"]
+    only = api.cluster.open(name)
+    assert not only.can_multi_conn()
+    with pytest.raises(nbd.Error):
+        api.cluster.open(name)
+    only.shutdown()
+    name = api.post("disks/d/attach", host="host0", kind="tool", multi_conn=True)["export"]
+    one, other = api.cluster.open(name), api.cluster.open(name)
+    one.pwrite(b"1" * KIB, 0)
+    assert other.pread(KIB, 0) == b"1" * KIB
+    assert api.refused("POST", "disks/d/attach", kind="vm", multi_conn=True).code == "invalid"
 
 
 def test_a_disk_s_life(operator: Api, api: Api) -> None:

@@ -147,7 +147,11 @@ Task<Json> attach_disks(Call& call) {
   request.set_token(kind == "relayed");
   request.set_for_libvirt(kind == "libvirt");
   if (kind == "vm" || kind == "libvirt") request.set_kind(pb::Attachment::VM);
-  request.set_needs_id(true);
+  if (call.flag("multi_conn") && kind != "tool")
+    throw Error(Code::kInvalid, "`multi_conn` is only for the kind tool");
+  request.set_many_connections(call.flag("multi_conn"));
+  // A tool that asks for an id is taken for Millpond's own, and gets any number of connections.
+  request.set_needs_id(kind != "tool");
   return call.run_for_each(admin::kAttach, request);
 }
 
@@ -163,6 +167,7 @@ Task<Json> migrate_disks(Call& call) {
   pb::MigrateRequest request;
   request.set_host(call.text("host"));
   request.set_token(call.flag("relayed"));
+  request.set_needs_id(true);
   return call.run_for_each(admin::kMigrate, request);
 }
 
@@ -186,8 +191,12 @@ void add_disk_routes(Routes& routes) {
        {"POST", in_disk("/rename"), kUser, rename_disk, {"name"}},
        Route{"POST", in_disk("/limit"), kUser, limit_disk, {"weight", "iops", "bandwidth"}}
            .for_operators(),
-       {"POST", in_snapshot("/attach"), kUser, attach_disks, {"host", "kind", "force"}}});
-  add_disk_action(routes, "attach", attach_disks, {"host", "kind", "force"});
+       {"POST",
+        in_snapshot("/attach"),
+        kUser,
+        attach_disks,
+        {"host", "kind", "multi_conn", "force"}}});
+  add_disk_action(routes, "attach", attach_disks, {"host", "kind", "multi_conn", "force"});
   add_disk_action(routes, "detach", detach_disks, {"force"});
   add_disk_action(routes, "disconnect", disconnect_disks, {});
   add_disk_action(routes, "migrate", migrate_disks, {"host", "relayed"});
