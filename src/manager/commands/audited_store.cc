@@ -11,6 +11,7 @@
 #include "protocol/meta/receipts.h"
 #include "protocol/meta/tenants.h"
 #include "protocol/meta/token_keys.h"
+#include "protocol/packing/key.h"
 
 namespace millpond::manager {
 namespace {
@@ -120,7 +121,7 @@ Task<pb::AuditEntry::Subject> AuditedStore::disk_subject(std::string key,
   }
   pb::AuditEntry::Subject subject;
   subject.set_name(disk.name() + (is_snapshot ? "@" + key.substr(key.rfind('/') + 1) : ""));
-  if (disk.id() != 0) subject.set_tenant(disk.tenant());
+  if (disk.id() != 0) subject.set_tenant(packing::customer_of(disk.tenant()));
   co_return subject;
 }
 

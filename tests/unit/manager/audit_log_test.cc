@@ -6,6 +6,7 @@
 #include "protocol/admin/tenants.h"
 #include "protocol/admin/tokens.h"
 #include "protocol/meta/audit.h"
+#include "protocol/packing/key.h"
 #include "unit/known_bug.h"
 #include "unit/manager/site.h"
 
@@ -81,6 +82,21 @@ TEST_F(AuditLog, DropsItsOldestPagesAndSaysSo) {
   pb::AuditQuery recent;
   recent.set_since(last_round);
   EXPECT_EQ(ask(admin::kReadAuditLog, recent).entries_size(), kAuditPageEntries);
+}
+
+TEST_F(AuditLog, ShowsDefaultItsDisksThatHaveGoneOnToTheSecondKey) {
+  create("d");
+  pb::Disk disk = records(meta::disks()).at(0);
+  disk.set_tenant(packing::kSecondTenant);
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key((meta::disks() / disk.id()).text);
+  put.set_value(meta::encode_value(0, disk));
+  store.commit_now(commit);
+  snapshot("d@s");
+  pb::AuditQuery query;
+  query.set_tenant("default");
+  EXPECT_EQ(ask(admin::kReadAuditLog, query).entries_size(), 2);
 }
 
 TEST_F(AuditLog, ABusyTenantShouldNotShortenAnothersHistory) {
