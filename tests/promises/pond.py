@@ -109,7 +109,7 @@ class Pond:
             except subprocess.TimeoutExpired:
                 os.killpg(child.pid, signal.SIGKILL)
                 output, errors, status = "", "it hung", None
-        output += errors if status != 0 or "--cancel" in words else ""
+        output += errors if status != 0 else ""
         outcome = DONE if status == 0 else REFUSED if status == 1 else UNANSWERED
         command = Command(list(words), start, self.clock(), outcome, output)
         self.recorder.add(command)
