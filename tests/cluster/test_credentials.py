@@ -1,6 +1,7 @@
 """A hypervisor's life: with the cluster's key, with its own credential, and revoked."""
 
 import contextlib
+import json
 import os
 import shutil
 from pathlib import Path
@@ -8,18 +9,27 @@ from pathlib import Path
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from test_setup import Site
 
-ROLES = {"a": ["manager", "node"], "b": ["node"], "c": ["node", "host"], "d": ["host"]}
+ROLES = {"a": ["manager", "node", "host"], "b": ["manager", "node"],
+         "c": ["manager", "node", "host"], "d": ["host"]}
 
 
 class RunningSite(Site):
-    def __init__(self, root: Path, cleanup: contextlib.ExitStack) -> None:
+    """The machine d is only a host. With `is_old` it has joined as under 0.8.4."""
+
+    def __init__(self, root: Path, cleanup: contextlib.ExitStack, is_old: bool = False) -> None:
         super().__init__(root)
         self.addresses["d"] = self.addresses["d"].replace("127.0.0.1", "127.0.0.4")
         self.a, self.d = self.machines["a"], self.machines["d"]
-        self.a.cli("init", f"a={self.addresses['a']}", "--no-host", *self.options("a"))
-        for name, options in (("b", ["--no-host"]), ("c", []), ("d", ["--no-node"])):
-            self.join(name, "--address", self.addresses[name], *options)
-        cleanup.enter_context(self.running("a", "etcd"))
+        self.init()
+        self.join("b", "--no-host")
+        self.join("c")
+        invitation = json.loads(self.a.cli("invite", "d").stdout)
+        if is_old:
+            del invitation["secrets"]["credential"]
+        run(MILLPOND, "join", "--no-node", "--address", self.addresses["d"], *self.options("d"),
+            input=json.dumps(invitation), env=self.d.env)
+        for name in "abc":
+            cleanup.enter_context(self.running(name, "etcd"))
         self.processes = {name: cleanup.enter_context(contextlib.ExitStack()) for name in ROLES}
         for name in ROLES:
             self.restart(name)
@@ -43,19 +53,32 @@ class RunningSite(Site):
         return str(wait_until(lambda: self.a.cli(*words, status=None).stdout.strip(), words))
 
     def move_about(self) -> None:
-        """Writes on the hypervisor, and reads on the other host."""
+        """Writes on the hypervisor, and reads on the other hosts."""
         file = self.a.dir / "contents"
         data = os.urandom(MIB)
         file.write_bytes(data)
         run("nbdcopy", file, self.uri_on("d"))
-        file.unlink()
-        run("nbdcopy", self.uri_on("c"), file)
-        assert_same(file.read_bytes(), data)
+        for host in "ac":
+            file.unlink()
+            run("nbdcopy", self.uri_on(host), file)
+            assert_same(file.read_bytes(), data)
+
+
+def test_a_machine_that_is_only_a_host_reaches_only_its_own_disks(tmp_path: Path) -> None:
+    with contextlib.ExitStack() as cleanup:
+        site = RunningSite(tmp_path, cleanup)
+        a, d = site.a, site.d
+        key = (a.dir / "cluster.key").read_bytes().strip()
+        assert not any(key in file.read_bytes() for file in d.dir.iterdir() if file.is_file())
+        a.create("disk", "1M")
+        site.move_about()
+        assert "has only its own credential" in d.refused("disk", "rm", "disk")
+        assert not site.warns()
 
 
 def test_a_host_gives_up_the_key_which_is_then_changed_and_is_revoked(tmp_path: Path) -> None:
     with contextlib.ExitStack() as cleanup:
-        site = RunningSite(tmp_path, cleanup)
+        site = RunningSite(tmp_path, cleanup, is_old=True)
         a, d = site.a, site.d
         wait_until(site.warns, "the warning")
         assert "has the cluster's key" in a.refused("host", "revoke", "d")
@@ -75,7 +98,6 @@ def test_a_host_gives_up_the_key_which_is_then_changed_and_is_revoked(tmp_path: 
         site.restart("d")
         wait_until(lambda: not site.warns(), "the end of the warning")
         run("qemu-img", "compare", snapshot, tmp_path / "image")
-        assert "--host-only" in site.pass_keys("d", status=1)
         a.create("disk", "1M")
         for command in (["disk", "rm", "disk"], ["disk", "ls"]):
             refusal = d.refused(*command)
@@ -91,7 +113,8 @@ def test_a_host_gives_up_the_key_which_is_then_changed_and_is_revoked(tmp_path: 
                 site.pass_keys(name)
                 site.restart(name)
             site.move_about()
-            site.pass_keys("d", "--host-only")
+            site.pass_keys("d")
+            assert not (d.dir / "cluster.key").exists()
             site.restart("d")
         site.move_about()
         assert "same key" in before.refused("disk", "ls")

@@ -178,8 +178,10 @@ def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
     keys = {name: sorted(key.name for key in (tmp_path / name).rglob("*.key")) for name in "bd"}
     assert keys == {
         "b": ["client.key", "cluster.key", "master.key", "member-b.key"],
-        "d": ["cluster.key"],
+        "d": [],
     }
+    for name in "abd":
+        assert (tmp_path / name / "host.credential").stat().st_mode & 0o777 == 0o600
     assert not any(key.stat().st_mode & 0o077 for key in tmp_path.rglob("*.key"))
     assert "[node." not in site.machines["d"].config.read_text()
 

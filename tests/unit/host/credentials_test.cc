@@ -1,7 +1,9 @@
 // What a host can do with its own credential. Host 2 has been given the disk "own", a clone of
 // "golden@v1", and nothing else. The tests speak with its credential, and ask for more.
 #include "protocol/admin/credentials.h"
+#include "manager/access/fields.h"
 #include "protocol/admin/lifecycle_methods.h"
+#include "protocol/cluster/figures.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/images/images.h"
@@ -10,6 +12,7 @@
 #include "protocol/log/protocol.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/marks.h"
+#include "protocol/meta/stopped_vms.h"
 #include "protocol/pool/protocol.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
@@ -159,6 +162,180 @@ class Credentials : public Site {
   std::unique_ptr<Client> own;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Credentials, testing::Values(1));
+
+TEST(HostsRules, EveryFieldOfADisksRecordsHasOne) {
+  for (const auto* record : {pb::Disk::descriptor(), pb::DiskRef::descriptor(),
+                             pb::Layer::descriptor(), pb::Snapshot::descriptor()}) {
+    for (int i = 0; i < record->field_count(); ++i) {
+      EXPECT_TRUE(access::setter_of(*record->field(i)))
+          << "say in src/manager/access/fields.cc who sets " << record->field(i)->full_name();
+    }
+  }
+}
+
+// No lookup counts what such a write replaces, once the map is large and its page is not cached.
+TEST_P(Credentials, AnOwnerDestagesIntoAMapThatItHasNotCached) {
+  constexpr uint64_t kExtents = 80'000;
+  create("large", 2 * kExtents);
+  const auto destage = [&](std::unique_ptr<Client> writer) {
+    writer->say_goodbye();
+    pb::DetachRequest request;
+    request.add_names("large");
+    admin::require_success(command(admin::kDetach, request));
+  };
+  const Bytes data = Bytes::copy(std::string(kBlockBytes, 'x'));
+  std::unique_ptr<Client> writer = open(1, "large");
+  for (uint64_t i = 1; i <= kExtents; ++i) {
+    const Client::Ticket ticket = writer->send_bytes((2 * i - 1) * kBlockBytes, data);
+    ASSERT_TRUE(i % 100 != 0 || writer->succeeds(ticket));
+  }
+  destage(std::move(writer));
+  const uint64_t before = layer(record("large").layer()).uncounted_blocks();
+
+  writer = open(2, give("large"));
+  for (uint64_t block = 1; block < 2 * kExtents; block += kExtents / 8) writer->write(block, 9);
+  destage(std::move(writer));
+  EXPECT_GT(layer(record("large").layer()).uncounted_blocks(), before);
+  EXPECT_EQ(open(1, "large")->read(1), 9);
+}
+
+TEST_P(Credentials, AnOwnerNumbersItsSnapshots) {
+  snapshot("own@one");
+  snapshot("own@two");
+  const auto taken = cluster.store().records(meta::snapshots(record("own").id()));
+  EXPECT_EQ(record("own").snapshots_taken(), 2);
+  EXPECT_EQ(taken.at(1).number(), 2);
+  EXPECT_NE(taken.at(1).id(), 0);
+  const Edit miscount = [](pb::Disk& disk, auto&...) { disk.set_snapshots_taken(1); };
+  EXPECT_TRUE(says(commit("own", miscount), "miscount"));
+}
+
+TEST_P(Credentials, AHostTakesADeadHostsDiskOnProbation) {
+  host(2).kill();
+  ASSERT_TRUE(eventually([&] { return record("own").owner() != "host2"; }));
+  const auto listed = cluster.store().records(meta::owned_by(record("own").owner()));
+  EXPECT_NE(std::ranges::find(listed, record("own").id(), &pb::DiskRef::disk)->taken_at(), 0);
+}
+
+TEST_P(Credentials, AnOwnerFinishesTheLayerOfARemovedSnapshot) {
+  delay_destage(2s);
+  snapshot("own@s");
+  make_clone("own@s", "clone");
+  pb::RemoveRequest removal;
+  removal.add_names("own@s");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  const pb::Disk disk = record("own");
+  ASSERT_EQ(disk.cuts_size(), 1);
+  EXPECT_EQ(unwrap(ask(kManager, cluster::kCountNeededCuts, disk)).count(), 1);
+  delay_destage(1ms);
+  ASSERT_TRUE(eventually([&] { return record("own").cuts().empty(); }));
+  EXPECT_EQ(layer(disk.cuts(0).layer()).whole_size(), disk.size());
+  const Edit resize = [](pb::Disk&, pb::Layer& top, auto&) { top.set_whole_size(1); };
+  EXPECT_TRUE(says(commit("own", resize), "Layer.whole_size"));
+}
+
+TEST_P(Credentials, AnOwnerGoesOnToTheSecondKeyAndNoOther) {
+  const auto use = [](uint32_t tenant) -> Edit {
+    return [tenant](pb::Disk& disk, pb::Layer& top, pb::CommitRequest&) {
+      keys::add_to(top, {.owner = disk.id(), .tenant = tenant});
+      keys::add_to(top, {.owner = top.id(), .tenant = tenant});
+      top.set_rekeyed_blocks(5);
+    };
+  };
+  EXPECT_TRUE(says(commit("own", use(9)), "another's key"));
+  EXPECT_TRUE(says(commit("own", use(packing::kSecondTenant)), "it was done"));
+  const auto move_to = [](uint32_t tenant) -> Edit {
+    return [tenant](pb::Disk& disk, auto&...) { disk.set_tenant(tenant); };
+  };
+  EXPECT_TRUE(says(commit("own", move_to(packing::kSecondTenant)), "it was done"));
+  EXPECT_TRUE(says(commit("own", move_to(packing::kDefaultTenant)), "Disk.tenant"));
+  const Edit plain = [](pb::Disk& disk, auto&...) { disk.set_plain_term(disk.term() + 1); };
+  EXPECT_TRUE(says(commit("own", plain), "another term"));
+}
+
+TEST_P(Credentials, AHostVouchesOnlyForSavesOfItsOwnDisks) {
+  const auto change = [&](const std::string& disk, const std::function<void(pb::Snapshot&)>& edit) {
+    const auto key = meta::snapshots(record(disk).id()) / "s";
+    pb::Snapshot stored = cluster.store().records(meta::snapshots(record(disk).id())).at(0);
+    stored.clear_stopped_vms();
+    stored.add_stopped_vms()->set_pid(7);
+    stored.mutable_stopped_vms(0)->set_serial(meta::kNoSerial);
+    pb::CommitRequest listing;
+    put(listing, key, stored);
+    cluster.store().commit_now(listing);
+    edit(stored);
+    pb::CommitRequest request;
+    put(request, key, stored);
+    return ask(kManager, cluster::kCommit, request);
+  };
+  const auto vouch = [](pb::Snapshot& stored) { stored.mutable_stopped_vms(0)->set_serial(1); };
+  const auto add = [](pb::Snapshot& stored) { stored.add_stopped_vms()->set_pid(8); };
+  snapshot("own@s");
+  snapshot("d@s");
+  EXPECT_TRUE(says(change("own", vouch), "it was done"));
+  EXPECT_TRUE(says(change("own", add), "make a save fit"));
+  EXPECT_TRUE(says(change("d", vouch), "has not been given"));
+  EXPECT_TRUE(says(change("d", &pb::Snapshot::clear_stopped_vms), "it was done"));
+  const Edit inherit = [](pb::Disk& disk, auto&...) { meta::note_heir(disk, {}, {}); };
+  EXPECT_TRUE(says(commit("own", inherit), "it was done"));
+  EXPECT_TRUE(says(commit("d", inherit), "has not been given"));
+}
+
+TEST_P(Credentials, EveryDiskOfACommitIsChecked) {
+  create("second");
+  give("second");
+  const auto with = [&](const std::string& name) -> Edit {
+    return [other = record(name)](pb::Disk&, pb::Layer&, pb::CommitRequest& request) {
+      put(request, meta::disks() / other.id(), other);
+    };
+  };
+  EXPECT_TRUE(says(commit("own", with("second")), "it was done"));
+  EXPECT_TRUE(says(commit("own", with("d")), "has not been given"));
+}
+
+TEST_P(Credentials, AHostAsksNodesForTheirFiguresAndNoOtherHost) {
+  rpc::Caller& peer = stage.network.peer("host2:1");
+  pb::NodeIds asked;
+  asked.add_nodes(node().id());
+  EXPECT_EQ(world.run(stage.process, peer.call(cluster::kFindSound, asked, 5s)).nodes_size(), 1);
+  pb::Introduction introduction;
+  introduction.set_manager(kManager);
+  EXPECT_TRUE(world.run(stage.process, attempt(peer.call(cluster::kIntroduce, introduction, 5s))));
+  EXPECT_TRUE(says(ask("host0:1", cluster::kFigures, {}), "may not call"));
+}
+
+TEST_P(Credentials, AHostAttachesToItselfOnlyWhatItWasGiven) {
+  pb::AttachRequest request;
+  request.mutable_intent()->set_id(1);
+  request.add_names("golden");
+  request.set_host("host2");
+  request.set_needs_id(true);
+  create("lab");
+  allow("lab");
+  EXPECT_TRUE(says(ask(kManager, admin::kAttach, request), "has not been given"));
+  request.set_names(0, "lab");
+  EXPECT_TRUE(
+      try_open(2, unwrap(ask(kManager, admin::kAttach, request)).outcomes(0).export_name()));
+  request.set_force(true);
+  EXPECT_TRUE(says(ask(kManager, admin::kAttach, request), "may not attach"));
+  request.set_force(false);
+  request.set_host("host1");
+  EXPECT_TRUE(says(ask(kManager, admin::kAttach, request), "may not attach"));
+}
+
+TEST_P(Credentials, AHookThatHasTheClustersKeyLetsItsHostTakeAnyDisk) {
+  create("other");
+  pb::VmOrder start;
+  start.set_name("other");
+  start.set_pid_file("/run/vm.pid");
+  rpc::Caller& hook = stage.network.peer("host2:1");
+  const auto try_start = [&] {
+    return world.run(stage.process, attempt(hook.call(control::kAttachVm, start, 5s)));
+  };
+  EXPECT_TRUE(says(try_start(), "has not been given"));
+  hook.vouch({rpc::Right::Kind::kAnyDisk});
+  EXPECT_TRUE(says(try_start(), "it was done"));
+}
 
 TEST_P(Credentials, AHostCallsOnlyWhatIsMeantForHosts) {
   EXPECT_TRUE(says(ask(kManager, admin::kRemoveDisks, {}), "may not call"));
@@ -386,6 +563,22 @@ TEST_P(Credentials, AHostReportsOnlyForItself) {
   EXPECT_TRUE(ask(kManager, cluster::kPulse, pulse));
   world.run_for(5s);
   EXPECT_EQ(went_back(), 0);
+
+  pulse.set_manager("host2:1");
+  EXPECT_TRUE(ask(kManager, cluster::kPulse, pulse));
+  EXPECT_TRUE(unwrap(ask(kManager, cluster::kPulse, pulse)).other_managers().empty());
+}
+
+// It must be free to try another manager, which a refusal would not let it.
+TEST_P(Credentials, AnotherClustersRecordsRefuseNothing) {
+  const Edit foreign = [](pb::Disk& disk, pb::Layer&, pb::CommitRequest& request) {
+    disk.set_size(kTiB);
+    request.set_cluster(1);
+  };
+  EXPECT_TRUE(says(commit("own", foreign), "another cluster's metadata"));
+  pb::Pulse pulse;
+  pulse.set_cluster(1);
+  EXPECT_TRUE(says(ask(kManager, cluster::kPulse, pulse), "another cluster's metadata"));
 }
 
 TEST_P(Credentials, AHostCannotUseAnothersMigration) {
