@@ -10,7 +10,8 @@ namespace millpond::pool {
 struct ListedBlock {
   Address address;
   uint64_t tag = 0;
-  uint64_t bytes = kMostStoredBytes;  // at most, as it is stored
+  uint32_t bytes = kMostStoredBytes;  // at most, as it is stored
+  uint32_t tenant = 0;                // of its key, if it is packed
 };
 static_assert(sizeof(ListedBlock) == 40);
 

@@ -21,6 +21,12 @@ constexpr size_t kScansInFlight = 16;
 constexpr Duration kRestAfterFailure = 2s;
 constexpr Duration kRestAfterDamage = 1min;
 
+uint64_t all_but(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
+
+Accounts::Totals share_with(const Stock::Totals& totals, uint64_t live) {
+  return {.live = live, .garbage = all_but(totals.footprint, live)};
+}
+
 using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
 
 Shelves shelves_of(const Stock& stock, const pb::Layer& layer) {
@@ -103,7 +109,7 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
     untidy_.erase(id);
   }
   if (!mine) {
-    page_blocks_.erase(id);
+    memories_.erase(id);
     images_.forget(id);
   }
   if (!in_use) {
@@ -112,7 +118,6 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
   }
 
   const Stock::Totals totals = stock.totals_of(layer->record);
-  Sample sample = totals.contents;
   uint64_t fresh = 0;
   if (is_open) {
     images_.count(layer->record, shelves_of(stock, layer->record), mine);
@@ -124,22 +129,37 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
     const uint64_t added =
         restock(stock, *layer, was_closed ? totals.changed_at : tools_.meta.env.now());
     fresh = was_closed ? 0 : added;
-    sample = accounts_.at(id).believed_live();
   } else if (mine) {
     closed_.insert(id);
   }
-  const uint64_t pages = page_blocks_.contains(id) ? page_blocks_.at(id) : 0;
-  const uint64_t live = sample.size_of(layer->record.data_blocks() + pages);
-  const uint64_t stored = totals.footprint;
-  const uint64_t garbage = stored - std::min(stored, live);
-  const uint64_t least_live =
-      drifts_.contains(id) ? sample.size - std::min(sample.size, drifts_.at(id)) : live;
-  set_share(id, {.live = live,
-                 .garbage = garbage,
-                 .own_live = mine ? live : 0,
-                 .own_garbage = mine ? garbage : 0,
-                 .doubt = live - std::min(live, least_live)});
+  set_share(id, mine ? own_share(layer->record, totals)
+                     : share_with(totals, totals.contents.size_of(layer->record.data_blocks())));
   return fresh;
+}
+
+Accounts::Totals Accounts::own_share(const pb::Layer& layer, const Stock::Totals& totals) {
+  const LayerId id = layer.id();
+  Memory& memory = memories_[id];
+  const uint64_t counted = layer.data_blocks() + memory.page_blocks;
+  // It rises by at least one for each block that dies, and each of those may be a large one.
+  const auto deaths =
+      static_cast<int64_t>(totals.contents.slots + layer.uncounted_blocks() - counted);
+  Totals share;
+  uint64_t least_live = 0;
+  if (accounts_.contains(id)) {
+    const Sample sample = accounts_.at(id).believed_live();
+    share = share_with(totals, sample.size_of(counted));
+    least_live = drifts_.contains(id) ? all_but(sample.size, drifts_.at(id)) : share.live;
+    memory = {memory.page_blocks, share.garbage, all_but(share.live, least_live), deaths};
+  } else {
+    const uint64_t most_live = all_but(totals.footprint, memory.garbage);
+    share = share_with(totals, std::min(totals.contents.size_of(counted), most_live));
+    least_live = all_but(most_live, memory.doubt + std::max<int64_t>(deaths - memory.deaths, 0));
+  }
+  share.own_live = share.live;
+  share.own_garbage = share.garbage;
+  share.doubt = all_but(share.live, least_live);
+  return share;
 }
 
 uint64_t Accounts::restock(const Stock& stock, const Census::Layer& layer, Time seen) {
@@ -183,7 +203,12 @@ void Accounts::set_share(LayerId id, Totals share) {
 
 Task<bool> Accounts::scan(const Census& census, Space space, bool converts, Duration slice) {
   Env& env = tools_.meta.env;
-  goal_ = set_own_goal(space, total_.own_live, total_.own_garbage);
+  const Goal former =
+      std::exchange(goal_, set_own_goal(space, total_.own_live, total_.own_garbage));
+  // The budget may not have reached them.
+  if (goal_.is_thorough() && !former.is_thorough()) {
+    for (const auto& [id, account] : accounts_) untidy_.insert(id);
+  }
   unscanned_.clear();
   const Goal at_worst =
       set_own_goal(space, total_.own_live - total_.doubt, total_.own_garbage + total_.doubt);
@@ -233,7 +258,7 @@ Task<> Accounts::scan(const Census::Layer& layer, Time deadline) {
   if (tally) {
     const LayerId id = layer.record.id();
     drifts_.erase(id);
-    page_blocks_[id] = tally->page_blocks;
+    memories_[id].page_blocks = tally->page_blocks;
     accounts_.at(id).record_scan(layer, std::move(*tally), env.now());
     // By the next round the layer may have been closed, and this scan forgotten.
     if (accounts_.at(id).has_unconverted()) unconverted_.insert(id);

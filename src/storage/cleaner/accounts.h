@@ -60,16 +60,26 @@ class Accounts {
   LayerSet take_wanted() { return std::exchange(wanted_, {}); }
   Totals share_of(LayerId id) const { return shares_.contains(id) ? shares_.at(id) : Totals(); }
   const Goal& goal() const { return goal_; }
-  bool awaits_scan(LayerId id) const { return unscanned_.contains(id); }
+  // Or for the next round to act on its scan.
+  bool awaits_scan(LayerId id) const { return unscanned_.contains(id) || touched_.contains(id); }
   bool is_pressing(LayerId id) const {
     return pressing_.contains(id) || reviewed_.contains(id) || awaits_scan(id);
   }
   bool is_untidy(LayerId id) const { return untidy_.contains(id) || drifts_.contains(id); }
 
  private:
+  // What is kept of one of this manager's layers while it is closed, from when it was last open.
+  struct Memory {
+    uint64_t page_blocks = 0;  // by its last scan
+    uint64_t garbage = 0;
+    uint64_t doubt = 0;
+    int64_t deaths = 0;
+  };
+
   void notice_new_split(const Census& census);
   uint64_t review(const Stock& stock, const Census& census, LayerId id);
   uint64_t restock(const Stock& stock, const Census::Layer& layer, Time seen);
+  Totals own_share(const pb::Layer& layer, const Stock::Totals& totals);
   void set_share(LayerId id, Totals share);
   Task<> scan(const Census::Layer& layer, Time deadline);
   Task<Tally> read_and_weigh(const Census::Layer& layer);
@@ -95,7 +105,7 @@ class Accounts {
   LayerSet closed_;  // of this manager's layers that are in use
   LayerSet closed_orphans_;
   LayerSet wanted_;
-  absl::flat_hash_map<LayerId, uint64_t> page_blocks_;  // by each one's last scan
+  absl::flat_hash_map<LayerId, Memory> memories_;
   Goal goal_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/keys/names.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/room.h"
@@ -147,7 +146,6 @@ Task<> Flattener::begin_copy(meta::Reader& reader, Record flattening,
   pb::Layer copy = meta::new_layer(meta_.env, disk, nullptr);
   copy.clear_disk();
   copy.set_is_held(true);
-  keys::add_to(copy, keys::name_of(disk));
   record.set_source(ties.bottoms.begin()->first);
   record.set_copy(copy.id());
   record.set_total_bytes(record.copied_bytes());

@@ -6,6 +6,7 @@
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
+#include "storage/cleaner/rekeying.h"
 #include "storage/map/boot_list.h"
 #include "storage/map/chain.h"
 #include "storage/pool/reach.h"
@@ -44,7 +45,8 @@ Task<map::Extents> repack_all(Env& env, pool::RemoteCopier& remote, map::Extents
 
 }  // namespace
 
-Task<meta::Versioned<pb::Layer>> LayerWriter::take_term(LayerId id) {
+Task<meta::Versioned<pb::Layer>> LayerWriter::take_term(LayerId id,
+                                                        std::optional<packing::KeyName> key) {
   meta::Reader reader(tools_.meta);
   std::optional<meta::Versioned<pb::Layer>> layer = co_await reader.get(meta::layers() / id);
   if (!layer) throw Error(Code::kStale, "layer {:016x} is gone", id);
@@ -58,6 +60,7 @@ Task<meta::Versioned<pb::Layer>> LayerWriter::take_term(LayerId id) {
     transaction.expect(meta::disks() / filler, disk->revision);
   }
   meta::next_term(layer->record);
+  if (key) keys::add_to(layer->record, *key);
   transaction.expect(meta::layers() / id, layer->revision);
   transaction.put(meta::layers() / id, layer->record);
   const std::optional<Revision> revision = co_await transaction.commit();
@@ -150,7 +153,10 @@ Task<LayerWriter::Filled> LayerWriter::fill(Filling job) {
   const Filled filled{job.next_block, map::count_data(lacking)};
   if (lacking.empty()) co_return filled;
 
-  auto [layer, revision] = co_await take_term(job.copy);
+  const auto copy = co_await reader.get(meta::layers() / job.copy);
+  if (!copy) throw overtaken();
+  const packing::KeyName name = co_await current_key(reader, job.disk, copy->record.tenant());
+  auto [layer, revision] = co_await take_term(job.copy, name);
   pool::SegmentId next{layer.id(), layer.term(), layer.floor()};
   pool::Writer writer(tools_.pool, next, pool::Purpose::kUpkeep);
   rpc::Caller* host = caller_of(job.host);
@@ -159,7 +165,7 @@ Task<LayerWriter::Filled> LayerWriter::fill(Filling job) {
   }
   pool::RemoteCopier remote(tools_.pool, writer, host);
   pb::Repacking how;
-  *how.mutable_key() = keys::stored({.owner = job.disk, .tenant = layer.tenant()});
+  *how.mutable_key() = keys::stored(name);
   how.set_thorough(true);
   map::Extents moved = co_await repack_all(tools_.meta.env, remote, lacking, how);
   (co_await map::LayerMap(tools_.pages, layer).apply(std::move(moved), writer)).store_in(layer);

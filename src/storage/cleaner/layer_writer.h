@@ -48,7 +48,8 @@ class LayerWriter {
   Task<Filled> fill(Filling job);
 
  private:
-  Task<meta::Versioned<pb::Layer>> take_term(LayerId id);
+  // The same commit lists `key` in the layer, so that a host may be given it.
+  Task<meta::Versioned<pb::Layer>> take_term(LayerId id, std::optional<packing::KeyName> key = {});
   rpc::Caller* caller_of(const std::string& host) const;
   static Task<Revision> commit(meta::Transaction& transaction, pool::Writer& writer,
                                pb::Layer layer, Revision revision);

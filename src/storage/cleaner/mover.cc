@@ -92,7 +92,7 @@ Task<std::vector<Mover::Survivor>> Mover::read(pool::Address first, uint32_t cou
   if (!result && pool::means_no_good_copy(result.error())) co_return found;
   std::vector<pool::Block> blocks = unwrap(std::move(result));
   for (pool::Block& block : blocks) {
-    const pool::ListedBlock listed{first + found.size(), block.tag, block.data.size()};
+    const pool::ListedBlock listed = pool::listing_of(first + found.size(), block);
     found.push_back({listed, std::move(block)});
   }
   co_return found;
@@ -134,7 +134,7 @@ Task<> Mover::write_fuller_kind() {
   const auto from = of_boot ? survivors_.begin() : others.begin();
   const auto to = of_boot ? others.begin() : survivors_.end();
   std::ranges::sort(from, to, {}, &Survivor::rank);
-  co_await write_segment({from, to});
+  co_await write_by_key({from, to});
   survivors_.erase(from, to);
 }
 
@@ -142,13 +142,22 @@ Task<> Mover::write_survivors() {
   std::ranges::sort(survivors_, {}, &Survivor::rank);
   for (std::span<Survivor> left = survivors_; !left.empty();) {
     const size_t count = std::min<size_t>(left.size(), pool::kMaxSegmentBlocks);
-    co_await write_segment(left.first(count));
+    co_await write_by_key(left.first(count));
     left = left.subspan(count);
   }
   survivors_.clear();
 }
 
+// Blocks with a former key will soon be dead, and others must not keep them on the drive.
+Task<> Mover::write_by_key(std::span<Survivor> survivors) {
+  const auto later = std::ranges::stable_partition(
+      survivors, [](const Survivor& each) { return each.listed.tenant != packing::kSecondTenant; });
+  co_await write_segment({survivors.begin(), later.begin()});
+  co_await write_segment(later);
+}
+
 Task<> Mover::write_segment(std::span<Survivor> survivors) {
+  if (survivors.empty()) co_return;
   const pool::StoredSegment segment = co_await store(survivors);
   const pool::Address first{segment.id, segment.group};
   for (size_t i = 0; i < survivors.size(); ++i) {
@@ -168,7 +177,7 @@ Task<pool::StoredSegment> Mover::store(std::span<Survivor> survivors) {
   std::vector<pool::ListedBlock> listed;
   for (const Survivor& each : survivors) listed.push_back(each.listed);
   std::optional<pb::Repacking> repacking;
-  if (std::ranges::count(listed, kBlockBytes, &pool::ListedBlock::bytes) > 0)
+  if (std::ranges::count(listed, uint32_t{kBlockBytes}, &pool::ListedBlock::bytes) > 0)
     repacking = conversion_;
   const pool::Copied copied = co_await remote_->copy(std::move(listed), std::move(repacking));
   cleaned_.set_written_blocks(cleaned_.written_blocks() + survivors.size());

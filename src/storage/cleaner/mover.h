@@ -47,6 +47,7 @@ class Mover {
   Task<> find_out(uint64_t block, pool::Address address, uint8_t& live);
   Task<> write_fuller_kind();
   Task<> write_survivors();
+  Task<> write_by_key(std::span<Survivor> survivors);
   Task<> write_segment(std::span<Survivor> survivors);
   Task<pool::StoredSegment> store(std::span<Survivor> survivors);
 

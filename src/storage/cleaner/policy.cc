@@ -11,7 +11,8 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // About what victims hold when garbage is kept to half of the live data, so taking them early costs
 // no more than waiting would.
 constexpr double kMostUseWithoutBudget = 0.4;
-// An idle pool ends with at most 8/7 of its live blocks, if the budget lasts.
+// An idle pool ends with at most 8/7 of its live blocks, if it is over half full or the budget
+// lasts.
 constexpr double kMostUseWhenIdle = 0.875;
 constexpr double kMostUseWhenBusy = 0.9;
 constexpr double kMostUseWhenFull = 0.97;
@@ -101,8 +102,9 @@ Goal set_goal(const Space& space) {
     goal.blocks = std::max(goal.blocks, space.live / 100 - space.room);
     goal.most_use = space.overdrawn ? kMostUseWhenOverdrawn : kMostUseWhenFull;
     goal.urgency = 1;
-  } else if (space.idle && goal.blocks == 0) {
-    goal.budget = space.budget;
+  } else if (const bool is_roomy = space.room > space.live + space.garbage;
+             space.idle && (goal.blocks == 0 || !is_roomy)) {
+    goal.budget = is_roomy ? space.budget : UINT64_MAX;
     goal.blocks = UINT64_MAX;
     goal.most_use = kMostUseWhenIdle;
   }
@@ -115,6 +117,9 @@ Goal set_own_goal(const Space& space, uint64_t live, uint64_t garbage) {
                                           (garbage + 1) / (space.garbage + 1));
   // It has weighed only its own layers, and may take the others' garbage for live data.
   const uint64_t excess = garbage - std::min(garbage, most_garbage_for(live));
+  if (excess > 0 && goal.budget && !goal.is_thorough()) {
+    return {.blocks = excess, .most_use = kMostUseWhenBusy, .idle = true};
+  }
   goal.blocks = std::max(part, excess);
   return goal;
 }

@@ -73,8 +73,11 @@ struct Goal {
   double most_use = 0;  // no fuller segment is worth moving
   double urgency = 0;   // from 0, at leisure, to 1, when guests are about to be refused
   bool idle = false;
-  // If no room is needed: the most blocks to copy out of segments that are not mostly garbage.
+  // For tidying an idle pool: the most blocks to copy out of segments that are not mostly garbage.
   std::optional<uint64_t> budget = std::nullopt;
+
+  // Whether an idle pool is too full to leave garbage for want of a budget.
+  bool is_thorough() const { return budget == UINT64_MAX; }
 };
 
 // The blocks that may be copied for room that nobody needs yet: a small part of what guests write.

@@ -4,9 +4,8 @@
 
 #include "protocol/keys/names.h"
 #include "protocol/pool/lost_sectors.h"
-#include "runtime/base/checksum.h"
 #include "runtime/base/probe.h"
-#include "storage/pool/unpacking.h"
+#include "storage/pool/copier.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -17,10 +16,7 @@ constexpr Duration kRekeyingRest = 5s;
 
 // Live blocks, in the order of the map. Even those that have a new key move, since they would keep
 // the dead blocks beside them.
-struct FormerBlocks {
-  std::vector<pool::Block> blocks;
-  std::vector<packing::KeyName> keys;
-};
+using FormerBlocks = std::vector<pool::Block>;
 
 // A block that has no good copy stays where it is, since no key is ever dropped.
 Task<> read_former(pool::Client& pool, uint64_t first, pool::Address address, uint32_t count,
@@ -36,8 +32,7 @@ Task<> read_former(pool::Client& pool, uint64_t first, pool::Address address, ui
     if (pool::block_of(block.tag) != first++) {
       throw Error(Code::kDamaged, "a map names another block's slot");
     }
-    if (pool::is_packed(block.data)) packing::list_keys(block.data, found.keys);
-    found.blocks.push_back(block);
+    found.push_back(block);
   }
 }
 
@@ -59,47 +54,30 @@ Task<uint64_t> find_former(Tools tools, map::LayerMap map, uint64_t next, Former
   co_return 0;
 }
 
-std::vector<pool::Block> repack(std::vector<pool::Block> blocks, const packing::Keys& keys,
-                                packing::KeyName name) {
-  for (pool::Block& block : blocks) {
-    if (pool::is_packed(block.data)) {
-      // Twice, so that a change in memory before the checksum is taken shows too.
-      std::array plain{Bytes::allocate(kBlockBytes), Bytes::allocate(kBlockBytes)};
-      for (Bytes& each : plain) {
-        packing::unpack(keys, pool::disk_block_of(block.tag), block.data, each.mutable_data());
-      }
-      block = {block.tag, plain[0], checksum(plain[1])};
-    }
-    block = pool::pack(block, *keys.find(name), packing::Effort::kThorough);
-  }
-  return blocks;
-}
-
 }  // namespace
 
 Task<packing::KeyName> current_key(meta::Reader& reader, uint64_t owner, uint32_t tenant) {
-  if (tenant > packing::kSecondTenant) co_return {owner, tenant};
   const auto cluster = co_await reader.get(meta::cluster_key());
-  co_return {owner, cluster ? cluster->record.keystore().tenant() : packing::kDefaultTenant};
+  co_return {owner, packing::current_key_tenant(tenant,
+                                                cluster ? cluster->record.keystore().tenant() : 0)};
 }
 
 Task<> rekey(Tools tools, pb::Layer& layer, pool::SegmentSink& sink, pb::Cleaned& cleaned) {
   if (std::ranges::none_of(layer.keys(), keys::is_of_default)) co_return;
   const map::LayerMap map(tools.pages, layer);
   const packing::KeyName name{.owner = layer.id(), .tenant = packing::kSecondTenant};
-  FormerBlocks found{.keys = {name}};
+  FormerBlocks found;
   layer.set_rekeyed_blocks(co_await find_former(tools, map, layer.rekeyed_blocks(), found));
   if (layer.rekeyed_blocks() == 0) {
     auto& names = *layer.mutable_keys();
     names.erase(std::remove_if(names.begin(), names.end(), keys::is_of_default), names.end());
   }
-  if (found.blocks.empty()) co_return;
+  if (found.empty()) co_return;
 
-  const packing::Keys keys = co_await tools.pool.keys().get(found.keys);
-  const std::vector<pool::Block> blocks =
-      co_await compute(tools.meta.env, [former = std::move(found.blocks), keys, name]() mutable {
-        return repack(std::move(former), keys, name);
-      });
+  pb::Repacking how;
+  *how.mutable_key() = keys::stored(name);
+  how.set_thorough(true);
+  const std::vector<pool::Block> blocks = co_await pool::repack(tools.pool, std::move(found), how);
   const pool::Address first = co_await sink.write(blocks);
   map::Extents moves;
   for (size_t i = 0; i < blocks.size(); ++i) {

@@ -20,7 +20,8 @@ constexpr Duration kLeastRestOfSearch = 3s;
 bool is_mergeable(const Census& census, const Census::Layer* layer) {
   return layer != nullptr && layer->is_unnamed() && layer->children.size() == 1 &&
          layer->record.whole_size() == 0 &&
-         census.find(layer->children.front())->record.tenant() == layer->record.tenant();
+         packing::customer_of(census.find(layer->children.front())->record.tenant()) ==
+             packing::customer_of(layer->record.tenant());
 }
 
 Task<bool> shows_any(map::PageCache& pages, const Census& census, LayerId from, LayerId ancestor,

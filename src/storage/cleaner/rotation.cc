@@ -67,9 +67,12 @@ bool Rotation::is_due(const Census::Layer& layer, uint64_t segments, bool wants_
   const Accounts::Totals share = accounts_.share_of(layer.record.id());
   const Goal& goal = accounts_.goal();
   const bool has_changed = visit.revision != layer.revision || visit.segments != segments;
-  if (has_changed && share.garbage > visit.garbage + share.live / kGrowthDivisor) return true;
+  const uint64_t most_garbage = share.garbage + share.doubt;
+  if (has_changed && most_garbage > visit.most_garbage + share.live / kGrowthDivisor) return true;
   const uint64_t least_garbage = goal.urgency >= 1 ? 0 : share.live / kLeastGarbageDivisor;
-  const bool has_wanted_garbage = goal.blocks > 0 && !goal.budget && share.garbage > least_garbage;
+  const bool has_wanted_garbage =
+      goal.is_thorough() ? share.garbage > share.live / 7
+                         : goal.blocks > 0 && !goal.budget && most_garbage > least_garbage;
   const bool has_work = visit.was_pressing || (visit.was_untidy && goal.idle);
   const bool hurries = (has_changed && goal.idle) || (has_wanted_garbage && goal.urgency >= 1);
   return (has_changed || has_wanted_garbage || has_work || wants_all) &&
@@ -135,10 +138,11 @@ void Rotation::close_down_to(const Census& census, uint64_t most) {
 void Rotation::note_visit(const Census::Layer& layer, const Account& account) {
   const LayerId id = layer.record.id();
   Visit& visit = visits_[id];
+  const Accounts::Totals share = accounts_.share_of(id);
   const bool has_moved_some = account.cleaned_at >= account.opened_at;
   visit = {.revision = layer.revision,
            .segments = account.size(),
-           .garbage = accounts_.share_of(id).garbage,
+           .most_garbage = share.garbage + share.doubt,
            .was_pressing = accounts_.is_pressing(id),
            .was_untidy = accounts_.is_untidy(id),
            .time = std::max(env_.now(), account.rest_until),

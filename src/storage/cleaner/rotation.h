@@ -24,7 +24,7 @@ class Rotation {
   struct Visit {
     Revision revision = 0;
     uint64_t segments = 0;
-    uint64_t garbage = 0;
+    uint64_t most_garbage = 0;
     bool was_pressing = false;
     bool was_untidy = false;
     Time time = Time::min();

@@ -21,15 +21,23 @@ constexpr size_t kCopiersReadsInFlight = 4;
 Block pack_again(Block block, const packing::Keys& keys, const pb::Repacking& how) {
   if (is_packed(block.data)) {
     if (how.only_plain()) return block;
-    Bytes plain = Bytes::allocate(kBlockBytes);
-    packing::unpack(keys, disk_block_of(block.tag), block.data, plain.mutable_data());
-    block = {block.tag, plain, checksum(plain)};
+    // Twice, so that a change in memory before the checksum is taken shows too.
+    std::array plain{Bytes::allocate(kBlockBytes), Bytes::allocate(kBlockBytes)};
+    for (Bytes& each : plain) {
+      packing::unpack(keys, disk_block_of(block.tag), block.data, each.mutable_data());
+    }
+    block = {block.tag, plain[0], checksum(plain[1])};
   }
   return pack(block, *keys.find(keys::name_of(how.key())),
               how.thorough() ? packing::Effort::kThorough : packing::Effort::kQuick);
 }
 
 }  // namespace
+
+ListedBlock listing_of(Address address, const Block& block) {
+  return {address, block.tag, static_cast<uint32_t>(block.data.size()),
+          is_packed(block.data) ? packing::key_of(block.data).tenant : 0};
+}
 
 Task<std::vector<Block>> repack(Client& client, std::vector<Block> blocks, pb::Repacking how) {
   std::vector<packing::KeyName> names{keys::name_of(how.key())};
@@ -64,9 +72,7 @@ Task<pb::TagsReply> Copier::read_tags(pb::TagsRequest request) {
   const std::vector<Block> all = unwrap(std::move(blocks));
   std::vector<ListedBlock> listed;
   listed.reserve(all.size());
-  for (const Block& block : all) {
-    listed.push_back({range.address + listed.size(), block.tag, block.data.size()});
-  }
+  for (const Block& block : all) listed.push_back(listing_of(range.address + listed.size(), block));
   reply.set_blocks(encode_listed(listed));
   co_return reply;
 }

@@ -13,6 +13,8 @@ inline bool means_no_good_copy(const Error& error) {
   return error.code() == Code::kDamaged || error.code() == Code::kUnavailable;
 }
 
+ListedBlock listing_of(Address address, const Block& block);
+
 // Throws kNoKey, or kUnavailable if no manager gives the keys.
 Task<std::vector<Block>> repack(Client& client, std::vector<Block> blocks, pb::Repacking how);
 

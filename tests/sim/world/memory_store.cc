@@ -57,7 +57,7 @@ Task<pb::DerivedKeys> MemoryStore::derive_keys(pb::KeyNames names) {
   for (const pb::KeyName& name : names.names()) {
     pb::DerivedKey& key = *reply.add_keys();
     key.set_refusal("there is no such tenant");
-    if (name.tenant() % 2 == 0) key = keys::derive_key(keys::Secret{1}, name);
+    if (packing::customer_of(name.tenant()) % 2 == 0) key = keys::derive_key(keys::Secret{1}, name);
   }
   co_return reply;
 }

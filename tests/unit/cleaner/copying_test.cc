@@ -18,11 +18,10 @@ void leave_half_dead(Site& site) {
 // By level: older nodes cannot copy.
 class Copying : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Levels, Copying,
-                         testing::Values(cluster::kRacksLevel, cluster::kTenantsLevel));
+                         testing::Values(cluster::kTenantsLevel - 1, cluster::kTenantsLevel));
 
 TEST_P(Copying, PassesThroughAManagerOnlyUntilTheUpgradeIsComplete) {
-  Site site;
-  site.level = GetParam();
+  Site site(1, GetParam());
   leave_half_dead(site);
   site.world.run_for(1s);
   const sim::Process& manager = site.start_cleaner();
@@ -34,8 +33,7 @@ TEST_P(Copying, PassesThroughAManagerOnlyUntilTheUpgradeIsComplete) {
 }
 
 TEST_P(Copying, PutsBootBlocksTogetherInTheirOrderAndTheRestByNumber) {
-  Site site;
-  site.level = GetParam();
+  Site site(1, GetParam());
   for (int i = 0; i < 3; ++i) site.add_node(4 * kGiB);  // orders are small in a small pool
   site.wait_until_whole();
   map::BootList boot;

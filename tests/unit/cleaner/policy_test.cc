@@ -72,6 +72,22 @@ TEST(Policy, WithRoomToSpareOnlyTheBudgetPaysForSegmentsThatAreMostlyLive) {
   EXPECT_THAT(victims(0, 2300), ElementsAre(2, 3));
 }
 
+TEST(Policy, AnIdlePoolThatIsOverHalfFullNeedsNoBudget) {
+  const std::vector segments{segment(1, 850, 4h), segment(2, 600, 3h), segment(3, 300, 2h),
+                             segment(4, 950, 1h)};
+  const auto victims = [&](uint64_t room) {
+    return victims_of(segments,
+                      set_goal({.live = 2700, .garbage = 1300, .room = room, .idle = true}));
+  };
+  EXPECT_THAT(victims(4100), ElementsAre(3));
+  EXPECT_THAT(victims(3900), ElementsAre(1, 2, 3));
+}
+
+TEST(Policy, GarbageThatOnlyThisManagerHasWeighedNeedsNoBudget) {
+  const Space space{.live = 10'000, .garbage = 1300, .room = 100'000, .idle = true};
+  EXPECT_THAT(victims_of({segment(1, 600, 1h)}, set_own_goal(space, 2000, 1300)), ElementsAre(1));
+}
+
 TEST(Policy, TheBudgetIsAnEighthOfWhatGuestsWriteAndDoesNotPileUp) {
   Budget budget;
   budget.spend(budget.left() + 5);

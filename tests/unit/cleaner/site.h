@@ -21,8 +21,8 @@ class Site : public pool::Rig {
     DiskId disk = 0;  // zero for a snapshot
   };
 
-  explicit Site(uint64_t seed = 1) : Rig(2, seed) {
-    level = cluster::kOwnLevel;
+  explicit Site(uint64_t seed = 1, uint32_t at_level = cluster::kOwnLevel) : Rig(2, seed) {
+    level = at_level;
     start_cluster(3);
   }
   ~Site() { world.shut_down(); }

@@ -7,9 +7,11 @@ namespace {
 
 constexpr uint64_t kHotBlocks = 32;
 
-class UnevenBlocks : public testing::Test {
+// By the segments that a manager holds in memory.
+class UnevenBlocks : public testing::TestWithParam<uint64_t> {
  protected:
   UnevenBlocks() {
+    site.open_segments = GetParam();
     const packing::KeyName name{.owner = 1};
     site.packs_with = *site.run(site.client.keys().get({name})).find(name);
   }
@@ -36,8 +38,9 @@ class UnevenBlocks : public testing::Test {
 
   Site site;
 };
+INSTANTIATE_TEST_SUITE_P(Open, UnevenBlocks, testing::Values(kOpenSegments, 6));
 
-TEST_F(UnevenBlocks, TrimsOfTheFewLargeOnesFreeTheirBytes) {
+TEST_P(UnevenBlocks, TrimsOfTheFewLargeOnesFreeTheirBytes) {
   make_large([](uint64_t block) { return block % 40 == 0; });
   site.create("a");
   site.write("a", blocks_between(0, 4096));
@@ -49,7 +52,7 @@ TEST_F(UnevenBlocks, TrimsOfTheFewLargeOnesFreeTheirBytes) {
   site.expect_contents();
 }
 
-TEST_F(UnevenBlocks, ThatCouldNotBeWeighedAreWeighedLater) {
+TEST_P(UnevenBlocks, ThatCouldNotBeWeighedAreWeighedLater) {
   make_large([](uint64_t block) { return block < 16; });
   site.create("a");
   site.write("a", blocks_between(0, 256));
@@ -65,7 +68,7 @@ TEST_F(UnevenBlocks, ThatCouldNotBeWeighedAreWeighedLater) {
   EXPECT_LT(stored_bytes(), before / 2);
 }
 
-TEST_F(UnevenBlocks, TrimsOfManySmallOnesMoveNothing) {
+TEST_P(UnevenBlocks, TrimsOfManySmallOnesMoveNothing) {
   make_large([](uint64_t block) { return block % 2 == 0; });
   site.create("a");
   site.write("a", blocks_between(0, 1024));
@@ -76,7 +79,7 @@ TEST_F(UnevenBlocks, TrimsOfManySmallOnesMoveNothing) {
   EXPECT_EQ(site.segments(), written);
 }
 
-TEST_F(UnevenBlocks, LeaveABusyPoolGarbageOfHalfItsLiveBytes) {
+TEST_P(UnevenBlocks, LeaveABusyPoolGarbageOfHalfItsLiveBytes) {
   make_large([](uint64_t block) { return block < kHotBlocks; });
   site.create("a");
   site.write("a", blocks_between(0, 20'000));
@@ -85,8 +88,34 @@ TEST_F(UnevenBlocks, LeaveABusyPoolGarbageOfHalfItsLiveBytes) {
   EXPECT_LT(peak_while_rewriting(), live * 3 / 2);
 }
 
+// The disks take turns in memory, and their trims come after the first.
+TEST_P(UnevenBlocks, AreFoundDeadInDisksThatHaveHadTheirTurn) {
+  make_large([](uint64_t block) { return block % 32 == 0 || block >= 4096; });
+  const auto names = {"a", "b", "c"};
+  for (const char* name : names) {
+    site.create(name);
+    site.write(name, blocks_between(0, 4096));
+  }
+  const uint64_t live = stored_bytes() - names.size() * 4096 / 32 * kBlockBytes;
+  site.create("busy");
+  site.start_cleaner();
+  const auto keep_busy = [&](int seconds) {
+    for (; seconds > 0; --seconds, site.world.run_for(1s)) {
+      site.write("busy", blocks_between(4096, 4096 + kHotBlocks));
+    }
+  };
+  // Visits that find nothing come ever more rarely.
+  for (uint64_t block = 1; block <= 8; ++block) {
+    for (const char* name : names) site.write(name, {block});
+    keep_busy(20);
+  }
+  for (const char* name : names) site.write(name, blocks_between(0, 4096, 32), true);
+  keep_busy(15);
+  EXPECT_LT(stored_bytes(), (live + 2 * kHotBlocks * kBlockBytes) * 3 / 2);
+}
+
 // Each manager takes the others' dead blocks to be of average size.
-TEST_F(UnevenBlocks, AreCleanedByEachOfSeveralManagers) {
+TEST_P(UnevenBlocks, AreCleanedByEachOfSeveralManagers) {
   make_large([](uint64_t block) { return block % 32 == 0; });
   site.create("busy");
   uint64_t dead = 0;
@@ -105,7 +134,7 @@ TEST_F(UnevenBlocks, AreCleanedByEachOfSeveralManagers) {
   EXPECT_LT(stored_bytes(), live * 3 / 2);
 }
 
-TEST_F(UnevenBlocks, AreFoundDeadInAMapTooLargeToCountThem) {
+TEST_P(UnevenBlocks, AreFoundDeadInAMapTooLargeToCountThem) {
   constexpr uint64_t kEnd = 140'000;
   make_large([](uint64_t block) { return block % 80 == 0 || block >= kEnd; });
   site.create("a");
