@@ -55,11 +55,19 @@ bool is_slow_itself(Peers& peers, NodeId id) {
   return node == nullptr || !node->up() || node->ailment() > pb::SLOW_LINK;
 }
 
+// Grants count for one connection, so nothing may run between them and the call.
+Task<pb::PoolDone> send_with_grants(rpc::Caller& caller, WriteMethod method, Transfer transfer,
+                                    const Rope& body, const Origin* origin) {
+  Rope message{encode_transfer(transfer)};
+  message.insert(message.end(), body.begin(), body.end());
+  caller.vouch(right_to(transfer.address.segment));
+  if (method.id == kWriteByReference.id) caller.vouch(log::right_to(origin->disk, UINT32_MAX));
+  co_return co_await caller.call(method, std::move(message), 60s);
+}
+
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
                                         const Rope& body, const WriteRequest& write_request) {
-  Rope message{encode_transfer(transfer)};
-  message.insert(message.end(), body.begin(), body.end());
   const bool is_awaited = transfer.purpose == Purpose::kGuest;
   rpc::Caller& caller =
       peers.caller(transfer.node, is_awaited ? Lane::kLongRead : Lane::kBackground);
@@ -67,10 +75,8 @@ Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transf
   Condition done;
   TaskGroup call(peers.env());
   const bool was_sound = !is_slow_itself(peers, transfer.node);
-  caller.vouch(right_to(transfer.address.segment));
-  if (method.id == kWriteByReference.id)
-    caller.vouch(log::right_to(write_request.origin->disk, UINT32_MAX));
-  call.spawn(deliver(caller.call(method, std::move(message), 60s), result, done));
+  call.spawn(deliver(send_with_grants(caller, method, transfer, body, write_request.origin), result,
+                     done));
   for (int looks = 1; !result; ++looks) {
     if (!co_await done.wait_until(peers.env().now() + kPingAfter / kLooksPerPing)) {
       if (!result && peers.env().now() >= write_request.overdue_at &&

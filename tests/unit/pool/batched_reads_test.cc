@@ -60,6 +60,14 @@ TEST_F(BatchedReads, AFrozenNodesShareGoesToTheOtherCopiesInBatchesToo) {
   }
 }
 
+TEST_F(BatchedReads, TheirWaitsShowWhichNodesHaveAQueue) {
+  for (Node& node : nodes) node.drive().read_latency = {60ms, 60ms};
+  EXPECT_TRUE(scan(0));
+  for (const Node& node : nodes) {
+    EXPECT_GT(std::ranges::max(client.peers().health(node.id).queues_until), host.env().now());
+  }
+}
+
 TEST_F(BatchedReads, DamagedCopiesArePassedOverAndMended) {
   for (size_t i = 0; i < 4; ++i) {
     corrupt(*holders(committed[i])[0], committed[i], 4);

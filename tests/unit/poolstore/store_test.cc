@@ -128,6 +128,30 @@ TEST_F(PackedStoreTest, AFlippedBitInItsTableCostsTwoBlocksAtMost) {
   }
 }
 
+TEST_F(PackedStoreTest, ABadSectorInItsTableCostsOnlyItsOwnBlocks) {
+  ASSERT_TRUE(put(1, 1024));
+  open();
+  drive.bad_byte = store->locate(name_of(1))->runs[0].first * kBlockBytes;
+  const pool::SealedBlocks blocks = *run(store->read(name_of(1).address(), 1024));
+  EXPECT_TRUE(blocks.front().data.empty());
+  EXPECT_TRUE(blocks.back().data == contents(1, 1023));
+}
+
+TEST_F(PackedStoreTest, ReadsThatComeTogetherLoadItsTableOnce) {
+  constexpr uint32_t kReads = 8;
+  ASSERT_TRUE(put(1, 1024));
+  const std::unique_ptr<File> file = run(drive.open_to_read());
+  const std::shared_ptr<const Location> location = store->locate(name_of(1));
+  const uint64_t before = drive.counts().reads;
+  std::vector<Task<BlocksRead>> reads;
+  reads.reserve(kReads);
+  for (uint32_t i = 0; i < kReads; ++i) {
+    reads.push_back(read_blocks(process.env(), {*file}, *location, name_of(1).address(99 * i), 1));
+  }
+  run(gather(process.env(), std::move(reads)));
+  EXPECT_EQ(drive.counts().reads - before, kReads + 1);
+}
+
 TEST_F(PackedStoreTest, ASegmentThatLacksAnEntryIsDropped) {
   std::vector<Name> odd;
   for (uint32_t number = 1; run(attempt(store->put(segment(name_of(number), 15)))); ++number) {
