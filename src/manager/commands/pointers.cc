@@ -37,7 +37,7 @@ Task<> map_pointers_to(Context& context, std::set<pool::SegmentId> segments) {
   meta::Reader reader = meta::Reader::certain(context.meta);
   for (const auto& [id, segment] : latest) {
     const auto layer = co_await reader.get(meta::layers() / id);
-    if (layer && !cleaner::is_settled(layer->record, segment)) disks.insert(layer->record.disk());
+    if (layer && !cleaner::is_final(layer->record, segment)) disks.insert(layer->record.disk());
   }
   if (disks.empty()) co_return;
   co_await map_pointers_of(context, [&](DiskId disk) { return disks.contains(disk); });

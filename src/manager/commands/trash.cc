@@ -72,7 +72,7 @@ Task<bool> try_restore(Context& context, const Trashed& seen, const std::string&
   // A saved VM knows its disks by name.
   if (name != seen.record.name()) {
     co_await meta::forget_stops_in_snapshots(context.meta, disk->record.id());
-    meta::forget_stops(disk->record);
+    disk->record.clear_stopped_vms();
   }
   meta::take_name(transaction, disk->record, co_await reader.get(meta::pins() / name));
   transaction.put(meta::receipt(intent), {});

@@ -4,6 +4,7 @@
 #include "manager/health/problems.h"
 #include "manager/keys/key_service.h"
 #include "protocol/keys/methods.h"
+#include "runtime/base/wording.h"
 
 namespace millpond::manager {
 namespace {
