@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/cluster/level.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -50,8 +49,6 @@ void Library::adopt(std::unique_ptr<CacheFile> opened) {
   unchecked_ = std::move(opened);
   look_soon();
 }
-
-bool Library::encrypts() const { return directory.view().level() >= cluster::kRacksLevel; }
 
 bool Library::is_at_home(const Image& image) const {
   return image.clones > 0 || (image.used_at && env.now() - *image.used_at < kAtHomeFor) ||
@@ -150,7 +147,7 @@ void Library::check_file() {
   std::set<uint64_t> ids;
   for (const auto& [layer, image] : images) ids.insert(image->record.id());
   file->keep_only([&](const ChunkHeader& chunk) {
-    if (chunk.has_plain_blocks && encrypts()) return false;
+    if (chunk.has_plain_blocks) return false;
     const Provenance& provenance = chunk.provenance;
     return provenance.store == store_ && provenance.revision <= revision_ &&
            ids.contains(provenance.image);

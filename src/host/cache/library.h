@@ -47,8 +47,6 @@ struct Library {
   Provenance provenance_of(const Image& image) const {
     return {store_, revision_, image.record.id()};
   }
-  // From then on no plain block is kept in the file, or given to another host.
-  bool encrypts() const;
   // Loads it if need be.
   Task<map::Chain> chain_of(Image& image);
   // In bulk, with no guest waiting.

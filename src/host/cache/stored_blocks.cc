@@ -56,7 +56,7 @@ std::optional<pool::SealedRun> find_nearby(Library& library, pool::Step step) {
 Task<std::vector<Fetched>> pack_plain(Library& library, Image& image, std::vector<Fetched> pieces) {
   std::vector<Task<>> packers;
   for (Fetched& piece : pieces) {
-    if (!library.encrypts() || !piece.has_plain_blocks()) continue;
+    if (!piece.has_plain_blocks()) continue;
     const packing::KeyName name =
         key_for(co_await library.chain_of(image), piece.address.segment.layer);
     const packing::Keys keys = co_await library.pool.keys().get({name});

@@ -33,7 +33,7 @@ void split_at_blocks(Piece piece, Visit visit) {
 // Builds a Batch from parts that come in order.
 class Assembler {
  public:
-  Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key* key,
+  Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key& key,
             packing::Keys keys)
       : survivors_(survivors), bases_(bases), key_(key), keys_(std::move(keys)) {}
 
@@ -159,9 +159,7 @@ class Assembler {
     }
   }
 
-  pool::Block to_store(const pool::Block& plain) const {
-    return key_ == nullptr ? plain : pool::pack(plain, *key_);
-  }
+  pool::Block to_store(const pool::Block& plain) const { return pool::pack(plain, key_); }
 
   void cache_last(pool::Block plain) {
     batch_.cacheable.emplace_back(batch_.blocks.size() - 1, std::move(plain));
@@ -171,7 +169,7 @@ class Assembler {
 
   const Survivors& survivors_;
   const std::vector<Remains>& bases_;
-  const packing::Key* key_;
+  const packing::Key& key_;
   const packing::Keys keys_;
   absl::node_hash_map<Seq, Checked> checked_;
   size_t next_base_ = 0;
@@ -203,9 +201,9 @@ Survivors find_survivors(const std::vector<TailRecord>& records) {
 }
 
 Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
-               const std::optional<packing::Key>& key, packing::Keys other_keys) {
-  if (key) other_keys.add(*key);
-  Assembler assembler(survivors, bases, key ? &*key : nullptr, std::move(other_keys));
+               const packing::Key& key, packing::Keys other_keys) {
+  other_keys.add(key);
+  Assembler assembler(survivors, bases, key, std::move(other_keys));
   for (const Piece& piece : survivors.pieces) {
     split_at_blocks(piece, [&](Piece part) { assembler.add(part); });
   }

@@ -32,10 +32,10 @@ struct Batch {
 };
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.
-// Throws kDamaged if that data is no longer what the guest wrote. With the disk's key, every block
-// is packed. Without it, no record may be. Records may also have `other_keys`.
+// Throws kDamaged if that data is no longer what the guest wrote. Every block is packed, if need
+// be with the disk's `key`. Records may also have `other_keys`.
 Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
-               const std::optional<packing::Key>& key = {}, packing::Keys other_keys = {});
+               const packing::Key& key, packing::Keys other_keys = {});
 
 // The map entries for `batch`, whose blocks fill the segments at `segments` in order.
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments);

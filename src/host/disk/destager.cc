@@ -450,7 +450,7 @@ std::optional<Batch> Destager::trims_ahead(Flight& flight) {
   flight.end = flight.after;
   flight.trimmed = seq;
   trims.pieces = blocks.find(0, UINT64_MAX);
-  return assemble(trims, {});
+  return assemble(trims, {}, ownership_.key());
 }
 
 Task<Batch> Destager::build(Flight& flight, uint64_t share) {
@@ -480,7 +480,7 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
     bases = co_await read_below(survivors.partial_blocks);
     flight.reading_since = kNever;
   }
-  const auto key = ownership_.key() != nullptr ? std::optional(*ownership_.key()) : std::nullopt;
+  const packing::Key key = ownership_.key();
   co_return co_await compute(
       context_.env, [survivors = std::move(survivors), bases = std::move(bases), key,
                      keys = ownership_.keys()] { return assemble(survivors, bases, key, keys); });
@@ -520,7 +520,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     }
     layer = stack_.filling().record;
     map.store_in(layer);
-    if (const packing::Key* key = ownership_.key()) keys::add_to(layer, key->name);
+    keys::add_to(layer, ownership_.key().name);
     if (ownership_.uses_second_key()) {
       if (flight.after < first_key_through_) keys::add_to(layer, keys::name_of(disk));
       if (end >= first_key_through_) disk.set_tenant(packing::kSecondTenant);

@@ -57,7 +57,7 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   has_recovered_ = true;
   for (const log::Record& record : recovered.records) tail_.add(record);
   straight_.inherit(tail_.last());
-  const Result<> has_key = co_await attempt(obtain_key(recovered));
+  const Result<> has_key = co_await attempt(obtain_key());
   if (!has_key && has_key.error().code() == Code::kNoKey && needs_recovery_) {
     co_await recopy_unopened(context_, ownership_, recovered);
   }

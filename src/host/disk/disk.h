@@ -44,7 +44,6 @@ class Disk {
   Pieces trimmed_past_detour(uint64_t offset, uint64_t length) const {
     return tail_.find(offset, length);
   }
-  Task<> zero_past_detour(uint64_t offset, uint64_t length);
   // For a write. It always throws: kNoSpace, or why the ownership has ended.
   Task<> refuse_on_detour();
   bool has_ended() const { return ownership_.has_ended(); }
@@ -105,8 +104,7 @@ class Disk {
   Transit pack();
 
  private:
-  Task<> obtain_key(const Recovered& recovered);
-  Task<> obtain_key_after_upgrade();
+  Task<> obtain_key();
   Task<> await_key(packing::KeyName name);
   Task<> change_to_second_key();
   packing::Effort effort() const;

@@ -37,11 +37,11 @@ Task<map::LayerMap> with_boot_list(Env& env, map::LayerMap map, map::BootList li
 
 Task<> Disk::store_boot_list(map::BootList list) {
   Env& env = context_.env;
-  if (context_.directory.view().level() < cluster::kTenantsLevel || ownership_.key() == nullptr ||
-      list.empty() || is_on_detour()) {
+  if (context_.directory.view().level() < cluster::kTenantsLevel || list.empty() ||
+      is_on_detour()) {
     co_return;
   }
-  const packing::Key key = *ownership_.key();
+  const packing::Key key = ownership_.key();
   const Semaphore::Permit writing =
       co_await with_timeout(env, kBootListPatience, destager_.exclude());
   ownership_.check();

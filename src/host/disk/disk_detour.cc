@@ -1,6 +1,5 @@
 // What a disk can do while its tail belongs to snapshots that a rollback has left behind.
 #include "host/disk/disk.h"
-#include "protocol/cluster/level.h"
 
 namespace millpond::disk {
 
@@ -35,12 +34,6 @@ Task<> Disk::admit_past_detour(uint64_t length, admission::Position position) {
   if (length > 0) co_await turnstile_.admit_read(length, position);
   co_await appender_->wait_for_lease();
   ownership_.check();
-}
-
-Task<> Disk::zero_past_detour(uint64_t offset, uint64_t length) {
-  // A host of an earlier release that took the disk over would show the trimmed bytes again.
-  if (context_.directory.view().level() <= cluster::kLastingLevel) return refuse_on_detour();
-  return zero(offset, length);
 }
 
 Task<> Disk::refuse_on_detour() {

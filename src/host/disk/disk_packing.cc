@@ -1,12 +1,10 @@
 // How a Disk gets its key, and packs its writes.
 //
-// It packs whenever the host has its key, and asks for the key once every machine can read packed
-// blocks. So only in a cluster that is being upgraded is anything written plain. If the master key
-// is replaced, it goes on to a second key, and keeps the first for what its log has.
+// If the master key is replaced, it goes on to a second key, and keeps the first for what its log
+// has.
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
-#include "protocol/cluster/level.h"
 #include "protocol/keys/names.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
@@ -21,31 +19,12 @@ constexpr Duration kBetweenLooksAtTenant = 2s;
 
 }  // namespace
 
-// A host's view of the level may be older than its claim, or what an earlier owner has logged.
-Task<> Disk::obtain_key(const Recovered& recovered) {
-  const auto is_packed = [](const log::Record& record) {
-    return record.header.kind == log::Kind::kPieces;
-  };
-  if (context_.directory.view().tenant() != packing::kDefaultTenant) {
-    co_await obtain_keys(context_, {keys::name_of(record()), ownership_.second_key_name()});
-    ownership_.use_second_key();
-  } else if (record().plain_term() == 0 ||
-             context_.directory.view().level() >= cluster::kRacksLevel ||
-             std::ranges::any_of(recovered.records, is_packed)) {
-    co_await obtain_keys(context_, {keys::name_of(record())});
-  }
-  if (ownership_.key() == nullptr || record().plain_term() == record().term()) {
-    tasks_.spawn(obtain_key_after_upgrade());
-  }
-}
-
-Task<> Disk::obtain_key_after_upgrade() {
-  while (context_.directory.view().level() < cluster::kRacksLevel) {
-    co_await context_.directory.changed().wait();
-  }
-  co_await await_key(keys::name_of(record()));
-  while (!appender_) co_await context_.env.sleep(100ms);  // it is still being opened
-  co_await attempt(amend([](pb::Disk& disk) { disk.clear_plain_term(); }));
+Task<> Disk::obtain_key() {
+  const packing::KeyName first = keys::name_of(record());
+  const uint32_t tenant =
+      packing::current_key_tenant(first.tenant, context_.directory.view().tenant());
+  co_await obtain_keys(context_, {first, {first.owner, tenant}});
+  if (tenant == packing::kSecondTenant) ownership_.use_second_key();
 }
 
 Task<> Disk::await_key(packing::KeyName name) {
@@ -70,15 +49,13 @@ packing::Effort Disk::effort() const {
 }
 
 bool Disk::try_pack(Arrival& write) const {
-  const packing::Key* key = ownership_.key();
-  if (key == nullptr) return true;
   if (write.size() >= kLeastBytesForWorkers) return false;
-  write.pack(*key, effort());
+  write.pack(ownership_.key(), effort());
   return true;
 }
 
 Task<> Disk::pack_on_workers(Arrival& write) {
-  const packing::Key& key = *ownership_.key();
+  const packing::Key& key = ownership_.key();
   // A client may say goodbye and close its socket with writes unanswered. Packed on this thread,
   // this one would have its numbers by now.
   absl::Cleanup if_cancelled = [&] {

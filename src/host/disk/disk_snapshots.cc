@@ -2,7 +2,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
@@ -50,7 +49,7 @@ Task<> Disk::snapshot(std::string name, uint64_t intent, bool temporary, meta::E
     cut.set_layer(top.record.id());
     cut.set_through(appender_->acknowledged());
     transaction.expect(meta::layers() / top.record.id(), top.revision);
-    const uint64_t id = cluster::new_snapshot_id(context_.env, context_.directory.view().level());
+    const uint64_t id = meta::new_id(context_.env);
     next = meta::add_snapshot(context_.env, transaction, disk, top.record, name, id, intent, {},
                               next_id);
     if (temporary) meta::mark_temporary(transaction, intent, disk, name);

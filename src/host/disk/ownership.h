@@ -50,8 +50,8 @@ class Ownership {
   // The first reason stays. kUndecided means that the metadata may still name this host.
   void end(Error why);
   void end_by_takeover();
-  // The disk's own. Null while the cluster has machines that cannot read packed blocks.
-  const packing::Key* key() const { return context_.keys.find({record().id(), tenant_}); }
+  // The disk's own, once it has been obtained.
+  const packing::Key& key() const { return *context_.keys.find({record().id(), tenant_}); }
   // Those of the disk's own that the host has, of both tenants.
   packing::Keys keys() const;
   packing::KeyName second_key_name() const { return {record().id(), packing::kSecondTenant}; }

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "host/disk/obstacles.h"
-#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
@@ -129,7 +128,6 @@ Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names) {
 }
 
 Task<> obtain_keys_of(Context& context, pb::Disk disk) {
-  if (context.directory.view().level() < cluster::kRacksLevel) co_return;
   std::vector<packing::KeyName> names{keys::name_of(disk),
                                       {disk.id(), context.directory.view().tenant()}};
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);

@@ -8,7 +8,6 @@
 #include "host/appender/survey.h"
 #include "host/disk/obstacles.h"
 #include "host/disk/pointer.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/casualties.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
@@ -187,14 +186,6 @@ Task<bool> append_again(Context& context, Ownership& ownership, const pb::Epoch&
   }
 }
 
-// The host's view may be from before the upgrade ended.
-Task<bool> has_encryption_begun(Context& context, meta::Reader& reader) {
-  if (context.directory.view().level() >= cluster::kRacksLevel) co_return true;
-  const auto found = co_await reader.get(meta::cluster_key());
-  if (!found) co_return false;
-  co_return found->record.has_keystore();
-}
-
 }  // namespace
 
 Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
@@ -208,7 +199,6 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   if (claim.needs_recovery) co_await appender::inherit_mark(reader, disk);
   if (disk.owner().empty())
     co_await require_destaged_parent(context, reader, claim.layers.front().record);
-  const bool encrypts = co_await has_encryption_begun(context, reader);
   co_await context.links.wait_for_log_set();
 
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
@@ -218,7 +208,6 @@ Task<std::optional<Claim>> claim(Context& context, meta::Reader& reader,
   disk.set_term(disk.term() + 1);
   disk.set_owner(context.host);
   disk.set_owner_session(context.session);
-  disk.set_plain_term(encrypts ? 0 : disk.term());
   edit(disk);
   if (!claim.needs_recovery)
     *disk.add_epochs() = make_epoch(disk.term(), 0, context.links.log_set());

@@ -24,10 +24,9 @@ Task<meta::Reader> Expected::read_while_owner() {
   co_return reader;
 }
 
-// One that has no key yet is waiting for the end of an upgrade.
 bool Disk::may_move() const {
-  return ownership_.key() != nullptr && !has_ended() && !leaving_ && !is_on_detour() &&
-         record().cuts().empty() && !destager_.is_failing();
+  return !has_ended() && !leaving_ && !is_on_detour() && record().cuts().empty() &&
+         !destager_.is_failing();
 }
 
 Task<Quiescence> Disk::keep_still() {

@@ -1,6 +1,5 @@
 #include "host/role/clients.h"
 
-#include "protocol/cluster/level.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -95,15 +94,6 @@ Task<> Clients::Use::until_dropped_or(Task<> event) {
   co_await over.get();
 }
 
-// The level is zero while a manager does not know it.
-bool Clients::has_old_peers() const {
-  return context_.links.directory().view().level() != 0 && may_have_old_peers();
-}
-
-bool Clients::may_have_old_peers() const {
-  return context_.links.directory().view().level() < cluster::kAttachmentsLevel;
-}
-
 std::shared_ptr<Clients::Presence> Clients::find(DiskId disk, const pb::Client& client) const {
   const auto here = present_.find(disk);
   if (here == present_.end()) return nullptr;
@@ -179,9 +169,8 @@ void Clients::tidy(pb::Disk& disk) const {
     const Outcome outcome = outcome_of(disk.id(), attachment);
     if (!meta::is_live(disk, attachment)) {
       // A pinned process may have hung up only because its host had stopped answering.
-      const bool is_needed = client.has_process()
-                                 ? outcome == Outcome::kStays || !has_exited(client)
-                                 : may_have_old_peers() && meta::token_fits(disk, client.token());
+      const bool is_needed =
+          client.has_process() && (outcome == Outcome::kStays || !has_exited(client));
       if (!is_needed || !client.id().empty()) gone.push_back(client);
       continue;
     }

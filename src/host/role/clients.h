@@ -72,10 +72,6 @@ class Clients {
   Clients(disk::Context& context, OwnedDisks& disks)
       : context_(context), disks_(disks), tasks_(context.env) {}
 
-  // Whether a program of 0.6.0 is in the cluster, and gives its users names that are not
-  // recorded.
-  bool has_old_peers() const;
-
   // Brings the attachments of this host's clients up to date.
   void tidy(pb::Disk& disk) const;
   // `edit`, after tidying.
@@ -120,7 +116,6 @@ class Clients {
   };
 
   std::shared_ptr<Presence> find(DiskId disk, const pb::Client& client) const;
-  bool may_have_old_peers() const;
   bool has_exited(const pb::Client& client) const;
   Outcome outcome_of(DiskId disk, const pb::Attachment& attachment) const;
   void tidy_connected(pb::Disk& disk, meta::LastRecord last) const;

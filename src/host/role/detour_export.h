@@ -23,7 +23,7 @@ class DetourExport final : public DiskExport {
     return disk().refuse_on_detour();
   }
   Task<> zero(uint64_t offset, uint64_t length) override {
-    return as_writer(disk().zero_past_detour(offset, length));
+    return as_writer(disk().zero(offset, length));
   }
 
  private:

@@ -68,15 +68,12 @@ bool Exports::may_know_later_contents(const Peer& peer) const {
 }
 
 Caller Exports::identify(const std::string& name, Peer peer) const {
-  const bool is_upgrading =
-      clients_.has_old_peers() && !context_.directory.view().old_ones_are_down();
-  const bool may_come_by_name = (open_by_name_ || is_upgrading) && !may_know_later_contents(peer);
+  const bool may_come_by_name = open_by_name_ && !may_know_later_contents(peer);
   return {.env = &context_.env,
           .host = context_.host,
           .peer = std::move(peer),
           .name = meta::parse_export_name(name),
-          .may_come_by_name = may_come_by_name,
-          .may_bring_token = clients_.has_old_peers()};
+          .may_come_by_name = may_come_by_name};
 }
 
 // One list is made at a time, for all who asked before it was begun.

@@ -71,16 +71,14 @@ void check_not_pinned(const pb::Disk& disk, const Caller& caller) {
 }
 
 pb::Attachment make_by_name(const pb::Disk& disk, const Caller& caller) {
-  const uint64_t token = caller.name.token;
-  const bool may_come = token != 0 ? caller.may_bring_token && meta::token_fits(disk, token)
-                                   : caller.may_come_by_name && caller.name.id.empty();
-  if (!may_come) throw caller.refusal();
+  if (!caller.may_come_by_name || caller.name.token != 0 || !caller.name.id.empty()) {
+    throw caller.refusal();
+  }
   check_not_pinned(disk, caller);
   pb::Attachment attachment;
   attachment.set_state(pb::Attachment::IDLE);
   attachment.set_incarnation(disk.intent());
   attachment.mutable_client()->set_host(caller.host);
-  attachment.mutable_client()->set_token(token);
   if (disk.migration().to() == caller.host &&
       meta::awaits_client_by_name(disk, caller.env->unix_seconds())) {
     attachment.set_migration(disk.migration().id());

@@ -16,7 +16,6 @@ struct Caller {
   Peer peer;
   meta::ExportName name;
   bool may_come_by_name = false;
-  bool may_bring_token = false;  // that a manager of 0.6.0 has printed, and not recorded
 
   // Whether it is a local program that is known to be no proxy, and never to reconnect.
   bool is_simple_tool() const;

@@ -72,9 +72,6 @@ void check_keys_in_log(const HostCaller& host, const DiskChange& disk) {
   host.require(after.tenant() == before.tenant() || (before.tenant() == packing::kDefaultTenant &&
                                                      after.tenant() == packing::kSecondTenant),
                "change Disk.tenant");
-  host.require(after.plain_term() == before.plain_term() || after.plain_term() == 0 ||
-                   after.plain_term() == after.term(),
-               "call another term plain");
 }
 
 bool is_own_key(const pb::KeyName& key, const Disk& disk, LayerId layer) {

@@ -17,7 +17,7 @@ constexpr auto kFields = std::to_array<Fields>({
     {"Disk", Setter::kGivenHost, "attachments migration withdrawals stopped_vms inherited_stamps"},
     {"Disk", Setter::kOwner,
      "term owner owner_session layer cuts destaged epochs loss obstacle doubtful_term tenant "
-     "plain_term snapshots_taken"},
+     "snapshots_taken"},
     {"Disk", Setter::kManager,
      "id name size origin origin_layer origin_disk created limits intent made_temporary removed "
      "given_to withheld given_up_nodes is_protected trashed on_stop labels standby ancestry "

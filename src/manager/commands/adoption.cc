@@ -69,7 +69,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
   disk.set_size(source.size());
   if (target) begin_incarnation(disk, intent);
   meta::add_snapshot(context.env(), transaction, disk, contents.record, path.snapshot,
-                     context.new_snapshot_id(), intent,
+                     meta::new_id(context.env()), intent,
                      {.identity = request.identity(), .created = request.created()});
   finish_layer(transaction, contents);
   transaction.expect(meta::disks() / disk.id(), revision);

@@ -134,8 +134,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
     };
     if (!co_await check_unused(context, reader, disk, question, is_there)) co_return std::nullopt;
     // It only prints XML. A VM whose host is silent keeps the disk until another starts.
-    const bool only_prints = request.for_libvirt() && !request.token() && !request.force() &&
-                             target.level() >= cluster::kAttachmentsLevel;
+    const bool only_prints = request.for_libvirt() && !request.token() && !request.force();
     const auto is_elsewhere = [&](const pb::Attachment& each) {
       return meta::is_in_use(disk, each) && !is_there(each);
     };
@@ -150,26 +149,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   }
   pb::Attached attached = co_await give_order(context, host, control::kAttach, order);
   begun = true;
-  if (request.token() && target.level() < cluster::kAttachmentsLevel) {
-    attached.set_export_name(
-        meta::with_token(disk.name(), meta::make_token(disk, context.env().random())));
-  }
   co_return attached;
-}
-
-// A host of 0.6.0 refuses newcomers while a client that has lost the disk may still run there,
-// until an operator asks for that host. The client itself stays shut out.
-void lift_old_bar(pb::Disk& disk, const pb::Disk& seen, const std::string& host, bool forced) {
-  constexpr int kWitnessField = 10;  // the QEMU that last used a token
-  for (pb::Attachment& pin : *disk.mutable_attachments()) {
-    const pb::Attachment* then = meta::find_attachment(seen, pin.client());
-    if (pin.client().host() != host || meta::is_live(disk, pin) || then == nullptr ||
-        (!forced && meta::is_live(seen, *then)) || pin.state() == pb::Attachment::RENAMED) {
-      continue;
-    }
-    if (pin.client().token() == 0) pin.set_state(pb::Attachment::ENDED);
-    pb::Attachment::GetReflection()->MutableUnknownFields(&pin)->DeleteByNumber(kWitnessField);
-  }
 }
 
 // A host with the cluster's key needs to be given nothing. But one with no node beside it may be
@@ -204,10 +184,8 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-  const bool is_old = target.level() < cluster::kAttachmentsLevel;
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
     meta::unpin(record, request.askers(), host);
-    if (is_old) lift_old_bar(record, seen, host, request.force());
     if (is_by_name) record.set_given_to(given_to);
   });
 }
@@ -338,10 +316,6 @@ Task<bool> try_disconnect(Context& context, pb::Disk seen) {
   pb::RefreshOrder order;
   order.set_disk(disk.id());
   for (const std::string& host : hosts) {
-    const pb::Host* record = context.roster.host(host);
-    if (record != nullptr && record->level() < cluster::kAttachmentsLevel) {
-      throw Error(Code::kInvalid, "host {} is of 0.6.0: upgrade it first", host);
-    }
     co_await context.hosts.order(host, control::kDisconnect, order);
   }
   // A connection can outlast its attachment, as a migration's source does.

@@ -5,7 +5,6 @@
 
 #include "manager/commands/lookup.h"
 #include "protocol/admin/uri.h"
-#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -121,9 +120,7 @@ pb::MeantClients present_clients(const pb::Disk& disk) {
   return meant;
 }
 
-bool opens_by_name(const pb::Host& host) {
-  return host.opens_by_name() || host.level() < cluster::kAttachmentsLevel;
-}
+bool opens_by_name(const pb::Host& host) { return host.opens_by_name(); }
 
 void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name) {
   if (export_name != outcome.name()) outcome.set_export_name(export_name);

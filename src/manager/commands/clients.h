@@ -22,8 +22,7 @@ bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen);
 // For an order, so that a client which comes while that is on its way is spared too.
 pb::MeantClients present_clients(const pb::Disk& disk);
 
-// Whether any client of the host may open a disk by its plain name. One of 0.6.0 knows no other
-// way.
+// Whether any client of the host may open a disk by its plain name.
 bool opens_by_name(const pb::Host& host);
 // Fills in how a client reaches `export_name` on `host`.
 void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name);

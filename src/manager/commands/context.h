@@ -7,7 +7,6 @@
 #include "manager/membership/hosts.h"
 #include "manager/membership/overview.h"
 #include "protocol/admin/admin.pb.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/era.h"
 #include "storage/cleaner/cleaner.h"
@@ -51,9 +50,6 @@ struct Context {
   bool has_bucket = false;
 
   Env& env() const { return meta.env; }
-  uint64_t new_snapshot_id() const {
-    return cluster::new_snapshot_id(env(), overview.directory().view().level());
-  }
   // A copy that reads and commits through `store`.
   Context through(meta::Store& store) const {
     Context copy = *this;

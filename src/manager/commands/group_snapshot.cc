@@ -101,7 +101,7 @@ class GroupSnapshot {
         transaction.expect(meta::layers() / top.id(), member.top.revision);
       }
       meta::add_snapshot(context_.env(), transaction, disk, top, member.snapshot,
-                         context_.new_snapshot_id(), intent_);
+                         meta::new_id(context_.env()), intent_);
       transaction.put(meta::disks() / disk.id(), disk);
     }
     const bool applied = (co_await transaction.commit()).has_value();

@@ -4,7 +4,6 @@
 
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
-#include "protocol/cluster/level.h"
 #include "runtime/base/outcome.h"
 
 namespace millpond::manager {
@@ -74,7 +73,7 @@ bool is_for_relayed(const pb::MigrateRequest& request, const pb::Disk& disk) {
 // Nothing if the destination is to come by a name that is not recorded.
 std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
                                              const pb::Disk& disk, const pb::Host& host) {
-  if (host.level() < cluster::kAttachmentsLevel || request.incoming_only()) return std::nullopt;
+  if (request.incoming_only()) return std::nullopt;
   if (is_for_relayed(request, disk)) return pb::Attachment::RELAYED;
   if (opens_by_name(host) && !request.needs_id()) return std::nullopt;
   return pb::Attachment::VM;
@@ -96,17 +95,6 @@ void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const pb
   if (is_in_use_on(disk, is_there) || (is_there(disk.owner()) && !is_elsewhere)) return;
   meta::begin_migration_by_name(disk, id, host.name(), now_there);
   disk.mutable_migration()->set_for_attachment(request.incoming_only());
-}
-
-// A host of 0.6.0 refuses a token that has left it, even if its VM migrates back.
-void let_tokens_return(pb::Disk& disk, const std::string& host) {
-  meta::erase_attachments(disk, [&](const pb::Attachment& pin) {
-    const auto has_it = [&](const pb::Attachment& other) {
-      return meta::is_active(disk, other) && other.client().token() == pin.client().token();
-    };
-    return pin.client().host() == host && pin.client().token() != 0 && !meta::is_live(disk, pin) &&
-           std::ranges::any_of(disk.attachments(), has_it);
-  });
 }
 
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
@@ -154,7 +142,6 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   const bool under_way = next && next->client().host() == request.host();
   if (!is_done && !under_way) begin(context.env(), disk, request, host, now_there);
   meta::unpin(disk, request.askers(), host.name());
-  let_tokens_return(disk, host.name());
   if (!disk.given_to().empty()) disk.set_given_to(host.name());
   const pb::Attachment* destination = meta::find_destination(disk, disk.migration().id());
   if (is_done && destination == nullptr && kind_for(request, disk, host)) {
@@ -163,8 +150,6 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
   std::string name = disk.name();
   if (destination != nullptr && destination->client().host() == host.name()) {
     name = meta::export_name(disk, *destination);
-  } else if (host.level() < cluster::kAttachmentsLevel && is_for_relayed(request, disk)) {
-    name = meta::with_token(name, meta::make_token(disk, context.env().random()));
   }
   give_directions(outcome, host, name);
   co_return co_await try_change(context, present, [&](pb::Disk& record) { record = disk; });

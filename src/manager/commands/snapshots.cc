@@ -7,7 +7,6 @@
 #include "manager/commands/protection.h"
 #include "manager/commands/quotas.h"
 #include "protocol/admin/backups.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/wording.h"
@@ -59,8 +58,8 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   check_cut_in_time(context);
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
-  meta::add_snapshot(context.env(), transaction, disk, top.record, name, context.new_snapshot_id(),
-                     intent);
+  meta::add_snapshot(context.env(), transaction, disk, top.record, name,
+                     meta::new_id(context.env()), intent);
   if (request.temporary()) meta::mark_temporary(transaction, intent, disk, name);
   finish_layer(transaction, top);
   transaction.expect(meta::disks() / disk.id(), revision);
@@ -114,8 +113,7 @@ Task<bool> try_remove(Context& context, const Target& target, uint64_t made_by, 
   transaction.erase(key_of(snapshot));
   transaction.erase(meta::offers() / snapshot.layer());
   if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
-  // An earlier release's cleaner would free its blocks and leave the mark.
-  if (has_clones && context.overview.directory().view().level() >= cluster::kRacksLevel) {
+  if (has_clones) {
     co_await whole_size_of(reader, transaction, co_await read_layer(reader, snapshot.layer()),
                            snapshot.size());
   }

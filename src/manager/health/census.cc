@@ -67,7 +67,6 @@ void Census::take(const pb::Entry& entry) {
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
-  disk.plain = !record_.owner().empty() && record_.plain_term() == record_.term();
   disk.first_key = !record_.owner().empty() && record_.tenant() == 0;
   disk.doubtful = record_.doubtful_term() != 0 && !meta::is_gone(record_);
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
@@ -109,7 +108,6 @@ Census::Count Census::count() const {
       if (count.lost.add(disk.name)) count.loss = disk.trouble;
       continue;
     }
-    if (disk.plain) count.plain.add(disk.name);
     if (disk.first_key) count.first_key.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;

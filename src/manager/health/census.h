@@ -31,7 +31,6 @@ class Census {
     Tally lost;      // down until an operator accepts a loss
     std::string loss;
     Tally doubtful;   // it may lack an acknowledged write
-    Tally plain;      // its owner opened it before encryption began, and may still lack its key
     Tally first_key;  // its owner may write, or have logged, under the first master key
     Tally stuck;      // its log cannot be destaged
     std::string obstacle;
@@ -54,7 +53,6 @@ class Census {
     absl::InlinedVector<size_t, 1> users;  // hashes of the names of the hosts where it is in use
     bool lost = false;
     bool doubtful = false;
-    bool plain = false;
     bool first_key = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it

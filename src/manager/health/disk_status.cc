@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/cluster/level.h"
 #include "protocol/meta/doubt.h"
 
 namespace millpond::manager {
@@ -16,7 +15,7 @@ std::string tally_text(const Census::Tally& tally) {
 
 }  // namespace
 
-void judge_disks(pb::ClusterStatus& status, const Census::Count& count, uint32_t level) {
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   status.set_lost_disks(count.lost.disks);
   status.set_exposed_disks(count.exposed.disks);
   status.set_stranded_disks(count.stranded.disks);
@@ -24,12 +23,6 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count, uint32_t
     add(status, Problem::UNAVAILABLE, "log records are lost for " + tally_text(count.lost),
         count.loss,
         "bring back the nodes that had them, or give them up with `millpond disk accept-loss`");
-  }
-  if (count.plain.disks != 0 && level >= cluster::kRacksLevel) {
-    add(status, Problem::WARNING,
-        "the upgrade is not complete, so writes are not encrypted on " + tally_text(count.plain),
-        "a disk that was open before needs its key from a manager",
-        "see that its host reaches a manager that has the master key");
   }
   if (count.doubtful.disks != 0) {
     add(status, Problem::WARNING, "a last write may be missing from " + tally_text(count.doubtful),

@@ -6,6 +6,6 @@
 
 namespace millpond::manager {
 
-void judge_disks(pb::ClusterStatus& status, const Census::Count& count, uint32_t level);
+void judge_disks(pb::ClusterStatus& status, const Census::Count& count);
 
 }  // namespace millpond::manager

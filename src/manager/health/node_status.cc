@@ -51,8 +51,8 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
   if (diagnosis.round_trip)
     node.set_round_trip_microseconds(in_microseconds(*diagnosis.round_trip));
   node.set_drive_microseconds(in_microseconds(diagnosis.drive_write));
-  // An older program encrypts nothing, and does not say so.
-  const bool is_old = record.level() < cluster::kRacksLevel;
+  // It has not run since an older release, which may have stored plain blocks.
+  const bool is_old = record.level() < cluster::kOldestLevel;
   bool is_unwiped = is_old;
   if (const auto* log = liveness.log(record.boot())) {
     is_unwiped |= log->report.unwiped();

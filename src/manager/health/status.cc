@@ -137,7 +137,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   co_await await_overdue_answers(context_, asked);
 
   std::optional<Census::Count> count;
-  if (!outage) judge_disks(status, count.emplace(census_.count()), context_.overview.level());
+  if (!outage) judge_disks(status, count.emplace(census_.count()));
   const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
   if (outage && store_.needs_recovery()) {

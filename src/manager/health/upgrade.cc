@@ -8,13 +8,6 @@
 namespace millpond::manager {
 namespace {
 
-std::string consequence_of(uint32_t level, bool runs_old_program) {
-  if (level >= cluster::kRacksLevel) return "";
-  return level < cluster::kAttachmentsLevel && runs_old_program
-             ? ", so disks are not encrypted, and open by their plain names"
-             : ", so disks are not encrypted";
-}
-
 // Such as "hosts a, b". A manager that has never answered has level zero.
 std::vector<std::string> programs_behind(const Roster::Records& records, const Peers& peers) {
   std::map<std::string, std::vector<std::string>> names;
@@ -35,8 +28,7 @@ std::vector<std::string> programs_behind(const Roster::Records& records, const P
 
 }  // namespace
 
-void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers,
-                   bool runs_old_program) {
+void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers) {
   if (status.level() >= cluster::kOwnLevel) {
     for (const Peers::Peer& peer : peers.all()) {
       if (!peer.up || peer.level == 0 || peer.level >= cluster::kOwnLevel) continue;
@@ -45,17 +37,13 @@ void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, co
     }
     return;
   }
-  const std::string what =
-      "the upgrade is not complete" + consequence_of(status.level(), runs_old_program);
-  if (const std::vector<std::string> behind = programs_behind(records, peers); !behind.empty()) {
-    add(status, pb::Problem::WARNING, what, fmt::format("it waits for {}", fmt::join(behind, "; ")),
-        "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "
-        "`host remove`. A manager is passed over after five minutes, if most others run; else "
-        "delete its table from their configurations, and restart them");
-  } else {
-    add(status, pb::Problem::WARNING, what, "it waits for the keystore to be made",
-        "start the nodes, and see that a manager has a master key");
-  }
+  const std::vector<std::string> behind = programs_behind(records, peers);
+  if (behind.empty()) return;
+  add(status, pb::Problem::WARNING, "the upgrade is not complete",
+      fmt::format("it waits for {}", fmt::join(behind, "; ")),
+      "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "
+      "`host remove`. A manager is passed over after five minutes, if most others run; else "
+      "delete its table from their configurations, and restart them");
 }
 
 }  // namespace millpond::manager

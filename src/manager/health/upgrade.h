@@ -8,7 +8,6 @@
 namespace millpond::manager {
 
 // `status` has the cluster's level.
-void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers,
-                   bool runs_old_program);
+void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, const Peers& peers);
 
 }  // namespace millpond::manager

@@ -3,7 +3,7 @@
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/probe.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::manager {
 namespace {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/health/problems.h"
-#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/keys/methods.h"
 
@@ -83,14 +82,11 @@ Task<> KeyService::run() {
   }
 }
 
-// The metadata may be older than the keystore, so the nodes are asked first. A host that asks for a
-// key has seen the level, which this manager may not know while another is away.
+// The metadata may be older than the keystore, so the nodes are asked first.
 Task<> KeyService::create() {
-  const bool is_due =
-      was_asked_ || std::max(overview_.level(), overview_.programs_level()) >= cluster::kRacksLevel;
   copies_.offer({});
   std::optional<std::string> keystore = copies_.commonest();
-  const bool may_make_one = is_due && *master_ && !(*master_)->is_on_every_machine;
+  const bool may_make_one = *master_ && !(*master_)->is_on_every_machine;
   if (!keystore || (keystore->empty() && !may_make_one)) co_return;
   if (keystore->empty()) keystore = keys::first_keystore((*master_)->secret);
   co_await change_record([&](pb::KeystoreRecord& stored) {
@@ -223,10 +219,6 @@ Task<> KeyService::change_record(std::function<bool(pb::KeystoreRecord&)> change
     pb::KeystoreRecord& stored = *cluster->record.mutable_keystore();
     const std::string before = stored.SerializeAsString();
     if (!change(stored) || stored.SerializeAsString() == before) break;
-    // A keystore begins encryption, so older managers must be kept out from the same moment.
-    if (overview_.programs_level() >= cluster::kOwnLevel) {
-      cluster->record.set_level(std::max(cluster->record.level(), cluster::kOwnLevel));
-    }
     meta::Transaction transaction(meta_, meta::Urgency::kUrgent);
     transaction.expect(meta::cluster_key(), cluster->revision);
     transaction.put(meta::cluster_key(), cluster->record);
@@ -324,9 +316,7 @@ void KeyService::describe_replacement(pb::ClusterStatus& status) const {
 void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> unconverted) const {
   const auto is_sound = [](const Peers::Peer& peer) { return peer.up && peer.key_trouble.empty(); };
   const bool keys_can_be_had = !is_locked() || std::ranges::any_of(peers_.all(), is_sound);
-  const auto severity = overview_.level() < cluster::kRacksLevel ? pb::Problem::WARNING
-                        : keys_can_be_had                        ? pb::Problem::DEGRADED
-                                                                 : pb::Problem::UNAVAILABLE;
+  const auto severity = keys_can_be_had ? pb::Problem::DEGRADED : pb::Problem::UNAVAILABLE;
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.key_trouble.empty()) continue;
     add(status, severity, fmt::format("the manager at {} cannot open the keystore", peer.address),

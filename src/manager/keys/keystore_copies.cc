@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/keys/keystore.h"
 #include "protocol/keys/methods.h"
@@ -20,7 +19,6 @@ void KeystoreCopies::offer(const std::string& keystore) {
   const Time now = network_.env().now();
   auto earlier = std::exchange(copies_, {});
   for (const pb::Node& node : roster_.records().nodes) {
-    if (node.level() < cluster::kRacksLevel) continue;
     copies_.insert(earlier.extract(node.boot()));
     std::shared_ptr<Copy>& copy = copies_[node.boot()];
     if (!copy) copy = std::make_shared<Copy>(Copy{.listed = now});

@@ -1,8 +1,5 @@
 #include "manager/membership/checksums.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include "protocol/cluster/level.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -10,7 +7,6 @@
 namespace millpond::manager {
 namespace {
 
-// Also long enough for every manager to have read the cluster's record again.
 constexpr Duration kChecksumInterval = 5s;
 constexpr Duration kBetweenPasses = 1min;
 constexpr Duration kBetweenRewrites = 20ms;
@@ -20,13 +16,6 @@ constexpr size_t kRewrittenAtOnce = meta::kMaxOperations / 2;
 bool keeps_its_revision(const std::string& key) {
   return key == meta::lineage_key().text || key.starts_with(meta::era_key(0).text) ||
          key.starts_with(meta::tickets().text) || key.starts_with(meta::all_owned().text);
-}
-
-// Only with a checksum does that record keep older managers out.
-bool ends_an_upgrade(const pb::Entry& put) {
-  pb::Cluster record;
-  if (put.key() == meta::cluster_key().text) meta::decode_value(put, record);
-  return record.level() >= cluster::kLastingLevel;
 }
 
 void add_rewrite(pb::CommitRequest& request, const pb::Entry& entry) {
@@ -63,14 +52,7 @@ Task<bool> rewrite(meta::Client meta, std::span<const pb::Entry> entries) {
 }  // namespace
 
 Task<pb::ReadReply> ChecksummedStore::read(pb::ReadRequest request) {
-  const bool has_cluster = request.revision() == 0 && !request.ranges().empty() &&
-                           request.ranges(0).begin() == meta::cluster_key().text &&
-                           request.ranges(0).end().empty() &&
-                           request.ranges(0).changed_after() == 0;
   pb::ReadReply reply = co_await store_.read(std::move(request));
-  if (has_cluster) {
-    cluster_has_one_ = std::ranges::all_of(reply.results(0).entries(), meta::has_checksum);
-  }
   for (pb::RangeResult& result : *reply.mutable_results()) {
     std::ranges::for_each(*result.mutable_entries(), meta::remove_checksum);
   }
@@ -78,9 +60,7 @@ Task<pb::ReadReply> ChecksummedStore::read(pb::ReadRequest request) {
 }
 
 Task<pb::CommitReply> ChecksummedStore::commit(pb::CommitRequest request) {
-  if (cluster_has_one_ || is_converting_ || std::ranges::any_of(request.puts(), ends_an_upgrade)) {
-    std::ranges::for_each(*request.mutable_puts(), meta::add_checksum);
-  }
+  std::ranges::for_each(*request.mutable_puts(), meta::add_checksum);
   return store_.commit(std::move(request));
 }
 
@@ -97,13 +77,6 @@ Task<pb::Changes> ChecksummedStore::changes(int64_t after) {
 // Returns whether none is left.
 Task<bool> ChecksummedStore::protect_all(meta::Client meta) {
   meta::Reader reader({meta.env, store_}, meta::Urgency::kAtLeisure);
-  if (!cluster_has_one_) {
-    is_converting_ = true;
-    const absl::Cleanup done = [this] { is_converting_ = false; };
-    const auto found = co_await reader.get_entries({meta::cluster_key().text});
-    if (found.front()) co_await rewrite(meta, {&*found.front(), 1});
-    co_return false;
-  }
   std::vector<pb::Entry> old;
   co_await reader.scan_entries("", [&](const pb::Entry& entry) {
     if (!meta::has_checksum(entry) && !keeps_its_revision(entry.key())) old.push_back(entry);
@@ -120,11 +93,9 @@ Task<bool> ChecksummedStore::protect_all(meta::Client meta) {
 Task<> ChecksummedStore::protect_old_records(meta::Client meta, std::function<bool()> is_allowed) {
   for (Time due = meta.env.now();;) {
     co_await meta.env.sleep(kChecksumInterval);
-    if (!cluster_has_one_) due = meta.env.now();
     if (meta.env.now() < due || !is_allowed()) continue;
-    const bool is_pass = cluster_has_one_;
     const bool is_done = (co_await attempt(protect_all(meta))).value_or(false);
-    if (is_pass) due = is_done ? kNever : meta.env.now() + kBetweenPasses;
+    due = is_done ? kNever : meta.env.now() + kBetweenPasses;
   }
 }
 

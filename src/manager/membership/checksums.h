@@ -1,8 +1,7 @@
 // The checksums of the metadata's records, which etcd's database lacks.
 //
 // Managers add them on the way to the store and take them off on the way back, so no other role
-// sees one. Managers of 0.6.0 cannot read them. So they are added only while the cluster's own
-// record has one, which it gets when it is made, or once the cluster's level allows.
+// sees one.
 #pragma once
 
 #include <functional>
@@ -30,8 +29,6 @@ class ChecksummedStore final : public meta::Store {
   Task<bool> protect_all(meta::Client meta);
 
   meta::Store& store_;
-  bool cluster_has_one_ = false;  // as last read
-  bool is_converting_ = false;    // this manager is giving the cluster's record its first
 };
 
 }  // namespace millpond::manager

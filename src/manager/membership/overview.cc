@@ -206,8 +206,6 @@ void Overview::update() {
   pb::ClusterView next = nodes_part(diagnoses_);
   next.set_hosts(hosts_up_);
   next.set_level(level());
-  next.set_old_ones_are_down(next.level() < cluster::kAttachmentsLevel && next.level() != 0 &&
-                             !runs_old_program());
   next.set_tenant(roster_.records().cluster.keystore().tenant());
   nodes_heard_ = static_cast<uint32_t>(std::ranges::count_if(next.nodes(), &pb::NodeView::up));
   const bool informed =
@@ -268,8 +266,7 @@ bool Overview::worth_sending(const pb::ClusterView& next) const {
     return true;
   return next.cluster() != head_.cluster() || next.hosts() > head_.hosts() ||
          next.passed_over() != head_.passed_over() || next.level() != head_.level() ||
-         next.old_ones_are_down() != head_.old_ones_are_down() || next.leap() != head_.leap() ||
-         next.pool_limit_bytes() != head_.pool_limit_bytes() ||
+         next.leap() != head_.leap() || next.pool_limit_bytes() != head_.pool_limit_bytes() ||
          !std::ranges::equal(next.nodes(), nodes_.nodes(), std::not_fn(differs_notably));
 }
 
@@ -304,9 +301,7 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     if (const auto promised = promised_.find(record.id()); promised != promised_.end()) {
       node.set_pool_used_bytes(node.pool_used_bytes() + promised->second);
     }
-    // Older programs would not keep what such a node brings back.
-    node.set_overdue(overdue_.contains(record.id()) && !cluster::is_readable(node) &&
-                     level() >= cluster::kSecondKeyLevel);
+    node.set_overdue(overdue_.contains(record.id()) && !cluster::is_readable(node));
     if (has_been_refusing() && admission::is_awaited(node)) {
       node.set_pool_used_bytes(std::max<uint64_t>(node.pool_capacity_bytes(), 1));
     }
@@ -353,23 +348,9 @@ bool Overview::knows_one_below(uint32_t level) const {
          std::ranges::any_of(roster_.records().hosts | std::views::values, is_below);
 }
 
-bool Overview::runs_old_program() const {
-  const auto is_old = [](uint32_t level) { return level < cluster::kAttachmentsLevel; };
-  bool runs = false;
-  for (const Peers::Peer& peer : peers_.all()) runs |= is_old(peer.level) && peer.up;
-  for (const pb::Node& node : roster_.records().nodes) {
-    runs |= is_old(node.level()) && liveness_.node_up(node.boot());
-  }
-  for (const auto& [name, host] : roster_.records().hosts) {
-    runs |= is_old(host.level()) && liveness_.host_up(host.session());
-  }
-  return runs;
-}
-
 uint32_t Overview::level() const {
   const pb::Cluster& record = roster_.records().cluster;
-  uint32_t reached =
-      std::max({head_.level(), record.level(), record.has_keystore() ? cluster::kRacksLevel : 0});
+  uint32_t reached = std::max({head_.level(), record.level(), cluster::kOldestLevel});
   // Metadata that has gone back may be from before an upgrade.
   for (const auto& [node, report] : liveness_.last_pool_reports()) {
     if (report.sight().cluster() == record.id())
@@ -377,9 +358,6 @@ uint32_t Overview::level() const {
   }
   const bool is_unknown = record.deletion_stopped() && liveness_.last_pool_reports().empty();
   if (reached >= cluster::kOwnLevel || is_unknown) return reached;
-  // Encryption begins only once there are keys to give.
-  if (reached < cluster::kRacksLevel)
-    return std::clamp(least_level(false), reached, cluster::kAttachmentsLevel);
   return std::max(programs_level(), reached);
 }
 

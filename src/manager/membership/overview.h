@@ -36,7 +36,6 @@ class Overview {
   // The cluster's, as of this moment, and the least of its programs': see protocol/cluster/level.h.
   // Managers that are long gone do not count, if most others run.
   uint32_t level() const;
-  bool runs_old_program() const;  // of 0.6.0
   uint32_t programs_level() const;
   // See pb::HelloReply.
   uint32_t gaps() const;

@@ -5,7 +5,6 @@
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
-#include "runtime/rpc/old_release.h"
 
 namespace millpond::manager {
 namespace {
@@ -87,15 +86,6 @@ Task<std::vector<pb::ChangeList>> Peers::ask_ledgers(pb::ChangeQuery query, Dura
   co_return answers;
 }
 
-Task<> Peers::fail_among_old_managers() {
-  while (2 * std::ranges::count_if(peers_, &Peer::is_too_old) <= std::ssize(peers_)) {
-    co_await found_old_.wait();
-  }
-  throw Error(Code::kDenied, "the manager at {} {}: {}",
-              std::ranges::find_if(peers_, &Peer::is_too_old)->address, rpc::kOldRelease,
-              rpc::kOldReleaseRemedy);
-}
-
 Task<> Peers::watch(Peer& peer) {
   for (;;) {
     const Time next = network_.env().now() + cluster::kPulseInterval;
@@ -105,8 +95,6 @@ Task<> Peers::watch(Peer& peer) {
     const auto reply =
         co_await attempt(network_.peer(peer.address).call(cluster::kPulse, pulse, kTimeout));
     peer.up = reply.has_value();
-    peer.is_too_old = !reply && rpc::is_of_old_release(reply.error().what());
-    if (peer.is_too_old) found_old_.notify_all();
     peer.trusts_store = reply && reply->reaches_store();
     peer.fit = peer.trusts_store && reply->informed();
     const bool hears_more = peer.fit && reply->nodes_heard() > nodes_heard_();

@@ -28,7 +28,6 @@ class Peers {
     bool fit = true;     // it reaches etcd and hears the nodes
     uint32_t level = 0;  // when it last answered
     bool trusts_store = false;
-    bool is_too_old = false;
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;
     std::string repair_trouble;
@@ -57,8 +56,6 @@ class Peers {
   void introduce(const pb::Pulse& pulse, pb::PulseReply& reply);
   // Leaves out this manager, and any that does not answer. One that is late has `grace` more.
   Task<std::vector<pb::ChangeList>> ask_ledgers(pb::ChangeQuery query, Duration grace);
-  // Throws once most managers are too old for this one, which must then not act in their cluster.
-  Task<> fail_among_old_managers();
 
  private:
   Task<> watch(Peer& peer);
@@ -70,7 +67,6 @@ class Peers {
   std::map<std::string, Time> last_calls_;
   Revision announced_ = 0;
   Condition news_;
-  Condition found_old_;
   TaskGroup tasks_;
 };
 

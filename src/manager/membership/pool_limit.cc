@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "protocol/cluster/level.h"
 #include "protocol/meta/keys.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/room.h"
@@ -48,8 +47,7 @@ Task<> keep_pool_limit(meta::Client meta, Overview& overview, bool keeps_room,
                        std::function<bool()> is_mine) {
   for (;; co_await meta.env.sleep(500ms)) {
     const pb::ClusterView& view = overview.directory().view();
-    // Older hosts would write past it, and their guests be refused from their upgrade on.
-    if (!is_mine() || view.level() < cluster::kLastingLevel) continue;
+    if (!is_mine() || view.revision() == 0) continue;
     const uint64_t present = view.pool_limit_bytes();
     const uint64_t wanted = keeps_room ? admission::next_pool_limit(view) : 0;
     if (wanted != present) {

@@ -6,6 +6,9 @@
 
 namespace millpond::manager {
 
+// A node that last ran at a lower one has noted too little on its drive to be asked.
+constexpr uint32_t kFirstLevelWithNotes = 5;
+
 std::vector<std::string> unheard_nodes(const pb::Cluster& cluster, std::span<const pb::Node> nodes,
                                        std::span<const meta::Versioned<pb::Group>> groups,
                                        const Sights& sights) {
@@ -18,7 +21,7 @@ std::vector<std::string> unheard_nodes(const pb::Cluster& cluster, std::span<con
   for (const pb::Node& node : nodes) {
     const auto sight = sights.find(node.id());
     const bool is_heard = sight != sights.end() && sight->second.cluster() == cluster.id();
-    if (is_heard || !members.contains(node.id()) || node.level() < cluster::kLastingLevel) continue;
+    if (is_heard || !members.contains(node.id()) || node.level() < kFirstLevelWithNotes) continue;
     names.push_back(node.name());
     domains.insert(node.domain());
   }

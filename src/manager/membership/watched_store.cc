@@ -115,7 +115,6 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   if (reply && reply->applied() && refutes) distrust();
   if (reply) {
     highest_ = std::max(highest_, reply->revision());
-    if (reply->makers() != 0) committed_ = std::max(committed_, reply->revision());
     ledger_.note(history, std::move(keys), *reply);
   }
   // A failed comparison too: its sender's view of a group may be behind because ours is.
@@ -364,7 +363,7 @@ Task<> WatchedStore::record_start(Found found) {
   if (found.cluster.revision == 0) {
     cluster.set_id(meta::new_id(env_));
     cluster.set_copies(copies_);
-    // A new cluster has no older programs to wait for: it encrypts from its first write.
+    // A new cluster has no older programs to wait for.
     cluster.set_level(cluster::kOwnLevel);
   }
   if (found.cluster.revision == 0 || leapt) {
@@ -421,10 +420,6 @@ Task<> WatchedStore::settle_cluster() {
       co_await record_start(std::move(found));
     } else if (found.cluster.revision == 0 || !started_) {
       if (!co_await is_refuted_by_nodes(found)) co_await record_start(std::move(found));
-    } else if (std::exchange(committed_, 0) > found.lineage.revision && is_shared_ &&
-               found.cluster.record.level() < cluster::kSecondKeyLevel) {
-      // Older nodes note no last change, but would miss a start.
-      co_await record_start(std::move(found));
     } else {
       co_return trust(std::move(found));
     }

@@ -137,7 +137,6 @@ class WatchedStore : public meta::Store {
   Semaphore recording_{1};
   std::vector<std::string> unheard_;
   bool is_excused_ = false;  // its next start waits for no node
-  Revision committed_ = 0;   // its last change since the last inspection
   bool needs_recovery_ = false;
   Semaphore inspecting_{1};
   bool started_ = false;             // the lineage has this manager's start

@@ -6,7 +6,6 @@
 #include "manager/repair/plan.h"
 #include "manager/repair/resync.h"
 #include "protocol/cluster/ailment.h"
-#include "protocol/cluster/level.h"
 #include "protocol/meta/away.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/space.h"
@@ -56,8 +55,8 @@ class Maintainer {
     while (true) {
       const std::set<NodeId> overdue = track_absences();
       Picture picture(view(), options_.reports(), overdue);
-      picture.wants_third_copies = view().copies() + 1 == pool::kImageCopies &&
-                                   view().level() >= cluster::kRacksLevel && options_.has_images();
+      picture.wants_third_copies =
+          view().copies() + 1 == pool::kImageCopies && options_.has_images();
       options_.note_overdue(overdue);
       options_.promise(room_to_rebuild(picture));
       options_.pass_over(groups_to_pass_over(picture));

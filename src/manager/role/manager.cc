@@ -28,11 +28,12 @@
 #include "manager/membership/checksums.h"
 #include "manager/membership/dealer.h"
 #include "manager/membership/lapses.h"
+#include "manager/membership/level_keeper.h"
 #include "manager/membership/notaries.h"
-#include "manager/membership/old_programs.h"
 #include "manager/membership/outreach.h"
 #include "manager/membership/pool_limit.h"
 #include "manager/membership/rebased_store.h"
+#include "manager/membership/start_gate.h"
 #include "manager/membership/strays.h"
 #include "manager/recovery/recovery.h"
 #include "manager/repair/repair.h"
@@ -46,7 +47,6 @@
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/copied_store.h"
 #include "protocol/meta/receipts.h"
-#include "runtime/rpc/old_release.h"
 
 namespace millpond::manager {
 namespace {
@@ -74,7 +74,7 @@ class Manager {
  public:
   Manager(rpc::Network& network, meta::Store& store, const Options& options);
 
-  Task<> run() { return peers_.fail_among_old_managers(); }
+  Task<> run() { return start_gate_.refusal(); }
 
  private:
   template <class Request, class Reply>
@@ -106,7 +106,8 @@ class Manager {
 
   Env& env_;
   ChecksummedStore checksummed_;
-  RebasedStore rebased_{checksummed_};
+  StartGate start_gate_{env_, checksummed_, liveness_, peers_};
+  RebasedStore rebased_{start_gate_};
   WatchedStore store_;
   meta::Client meta_;
   meta::CopiedStore copied_store_{store_};
@@ -118,7 +119,7 @@ class Manager {
   Peers peers_;
   Overview overview_;
   History history_;
-  OldPrograms old_programs_;
+  LevelKeeper level_keeper_;
   KeyService keys_;
   Hosts hosts_;
   Outreach outreach_;
@@ -168,7 +169,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
              [this] { return overview_.nodes_heard(); }),
       overview_(env_, roster_, liveness_, store_, peers_),
       history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
-      old_programs_(network, store_, roster_, overview_),
+      level_keeper_(env_, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       outreach_(network, options.address, roster_, liveness_, hosts_),
@@ -236,9 +237,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(let_orders_lapse(meta_, roster_, liveness_, tends_records));
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
-  tasks_.spawn(checksummed_.protect_old_records(meta_, [this] {
-    return leads(kSweepWork) && overview_.directory().view().level() >= cluster::kAttachmentsLevel;
-  }));
+  tasks_.spawn(checksummed_.protect_old_records(meta_, sweeps));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run());
   for (const auto& service : options.services) tasks_.spawn(service(service_parts_));
@@ -283,11 +282,10 @@ uint64_t Manager::logged_bytes() const {
 }
 
 bool Manager::has_data_to_convert() {
-  return overview_.directory().view().level() >= cluster::kRacksLevel &&
-         std::ranges::any_of(roster_.records().nodes, [this](const pb::Node& node) {
-           const auto* pool = liveness_.pool(node.boot());
-           return pool != nullptr && pool->report.unencrypted_bytes() > 0;
-         });
+  return std::ranges::any_of(roster_.records().nodes, [this](const pb::Node& node) {
+    const auto* pool = liveness_.pool(node.boot());
+    return pool != nullptr && pool->report.unencrypted_bytes() > 0;
+  });
 }
 
 std::vector<std::string> Manager::trusted_hosts() const {
@@ -355,29 +353,21 @@ void Manager::complete(pb::ClusterStatus& status) {
   }
   status.set_level(overview_.level());
   if (roster_.records().revision != 0) {
-    judge_upgrade(status, roster_.records(), peers_, overview_.runs_old_program());
+    judge_upgrade(status, roster_.records(), peers_);
   }
   timetable_.describe(status);
   access::warn_of_keys(status, context_, peers_);
   history_.describe(status);
-  std::set<std::string> too_old = old_programs_.refused();
-  for (const Peers::Peer& peer : peers_.all()) {
-    if (peer.is_too_old) too_old.insert("the manager at " + peer.address);
-  }
-  for (const std::string& name : too_old) {
-    add(status, pb::Problem::WARNING, name + " is refused", fmt::format("it {}", rpc::kOldRelease),
-        std::string(rpc::kOldReleaseRemedy));
-  }
 }
 
 Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
-  old_programs_.check(request);
+  level_keeper_.check(request);
   if (may_lead_to_deletion(request)) request.set_needs_copy(true);
   return store_.commit(std::move(request));
 }
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
-  old_programs_.check(pulse.heartbeat());
+  level_keeper_.check(pulse.heartbeat());
   if (store_.is_foreign(pulse.cluster())) {
     foreigner_heard_ = env_.now();
     throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");

@@ -181,7 +181,7 @@ class Handlers {
 };
 
 Task<> wipe_once_hosts_pack(Store& store, cluster::Directory& directory) {
-  while (directory.view().level() < cluster::kRacksLevel) co_await directory.changed().wait();
+  while (directory.view().level() < cluster::kOldestLevel) co_await directory.changed().wait();
   co_await store.keep_wiped();
 }
 

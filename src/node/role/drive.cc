@@ -118,7 +118,7 @@ Task<> free_former_blocks(Env& env, cluster::Uplink& uplink, const Drive& drive,
 
 // It ends with the log, which is then the one to say why.
 Task<> wipe_once_hosts_pack(Env& env, cluster::Directory& directory, Remote<OpenLog> log) {
-  while (directory.view().level() < cluster::kRacksLevel) co_await directory.changed().wait();
+  while (directory.view().level() < cluster::kOldestLevel) co_await directory.changed().wait();
   co_await attempt(
       log.call_once_served(env, [](OpenLog& open) { return open.service.keep_wiped(); }));
 }

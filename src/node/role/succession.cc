@@ -8,7 +8,7 @@
 #include "protocol/meta/loss_finding.h"
 #include "protocol/pool/blank_member.h"
 #include "runtime/base/address.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::node {
 namespace {

@@ -114,9 +114,6 @@ Task<> Witness::recall() {
   if (held && !meta::is_as_late(sight_, held->sight())) {
     sight_ = meta::with_restores_of(sight_, held->sight());
   }
-  if (!(co_await attempt(poolstore::read_keystore(meta_.env, pool_))).value_or("").empty()) {
-    sight_.set_level(std::max(sight_.level(), cluster::kRacksLevel));
-  }
 }
 
 Task<> Witness::run() {

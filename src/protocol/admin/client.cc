@@ -10,7 +10,7 @@
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::admin {
 namespace {
@@ -244,8 +244,6 @@ Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) 
     std::ranges::sort(poll.failures);
     // One stray among managers that are down must not end the wait for those.
     const Code code = 2 * poll.refusals > managers_.size() ? Code::kDenied : Code::kUnavailable;
-    const bool all_old = std::ranges::all_of(poll.failures, rpc::is_of_old_release);
-    if (all_old && !poll.failures.empty()) throw Error(code, "{}", poll.failures.front());
     throw Error(code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
   }

@@ -5,29 +5,20 @@
 #pragma once
 
 #include <cstdint>
-
-#include "protocol/meta/catalog.h"
+#include <string_view>
 
 namespace millpond::cluster {
 
-// That of 0.6.0, the oldest release that this one works with.
-inline constexpr uint32_t kOldestLevel = 2;
-// Attachments, and every other form that 0.6.0 cannot read.
-inline constexpr uint32_t kAttachmentsLevel = 3;
-// Recovery in batches, and every other form that 0.7.0 cannot read, apart from packed blocks.
-inline constexpr uint32_t kRacksLevel = 4;
-// A record of the level itself, snapshots' ids, and every other form that 0.8.0 cannot read.
-inline constexpr uint32_t kLastingLevel = 5;
-// A second master key, and every other form that 0.8.1 cannot read.
-inline constexpr uint32_t kSecondKeyLevel = 6;
+// That of 0.8.4, the only release that this one works beside. A cluster that was stopped at a lower
+// one begins at this.
+inline constexpr uint32_t kOldestLevel = 6;
 // Tenants, and every other form that 0.8.4 cannot read.
 inline constexpr uint32_t kTenantsLevel = 7;
 
 inline constexpr uint32_t kOwnLevel = kTenantsLevel;
 
-// For meta::add_snapshot. Older programs know a snapshot only by its layer.
-inline uint64_t new_snapshot_id(Env& env, uint32_t level) {
-  return level >= kLastingLevel ? meta::new_id(env) : 0;
-}
+inline constexpr std::string_view kUpgradeStep =
+    "first upgrade every machine to 0.8.4, or else stop the whole cluster and start all of it with "
+    "this version";
 
 }  // namespace millpond::cluster

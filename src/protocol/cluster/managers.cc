@@ -8,7 +8,7 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::cluster {
 namespace {
@@ -315,12 +315,11 @@ Task<Bytes> Managers::call_bytes(uint16_t method, Rope request, bool urgent) {
   }
   if (has_wrong_key()) {
     const Manager& refuser = *std::ranges::find(managers_, true, &Manager::refuses);
-    const bool is_old = rpc::is_of_old_release(refuser.refusal);
     const char* remedy =
         network_.handshake().self().is_host()
             ? "; `millpond invite --host-only` issues another credential, for `join --keys`"
             : "; copy the cluster's key to this machine";
-    throw Error(Code::kDenied, "{}{}", refuser.refusal, is_old ? "" : remedy);
+    throw Error(Code::kDenied, "{}{}", refuser.refusal, remedy);
   }
   if (answer && !*answer && answer->error().code() == Code::kDenied) {
     answer = std::unexpected(Error(Code::kUnavailable, "{}", answer->error().what()));

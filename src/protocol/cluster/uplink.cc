@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/cluster/former_pool.h"
+#include "protocol/cluster/level.h"
 #include "protocol/cluster/managers.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
@@ -34,6 +35,10 @@ Task<bool> claim(Managers& managers, meta::Client client, meta::Key<Record> key,
   if (!revision && revision.error().code() != Code::kUndecided) throw Error(revision.error());
   if (!revision || !*revision) co_return false;
   co_await managers.catch_up(**revision);
+  if (managers.directory().view().level() < kOldestLevel) {
+    throw Error(Code::kInvalid, "the cluster has not finished its upgrade to 0.8.4: {}",
+                kUpgradeStep);
+  }
   co_return true;
 }
 

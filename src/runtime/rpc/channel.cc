@@ -7,7 +7,7 @@
 
 #include "runtime/base/probe.h"
 #include "runtime/rpc/inquiry.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::rpc {
 

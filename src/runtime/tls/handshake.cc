@@ -4,7 +4,6 @@
 #include <array>
 
 #include "runtime/os/os.h"
-#include "runtime/rpc/old_release.h"
 
 namespace millpond::tls {
 
@@ -88,14 +87,10 @@ Task<std::unique_ptr<Stream>> Handshake::agree(std::unique_ptr<Session> session,
                 theirs.version, Terms::kVersion);
   }
   const bool is_direct = theirs.is_after_0_6 != 0 && ours.route == theirs.route;
-  std::unique_ptr<Stream> stream;
   if (allows_plain(ours, is_direct) && allows_plain(theirs, is_direct)) {
-    stream = Session::unwrap(std::move(session));
-  } else {
-    stream = std::move(session);
+    co_return Session::unwrap(std::move(session));
   }
-  if (is_client && theirs.is_after_0_6 == 0) co_await rpc::refuse_old_release(*stream);
-  co_return stream;
+  co_return session;
 }
 
 }  // namespace millpond::tls

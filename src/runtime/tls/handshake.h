@@ -1,5 +1,5 @@
 // How cluster connections begin: both ends prove who they are in a TLS session, and then agree
-// inside it whether to go on encrypting. A client refuses a server that is older than 0.6.0.
+// inside it whether to go on encrypting.
 #pragma once
 
 #include "runtime/rpc/network.h"

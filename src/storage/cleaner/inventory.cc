@@ -3,7 +3,7 @@
 #include "protocol/pool/changes.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 #include "storage/pool/client.h"
 
 namespace millpond::cleaner {

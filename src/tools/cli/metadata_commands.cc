@@ -35,7 +35,7 @@ class StoreOfManagers final : public meta::Store {
 Task<> announce_backup(meta::Client meta, uint64_t& id) {
   meta::Reader reader(meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
-  if (!cluster || cluster->record.level() < cluster::kSecondKeyLevel) co_return;
+  if (!cluster || cluster->record.level() < cluster::kOldestLevel) co_return;
   const uint64_t drawn = meta::new_id(meta.env);
   co_await meta::note_backup_begun(meta, drawn);
   id = drawn;

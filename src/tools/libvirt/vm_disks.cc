@@ -10,7 +10,7 @@
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
-#include "runtime/rpc/old_release.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::libvirt {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/cluster/level.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/images/images.h"
 #include "protocol/meta/flattening.h"
 #include "protocol/meta/keys.h"
@@ -218,8 +219,7 @@ void hold_back_upgrade(Stage& stage, uint32_t level) {
   };
   put(meta::cluster_key().text, cluster);
   put((meta::hosts() / old.name()).text, old);
-  if (level >= cluster::kAttachmentsLevel)
-    std::ranges::for_each(*commit.mutable_puts(), meta::add_checksum);
+  std::ranges::for_each(*commit.mutable_puts(), meta::add_checksum);
   CHECK(store.commit_now(commit).applied());
 }
 

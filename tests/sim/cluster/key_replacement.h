@@ -17,7 +17,7 @@ inline void give_second_master_key(Member& manager) {
 inline Task<> replace_master_key(Stage& stage) {
   const std::vector<Member*> managers = stage.cluster.members(Role::kManager);
   const meta::Prefix<pb::Cluster> record{meta::cluster_key().text};
-  while (stage.cluster.store().records(record).front().level() < cluster::kSecondKeyLevel) {
+  while (!stage.cluster.store().records(record).front().keystore().is_on_nodes()) {
     if (stage.calm) co_return;
     co_await stage.env.sleep(100ms);
   }

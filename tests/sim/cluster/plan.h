@@ -41,7 +41,7 @@ struct Plan {
   bool has_credentials = true;  // each host, in place of the cluster's key
   bool allows_all = true;       // or else a host takes only the disks that it is given
 
-  bool upgrades = false;      // hosts begin to pack only during the chaos
+  bool upgrades = false;      // the level rises only during the chaos
   bool replaces_key = false;  // the master key, during the chaos
   bool has_customer = false;  // see customers.h
   bool loses_etcd = false;    // it is emptied, damaged or put back

@@ -45,7 +45,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
 Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase) {
   const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
   begin("start");
-  if (stage.plan.upgrades) hold_back_upgrade(stage, cluster::kAttachmentsLevel);
+  if (stage.plan.upgrades) hold_back_upgrade(stage, cluster::kOldestLevel);
   co_await await_health(stage);
   if (stage.plan.drill) {
     begin("drill");

@@ -185,14 +185,10 @@ TEST_F(LibraryTest, UsesNothingFromAnotherStoreALaterRevisionOrAnUnknownImage) {
   for (const uint32_t segment : {1, 2, 3}) EXPECT_FALSE(library.file->holds(place(segment)));
 }
 
-TEST_F(LibraryTest, PlainBlocksLeaveTheFileOnceTheClusterEncrypts) {
+TEST_F(LibraryTest, PlainBlocksLeaveTheFile) {
   store(0, present());
   store(kPacked, present());
   start();
-  ASSERT_TRUE(library.file->holds(place(0)));
-  pb::ClusterView view;
-  view.set_level(cluster::kRacksLevel);
-  directory.update(view);
   world.run_for(15s);
   while (library.file->has_condemned()) world.run(host, library.file->erase_condemned());
   EXPECT_TRUE(drive.peek(kChunkBytes, kChunkBytes) == Bytes::zeros(kChunkBytes));

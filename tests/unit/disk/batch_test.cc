@@ -68,11 +68,11 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
       std::memcpy(&model[record.range.offset], data.data(), data.size());
     }
 
-    const auto key = *rc::gen::arbitrary<bool>() ? std::optional(kKey) : std::nullopt;
-    const Survivors survivors = find_survivors(key ? packed(records) : records);
+    const Survivors survivors =
+        find_survivors(*rc::gen::arbitrary<bool>() ? packed(records) : records);
     const Bytes old_block = Bytes::copy(ByteSpan(disk).first(kBlockBytes));
     const Batch batch =
-        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}), key);
+        assemble(survivors, std::vector(survivors.partial_blocks.size(), Remains{old_block}), kKey);
     for (const map::Extent& extent : extents_of(batch, {pool::Address{}})) {
       for (uint64_t i = 0; i < extent.blocks.count; ++i) {
         const uint64_t block = extent.blocks.first + i;
@@ -80,7 +80,7 @@ TEST(Batch, GivesTheDiskThatTheRecordsDo) {
                                                   : pool::Block{block, Bytes::zeros(kBlockBytes)};
         RC_ASSERT(stored.tag == block);
         RC_ASSERT(!extent.address || stored.checksum == checksum(stored.data));
-        const Bytes data = key && extent.address ? unpacked(stored) : stored.data;
+        const Bytes data = extent.address ? unpacked(stored) : stored.data;
         std::memcpy(&disk[block * kBlockBytes], data.data(), kBlockBytes);
       }
     }
@@ -164,7 +164,7 @@ TEST(Batch, PacksAPatchThatHasOnlyAZeroing) {
 
 TEST(Batch, AHugeZeroingIsOneExtent) {
   const Survivors survivors = find_survivors({{.range = {0, 16 * kTiB, 1}, .zero = true}});
-  EXPECT_EQ(extents_of(assemble(survivors, {}), {}),
+  EXPECT_EQ(extents_of(assemble(survivors, {}, kKey), {}),
             (map::Extents{{{0, 16 * kTiB / kBlockBytes}, std::nullopt}}));
 }
 

@@ -57,7 +57,7 @@ TEST_P(KeyServiceTest, OneManagerGivesKeysAtOnceWithNoNodeAndKeepsTheLevel) {
   world.run_for(4s);
   pb::Pulse pulse;
   pulse.set_want_view(true);
-  EXPECT_GE(call(address_of(1), cluster::kPulse, pulse)->view().level(), cluster::kRacksLevel);
+  EXPECT_GE(call(address_of(1), cluster::kPulse, pulse)->view().level(), cluster::kOwnLevel);
 }
 
 TEST_P(KeyServiceTest, ANewClusterEncryptsThoughAManagerHasNeverRun) {
@@ -67,7 +67,7 @@ TEST_P(KeyServiceTest, ANewClusterEncryptsThoughAManagerHasNeverRun) {
   pulse.set_want_view(true);
   for (const size_t manager : {0, 1}) {
     EXPECT_GE(call(address_of(manager), cluster::kPulse, pulse)->view().level(),
-              cluster::kRacksLevel);
+              cluster::kOwnLevel);
   }
   EXPECT_EQ(holders(), 4);
 }
@@ -182,6 +182,17 @@ TEST_P(KeyServiceTest, ManagersThatBeginWithDifferentMasterKeysGiveTheSameKeys) 
   world.run_for(5s);
   ASSERT_EQ(ask(0)->secret().size(), sizeof(Secret));
   for (const size_t other : {1, 2}) EXPECT_EQ(ask(other)->secret(), ask(0)->secret());
+}
+
+TEST_P(KeyServiceTest, NoOtherKeyReplacesAManagersBeforeThereIsAKeystore) {
+  for (Member* node : nodes) node->process.kill();
+  world.run_for(5s);
+  ASSERT_EQ(record().keystore().digest(), "");
+  pb::MasterKeyCheck request;
+  request.set_master(fingerprint_of(master));
+  EXPECT_TRUE(call(address_of(0), kCheckMasterKey, request));
+  request.set_master(fingerprint_of(kOtherMaster));
+  EXPECT_FALSE(call(address_of(0), kCheckMasterKey, request));
 }
 
 TEST_P(KeyServiceTest, ANodeNeverReplacesItsKeystore) {

@@ -1,4 +1,4 @@
-// The real roles, in a cluster that an earlier release founded and whose last old host is down.
+// The real roles, in a cluster that the last release founded and whose last old host is down.
 #include <gmock/gmock.h>
 
 #include "protocol/cluster/level.h"
@@ -8,7 +8,6 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/keys/plan.h"
-#include "unit/known_bug.h"
 
 namespace millpond::keys {
 namespace {
@@ -37,17 +36,6 @@ class ClusterLevel : public testing::TestWithParam<int> {
     for (const pb::Problem& each : status.problems())
       text += each.what() + ": " + each.why() + "\n";
     return text;
-  }
-  void create_disk() {
-    pb::CreateDiskRequest request;
-    request.set_name("d");
-    request.set_size(kMiB);
-    world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
-  }
-  void attach_disk() {
-    pb::AttachRequest request;
-    request.add_names("d");
-    admin::require_success(world.run(stage.process, stage.admin.call(admin::kAttach, request)));
   }
   void remove_old_host() {
     pb::MemberRequest request;
@@ -91,87 +79,19 @@ TEST_P(ClusterLevel, IsKnownToAManagerThatStartsWhileAnotherIsAway) {
 }
 
 TEST_P(ClusterLevel, IsSaidToWaitForWhatHoldsItBack) {
-  EXPECT_THAT(problems(), testing::HasSubstr("are not encrypted: it waits for host old"));
+  EXPECT_THAT(problems(), testing::HasSubstr("upgrade is not complete: it waits for host old"));
   for (sim::Member* manager : managers) manager->process.kill();
   start({managers[0]});
   remove_old_host();
-  EXPECT_THAT(problems(), testing::ContainsRegex("not encrypted.*waits for manager manager1:1"));
+  EXPECT_THAT(problems(), testing::ContainsRegex("not complete.*waits for manager manager1:1"));
   start({managers[1]});
   EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("upgrade")));
 }
 
-TEST_P(ClusterLevel, DoesNotBeginEncryptionUntilThereAreKeys) {
-  for (sim::Member* manager : managers) manager->master_key.reset();
-  world.run_for(3s);
-  remove_old_host();
-  EXPECT_EQ(level(), cluster::kAttachmentsLevel);
-  EXPECT_THAT(problems(), testing::HasSubstr("not encrypted: it waits for the keystore"));
-  managers[1]->master_key = sim::true_master_key();
-  world.run_for(10s);
-  EXPECT_EQ(level(), cluster::kOwnLevel);
-}
-
-TEST_P(ClusterLevel, LetsNoOtherKeyReplaceAManagersBeforeThereIsAKeystore) {
-  pb::MasterKeyCheck request;
-  request.set_master(fingerprint_of(sim::true_master_key()));
-  call(kCheckMasterKey, request);
-  request.set_master(fingerprint_of(Secret{9}));
-  EXPECT_THROW(call(kCheckMasterKey, request), Error);
-}
-
-TEST_P(ClusterLevel, GivesRecordsNoNewFormatWhileAProgramIsTooOld) {
-  world.run_for(20s);
-  pb::CreateDiskRequest request;
-  request.set_name("later");
-  request.set_size(kMiB);
-  world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
-  EXPECT_EQ(version_of((meta::disk_names() / "later").text), 1);
-  EXPECT_EQ(version_of(meta::cluster_key().text), 1);
-  remove_old_host();
+TEST_P(ClusterLevel, KeepsOutManagersOfTheLastReleaseOnlyOnceItHasRisen) {
   EXPECT_EQ(version_of(meta::cluster_key().text), 7);
-}
-
-TEST_P(ClusterLevel, TheUpgradeIsNotCompleteUntilEveryOpenDiskHasItsKey) {
-  create_disk();
-  attach_disk();
-  world.run_for(5s);
-  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("needs its key")));
-  sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
-  for (sim::Member* manager : managers) world.wires().cut(host, manager->process);
   remove_old_host();
-  ASSERT_EQ(level(), cluster::kOwnLevel);
-  EXPECT_THAT(problems(), testing::ContainsRegex("upgrade is not complete.*not encrypted"));
-  for (sim::Member* manager : managers) world.wires().heal(host, manager->process);
-  world.run_for(20s);
-  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("upgrade")));
-}
-
-TEST_P(ClusterLevel, EncryptsADiskThatAHostTakesBeforeItHasHeardOfTheUpgrade) {
-  create_disk();
-  pb::MemberRequest old;
-  old.set_name("old");
-  world.run(stage.process, stage.admin.call(admin::kRemoveHost, old));
-  const meta::Prefix<pb::Cluster> record{meta::cluster_key().text};
-  while (!cluster.store().records(record).front().has_keystore() && world.now() < 1min)
-    world.run_for(100us);
-  bool was_plain = false;
-  cluster.store().on_commit = [&](const pb::CommitRequest&) {
-    was_plain |= cluster.store().records(meta::disks()).front().plain_term() != 0;
-  };
-  attach_disk();
-  world.run_for(10s);
-  cluster.store().on_commit = nullptr;
-  EXPECT_FALSE(was_plain);
-}
-
-TEST_P(ClusterLevel, ADiskThatIsCutOffBeforeTheUpgradeEndsGetsItsKey) {
-  create_disk();
-  attach_disk();
-  sim::Process& host = cluster.members(sim::Role::kHost)[0]->process;
-  for (sim::Member* manager : managers) world.wires().cut(host, manager->process);
-  remove_old_host();
-  ASSERT_EQ(level(), cluster::kOwnLevel);
-  expect_to_fail("it has its key", cluster.store().records(meta::disks())[0].plain_term() == 0);
+  EXPECT_EQ(version_of(meta::cluster_key().text), 8);
 }
 
 class ClusterLevelOfThreeManagers : public ClusterLevel {
@@ -187,10 +107,6 @@ TEST_P(ClusterLevelOfThreeManagers, RisesWithoutOneThatIsLongGoneOnceMostRun) {
   world.run_for(5min);
   EXPECT_LE(level(), cluster::kOldestLevel);
   cluster.start(*managers[1]);
-  const meta::Prefix<pb::Cluster> record{meta::cluster_key().text};
-  while (!cluster.store().records(record).front().has_keystore() && world.now() < 6min)
-    world.run_for(100us);
-  EXPECT_EQ(version_of(meta::cluster_key().text), 7) << "an older manager could use it";
   world.run_for(10s);
   EXPECT_EQ(level(), cluster::kOwnLevel);
 }

@@ -3,7 +3,6 @@
 #include "runtime/os/files.h"
 #include "runtime/os/loop.h"
 #include "runtime/rpc/frame.h"
-#include "runtime/rpc/old_release.h"
 #include "runtime/tls/handshake.h"
 #include "unit/os/fixture.h"
 #include "unit/probe_count.h"
@@ -98,37 +97,6 @@ LOOP_TEST(Handshakes, RefuseAnotherKeyAtBothEnds) {
   const Handshake server(Key::generate(), Encryption::kNever);
   for (const auto& end : co_await shake(env, co_await connect_pair(env), client, server)) {
     EXPECT_TRUE(!end && end.error().code() == Code::kDenied);
-  }
-}
-
-// Releases up to 0.6.0 end their terms with a zero, and differ in how they fail a damaged request.
-Task<> serve_as_old_release(const Context& context, std::unique_ptr<Stream> wire, Code failure) {
-  const std::unique_ptr<Session> session = co_await context.accept(std::move(wire));
-  const std::array<uint8_t, 128> terms{1};
-  session->write_copy(bytes_of(terms));
-  co_await session->read(terms.size());
-  for (;;) {
-    const auto call = rpc::decode_header(co_await session->read(sizeof(rpc::FrameHeader)));
-    co_await session->read(call.size);
-    session->write_copy(bytes_of(rpc::with_checksum(
-        {.kind = rpc::Kind::kFailure, .subject = std::to_underlying(failure), .call = call.call})));
-  }
-}
-
-LOOP_TEST(Handshakes, RefuseAServerOlderThanTheLastRelease) {
-  const Key key = Key::generate();
-  const Context context(key, "millpond-cluster");
-  const Handshake client(key);
-  for (const Code failure : {Code::kDamaged, Code::kUnavailable}) {
-    StreamPair wires = co_await connect_pair(env);
-    std::optional<Result<>> served;
-    Condition ended;
-    TaskGroup server(env);
-    server.spawn(
-        deliver(serve_as_old_release(context, std::move(wires.server), failure), served, ended));
-    const auto stream = co_await attempt(client.as_client(std::move(wires.client)));
-    EXPECT_EQ(!stream && rpc::is_of_old_release(stream.error().what()), failure == Code::kDamaged);
-    EXPECT_EQ(stream.has_value(), failure == Code::kUnavailable);
   }
 }
 
