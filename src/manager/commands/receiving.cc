@@ -284,7 +284,7 @@ Task<pb::Snapshot> add_point(Context& context, meta::Reader& reader, meta::Trans
   }
   as_ordinary(disk, [&] {
     meta::add_snapshot(context.env(), transaction, disk, top, point.name(),
-                       context.new_snapshot_id(), request.intent().id(),
+                       meta::new_id(context.env()), request.intent().id(),
                        {.identity = point.identity(), .created = point.created()});
   });
   point.set_number(disk.snapshots_taken());
@@ -361,7 +361,7 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
     point.set_created(context.env().unix_seconds());
     co_await has_taken(reader, point.identity(), disk, name);
     meta::add_snapshot(context.env(), transaction, disk, top.record, name,
-                       context.new_snapshot_id(), 0, {.identity = point.identity()});
+                       meta::new_id(context.env()), 0, {.identity = point.identity()});
     finish_layer(transaction, top);
   }
   begin_incarnation(disk, meta::new_id(context.env()));
