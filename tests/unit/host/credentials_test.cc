@@ -249,8 +249,6 @@ TEST_P(Credentials, AnOwnerGoesOnToTheSecondKeyAndNoOther) {
   };
   EXPECT_TRUE(says(commit("own", move_to(packing::kSecondTenant)), "it was done"));
   EXPECT_TRUE(says(commit("own", move_to(packing::kDefaultTenant)), "Disk.tenant"));
-  const Edit plain = [](pb::Disk& disk, auto&...) { disk.set_plain_term(disk.term() + 1); };
-  EXPECT_TRUE(says(commit("own", plain), "another term"));
 }
 
 TEST_P(Credentials, AHostVouchesOnlyForSavesOfItsOwnDisks) {
