@@ -40,7 +40,7 @@ inline constexpr rpc::Method<pb::Sight, pb::Sight> kRemember{0x0230};
 inline constexpr Duration kRememberWithin = 2s;
 
 // From a host to a log or a pool.
-inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211, rpc::kFromAnyHost};
+inline constexpr rpc::Method<pb::Echo, pb::Echo> kEcho{0x0211, rpc::kFromAnyHost | rpc::kToHosts};
 
 // From a manager to a log or a pool: answered once a write to its drive is durable.
 inline constexpr rpc::Method<pb::Echo, pb::Echo> kTryDrive{0x0231};

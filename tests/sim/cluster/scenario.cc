@@ -27,6 +27,12 @@ Task<> calm_down(Stage& stage) {
   stage.calm = true;
 }
 
+// In that order, since `key replace` refuses once there is a tenant.
+Task<> replace_key_and_add_customer(Stage& stage) {
+  if (stage.plan.replaces_key) co_await replace_master_key(stage);
+  if (stage.plan.has_customer) co_await race_for_quota(stage);
+}
+
 Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& nemesis) {
   std::vector<Task<>> actors;
   actors.push_back(calm_down(stage));
@@ -36,8 +42,7 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
   actors.push_back(send_strangers(stage));
   actors.push_back(meddle_with_caches(stage));
   if (stage.plan.upgrades) actors.push_back(finish_upgrade(stage));
-  if (stage.plan.replaces_key) actors.push_back(replace_master_key(stage));
-  if (stage.plan.has_customer) actors.push_back(race_for_quota(stage));
+  actors.push_back(replace_key_and_add_customer(stage));
   return with_timeout(stage.env, stage.plan.chaos + kWindDown,
                       run_all(stage.env, std::move(actors)));
 }
