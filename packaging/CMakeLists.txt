@@ -64,7 +64,7 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, qemu-utils, systemd | systemd-sysusers, systemd | systemd-tmpfiles")
-# For backups of the metadata.
+# For the upkeep that docs/etcd.md describes.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-client)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)

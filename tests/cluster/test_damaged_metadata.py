@@ -14,8 +14,7 @@ from typing import Any, Callable
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, wait_until
-from guest import advance, finish, start_guests
-from test_upgrade import assert_stored, old, sizes, store_a_family, upgrade  # noqa: F401
+from recovery import recover_with_restarts
 
 MEMBERS = ("etcd0", "etcd1", "etcd2")
 DATA = os.urandom(MIB)
@@ -132,10 +131,6 @@ def test_a_damaged_leader_is_outvoted_and_not_copied(
     cluster.start("etcd2")
     assert "starts from its own disk" in cluster.log("etcd2")
 
-    backup = cluster.dir / "backup"
-    assert "one copy is damaged" in cluster.cli("metadata", "backup", backup).stderr
-    assert b"keptdisj" not in backup.read_bytes() and b"laxer" not in backup.read_bytes()
-
     cluster.start("manager0")
     await_removal(cluster)
     check_whole(cluster)
@@ -185,15 +180,12 @@ def test_a_member_that_is_far_behind_lends_the_leaders_copy_no_second_voice(
 
 
 def test_a_member_does_not_replay_its_log_without_its_database(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster]
 ) -> None:
     cluster = make_with_a_disk(make_cluster, members=1)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
     cluster.kill_all()
-    cluster.cli("metadata", "restore", tmp_path / "backup")
     shutil.rmtree(database(cluster).parent)
-    cluster.up()
-    assert "metadata recover" in cluster.refused("disk", "ls")
+    assert "no data" in cluster.refused("dev", "up", cluster.dir)
     cluster.cli("metadata", "recover")
     assert_same(cluster.read("keptdisk", 0, MIB), DATA)
 
@@ -250,32 +242,10 @@ def test_damage_that_most_members_share_is_not_served(
 
             wait_until(is_named, "status naming the damage", timeout=30)
             assert "is damaged" in cluster.refused("disk", "ls")
+            with ThreadPoolExecutor() as threads:
+                threads.map(cluster.start, cluster.processes("node"))
+                recover_with_restarts(cluster, *cluster.processes("etcd"))
         finally:
             manager.kill()
-    assert "is damaged" in cluster.refused("metadata", "backup", cluster.dir / "damaged")
-
-    cluster.kill_all()
-    for member in cluster.processes("etcd"):
-        cluster.wipe(member)
     cluster.up()
-    cluster.cli("metadata", "recover")
     assert_same(cluster.read("keptdisk", 0, MIB), DATA)
-
-
-def test_records_gain_checksums_once_the_last_program_is_upgraded(
-    old: Cluster  # noqa: F811
-) -> None:
-    def formats(prefix: str) -> set[int]:
-        found = json.loads(old.etcdctl("get", "--prefix", f"millpond/{prefix}", "-wjson"))
-        return {base64.b64decode(record["value"])[0] for record in found["kvs"]}
-
-    stored = store_a_family(old)
-    guests = start_guests(old, 2, "host0", reconnects=True)
-    upgrade(old, *old.processes("node"), *old.processes("host"), "manager0", "manager1")
-    old.create("mixed")
-    assert formats("") == {1}
-    upgrade(old, "manager2")
-    wait_until(lambda: formats("snapshot/") == formats("name/") == {2}, "the checksums")
-    advance(guests)
-    finish(guests)
-    assert_stored(old, stored, "host0")

@@ -12,41 +12,17 @@ from typing import Callable
 
 import pytest
 
-from cluster import MIB, MILLPOND, Cluster, run, wait_until
+from cluster import MILLPOND, Cluster, run, wait_until
 from test_health import volume  # noqa: F401
 from test_setup import Site
 
 
 def pose_as(version: str, folder: Path, cluster: Cluster) -> dict[str, str]:
-    """An environment whose etcd gives that version, and in which only etcdutl restores."""
+    """An environment whose etcd gives that version."""
     folder.mkdir(exist_ok=True)
-    real = shutil.which("etcdutl") or shutil.which("etcdctl")
-    for name, script in {
-        "etcd": f'echo "etcd Version: {version}"',
-        "etcdctl": 'echo "Error: unknown command" >&2; exit 1',
-        "etcdutl": f'exec {real} "$@"',
-    }.items():
-        (folder / name).write_text(f"#!/bin/sh\n{script}\n")
-        (folder / name).chmod(0o755)
+    (folder / "etcd").write_text(f'#!/bin/sh\necho "etcd Version: {version}"\n')
+    (folder / "etcd").chmod(0o755)
     return dict(cluster.env, PATH=f"{folder}:{os.environ['PATH']}")
-
-
-def test_a_release_is_checked_and_restores_with_its_own_tool(
-    cluster: Cluster, tmp_path: Path
-) -> None:
-    cluster.create("a")
-    cluster.write("a", 0, b"a" * MIB)
-    cluster.cli("disk", "detach", "a")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
-    cluster.kill_all()
-
-    env = pose_as("3.5.9", tmp_path / "bin", cluster)
-    assert "3.5.9 is too old" in run(MILLPOND, "etcd", status=1, env=env).stderr
-    env = pose_as("3.6.4", tmp_path / "bin", cluster)
-    run(MILLPOND, "metadata", "restore", tmp_path / "backup", env=env)
-    cluster.up()
-    assert "back in time" in str(cluster.status()["problems"])
-    assert cluster.read("a", 0, MIB) == b"a" * MIB
 
 
 def test_debian_13s_release_is_accepted_but_no_step_from_it_to_3_6(
@@ -57,95 +33,11 @@ def test_debian_13s_release_is_accepted_but_no_step_from_it_to_3_6(
         return run(MILLPOND, "etcd", status=status, env=env).stderr
 
     cluster.kill_all()
+    assert "3.5.9 is too old" in start("3.5.9", 1)
     start("3.5.16", 0)
     assert "first run 3.5.26" in start("3.6.4", 1)
     start("3.5.26", 0)
     start("3.6.4", 0)
-
-
-def test_a_member_with_a_disk_from_before_a_restore_rejoins(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster = make_cluster(etcd=3)
-    cluster.create("kept")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
-    cluster.create("later")
-    cluster.kill_all()
-    for name in ("etcd0", "etcd1"):
-        cluster.cli("metadata", "restore", tmp_path / "backup", "--name", name)
-    cluster.up()
-    cluster.cli("resume-deletion")
-    cluster.wait_for_health("ok")
-    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
-
-
-@pytest.mark.parametrize("wiped", [False, True], ids=["on two members", "on one of two new drives"])
-def test_a_member_that_missed_a_second_restore_of_one_backup_is_a_stranger(
-    make_cluster: Callable[..., Cluster], tmp_path: Path, wiped: bool
-) -> None:
-    def restore(*names: str) -> None:
-        for name in names:
-            cluster.cli("metadata", "restore", tmp_path / "backup", "--name", name)
-
-    def cluster_id() -> int:
-        return int(json.loads(cluster.etcdctl("get", "any", "-wjson"))["header"]["cluster_id"])
-
-    cluster = make_cluster(etcd=3)
-    cluster.create("kept")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
-    cluster.kill_all()
-    restore("etcd0", "etcd1", "etcd2", "etcd0")
-    cluster.up()
-    cluster.create("given-up")
-    first = cluster_id()
-    cluster.kill_all()
-    if wiped:
-        cluster.wipe("etcd0")
-        cluster.wipe("etcd1")
-        restore("etcd1")
-    else:
-        restore("etcd0", "etcd1")
-    cluster.up()
-    assert cluster_id() != first
-    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
-    cluster.cli("resume-deletion")
-    cluster.wait_for_health("ok")
-    wait_until(lambda: not list(cluster.dir.glob("etcd*/member/restored")), "the backups going")
-
-
-def test_a_restore_on_one_member_displaces_no_majority(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster = make_cluster(etcd=3)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
-    cluster.create("later")
-    cluster.kill_all()
-    cluster.cli("metadata", "restore", tmp_path / "backup", "--name", "etcd0")
-    cluster.up()
-    cluster.wait_for_health("ok")
-    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["later"]
-
-
-def test_members_with_different_backups_wait_and_one_may_stay_away(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster = make_cluster(etcd=3)
-    cluster.cli("metadata", "backup", tmp_path / "wrong")
-    cluster.create("kept")
-    cluster.cli("metadata", "backup", tmp_path / "right")
-    cluster.kill_all()
-    cluster.cli("metadata", "restore", tmp_path / "wrong", "--name", "etcd0")
-    cluster.cli("metadata", "restore", tmp_path / "right", "--name", "etcd1")
-    cluster.start("etcd0", "etcd1")
-    cluster.cli("metadata", "start-without", "etcd2")
-    wait_until(lambda: "different backups" in cluster.log("etcd1"), "the refusal")
-
-    cluster.kill("etcd0")
-    cluster.wipe("etcd0")
-    cluster.start("etcd0")
-    cluster.cli("metadata", "start-without", "etcd2")
-    cluster.start("manager0")
-    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
 
 
 def test_a_member_that_has_restarted_is_not_called_down(

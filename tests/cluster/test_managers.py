@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
-from cluster import MIB, Cluster, assert_same, run, wait_until
+from cluster import MIB, Cluster, assert_same, wait_until
+from recovery import back_up, go_back_to
 
 MakeCluster = Callable[..., Cluster]
 
@@ -134,16 +135,6 @@ def test_a_host_that_was_removed_while_frozen_joins_again(cluster: Cluster) -> N
     exercise(cluster, "a")
 
 
-def test_a_backup_says_when_no_quorum_vouches_for_it(
-    make_cluster: MakeCluster, tmp_path: Path
-) -> None:
-    cluster = make_cluster(etcd=3)
-    assert cluster.cli("metadata", "backup", tmp_path / "sure").stderr == ""
-    cluster.kill("etcd0", "etcd2")
-    assert "out of date" in cluster.cli("metadata", "backup", tmp_path / "unsure").stderr
-    assert (tmp_path / "unsure").exists()
-
-
 def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_path: Path) -> None:
     old, new = os.urandom(MIB), os.urandom(MIB)
     cluster.create("a")
@@ -151,19 +142,12 @@ def test_a_restored_backup_serves_with_deletion_stopped(cluster: Cluster, tmp_pa
     cluster.cli("snapshot", "create", "a@s")
     cluster.cli("disk", "detach", "a")
     backup = tmp_path / "backup.db"
-    member = cluster.settings()["etcd"]["etcd0"]
-    cluster.etcdctl("snapshot", "save", backup)
+    back_up(cluster, backup)
     cluster.write("a", 0, os.urandom(MIB))
     cluster.cli("disk", "detach", "a")
     cluster.create("later")
 
-    cluster.kill_all()
-    cluster.wipe("etcd0")
-    peer = f"https://{member['peer_address']}"
-    run("etcdctl", "snapshot", "restore", backup, "--name=etcd0", f"--data-dir={cluster.dir}/etcd0",
-        f"--initial-cluster=etcd0={peer}", f"--initial-advertise-peer-urls={peer}",
-        "--initial-cluster-token=restored", env=dict(os.environ, ETCDCTL_API="3"))
-    cluster.up()
+    go_back_to(cluster, backup)
     assert "back in time" in str(cluster.status()["problems"])
     assert disk_names(cluster) == {"a"}
     assert_same(cluster.read("a@s", 0, MIB), old)

@@ -1,10 +1,20 @@
 """`metadata recover`, with real members of etcd."""
 
+import os
+import shutil
+import subprocess
+from pathlib import Path
 from typing import Callable
 
+import pytest
+
 from api import Api
-from cluster import Cluster, assert_same, wait_until
+from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from guest import Guest, advance, finish, start_guests
+from ports import free_ports
+from recovery import (awaits_recovery, back_up, go_back_to, lose_all_metadata,
+                      recover_with_restarts, start_but_hosts, start_with_new_credentials)
+from test_upgrade import old, sizes  # noqa: F401
 
 
 def test_nothing_is_lost_with_every_member_of_etcd_and_a_node(
@@ -57,9 +67,132 @@ def test_guests_go_on_while_etcd_is_emptied_and_recovered(cluster: Cluster) -> N
     for round in range(2):
         cluster.kill("etcd0")
         cluster.wipe("etcd0")
-        cluster.up()
+        assert "metadata recover" in cluster.refused("dev", "up", cluster.dir)
         cluster.cli("metadata", "recover")
         cluster.cli("snapshot", "create", f"{guests[0].disk}@{round}")
         advance(guests)
     finish(guests)
     cluster.wait_for_health("ok")
+
+
+def disk_names(cluster: Cluster) -> list[str]:
+    return [disk["name"] for disk in cluster.json("disk", "ls")]
+
+
+def test_no_backup_displaces_the_nodes_copy(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("d")
+    cluster.write("d", 0, b"a" * 4096)
+    cluster.cli("disk", "detach", "d")
+    backup = back_up(cluster, tmp_path / "backup")
+    cluster.write("d", 0, b"b" * 4096)
+    cluster.cli("disk", "detach", "d")
+    cluster.create("later")
+    cluster.kill_all()
+    cluster.wipe("etcd0")
+    assert "metadata recover" in cluster.refused("metadata", "restore", backup, "--name", "etcd0")
+    assert "has been removed" in cluster.refused("metadata", "backup", tmp_path / "next")
+
+    peer = "https://" + cluster.settings()["etcd"]["etcd0"]["peer_address"]
+    run("etcdctl", "snapshot", "restore", backup, "--name=etcd0", f"--data-dir={cluster.dir}/etcd0",
+        f"--initial-cluster=etcd0={peer}", f"--initial-advertise-peer-urls={peer}",
+        "--initial-cluster-token=restored", env=dict(os.environ, ETCDCTL_API="3"))
+    cluster.up()
+    assert awaits_recovery(cluster)
+    assert "leave out --from" in cluster.refused("metadata", "recover", "--from", backup, "--force")
+    assert not cluster.json("metadata", "recover")["forced"]
+    assert disk_names(cluster) == ["d", "later"]
+    assert cluster.read("d", 0, 4096) == b"b" * 4096
+
+
+def test_a_backup_of_the_last_release_is_recovered_whole_or_refused(
+    old: Cluster, tmp_path: Path  # noqa: F811
+) -> None:
+    cluster, backup, data = old, tmp_path / "backup", os.urandom(MIB)
+    cluster.create("early", len(data))
+    cluster.write("early", 0, data)
+    cluster.cli("disk", "detach", "early")
+    cluster.cli("metadata", "backup", backup)
+    cluster.create("late")
+    lose_all_metadata(cluster)
+    cluster.program = MILLPOND
+    (cluster.dir / "certs/client.founded").touch()
+    start_but_hosts(cluster)
+
+    image = backup.read_bytes()
+    for spoilt in (b"", image[:-4096], image[:8192], image.replace(b"early", b"earlx")):
+        (tmp_path / "spoilt").write_bytes(spoilt)
+        refusal = cluster.refused("metadata", "recover", "--from", tmp_path / "spoilt")
+        assert "is not a whole backup" in refusal
+    # A member's database has no hash.
+    (tmp_path / "spoilt").write_bytes(image[:-32].replace(b"\x05early", b"\x05earlx"))
+    assert "is damaged" in cluster.refused("metadata", "recover", "--from", tmp_path / "spoilt")
+
+    assert "resume-deletion" in cluster.cli("metadata", "recover", "--from", backup).stderr
+    start_with_new_credentials(cluster)
+    assert disk_names(cluster) == ["early"]
+    assert_same(cluster.read("early"), data)
+    cluster.cli("resume-deletion")
+    cluster.wait_for_health("ok")
+
+
+def test_the_database_of_a_recovered_member_serves_as_a_backup(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("d")
+    for name in "zam":
+        cluster.cli("snapshot", "create", f"d@{name}")
+    cluster.kill("etcd0")
+    cluster.wipe("etcd0")
+    cluster.start("etcd0")
+    cluster.cli("metadata", "recover")
+    cluster.cli("snapshot", "create", "d@b")
+    cluster.down()
+    shutil.copy(cluster.dir / "etcd0/member/snap/db", tmp_path / "db")
+    go_back_to(cluster, tmp_path / "db")
+    assert [each["name"] for each in cluster.json("snapshot", "ls", "d")] == list("zamb")
+
+
+@pytest.mark.parametrize("last", ["runs", "is away"])
+def test_members_with_no_quorum_are_started_afresh(
+    make_cluster: Callable[..., Cluster], last: str
+) -> None:
+    cluster = make_cluster(etcd=3, hosts=1)
+    cluster.create("kept")
+    cluster.kill("etcd1", "etcd2")
+    for member in ("etcd1", "etcd2"):
+        cluster.wipe(member)
+    if last == "is away":
+        cluster.kill("etcd0")
+    cluster.start("etcd1", "etcd2")
+    recover_with_restarts(cluster, *(["etcd0"] if last == "runs" else []))
+    assert disk_names(cluster) == ["kept"]
+
+    cluster.up()
+    cluster.wait_for_health("ok")
+    assert list(cluster.dir.glob("etcd0/*/**/snap/db")) != [cluster.dir / "etcd0/member/snap/db"]
+    cluster.kill("etcd1")
+    cluster.create("with-its-vote")
+
+
+def test_members_keep_their_data_from_a_manager_that_cannot_reach_them(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("kept")
+    cluster.kill("manager0")
+    settings, address = cluster.config.read_text(), cluster.settings()["etcd"]["etcd0"]["address"]
+    cluster.config.write_text(settings.replace(address, f"127.0.0.1:{free_ports(1)}"))
+    manager = subprocess.Popen([MILLPOND, "manager"], env=cluster.env)
+    try:
+        assert "etcd still cannot be used" in cluster.refused("metadata", "recover")
+    finally:
+        manager.kill()
+        manager.wait()
+        cluster.config.write_text(settings)
+    assert cluster.processes()["etcd0"]["pid"]
+    cluster.start("manager0")
+    assert disk_names(cluster) == ["kept"]

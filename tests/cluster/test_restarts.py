@@ -128,30 +128,3 @@ def test_a_member_whose_first_try_to_join_fails_tries_again(
     assert not failing.exists()
     cluster.kill("etcd1")
     cluster.create("with-its-vote")
-
-
-def test_three_members_are_restored_from_one_backup(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
-) -> None:
-    cluster, backup, data = make_cluster(etcd=3), tmp_path / "backup.db", os.urandom(MIB)
-    cluster.create("early", len(data))
-    cluster.write("early", 0, data)
-    cluster.cli("disk", "detach", "early")
-    cluster.kill("etcd0")
-    cluster.cli("metadata", "backup", backup)
-    assert "exists" in cluster.refused("metadata", "backup", backup)
-    assert "running" in cluster.refused("metadata", "restore", backup, "--name", "etcd1")
-    cluster.create("late")
-
-    cluster.down()
-    cluster.wipe("etcd2")
-    (tmp_path / "cut.db").write_bytes(backup.read_bytes()[:-4096])
-    cluster.refused("metadata", "restore", tmp_path / "cut.db", "--name", "etcd1")
-    for name in cluster.processes("etcd"):
-        cluster.cli("metadata", "restore", backup, "--name", name)
-    cluster.up()
-    assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["early"]
-    assert_same(cluster.read("early"), data)
-    assert "resume-deletion" in cluster.cli("status").stdout
-    cluster.cli("resume-deletion")
-    cluster.wait_for_health("ok")

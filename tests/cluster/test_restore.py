@@ -1,4 +1,4 @@
-"""Restoring the metadata of a cluster that has lived on since its backup."""
+"""Old metadata, from a backup or a folder, in a cluster that has lived on since."""
 
 import base64
 import json
@@ -14,6 +14,8 @@ import nbd
 import pytest
 
 from cluster import MIB, Cluster, assert_same, wait_until
+from recovery import (awaits_recovery, back_up, go_back_to, lose_all_metadata,
+                      start_with_new_credentials)
 
 
 class OpenBug(AssertionError):
@@ -31,11 +33,7 @@ def start(cluster: Cluster) -> None:
     cluster.start(*cluster.processes("node"), *cluster.processes("host"))
 
 
-def restore(cluster: Cluster, backup: Path) -> None:
-    """Steps 1 to 3 of the manual."""
-    cluster.kill_all()
-    cluster.cli("metadata", "restore", backup)
-    start(cluster)
+restore = go_back_to
 
 
 def fill(cluster: Cluster, disk: str, data: bytes, offset: int = 0) -> None:
@@ -85,7 +83,7 @@ def wait_for_nodes_to_see_etcd(cluster: Cluster) -> None:
 
 
 def is_alarmed(cluster: Cluster) -> bool:
-    return "no backup was restored" in str(cluster.status()["problems"])
+    return "has gone back in time" in str(cluster.status()["problems"])
 
 
 def test_groups_that_moved_since_the_backup_are_found(
@@ -95,7 +93,7 @@ def test_groups_that_moved_since_the_backup_are_found(
     data = os.urandom(16 * MIB)
     cluster.create("a")
     fill(cluster, "a", data)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.up(nodes=4)
     for node in ("node0", "node1"):
         cluster.cli("node", "drain", node)
@@ -105,12 +103,12 @@ def test_groups_that_moved_since_the_backup_are_found(
         return max(used["node0"], used["node1"]) < MIB
 
     wait_until(is_drained, "the first two nodes dropping their copies")
-    cluster.kill_all()
-    cluster.cli("metadata", "restore", tmp_path / "backup")
-    cluster.start("etcd0", *cluster.processes("manager"), "node0", "node1", "node2", "host0")
+    lose_all_metadata(cluster)
+    cluster.start("etcd0", *cluster.processes("manager"), "node0", "node1", "node2")
+    cluster.cli("metadata", "recover", "--from", tmp_path / "backup")
     cluster.cli("resume-deletion")
     # One that comes only now must not drop what the records do not give it.
-    cluster.start("node3")
+    start_with_new_credentials(cluster)
     cluster.wait_for_health("ok")
     assert_same(cluster.read("a"), data.ljust(64 * MIB, b"\0"))
     cluster.cli("check")
@@ -128,11 +126,11 @@ def test_a_disk_whose_logged_writes_were_released_stays_down(
     cluster.create("busy")
     fill(cluster, "a", b"o" * 4096)
     cluster.write("a", 0, b"n" * 4096)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.cli("disk", "detach", "a")
     churn(cluster, "busy", 48 * MIB)
 
-    restore(cluster, tmp_path / "backup")
+    go_back_to(cluster, tmp_path / "backup")
     wait_until(lambda: cluster.json("disk", "info", "a")["loss"], "the loss being named")
     with pytest.raises(nbd.Error):
         cluster.read("a", 0, 4096)
@@ -146,7 +144,7 @@ def test_logs_that_were_replaced_since_the_backup_vouch_for_nothing(
     cluster = make_cluster(hosts=1)
     cluster.create("a")
     cluster.write("a", 0, b"n" * 4096)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.cli("disk", "detach", "a")
     for node in cluster.processes("node"):
         cluster.kill(node, number=SIGTERM)
@@ -155,7 +153,7 @@ def test_logs_that_were_replaced_since_the_backup_vouch_for_nothing(
         cluster.start(node)
         cluster.wait_for_health("ok")
 
-    restore(cluster, tmp_path / "backup")
+    go_back_to(cluster, tmp_path / "backup")
     assert is_whole_or_down(cluster, "a", b"n" * 4096)
 
 
@@ -180,26 +178,25 @@ def test_a_log_that_was_put_back_does_not_vouch_after_a_restore(
     if is_marked:
         wait_until(has_mark, "the second write's mark")
     cluster.freeze("host0")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.thaw("host0")
     cluster.cli("disk", "detach", "a")
     churn(cluster, "busy", 48 * MIB)
     cluster.down()
     cluster.restore("node0", old)
 
-    cluster.cli("metadata", "restore", tmp_path / "backup")
-    start(cluster)
+    go_back_to(cluster, tmp_path / "backup")
     assert is_whole_or_down(cluster, "a", b"n" * 4096)
 
 
 def test_logged_writes_come_back_up_to_the_restored_size(cluster: Cluster, tmp_path: Path) -> None:
     cluster.create("a", "4M")
     cluster.write("a", 0, b"b" * 4096)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.cli("disk", "resize", "a", "--size", "8M")
     cluster.write("a", 6 * MIB, b"l" * 4096)
 
-    restore(cluster, tmp_path / "backup")
+    go_back_to(cluster, tmp_path / "backup")
     cluster.cli("disk", "resize", "a", "--size", "8M")
     assert_same(cluster.read("a"), (b"b" * 4096).ljust(8 * MIB, b"\0"))
 
@@ -212,9 +209,9 @@ def test_a_snapshot_after_a_restore_has_an_identity_of_its_own(
         return str(cluster.json("snapshot", "ls", "a")[0]["identity"])
 
     cluster.create("a")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     before = next_identity()
-    restore(cluster, tmp_path / "backup")
+    go_back_to(cluster, tmp_path / "backup")
     assert next_identity() != before
 
 
@@ -223,10 +220,10 @@ def test_a_second_restore_leaps_past_the_first(
 ) -> None:
     cluster = make_cluster(hosts=1)
     cluster.create("a")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     leaps = [0]
     for _ in range(3):
-        restore(cluster, tmp_path / "backup")
+        go_back_to(cluster, tmp_path / "backup")
         revision = present_revision(cluster)
         wait_until(lambda: remembered(cluster, "node0")[1] > leaps[-1], "a later leap")
         wait_until(lambda: remembered(cluster, "node0")[0] >= revision, "a node seeing that")
@@ -239,13 +236,12 @@ def test_the_logs_are_empty_after_a_restore(
 ) -> None:
     """They would keep the records of a disk that the backup lacks, if those came back."""
     cluster = make_cluster(hosts=1, log_size="32M")
-    cluster.cli("metadata", "backup", tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
     cluster.create("later")
     churn(cluster, "later", 8 * MIB)
     cluster.cli("disk", "detach", "later")
     cluster.down()
-    cluster.cli("metadata", "restore", tmp_path / "backup")
-    start(cluster)
+    go_back_to(cluster, tmp_path / "backup")
     used = used_bytes(cluster, "log")
     assert max(used.values()) < 4 * MIB
 
@@ -354,8 +350,8 @@ def test_a_folder_from_before_deletion_resumed_is_not_taken_for_a_restore(
     make_cluster: Callable[..., Cluster], tmp_path: Path, stopped: str
 ) -> None:
     cluster = make_cluster(hosts=1)
-    cluster.cli("metadata", "backup", tmp_path / "backup")
-    restore(cluster, tmp_path / "backup")
+    back_up(cluster, tmp_path / "backup")
+    go_back_to(cluster, tmp_path / "backup")
     old = copy_of_etcd(cluster)
     cluster.cli("resume-deletion")
     cluster.wait_for_health("ok")
@@ -370,31 +366,26 @@ def test_a_folder_from_before_deletion_resumed_is_not_taken_for_a_restore(
     wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)
 
 
-@pytest.mark.parametrize("has_run", [True, False])
 def test_a_folder_of_an_earlier_restore_is_not_taken_for_a_new_one(
-    make_cluster: Callable[..., Cluster], tmp_path: Path, has_run: bool
+    make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     cluster = make_cluster(hosts=1)
     cluster.create("a")
-    cluster.cli("metadata", "backup", tmp_path / "first")
-    cluster.kill_all()
-    cluster.cli("metadata", "restore", tmp_path / "first")
-    old = cluster.save("etcd0")
-    start(cluster)
-    if has_run:
-        old = copy_of_etcd(cluster)
+    back_up(cluster, tmp_path / "first")
+    go_back_to(cluster, tmp_path / "first")
+    old = copy_of_etcd(cluster)
     cluster.cli("resume-deletion")
     cluster.wait_for_health("ok")
     fill(cluster, "a", b"n" * 4096)
-    cluster.cli("metadata", "backup", tmp_path / "second")
-    restore(cluster, tmp_path / "second")
+    back_up(cluster, tmp_path / "second")
+    go_back_to(cluster, tmp_path / "second")
     assert not is_alarmed(cluster)
     assert cluster.read("a", 0, 4096) == b"n" * 4096
 
     cluster.kill_all()
     cluster.restore("etcd0", old)
     start(cluster)
-    wait_until(lambda: is_alarmed(cluster), "the alarm", timeout=30)
+    wait_until(lambda: awaits_recovery(cluster), "the alarm", timeout=30)
     with ThreadPoolExecutor() as threads:
         reading = threads.submit(cluster.read, "a", 0, 4096)
         assert not wait([reading], timeout=2).done

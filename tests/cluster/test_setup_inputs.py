@@ -50,10 +50,6 @@ def test_init_takes_no_size_for_a_path(option: str) -> None:
     assert "looks like a size" in refusal("init", "a=127.0.0.1", option, "2T")
 
 
-def test_a_backup_of_the_metadata_makes_no_file_named_dash(tmp_path: Path) -> None:
-    assert "name a file" in refusal("metadata", "backup", "-", cwd=tmp_path)
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
 @pytest.mark.parametrize("option", ["--drives", "--pool"])
 def test_init_keeps_a_pool_within_the_largest_file(tmp_path: Path, option: str) -> None:
@@ -178,15 +174,14 @@ def test_init_hands_over_no_folder_that_was_not_named(tmp_path: Path, exists: bo
         ("cluster.key", "invite b"),
         ("certs/member-b.key", "invite b"),
         ("certs/member-a.key", "etcd"),
-        ("certs/client.key", "metadata backup FOLDER/backup"),
+        ("certs/client.key", "manager"),
     ],
 )
 def test_a_key_that_others_can_read_is_refused(tmp_path: Path, key: str, command: str) -> None:
     site = Site(tmp_path)
     site.init()
     (tmp_path / "a" / key).chmod(0o644)
-    words = command.replace("FOLDER", str(tmp_path)).split()
-    assert f"{key} is open to other users" in site.machines["a"].refused(*words)
+    assert f"{key} is open to other users" in site.machines["a"].refused(*command.split())
 
 
 @pytest.mark.parametrize("again", ["init", "invite"])

@@ -130,15 +130,3 @@ def test_set_up_syncs_every_name_that_it_makes(tmp_path: Path) -> None:
         elif call := re.match(r"fsync\(\d+<(.+)>", line):
             unsynced.discard(Path(call[1]))
     assert changes > 10 and not unsynced
-
-
-def test_a_metadata_backup_is_synced_before_it_is_named(pond: Cluster, tmp_path: Path) -> None:
-    words = [MILLPOND, "metadata", "backup", tmp_path / "db"]
-    traced(pond, tmp_path / "log", ["-f", "-y", "-e", "trace=fsync,/rename"], *words)
-    in_order = rf"fsync\(\d+<\S+/db.part>.*rename.*fsync\(\d+<{re.escape(str(tmp_path))}>"
-    assert re.search(in_order, (tmp_path / "log").read_text(), re.DOTALL)
-
-
-def test_a_metadata_backup_ignores_etcdctls_variables(pond: Cluster, tmp_path: Path) -> None:
-    env = dict(pond.env, ETCDCTL_API="2", ETCDCTL_CACERT=str(tmp_path / "another.crt"))
-    assert run(MILLPOND, "metadata", "backup", tmp_path / "db", env=env).stderr == ""

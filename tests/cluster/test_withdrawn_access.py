@@ -7,13 +7,15 @@ import pytest
 from api import Api
 from cluster import Cluster, wait_until
 from conftest import SMALL
-from test_restore import OpenBug, require, start
+from recovery import back_up, lose_all_metadata, start_but_hosts, start_with_new_credentials
 
 
 class Restored(NamedTuple):
     pond: Cluster
     revoked_token: str
     said: str
+    patterns_left: list[str]
+    problems: str
 
 
 @pytest.fixture(scope="module")
@@ -25,14 +27,19 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
         operator = Api.operator(pond)
         for number in range(130):  # more than one commit can erase
             operator.post("tokens", name=f"t{number}", role="reader")
-        pond.cli("metadata", "backup", folder / "backup")
+        back_up(pond, folder / "backup")
         pond.cli("token", "rm", "operator", "--all-tenants")
         pond.cli("host", "allow", "host0", "*", "--remove")
         pond.cli("host", "revoke", "host1")
-        pond.kill_all()
-        said = pond.cli("metadata", "restore", folder / "backup").stderr
-        start(pond)
-        yield Restored(pond, operator.token, said)
+        lose_all_metadata(pond)
+        start_but_hosts(pond)
+        said = pond.cli("metadata", "recover", "--from", folder / "backup").stderr
+        left = patterns(pond, "host0")
+        pond.cli("dev", "start", pond.dir, "host1", status=None)
+        wait_until(lambda: not pond.processes()["host1"]["pid"], "the revoked host's end")
+        problems = str(pond.status()["problems"])
+        start_with_new_credentials(pond)
+        yield Restored(pond, operator.token, said, left, problems)
     finally:
         pond.destroy()
 
@@ -45,7 +52,7 @@ def test_a_restore_ends_every_token_and_says_so(restored: Restored) -> None:
     pond = restored.pond
     assert pond.json("token", "ls") == []
     assert Api(pond, restored.revoked_token).refused("GET", "disks").code == "unauthenticated"
-    assert "ends every API token" in restored.said
+    assert "every API token" in restored.said
     new = Api.operator(pond)
     pond.kill("manager0")
     pond.start("manager0")
@@ -53,14 +60,12 @@ def test_a_restore_ends_every_token_and_says_so(restored: Restored) -> None:
     assert new.names("disks") == []
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="only the metadata has the patterns")
 def test_a_restore_brings_back_no_pattern(restored: Restored) -> None:
-    require(not patterns(restored.pond, "host0"), "the host may take every disk again")
+    assert restored.patterns_left == []
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="only the metadata has the revocations")
 def test_a_restore_brings_back_no_credential(restored: Restored) -> None:
-    require("host1 cannot come back" in str(restored.pond.status()), "it is valid again")
+    assert "host1 cannot come back" in restored.problems
 
 
 @pytest.mark.parametrize("command, host", [("revoke", "host2"), ("remove", "host3")])

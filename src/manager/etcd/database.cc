@@ -1,5 +1,8 @@
 #include "manager/etcd/database.h"
 
+#include <openssl/sha.h>
+
+#include <array>
 #include <bit>
 #include <fstream>
 #include <functional>
@@ -70,8 +73,13 @@ class Database {
       : image_(image), meta_(load<MetaPage>(bytes_in(image))) {
     const auto other = load<MetaPage>(bytes_in(rest_of(image, meta_.page_bytes)));
     if (other.magic == kBoltMagic && other.transaction > meta_.transaction) meta_ = other;
-    require_whole(meta_.magic == kBoltMagic);
+    require_whole(meta_.magic == kBoltMagic && meta_.page_bytes != 0);
     walk(page(meta_.buckets.root), [this](auto name, auto bucket) { buckets[name] = bucket; });
+  }
+
+  void require_all_pages() const {
+    if (image_.size() / meta_.page_bytes < meta_.pages)
+      throw Error(Code::kDamaged, "it is cut short");
   }
 
   // Each bucket only once.
@@ -119,6 +127,15 @@ class Database {
 
 int64_t revision_in(std::string_view place) {
   return std::byteswap(load<int64_t>(bytes_in(place)));
+}
+
+void require_own_hash(std::string_view snapshot) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  const size_t body = snapshot.size() - hash.size();
+  SHA256(bytes_in(snapshot).data(), body, hash.data());
+  if (!std::ranges::equal(hash, bytes_in(snapshot.substr(body)))) {
+    throw Error(Code::kDamaged, "it does not match its hash");
+  }
 }
 
 }  // namespace
@@ -170,6 +187,33 @@ LastChanges check_last_changes(std::string_view image, std::string_view prefix) 
     }
   }
   return changes;
+}
+
+Stored read_database(std::string_view image, std::string_view prefix) {
+  constexpr size_t kSectorBytes = 512;
+  if (image.size() % kSectorBytes == SHA256_DIGEST_LENGTH) require_own_hash(image);
+  if (const auto key = check_last_changes(image, prefix).damaged) {
+    throw Error(Code::kDamaged, "the last change of {:.120} is damaged", *key);
+  }
+  Database database(image);
+  database.require_all_pages();
+  Stored stored;
+  std::map<std::string, pb::Entry> latest;
+  wire::Pair pair;
+  database.walk_bucket(database.buckets["key"], [&](auto place, auto value) {
+    require_whole(pair.ParseFromArray(value.data(), static_cast<int>(value.size())));
+    stored.revision = revision_in(place);
+    if (rest_of(place, kErasureMarkAt) == "t") {
+      latest.erase(pair.key());
+    } else if (pair.key().starts_with(prefix)) {
+      pb::Entry& entry = latest[pair.key()];
+      entry.set_key(pair.key().substr(prefix.size()));
+      entry.set_value(pair.value());
+      entry.set_revision(stored.revision);
+    }
+  });
+  for (auto& [key, entry] : latest) stored.entries.push_back(std::move(entry));
+  return stored;
 }
 
 }  // namespace millpond::etcd

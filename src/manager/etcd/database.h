@@ -1,4 +1,4 @@
-// Checks of etcd's database, a file of bbolt, which has no checksums.
+// Checking and reading etcd's database, a file of bbolt, which has no checksums.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -7,6 +7,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "protocol/meta/store.pb.h"
 
 namespace millpond::etcd {
 
@@ -27,5 +30,13 @@ struct LastChanges {
 // Of the keys under `prefix`. etcd stores each revision twice, and erases only what it has. Throws
 // kDamaged if `image` is not whole.
 LastChanges check_last_changes(std::string_view image, std::string_view prefix);
+
+struct Stored {
+  int64_t revision = 0;
+  std::vector<pb::Entry> entries;  // in key order, and without the prefix
+};
+// The latest records under `prefix` of a database, or of a snapshot, which ends with its hash.
+// Throws kDamaged unless it is whole.
+Stored read_database(std::string_view image, std::string_view prefix);
 
 }  // namespace millpond::etcd

@@ -58,6 +58,14 @@ class Starter {
     }
   }
 
+  Start prepare_fresh_start(uint64_t id) {
+    env_.listen(self_.peer);
+    spdlog::warn("{} starts empty for a recovery, and keeps what it had in {}", self_.name,
+                 shelf_.set_aside_for_recovery(id).native());
+    options_.token += fmt::format("-{:x}", id);
+    return {arguments("new", options_.members)};
+  }
+
   Task<> await() {
     Membership own(env_, self_.client, options_.credentials);
     while (!co_await attempt(own.list())) {
@@ -183,8 +191,7 @@ class Starter {
       co_await leave(view);
       throw Error(Code::kUnavailable,
                   "{}, and this member has no recent copy to tell which. Remove the damaged one "
-                  "with `etcdctl member remove`, or empty every member and run "
-                  "`millpond metadata recover`",
+                  "with `etcdctl member remove`, or run `millpond metadata recover`",
                   dispute);
     }
     spdlog::warn("{}: {} starts from its own disk, to tell which", dispute, self_.name);
@@ -204,22 +211,16 @@ class Starter {
       known_cluster_ = shelf_.cluster();
     }
     const Start from_disk{arguments("new", options_.members)};
-    if (others_.empty()) {
-      if (shelf_.has_log() || options_.founding) co_return from_disk;
-      throw Error(Code::kNotFound, "{} has no data and is etcd's only member: restore a backup",
-                  self_.name);
-    }
+    if (others_.empty() && (shelf_.has_log() || options_.founding)) co_return from_disk;
     // First, since a founder that runs takes seconds to say that it has no quorum.
     if (options_.founding && (roll_call_ || !shelf_.has_log())) {
       if (co_await roll_call(network).may_found()) co_return from_disk;
     }
     const std::optional<View> view = co_await ask_others();
     if (!view) {
-      auto turn = co_await roll_call(network).require_turn();
-      if (auto* backup = std::get_if<FetchedBackup>(&turn)) co_return Start{.backup = *backup};
+      const RollCall::Turn turn = co_await roll_call(network).require_turn();
       shelf_.count_start();
-      co_return Start{.arguments = from_disk.arguments,
-                      .following = std::get<RollCall::Turn>(turn).following};
+      co_return Start{.arguments = from_disk.arguments, .following = turn.following};
     }
     roll_call_.reset();
     co_await claim_learners_place(*view);
@@ -311,6 +312,10 @@ const MemberAddress& MemberOptions::self() const {
 
 Task<Start> prepare_member(rpc::Network& network, MemberOptions options) {
   co_return co_await Starter(network.env(), std::move(options)).prepare(network);
+}
+
+Start prepare_fresh_start(Env& env, MemberOptions options, uint64_t id) {
+  return Starter(env, std::move(options)).prepare_fresh_start(id);
 }
 
 Task<> await_member(Env& env, MemberOptions options) {

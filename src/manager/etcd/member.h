@@ -8,8 +8,6 @@
 // A member gives up its own copy only for one that two others have: see comparison.h.
 #pragma once
 
-#include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -40,15 +38,6 @@ struct MemberOptions {
   // quorum to join only if the same is true of all: otherwise it could help to elect a member that
   // lacks committed entries.
   bool founding = true;
-  std::string vote_mark = {};  // a file outside its data: when it last came to vote, in Unix ms
-  std::set<std::string> excused = {};  // those that the operator has said to start without
-};
-
-// A copy of the backup that another member was restored from.
-struct FetchedBackup {
-  std::string file;
-  std::string restore;            // that restore's id
-  std::set<std::string> excused;  // so far
 };
 
 struct Start {
@@ -61,8 +50,6 @@ struct Start {
   // The others' copies differ, so it starts from its own disk, to show which is sound. First run it
   // with kFollowingFlags and kTrialFlag until its log grows, and then ask Shelf::end_trial.
   bool on_trial = false;
-  // If so, there is nothing to run yet. Restore this, and prepare the member again.
-  std::optional<FetchedBackup> backup = std::nullopt;
 };
 
 inline const std::vector<std::string> kFollowingFlags{"--election-timeout=50000",
@@ -74,6 +61,10 @@ inline constexpr Duration kLongestFollowing = 20s;
 // Call before each start of a member.
 // Waits until the others have a quorum, or need this member's disk. Throws kBusy if it runs.
 Task<Start> prepare_member(rpc::Network& network, MemberOptions options);
+
+// In place of that, for a recovery: sets its data aside, and has it found an empty cluster with any
+// majority that is given the same `id`. See fresh_start.h.
+Start prepare_fresh_start(Env& env, MemberOptions options, uint64_t id);
 
 // Call once the member has been started. Returns when it votes and the cluster has a quorum,
 // promoting it if it is a learner. Waits as long as that takes.

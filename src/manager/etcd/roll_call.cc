@@ -22,7 +22,7 @@ namespace millpond::etcd {
 namespace {
 
 constexpr Duration kRollTimeout = 1s;
-constexpr Duration kBackupPartTimeout = 30s;
+constexpr Duration kDatabasePartTimeout = 30s;
 // By when a leader that has lost its quorum has stepped down, and so forgotten how far this
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
@@ -39,7 +39,7 @@ uint64_t voters_id(const nlohmann::json& members, const MemberAddress& member) {
   return 0;
 }
 
-// The id that etcd gives a founder. A restore, which has another token, gives another.
+// The id that etcd gives a founder. A fresh start, which has another token, gives another.
 uint64_t founders_id(const MemberAddress& member, const std::string& token) {
   const std::string text = "https://" + member.peer + token;
   std::array<uint8_t, SHA_DIGEST_LENGTH> hash{};
@@ -81,16 +81,13 @@ RollCall::RollCall(rpc::Network& network, const MemberOptions& options, std::opt
       options_(options),
       log_(log),
       vain_starts_(Shelf(options.directory).vain_starts()),
-      restore_(log ? Shelf(options.directory).restored().id() : ""),
       began_(network.env().now()),
-      excused_(options.excused),
       http_(network.env(), options.credentials, {}),
       quiet_(network.handshake()),
       answering_(network.env(), quiet_),
       server_(answering_, network.env().listen(options.self().peer), router_) {
   router_.on(kRoll, std::bind_front(&RollCall::answer, this));
-  router_.on(kBackupPart, std::bind_front(&RollCall::give_backup, this));
-  if (!restore_.empty() && Shelf(options.directory).restored().has_lapsed()) give_up_restore();
+  router_.on(kDatabasePart, std::bind_front(&RollCall::give_database, this));
 }
 
 Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
@@ -101,17 +98,6 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   answer.set_name(options_.name);
   answer.set_founding(is_founding());
   answer.set_vain_starts(vain_starts_);
-  answer.set_restore(restore_);
-  if (int64_t voted = 0; std::ifstream(options_.vote_mark) >> voted) {
-    const Duration age = std::chrono::system_clock::now().time_since_epoch() - voted * 1ms;
-    if (age >= 0s) answer.set_voted_ms_ago(age / 1ms);
-  }
-  std::error_code unknown;
-  const auto installed = std::filesystem::last_write_time(options_.credentials.key, unknown);
-  if (options_.founding && !unknown) {
-    const Duration age = std::chrono::file_clock::now() - installed;
-    if (age >= 0s) answer.set_installed_ms_ago(age / 1ms);
-  }
   if (log_) {
     answer.set_cluster(log_->cluster);
     answer.mutable_position()->set_term(log_->last.term);
@@ -120,17 +106,15 @@ Task<pb::RollAnswer> RollCall::answer(pb::RollQuery query) {
   co_return answer;
 }
 
-Task<pb::BackupPart> RollCall::give_backup(pb::BackupQuery query) {
-  const Shelf shelf(options_.directory);
-  if (query.database() ? !log_ : !gives_backup_ || query.restore() != restore_) {
-    throw Error(Code::kUnavailable, "{} does not give its data now", options_.name);
-  }
-  const auto path = query.database() ? shelf.database() : shelf.restored().backup();
+Task<pb::DatabasePart> RollCall::give_database(pb::DatabaseQuery query) {
+  if (!query.database() || !log_)
+    throw Error(Code::kUnavailable, "{} has no such data", options_.name);
+  const std::filesystem::path path = Shelf(options_.directory).database();
   std::ifstream file(path, std::ios::binary);
   std::string data(kMiB, '\0');
   file.seekg(static_cast<std::streamoff>(query.offset())).read(data.data(), std::ssize(data));
   if (!file && !file.eof()) throw Error(Code::kIo, "cannot read {}", path.native());
-  pb::BackupPart part;
+  pb::DatabasePart part;
   part.set_data(data.data(), file.gcount());
   co_return part;
 }
@@ -152,14 +136,10 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
     const bool ahead =
         answer->has_position() &&
         (!log_ || (position == log_->last ? yields_tie_to(*answer) : position > log_->last));
-    Other other{.name = name,
-                .standing = ahead ? Standing::kAhead : Standing::kBehind,
-                .cluster = answer->cluster(),
-                .founding = answer->founding(),
-                .restore = answer->restore()};
-    if (answer->has_voted_ms_ago()) other.voted_ago = answer->voted_ms_ago() * 1ms;
-    if (answer->has_installed_ms_ago()) other.installed_ago = answer->installed_ms_ago() * 1ms;
-    co_return other;
+    co_return Other{.name = name,
+                    .standing = ahead ? Standing::kAhead : Standing::kBehind,
+                    .cluster = answer->cluster(),
+                    .founding = answer->founding()};
   }
   // Its client address answers nothing until it has been part of a quorum.
   const std::string url = "https://" + member.peer + "/members";
@@ -201,70 +181,16 @@ Task<bool> RollCall::may_found() {
   co_return std::ranges::all_of(co_await ask_all(), &Other::founding);
 }
 
-std::map<uint64_t, size_t> RollCall::count_clusters(const std::vector<Other>& others) const {
-  std::map<uint64_t, size_t> counts;
-  if (log_ && !is_founding()) ++counts[log_->cluster];
-  for (const Other& other : others) {
-    if (other.cluster != 0 && !other.founding) ++counts[other.cluster];
-  }
-  return counts;
-}
-
-void RollCall::give_up_restore() {
-  has_lapsed_ = true;
-  gives_backup_ = false;
-  restore_.clear();
-  log_.reset();
-}
-
-// Each machine measures by its own clock. `age` is from before the others were asked.
-void RollCall::weigh_own_restore(const std::vector<Other>& others, Duration age) {
-  gives_backup_ = std::ranges::count(others, Standing::kUnheard, &Other::standing) == 0;
-  const auto has_gone_on = [&](const Other& other) {
-    return other.cluster != log_->cluster && other.voted_ago.value_or(age) < age;
-  };
-  const auto may_have_forgotten = [&](const Other& other) {
-    return other.cluster != log_->cluster && other.installed_ago.value_or(age) < age;
-  };
-  const size_t reinstalled = std::ranges::count_if(others, may_have_forgotten);
-  const size_t excused = options_.members.size() - 1 - others.size();
-  const bool may_have_gone_on =
-      reinstalled != 0 && reinstalled + excused > options_.members.size() / 2;
-  if (!may_have_gone_on && std::ranges::none_of(others, has_gone_on)) return;
-  Shelf(options_.directory).restored().lapse();
-  give_up_restore();
-}
-
-// A restore that was given up long ago must not displace a cluster that can have a quorum.
-const RollCall::Other* RollCall::find_restore_to_follow(const std::vector<Other>& others) const {
-  const auto is_most = [&](const auto& each) { return each.second > options_.members.size() / 2; };
-  if (std::ranges::count(others, Standing::kUnheard, &Other::standing) != 0 ||
-      std::ranges::any_of(count_clusters(others), is_most)) {
-    return nullptr;
-  }
-  const Other self{.name = options_.name, .cluster = log_ ? log_->cluster : 0, .restore = restore_};
-  const Other* first = restore_.empty() ? nullptr : &self;
-  for (const Other& other : others) {
-    if (other.restore.empty()) continue;
-    if (first != nullptr && !are_of_one_backup(first->restore, other.restore)) {
-      throw Error(Code::kUnavailable,
-                  "{} and {} were restored from different backups. Stop the one that has the wrong "
-                  "backup, and restore the right one there",
-                  first->name, other.name);
-    }
-    if (first == nullptr || other.name < first->name) first = &other;
-  }
-  return first == nullptr || first->cluster == self.cluster ? nullptr : first;
-}
-
-Task<std::string> RollCall::fetch(std::string member, pb::BackupQuery query) {
+Task<std::string> RollCall::fetch_database(std::string member) {
   const std::string& peer = std::ranges::find(options_.members, member, &MemberAddress::name)->peer;
-  const std::string path = options_.directory + "/fetched-backup";
+  const std::string path = options_.directory + "/fetched-database";
   os::create_private_directories(options_.directory);
   std::ofstream file(path, std::ios::binary);
+  pb::DatabaseQuery query;
+  query.set_database(true);
   while (file) {
-    const pb::BackupPart part =
-        co_await network_.peer(peer).call(kBackupPart, query, kBackupPartTimeout);
+    const pb::DatabasePart part =
+        co_await network_.peer(peer).call(kDatabasePart, query, kDatabasePartTimeout);
     if (part.data().empty()) break;
     file << part.data();
     query.set_offset(query.offset() + part.data().size());
@@ -273,23 +199,13 @@ Task<std::string> RollCall::fetch(std::string member, pb::BackupQuery query) {
   co_return path;
 }
 
-Task<FetchedBackup> RollCall::fetch_backup(Other source) {
-  pb::BackupQuery query;
-  query.set_restore(source.restore);
-  const std::string path = co_await fetch(source.name, query);
-  spdlog::warn("{} takes the backup that was restored on {}", options_.name, source.name);
-  co_return FetchedBackup{path, source.restore, excused_};
-}
-
 // etcd refuses a database that is older than the start of its log.
 Task<> RollCall::mend_database(std::vector<Other> others) {
   const Shelf shelf(options_.directory);
   if (vain_starts_ == 0 || is_whole_database(shelf.database())) co_return;
-  pb::BackupQuery query;
-  query.set_database(true);
   for (const Other& other : others) {
     if (other.standing != Standing::kBehind || other.cluster != log_->cluster) continue;
-    const Result<std::string> file = co_await attempt(fetch(other.name, query));
+    const Result<std::string> file = co_await attempt(fetch_database(other.name));
     if (!file || !is_whole_database(*file)) continue;
     spdlog::warn("the database of {} is damaged, so it takes that of {}", options_.name,
                  other.name);
@@ -309,14 +225,11 @@ void RollCall::require_kin(const std::vector<Other>& others) const {
     }
   }
   if (strangers.size() >= kin) {
-    throw Error(Code::kUnavailable,
-                "its data belongs to another cluster of etcd than that of {}. If most members are "
-                "of one, it joins that once it has a quorum. Otherwise they all take the backup "
-                "that is restored on any of them",
-                absl::StrJoin(strangers, " and "));
-  }
-  if (!restore_.empty() && kin <= options_.members.size() / 2) {
-    throw Error(Code::kUnavailable, "too few other members have taken its backup yet");
+    throw Error(
+        Code::kUnavailable,
+        "its data belongs to another cluster of etcd than that of {}. If most members are "
+        "of one, it joins that once it has a quorum. Otherwise run `millpond metadata recover`",
+        absl::StrJoin(strangers, " and "));
   }
 }
 
@@ -358,28 +271,18 @@ Task<std::optional<RollCall::Turn>> RollCall::find_turn_among_candidates(
   co_return turn;
 }
 
-Task<std::variant<RollCall::Turn, FetchedBackup>> RollCall::require_turn() {
-  const Duration age = restore_.empty() ? 0s : Shelf(options_.directory).restored().age();
+Task<RollCall::Turn> RollCall::require_turn() {
   const std::vector<Other> others = co_await ask_all();
-  if (!restore_.empty()) weigh_own_restore(others, age);
-  if (const Other* source = find_restore_to_follow(others))
-    co_return co_await fetch_backup(*source);
   const Turn turn = co_await find_turn(others);
   co_await mend_database(others);
   co_return turn;
 }
 
 Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
-  if (has_lapsed_) {
-    throw Error(Code::kUnavailable,
-                "its restore has lapsed: since then etcd has run without it, most members have "
-                "been reinstalled, or a day has passed. The others have no quorum. If most have no "
-                "data, stop this one and restore the newest backup");
-  }
   if (!log_ && !is_founding()) {
     throw Error(Code::kUnavailable,
-                "it has no data, and the other members have no quorum. If most have no data, move "
-                "the others' aside too, start them all, and run `millpond metadata recover`");
+                "it has no data, and no other member has a quorum. If most have no data, run "
+                "`millpond metadata recover`");
   }
   std::vector<std::string> missing;
   std::vector<std::string> running;
@@ -415,6 +318,15 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
     throw Error(Code::kUnavailable, "other members come first, and have not chosen a leader yet");
   }
   co_return Turn{};
+}
+
+Task<bool> has_lost_most(rpc::Network& network, std::vector<MemberAddress> members) {
+  size_t lost = 0;
+  for (const MemberAddress& member : members) {
+    const auto answer = co_await attempt(network.peer(member.peer).call(kRoll, {}, kRollTimeout));
+    lost += answer && !answer->has_position() && !answer->founding();
+  }
+  co_return 2 * lost >= members.size();
 }
 
 Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> members,

@@ -15,11 +15,6 @@
 // If all the others run and cannot elect, as when only this member reaches them all, one of them
 // has the best log. This member then starts so that it can make no other log win.
 //
-// A restore makes a cluster with a random id, on one member. Unless most members are of one
-// cluster, the others fetch its backup and restore it under that id, and it waits until most have.
-// If several were restored, the first by name counts. A restore lapses if any member has voted
-// since it was made, or if most may have and been reinstalled. Its member then counts as empty.
-//
 // A member whose database is broken may have the best log. It takes the database of one that is
 // behind it, which holds only committed entries, and etcd applies the rest of its own log to that.
 //
@@ -29,7 +24,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <variant>
 
 #include "manager/etcd/http.h"
 #include "manager/etcd/member.h"
@@ -39,7 +33,7 @@
 namespace millpond::etcd {
 
 inline constexpr rpc::Method<pb::RollQuery, pb::RollAnswer> kRoll{0x0801};
-inline constexpr rpc::Method<pb::BackupQuery, pb::BackupPart> kBackupPart{0x0802};
+inline constexpr rpc::Method<pb::DatabaseQuery, pb::DatabasePart> kDatabasePart{0x0802};
 
 class RollCall {
  public:
@@ -51,9 +45,8 @@ class RollCall {
   struct Turn {
     std::vector<std::string> following;  // as in a Start
   };
-  // Throws kUnavailable, with the reason, unless this member may start from its disk now, or has
-  // a backup to restore first.
-  Task<std::variant<Turn, FetchedBackup>> require_turn();
+  // Throws kUnavailable, with the reason, unless this member may start from its disk now.
+  Task<Turn> require_turn();
 
  private:
   enum class Standing : uint8_t { kUnheard, kRunning, kAhead, kBehind };
@@ -64,9 +57,6 @@ class RollCall {
     bool founding = false;
     std::string peer = {};  // these two only if it runs
     uint64_t id = 0;
-    std::string restore = {};  // as in its RollAnswer
-    std::optional<Duration> voted_ago = std::nullopt;
-    std::optional<Duration> installed_ago = std::nullopt;
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.
@@ -81,20 +71,14 @@ class RollCall {
   };
 
   Task<pb::RollAnswer> answer(pb::RollQuery query);
-  Task<pb::BackupPart> give_backup(pb::BackupQuery query);
-  bool is_founding() const { return options_.founding && !has_lapsed_ && (!log_ || log_->unused); }
+  Task<pb::DatabasePart> give_database(pb::DatabaseQuery query);
+  bool is_founding() const { return options_.founding && (!log_ || log_->unused); }
   bool yields_tie_to(const pb::RollAnswer& other) const;
   Task<Other> ask(MemberAddress member);
   // Leaves out those that the operator has excused, unless they are waiting too.
   Task<std::vector<Other>> ask_all();
   Task<std::optional<Turn>> find_turn_among_candidates(std::vector<Other> others);
-  // How many of the members, with this one, have data of each cluster.
-  std::map<uint64_t, size_t> count_clusters(const std::vector<Other>& others) const;
-  void give_up_restore();
-  void weigh_own_restore(const std::vector<Other>& others, Duration age);
-  const Other* find_restore_to_follow(const std::vector<Other>& others) const;
-  Task<std::string> fetch(std::string member, pb::BackupQuery query);
-  Task<FetchedBackup> fetch_backup(Other source);
+  Task<std::string> fetch_database(std::string member);
   Task<> mend_database(std::vector<Other> others);
   Task<Turn> find_turn(std::vector<Other> others);
   void require_kin(const std::vector<Other>& others) const;
@@ -103,11 +87,8 @@ class RollCall {
   const MemberOptions& options_;
   std::optional<Log> log_;
   const uint64_t vain_starts_;
-  std::string restore_;
-  bool has_lapsed_ = false;
   Time undecided_since_ = kNever;
-  Position undecided_at_{};    // the end of the best log then, which any new leader moves
-  bool gives_backup_ = false;  // every other member has been asked about the restore
+  Position undecided_at_{};  // the end of the best log then, which any new leader moves
   const Time began_;
   std::set<std::string> excused_;
   std::set<std::string> seen_waiting_;
@@ -118,6 +99,9 @@ class RollCall {
   rpc::Network answering_;
   rpc::Server server_;
 };
+
+// Whether so many wait with their data lost that only a recovery can give etcd a quorum.
+Task<bool> has_lost_most(rpc::Network& network, std::vector<MemberAddress> members);
 
 // Has the members that are waiting go on without `absent`, this once. Returns how many were told.
 Task<size_t> start_without(rpc::Network& network, std::vector<MemberAddress> members,

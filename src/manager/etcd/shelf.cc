@@ -87,10 +87,22 @@ void Shelf::set_aside() const {
   move(data_, former_);
 }
 
+fs::path Shelf::before_recovery(uint64_t id) const {
+  return data_.parent_path() / fmt::format("before-recovery-{:016x}", id);
+}
+
+fs::path Shelf::set_aside_for_recovery(uint64_t id) const {
+  fs::path kept = before_recovery(id);
+  os::create_private_directories(kept);
+  for (const fs::path& each : {former_, data_}) {
+    if (fs::exists(each)) move(each, kept / each.filename());
+  }
+  return kept;
+}
+
 void Shelf::clear() const {
   std::error_code ignored;
   fs::remove(data_ / kStartsTally, ignored);
-  restored().forget();
   if (!fs::exists(former_)) return;
   const Log present = log_in(data_);
   const Log former = log_in(former_);

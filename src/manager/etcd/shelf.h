@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <optional>
 
-#include "manager/etcd/restored.h"
 #include "manager/etcd/wal.h"
 
 namespace millpond::etcd {
@@ -27,7 +26,6 @@ class Shelf {
   std::optional<Log> log() const;
   // That the member was last in. Zero if nothing that can be read says so.
   uint64_t cluster() const;
-  Restored restored() const { return Restored(data_); }
   // Starts from this data since the last clear(). Only a hint, so it is not synced.
   uint64_t vain_starts() const;
   void count_start() const;
@@ -35,6 +33,9 @@ class Shelf {
   // Leaves the member with no data. A learner that never caught up does not displace what was set
   // aside before it.
   void set_aside() const;
+  // Moves all its data to a folder for an operator, which it returns.
+  std::filesystem::path set_aside_for_recovery(uint64_t id) const;
+  bool was_set_aside_for(uint64_t id) const { return std::filesystem::exists(before_recovery(id)); }
   // Once the member has caught up, deletes what was set aside. If its new log cannot be a
   // continuation of that one, it is kept for an operator under a name of its own.
   void clear() const;
@@ -50,6 +51,7 @@ class Shelf {
   bool end_trial() const;
 
  private:
+  std::filesystem::path before_recovery(uint64_t id) const;
   void keep(const Log& former) const;
 
   std::filesystem::path data_;

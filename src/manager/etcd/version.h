@@ -24,9 +24,4 @@ void require_safe_step(Version from, Version to);
 // Whether Millpond's tests run on that series of releases.
 inline bool is_tested(Version version) { return version < Version{3, 6, 0}; }
 
-// The program of that release that restores a backup.
-inline const char* restorer_for(Version version) {
-  return version < Version{3, 5, 0} ? "etcdctl" : "etcdutl";
-}
-
 }  // namespace millpond::etcd

@@ -45,8 +45,6 @@ struct Segment {
   pb::WalMetadata owner;
   std::optional<Position> entry;  // the last written, which may have replaced later ones
   Position snapshot;              // the latest that is known to be committed
-  uint64_t sound_bytes = 0;
-  uint32_t crc = 0;  // of those
 };
 
 Segment read_segment(const fs::path& path) {
@@ -60,8 +58,6 @@ Segment read_segment(const fs::path& path) {
     crc = record->type() == pb::WalRecord::CRC ? record->crc()
                                                : checksum(bytes_in(record->data()), crc);
     if (crc != record->crc()) break;
-    segment.sound_bytes = static_cast<uint64_t>(file.tellg());
-    segment.crc = crc;
     if (record->type() == pb::WalRecord::ENTRY) {
       const auto entry = contents_of<pb::WalEntry>(*record);
       segment.entry = {entry.term(), entry.index()};
@@ -106,29 +102,6 @@ Log read_log(const fs::path& folder) {
     if (segment.entry) break;
   }
   return log;
-}
-
-void commit_whole_log(const fs::path& folder) {
-  const Position last = read_log(folder).last;
-  if (last.index == 0) throw Error(Code::kDamaged, "the log of etcd has no entry that can be read");
-  const fs::path path = *segments_in(folder).rbegin();
-  const Segment segment = read_segment(path);
-  pb::WalState state;
-  state.set_term(last.term);
-  state.set_commit(last.index);
-  pb::WalRecord record;
-  record.set_type(pb::WalRecord::STATE);
-  record.set_data(state.SerializeAsString());
-  record.set_crc(checksum(bytes_in(record.data()), segment.crc));
-  std::string bytes = record.SerializeAsString();
-  const uint64_t padding = round_up(bytes.size(), sizeof(uint64_t)) - bytes.size();
-  const uint64_t frame = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
-  bytes.append(padding, '\0');
-
-  fs::resize_file(path, segment.sound_bytes);
-  std::ofstream file(path, std::ios::binary | std::ios::app);
-  file.write(reinterpret_cast<const char*>(&frame), sizeof(frame));
-  if (!(file << bytes).flush()) throw os::failure(errno, "write", path.native());
 }
 
 }  // namespace millpond::etcd

@@ -16,7 +16,7 @@ struct Position {
 };
 
 struct Log {
-  // A restore makes a new cluster, whose positions cannot be compared with the former one's.
+  // A fresh start makes a new cluster, whose positions cannot be compared with the former one's.
   uint64_t cluster = 0;
   uint64_t member = 0;
   Position last;
@@ -26,9 +26,5 @@ struct Log {
 // Reads a `wal` folder of etcd 3. As for etcd, a log ends at its first torn or damaged record.
 // Throws if a file cannot be read, since what it holds may be the last copy of a commit.
 Log read_log(const std::filesystem::path& folder);
-
-// Marks every entry as committed, which is only for a copy that no cluster will see. etcd notes a
-// commit after it has confirmed it, and goes on alone only with the entries that it has noted.
-void commit_whole_log(const std::filesystem::path& folder);
 
 }  // namespace millpond::etcd

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "manager/health/problems.h"
-#include "protocol/meta/last_backup.h"
 #include "runtime/base/address.h"
 
 namespace millpond::manager {
@@ -16,23 +15,9 @@ void judge_lone_member(pb::ClusterStatus& status, const Roster::Records& records
   for (const auto& [name, host] : records.hosts) machines.emplace(host_of(host.address()));
   add(status, machines.size() < 3 ? pb::Problem::WARNING : pb::Problem::DEGRADED,
       "no member of etcd may stop",
-      "it has only one, and with that one's drive every disk would be lost",
+      "it has only one, so no disk can be opened while that one is down or lost",
       "add two members on other machines: give each an [etcd.NAME] table in every machine's "
       "configuration, `millpond invite` it and start its etcd. docs/etcd.md has the steps");
-}
-
-// Any busy cluster soon frees some data, so only a conversion is worth a warning.
-Task<> judge_backup(pb::ClusterStatus& status, meta::Client meta) {
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const auto found = co_await attempt(reader.get(meta::last_backup_key()));
-  if (!found) co_return;
-  const pb::LastBackup backup = found->value_or(meta::Versioned<pb::LastBackup>{}).record;
-  status.set_metadata_backup_time_seconds(backup.taken_at());
-  status.set_metadata_backup_outdated(backup.wear() != pb::LastBackup::NONE);
-  if (backup.wear() != pb::LastBackup::CONVERTED) co_return;
-  add(status, pb::Problem::WARNING, "no backup of the metadata can restore the disks",
-      "their data has been moved since, by its conversion",
-      "run `millpond metadata backup` once that has ended");
 }
 
 }  // namespace millpond::manager

@@ -42,14 +42,14 @@ void add_totals(pb::ClusterStatus& status, const Counts& counts) {
 void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
   if (link.empty()) return;
   add(status, Problem::DEGRADED, "the metadata is damaged, so nothing is being deleted", link,
-      "start every member of etcd with an empty folder, and run `millpond metadata recover`. If "
-      "this is then still so, restore a backup of the metadata");
+      "start every member of etcd with an empty folder, and run `millpond metadata recover`");
 }
 
 bool is_revoked(const pb::Host& host, const pb::Cluster& cluster) {
   return host.credential() != 0 &&
          std::ranges::any_of(cluster.revocations(), [&](const pb::Revocation& each) {
-           return each.host() == host.name() && host.credential() <= each.through();
+           return (each.host().empty() || each.host() == host.name()) &&
+                  host.credential() <= each.through();
          });
 }
 
@@ -128,7 +128,6 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   pb::ClusterStatus status;
   if (!outage) {
     judge_etcd(status, co_await store_.members());
-    co_await judge_backup(status, {context_.env(), store_, 0s});
     co_await attempt(judge_backup_jobs(status, context_.meta));
     if (const auto read = co_await attempt(std::move(disks_read)); !read)
       outage = read.error().what();
@@ -178,7 +177,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (status.deletion_stopped()) {
     add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
         "the metadata went back in time, so it may not know of all the data",
-        "run `millpond check`, and once the restored disks will do, `millpond resume-deletion`");
+        "run `millpond check`, and once the recovered disks will do, `millpond resume-deletion`");
   }
   conclude(status);
   co_return status;

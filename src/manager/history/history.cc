@@ -60,7 +60,7 @@ Task<bool> History::await(pb::Sight sight, bool needs_copy) {
       if (answering_ < needed_) {
         probe("history.too_few_holders");
         if (needs_copy) break;
-        co_return true;
+        co_return false;
       }
     } else {
       if (sight.leap() != parts_.store.leap()) break;
@@ -133,9 +133,6 @@ Task<> History::record_first_copy() {
 }
 
 Task<> History::refute(pb::Sight sight) {
-  // Only the node knows whether it has accepted this restore before, and it refutes by itself.
-  const std::optional<pb::Sight> own = parts_.store.sight();
-  if (!own || (!own->restores().empty() && sight.leap() > own->leap())) co_return;
   co_await meta::refute({env_, parts_.store, 0s}, std::move(sight));
 }
 

@@ -33,7 +33,7 @@ class History {
 
   // Waits until that state counts. Throws kUnavailable after some seconds. While too few nodes
   // answer it throws at once if the caller `needs_copy`, and lets others go on: nodes must be able
-  // to register, and operators to look. False if the cluster has never had a copy.
+  // to register, and operators to look. False if it lets one go on, or there is no copy yet.
   Task<bool> await(pb::Sight sight, bool needs_copy);
   // Waits some seconds for that, whoever is up, and returns whether it has come about.
   Task<bool> insist(pb::Sight sight);

@@ -82,11 +82,10 @@ Task<> Holder::bring_up_to_date() {
 
 Task<> Holder::require_continued(pb::Sight sight) {
   meta::Reader reader(source_.etcd, meta::Urgency::kUrgent);
-  const auto lineage = co_await reader.get(meta::lineage_key());
-  if (lineage && lineage->record.cluster() == sight.cluster() &&
-      !meta::contradicts(*lineage, reader.revision(), sight)) {
+  const meta::Standing standing = co_await meta::read_standing(reader);
+  sight.set_level(meta::kCopyLevel);
+  if (standing.lineage.record.cluster() == sight.cluster() && !standing.contradicts(sight))
     co_return;
-  }
   co_await source_.on_conflict(sight);
   throw Error(Code::kUnavailable, "etcd does not continue its copy");
 }

@@ -4,9 +4,7 @@
 #include <span>
 
 #include "protocol/meta/catalog.h"
-#include "protocol/meta/last_backup.h"
 #include "protocol/meta/stopped_vms.h"
-#include "protocol/meta/token_keys.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
@@ -24,6 +22,8 @@ uint64_t count_of(const pb::Layer& layer) { return layer.term(); }
 
 void leap(pb::Disk& disk, uint32_t to) {
   disk.set_term(to);
+  // A bucket orders its points by these numbers, and may have snapshots that are forgotten here.
+  disk.set_snapshots_taken(std::max(disk.snapshots_taken(), uint64_t{to} << 16));
   meta::note_went_back(disk);
 }
 void leap(pb::Group& group, uint32_t to) { group.set_version(to); }
@@ -41,27 +41,6 @@ Task<> require_unfinished(meta::Reader& reader, Leap plan) {
   const auto lineage = co_await reader.get(meta::lineage_key());
   if (!lineage || lineage->revision != plan.recorded) {
     throw Error(Code::kUnavailable, "another manager has moved the counters");
-  }
-}
-
-// Nothing tells which of the API's tokens have been revoked since.
-Task<> erase_tokens(meta::Client meta, Leap plan) {
-  for (;;) {
-    meta::Reader reader(meta);
-    const std::vector<pb::Entry> tokens =
-        co_await reader.list_entries(std::string(meta::kTokenKeys));
-    if (tokens.empty()) co_return;
-    co_await require_unfinished(reader, plan);
-    for (size_t first = 0; first < tokens.size(); first += kRecordsPerCommit) {
-      meta::Transaction transaction(meta);
-      for (size_t i = first; i < std::min(first + kRecordsPerCommit, tokens.size()); ++i) {
-        const meta::Key<void> key{tokens[i].key()};
-        transaction.expect(key, tokens[i].revision());
-        transaction.erase(key);
-      }
-      transaction.expect(meta::lineage_key(), plan.recorded);
-      if (!co_await transaction.commit()) break;
-    }
   }
 }
 
@@ -86,11 +65,10 @@ Task<> leap_some(meta::Client meta, std::vector<meta::Key<Record>> keys, Leap pl
 }
 
 template <class Record>
-Task<uint32_t> last_leap_of(meta::Reader& reader, meta::Prefix<Record> prefix) {
-  uint64_t most = 0;
-  co_await reader.scan<Record>(prefix,
-                               [&](const Record& each) { most = std::max(most, count_of(each)); });
-  co_return static_cast<uint32_t>(most >> meta::kLeapShift);
+uint32_t leap_in(const pb::Entry& entry, const meta::Prefix<Record>& prefix) {
+  Record record;
+  if (entry.key().starts_with(prefix.text)) meta::decode_value(entry, record);
+  return static_cast<uint32_t>(count_of(record) >> meta::kLeapShift);
 }
 
 template <class Record>
@@ -109,12 +87,13 @@ Task<> leap_all(meta::Client meta, meta::Prefix<Record> prefix, Leap plan) {
 
 }  // namespace
 
-Task<uint32_t> choose_leap(meta::Client meta, uint32_t earlier) {
-  meta::Reader reader(meta);
-  uint32_t last = std::max(earlier, co_await last_leap_of(reader, meta::disks()));
-  last = std::max(last, co_await last_leap_of(reader, meta::layers()));
-  last = std::max(last, co_await last_leap_of(reader, meta::groups()));
-  co_return leap_after(meta.env, last);
+uint32_t last_leap_in(std::span<const pb::Entry> entries) {
+  uint32_t last = 0;
+  for (const pb::Entry& entry : entries) {
+    last = std::max({last, leap_in(entry, meta::disks()), leap_in(entry, meta::layers()),
+                     leap_in(entry, meta::groups())});
+  }
+  return last;
 }
 
 uint32_t leap_after(Env& env, uint32_t last) {
@@ -126,9 +105,6 @@ Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {
   co_await leap_all(meta, meta::disks(), plan);
   co_await leap_all(meta, meta::layers(), plan);
   co_await leap_all(meta, meta::groups(), plan);
-  // The note has gone back too, and knows nothing of what was freed later.
-  co_await attempt(meta::wear_backup(meta, pb::LastBackup::FREED));
-  co_await erase_tokens(meta, plan);
 }
 
 }  // namespace millpond::manager

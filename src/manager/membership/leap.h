@@ -1,18 +1,19 @@
 // What metadata that has gone back in time needs before it may be used again.
 #pragma once
 
+#include <span>
+
 #include "protocol/meta/lineage.h"
 
 namespace millpond::manager {
 
-// Terms and versions went on counting after the backup was taken, and nodes hold log records and
-// segments under those numbers. To count through them again would give two things one name. So
-// every counter is moved far ahead: first the leap is chosen and recorded, and then it is made.
+// Terms and versions went on counting after the state that was recovered, and nodes hold log
+// records and segments under those numbers. To count through them again would give two things one
+// name. So every counter is moved far ahead: a recovery records the leap, and then it is made.
 
-// One that passes `earlier`, and every counter. It is partly random, in case the same backup is
-// restored twice and no node remembers the first time.
-Task<uint32_t> choose_leap(meta::Client meta, uint32_t earlier);
-// Likewise, if no counter is past `last`.
+// That any counter among the records shows.
+uint32_t last_leap_in(std::span<const pb::Entry> entries);
+// It is partly random, in case the same state is recovered twice and no node remembers the first.
 uint32_t leap_after(Env& env, uint32_t last);
 
 // Makes the leap that `lineage` records. Any number of managers may do so at once: no counter

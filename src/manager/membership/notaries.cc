@@ -127,8 +127,6 @@ Task<Sights> Notaries::recall(std::vector<pb::Node> nodes) {
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (answers[i]) sights[nodes[i].id()] = *answers[i];
   }
-  // A node with a blank note has said nothing.
-  std::erase_if(sights, [](const auto& each) { return each.second.cluster() == 0; });
   co_return sights;
 }
 

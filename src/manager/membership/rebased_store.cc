@@ -41,6 +41,17 @@ void RebasedStore::Base::translate(pb::Entry& entry) const {
   value.resize(at);
 }
 
+Revision RebasedStore::translate_all(std::span<pb::Entry> entries, Revision revision) {
+  const auto found = std::ranges::find(entries, recovery_key().text, &pb::Entry::key);
+  if (found == entries.end()) return revision;
+  pb::Recovery recovery;
+  meta::decode_value(*found, recovery);
+  if (!recovery.done()) throw Error(Code::kDamaged, "it holds a recovery that had not finished");
+  const Base base{recovery.leap(), found->revision()};
+  for (pb::Entry& entry : entries) base.translate(entry);
+  return base.above(revision);
+}
+
 void RebasedStore::require_unchanged(const Base& base) const {
   if (base != base_) throw Error(Code::kUnavailable, "the metadata has just been replaced");
 }

@@ -9,14 +9,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "manager/membership/rebased_store.pb.h"
-#include "protocol/meta/client.h"
+#include "protocol/meta/lineage.h"
 
 namespace millpond::manager {
 
 inline meta::Key<pb::Recovery> recovery_key() { return {"recovery"}; }
 // Put with the finished record. No other recovery's store has it, whatever its revisions.
 inline std::string finished_recovery_key(uint32_t leap) { return fmt::format("recovery/{}", leap); }
-constexpr Revision base_of_leap(uint32_t leap) { return Revision{leap} << 40; }
 // Moves the entry's revision to the end of its value, as a field that no record has.
 void embed_revision(pb::Entry& entry);
 
@@ -31,13 +30,17 @@ class RebasedStore final : public meta::Store {
   Task<pb::Changes> changes(int64_t after) override;
   Task<std::vector<Member>> members() override { return store_.members(); }
 
+  // Does the same to all the records of a store at `revision`, and returns what that stands for.
+  // Throws kDamaged if its recovery had not finished.
+  static Revision translate_all(std::span<pb::Entry> entries, Revision revision);
+
  private:
   struct Base {
     uint32_t leap = 0;
     Revision filled = 0;  // etcd's own revision, at which the recovery ended; zero if none has
 
     bool operator==(const Base&) const = default;
-    Revision above(Revision own) const { return base_of_leap(leap) + own; }
+    Revision above(Revision own) const { return meta::base_of_leap(leap) + own; }
     // Throws kStale for one from before the recovery.
     Revision own(Revision revision) const;
     void translate(pb::Entry& entry) const;

@@ -15,7 +15,6 @@ Task<> reopen(Hosts& hosts, pb::Disk disk) {
 // Returns whether none was left. The disks of a host that is down fail over as usual.
 Task<bool> reopen_all(meta::Client meta, Hosts& hosts) {
   meta::Reader reader(meta);
-  if (co_await meta::went_back_unasked(reader)) co_return false;
   std::vector<Task<>> orders;
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
     if (meta::has_lost_owner_to_leap(disk)) orders.push_back(reopen(hosts, disk));

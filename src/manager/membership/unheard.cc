@@ -11,7 +11,7 @@ constexpr uint32_t kFirstLevelWithNotes = 5;
 
 std::vector<std::string> unheard_nodes(const pb::Cluster& cluster, std::span<const pb::Node> nodes,
                                        std::span<const meta::Versioned<pb::Group>> groups,
-                                       const Sights& sights) {
+                                       const Sights& sights, bool by_notes) {
   std::set<NodeId> members;
   for (const auto& group : groups) {
     members.insert(group.record.nodes().begin(), group.record.nodes().end());
@@ -20,7 +20,9 @@ std::vector<std::string> unheard_nodes(const pb::Cluster& cluster, std::span<con
   std::set<std::string_view> domains;
   for (const pb::Node& node : nodes) {
     const auto sight = sights.find(node.id());
-    const bool is_heard = sight != sights.end() && sight->second.cluster() == cluster.id();
+    const bool is_heard =
+        sight != sights.end() &&
+        cluster.id() == (by_notes ? sight->second.cluster() : sight->second.copy_cluster());
     if (is_heard || !members.contains(node.id()) || node.level() < kFirstLevelWithNotes) continue;
     names.push_back(node.name());
     domains.insert(node.domain());

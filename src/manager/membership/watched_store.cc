@@ -6,6 +6,7 @@
 
 #include "manager/membership/leap.h"
 #include "manager/membership/rebased_store.h"
+#include "protocol/cluster/history.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
@@ -20,7 +21,7 @@ constexpr Duration kLedgerPause = 5ms;
 constexpr Duration kLedgerPatience = 15 * kLedgerPause;
 
 constexpr std::string_view kWentBack =
-    "it has gone back in time though no backup was restored, so disks would lack their last writes";
+    "it has gone back in time, so disks would lack their last writes";
 
 constexpr std::string_view kUnconfirmed =
     "too few nodes have confirmed that it has the latest metadata; see `millpond status`";
@@ -284,11 +285,6 @@ Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   if (lineage.has_refuted()) {
     suspect("a node has seen a later state", std::max(lineage.leap(), lineage.refuted()));
   }
-  // A leap that is under way is one for this restore, or else nodes will refute it.
-  if (found.cluster.revision != 0 && found.cluster.record.store_id() != found.store_id &&
-      !lineage.leaping()) {
-    suspect("it was restored from a backup", lineage.leap());
-  }
   for (const pb::Sight& sight : sights) {
     if (sight.cluster() != 0 && sight.cluster() != found.cluster.record.id()) continue;
     if (to_pass_ >= sight.leap() || !found.contradicts(sight)) {
@@ -303,32 +299,10 @@ Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   }
 }
 
-Task<> WatchedStore::plan_leap(Found found) {
-  const pb::Cluster& cluster = found.cluster.record;
-  pb::Lineage lineage;
-  lineage.set_leaping(true);
-  // A store that is put back to before `resume-deletion` looks like one that has just been
-  // restored, and leapt too short. But that one is refuted by a node, or by word of a later leap.
-  const pb::Lineage& old = found.lineage.record;
-  const bool is_known = cluster_.id() != 0 && seen_.origin() == old.origin();
-  const bool has_fallen = to_pass_ == old.leap() && !old.has_refuted();
-  const bool is_no_restore =
-      !cluster.deletion_stopped() || (is_known && (has_fallen || !cluster_.deletion_stopped()));
-  if (cluster.store_id() == found.store_id && (old.unasked() || is_no_restore)) {
-    // There is no leap then. This tells the other managers.
-    lineage = meta::with_refutation(found.lineage, *to_pass_);
-    lineage.set_unasked(true);
-  } else {
-    *lineage.mutable_restore() = old.restore();
-    if (cluster.store_id() != found.store_id && lineage.restore().store() != found.store_id) {
-      lineage.mutable_restore()->set_store(found.store_id);
-      lineage.mutable_restore()->set_id(meta::new_id(env_));
-    }
-    lineage.set_leap(co_await choose_leap({env_, store_}, *to_pass_));
-  }
+Task<> WatchedStore::tell_other_managers(const Found& found) {
   meta::Transaction transaction({env_, store_, 0s}, meta::Urgency::kUrgent);
   transaction.expect(meta::lineage_key(), found.lineage.revision);
-  transaction.put(meta::lineage_key(), lineage);
+  transaction.put(meta::lineage_key(), meta::with_refutation(found.lineage, *to_pass_));
   co_await transaction.commit();
 }
 
@@ -344,10 +318,10 @@ Task<bool> WatchedStore::is_refuted_by_nodes(const Found& found) {
     if (!found.contradicts(sight)) continue;
     if (co_await meta::refute(meta, sight)) co_return true;
   }
-  // No disk changes in a store that is known to have gone back.
-  const bool is_alarmed = found.lineage.record.unasked() && found.cluster.record.deletion_stopped();
-  if (is_excused_ || is_alarmed || another_manager_serves()) co_return false;
-  unheard_ = unheard_nodes(found.cluster.record, nodes, groups, sights);
+  if (has_leapt_ || another_manager_serves()) co_return false;
+  std::erase_if(nodes, [this](const pb::Node& node) { return excused_.contains(node.name()); });
+  const bool by_notes = is_shared_ || !co_await reader.get(cluster::history_key());
+  unheard_ = unheard_nodes(found.cluster.record, nodes, groups, sights, by_notes);
   if (unheard_.empty()) co_return false;
   probe("manager.waited_for_nodes");
   throw Error(Code::kUnavailable, "{}", kUnconfirmed);
@@ -390,7 +364,8 @@ void WatchedStore::trust(Found found) {
   if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
   ledger_.set_history(found.history);
   to_pass_.reset();
-  is_excused_ = false;
+  has_leapt_ = false;
+  excused_.clear();
   seen_ = meta::sight_of(found.lineage.record, found.revision);
   cluster_ = std::move(found.cluster.record);
 }
@@ -403,18 +378,20 @@ Task<> WatchedStore::settle_cluster() {
     const pb::Cluster& cluster = found.cluster.record;
     const pb::Lineage& lineage = found.lineage.record;
     if (found.is_being_filled) await_recovery("its recovery has not finished");
-    if (found.cluster.revision == 0 && had_cluster) await_recovery("it is empty");
-    // Releases before 0.9.0 let such a store leap, and stopped deletion.
-    if (lineage.unasked() && cluster.store_id() == found.store_id &&
-        (lineage.has_refuted() || lineage.leaping() || cluster.deletion_stopped())) {
-      await_recovery(kWentBack);
+    if (found.cluster.revision == 0 && had_cluster)
+      await_recovery("it is empty. Unless you can correct its addresses or put its data back");
+    // Release 0.8.4 leaps past a store that has gone back unasked, and stops deletion.
+    const bool is_unasked = lineage.unasked() && (lineage.leaping() || cluster.deletion_stopped());
+    if (lineage.has_refuted() || is_unasked) await_recovery(kWentBack);
+    if (found.cluster.revision != 0 && cluster.store_id() != found.store_id && !lineage.leaping()) {
+      await_recovery("it has been restored from a backup, and so has gone back in time");
     }
     co_await weigh(found, std::move(sights));
     if (lineage.leaping() || lineage.leap() != leap()) distrust();
     // An older store may list nodes that have been retired since.
-    is_excused_ |= lineage.leaping();
+    has_leapt_ |= lineage.leaping();
     if (to_pass_ >= lineage.leap()) {
-      co_await plan_leap(std::move(found));
+      co_await tell_other_managers(found);
     } else if (lineage.leaping()) {
       co_await leap_counters({env_, store_}, found.lineage);
       co_await record_start(std::move(found));

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "manager/membership/ledger.h"
@@ -20,10 +21,10 @@
 namespace millpond::manager {
 
 // Passes requests on, and learns from them whether the store is in reach, when the roster's records
-// change, and whether the store has gone back in time. After the restore of a backup, no request
-// gets through until its counters have leapt and Cluster.deletion_stopped is set, so whoever reads
-// that flag together with the other records is safe. If nobody restored it, or it has been emptied,
-// none does until it has been recovered: see manager/recovery/recovery.h.
+// change, and whether the store has gone back in time. If it has, or has been emptied or replaced,
+// no request gets through until it has been recovered: see manager/recovery/recovery.h. After a
+// recovery that may lack changes, none does until its counters have leapt and
+// Cluster.deletion_stopped is set, so whoever reads that flag with the other records is safe.
 //
 // Only the nodes can tell a manager that starts whether the store has gone back. So it serves
 // nothing until enough of them have, or another manager serves.
@@ -65,7 +66,13 @@ class WatchedStore : public meta::Store {
 
   // The nodes for whose word it waits.
   const std::vector<std::string>& unheard() const { return unheard_; }
-  void excuse_unheard() { is_excused_ |= !unheard_.empty(); }
+  // Its next start does not wait for these, if it is waiting now.
+  void excuse_unheard(const std::vector<std::string>& nodes) {
+    if (!unheard_.empty()) excused_.insert(nodes.begin(), nodes.end());
+  }
+  void excuse_unheard() { excuse_unheard(unheard_); }
+  // From now on, as with `was_founded`.
+  void expect_cluster() { was_founded_ = true; }
   // Whether a process that states this id belongs to another cluster than the store's.
   bool is_foreign(uint64_t cluster) const {
     return cluster != 0 && cluster_.id() != 0 && cluster != cluster_.id();
@@ -109,14 +116,14 @@ class WatchedStore : public meta::Store {
   Task<> settle_cluster();
   Task<Found> find();
   Task<> weigh(const Found& found, std::vector<pb::Sight> sights);
-  Task<> plan_leap(Found found);
+  Task<> tell_other_managers(const Found& found);
   // Throws kUnavailable if too few have answered.
   Task<bool> is_refuted_by_nodes(const Found& found);
   Task<> record_start(Found found);
   Task<> record_change(Revision revision);
   void trust(Found found);
   void distrust();
-  // The store needs a leap past `leap`.
+  // The store needs a recovery, which leaps past `leap`.
   void suspect(std::string_view evidence, uint32_t leap);
   void check_may_serve(uint64_t cluster) const;
   [[noreturn]] void await_recovery(std::string_view why);
@@ -136,7 +143,8 @@ class WatchedStore : public meta::Store {
   pb::Sight recorded_;   // when it last recorded a change of its own
   Semaphore recording_{1};
   std::vector<std::string> unheard_;
-  bool is_excused_ = false;  // its next start waits for no node
+  std::set<std::string> excused_;
+  bool has_leapt_ = false;  // its next start waits for no node
   bool needs_recovery_ = false;
   Semaphore inspecting_{1};
   bool started_ = false;             // the lineage has this manager's start

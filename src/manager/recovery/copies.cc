@@ -33,7 +33,8 @@ Task<> Copies::survey(uint32_t least_leap) {
   for (const auto& [node, report] : liveness_.last_pool_reports()) {
     if (!report.address().empty()) addresses.insert(report.address());
   }
-  for (const pb::Node& node : nodes_) addresses.insert(node.pool_address());
+  for (const pb::Node& node : listed_) addresses.insert(node.pool_address());
+  for (const pb::Node& node : found_.nodes) addresses.insert(node.pool_address());
   answers_.clear();
   std::vector<Task<>> questions;
   questions.reserve(addresses.size());
@@ -55,11 +56,14 @@ Task<> Copies::read_latest() {
     holder->state.clear_sight();
     holder->state.set_damaged(true);
   }
-  if (source_ != 0) co_return;
+}
+
+Contents& Copies::found() {
+  if (has_found()) return found_;
   throw Error(Code::kNotFound,
               "no copy of the metadata was found on the {} drives that answer. Start the other "
-              "nodes. If they are lost too, or never ran release 0.9.0, restore a backup with "
-              "`millpond metadata restore`",
+              "nodes. If they are lost too, or never ran release 0.9.0, add `--from FILE`, with an "
+              "old backup or the file member/snap/db of a member of etcd",
               answers_.size());
 }
 
@@ -97,35 +101,16 @@ Task<> Copies::read(const Answer& holder) {
     if (!entries.empty()) request.set_after(entries.back().key());
     more = page.more();
   }
-  pb::Cluster cluster;
-  meta::Versioned<pb::Lineage> lineage;
-  std::vector<pb::Node> nodes;
-  for (const pb::Entry& entry : entries) {
-    if (entry.key() == meta::cluster_key().text) meta::decode_value(entry, cluster);
-    if (entry.key() == meta::lineage_key().text) {
-      meta::decode_value(entry, lineage.record);
-      lineage.revision = entry.revision();
-    }
-    if (entry.key().starts_with(meta::nodes().text)) {
-      meta::decode_value(entry, nodes.emplace_back());
-    }
-  }
-  if (cluster.id() != request.sight().cluster()) {
-    throw Error(Code::kDamaged, "it lacks the cluster's record");
-  }
+  found_ = Contents::of(std::move(entries), request.sight().revision());
   sight_ = request.sight();
   source_ = holder.state.node();
-  entries_ = std::move(entries);
-  cluster_ = std::move(cluster);
-  lineage_ = std::move(lineage);
-  nodes_ = std::move(nodes);
 }
 
 std::set<NodeId> Copies::rivals() const {
   std::set<NodeId> found;
   for (const auto& [node, answer] : answers_) {
     const pb::Sight& theirs = answer.state.sight();
-    if (theirs.leap() == sight_.leap() && meta::contradicts(lineage_, sight_.revision(), theirs)) {
+    if (theirs.leap() == sight_.leap() && found_.standing.contradicts(theirs)) {
       found.insert(node);
     }
   }
@@ -133,12 +118,12 @@ std::set<NodeId> Copies::rivals() const {
 }
 
 bool Copies::may_have_counted(const std::set<NodeId>& holders) const {
-  std::set<std::string> domains = unheard().domains;
+  std::set<std::string> domains = unheard(found_).domains;
   for (const NodeId id : holders) {
-    const auto node = std::ranges::find(nodes_, id, &pb::Node::id);
-    domains.insert(node != nodes_.end() ? node->domain() : std::to_string(id));
+    const auto node = std::ranges::find(found_.nodes, id, &pb::Node::id);
+    domains.insert(node != found_.nodes.end() ? node->domain() : std::to_string(id));
   }
-  return domains.size() >= cluster_.copies();
+  return domains.size() >= found_.cluster.copies();
 }
 
 // A store that was put back goes on feeding a node that was as far behind, until another refutes
@@ -153,9 +138,9 @@ Task<> Copies::choose_branch() {
   }
   sight_.Clear();
   source_ = 0;
-  const Result<> has_shorter = co_await attempt(read_latest());
+  co_await read_latest();
   passed_over_.clear();
-  unwrap(has_shorter);
+  if (!has_found()) co_return;
   if (!may_have_counted(rivals())) {
     passed_over_ = rivals();
     co_return;
@@ -171,23 +156,32 @@ Task<> Copies::choose_branch() {
 }
 
 std::string Copies::source() const {
-  const auto node = std::ranges::find(nodes_, source_, &pb::Node::id);
-  return node == nodes_.end() ? fmt::format("{:016x}", source_) : node->name();
+  const auto node = std::ranges::find(found_.nodes, source_, &pb::Node::id);
+  return node == found_.nodes.end() ? fmt::format("{:016x}", source_) : node->name();
 }
 
 uint32_t Copies::last_leap() const {
   uint32_t last = sight_.leap();
   for (const auto& [node, answer] : answers_) last = std::max(last, answer.state.least_leap());
+  for (const auto& [node, sight] : liveness_.sights()) last = std::max(last, sight.leap());
   return last;
 }
 
-Copies::Unheard Copies::unheard() const {
+bool Copies::are_strangers_to(uint64_t cluster) const {
+  std::set<uint64_t> clusters;
+  for (const auto& [node, answer] : answers_) clusters.insert(answer.state.cluster());
+  clusters.erase(0);
+  return !clusters.empty() && !clusters.contains(cluster);
+}
+
+Copies::Unheard Copies::unheard(const Contents& contents) const {
   Unheard unheard;
   std::set<std::string_view> all;
-  for (const pb::Node& node : nodes_) {
+  for (const pb::Node& node : contents.nodes) {
     all.insert(node.domain());
     const auto answer = answers_.find(node.id());
-    if (answer == answers_.end() || answer->second.state.cluster() != cluster_.id()) {
+    if (answer == answers_.end() || answer->second.state.cluster() != contents.cluster.id()) {
+      unheard.has_silent = true;
       unheard.nodes[node.name()] = "does not answer, or is blank";
     } else if (answer->second.state.damaged()) {
       unheard.nodes[node.name()] = "has a damaged copy";
@@ -197,7 +191,7 @@ Copies::Unheard Copies::unheard() const {
     unheard.domains.insert(node.domain());
   }
   unheard.may_hide_changes =
-      unheard.domains.size() >= std::min<size_t>(cluster_.copies(), all.size());
+      unheard.domains.size() >= std::min<size_t>(contents.cluster.copies(), all.size());
   return unheard;
 }
 

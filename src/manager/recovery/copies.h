@@ -8,29 +8,27 @@
 #include <vector>
 
 #include "manager/membership/liveness.h"
+#include "manager/recovery/contents.h"
 #include "protocol/meta/history.pb.h"
-#include "protocol/meta/lineage.h"
-#include "protocol/meta/records.pb.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::manager {
 
-// Every record of a store, in key order, with its revision.
-using Entries = std::vector<pb::Entry>;
-
 class Copies {
  public:
-  Copies(rpc::Network& network, const Liveness& liveness)
-      : network_(network), liveness_(liveness) {}
+  // It also asks the nodes `listed`.
+  Copies(rpc::Network& network, const Liveness& liveness, std::vector<pb::Node> listed)
+      : network_(network), liveness_(liveness), listed_(std::move(listed)) {}
 
   // Asks every node, and reads the latest leap's longest history. With a `least_leap`, each node
-  // first shuts out the earlier ones. Throws kNotFound if none has a copy, and kInvalid if they are
+  // first shuts out the earlier ones. Throws kInvalid if the copies are
   // of different clusters, or of two branches that may both have been in use.
   Task<> survey(uint32_t least_leap);
 
   // The rest is as of the last survey.
-  Entries& entries() { return entries_; }
-  const pb::Sight& sight() const { return sight_; }
+  bool has_found() const { return source_ != 0; }
+  // Throws kNotFound unless it has.
+  Contents& found();
   std::string source() const;
   // That any node knows of.
   uint32_t last_leap() const;
@@ -38,10 +36,13 @@ class Copies {
   struct Unheard {
     std::map<std::string, std::string> nodes;  // by name: why
     std::set<std::string> domains;
+    bool has_silent = false;
     bool may_hide_changes = false;  // a revision could count on those alone
   };
-  // Of the nodes that the copy lists.
-  Unheard unheard() const;
+  // Of the nodes that `contents` lists.
+  Unheard unheard(const Contents& contents) const;
+  // Whether nodes answer, and none of them is of that cluster.
+  bool are_strangers_to(uint64_t cluster) const;
 
  private:
   struct Answer {
@@ -61,14 +62,12 @@ class Copies {
 
   rpc::Network& network_;
   const Liveness& liveness_;
+  std::vector<pb::Node> listed_;
   std::map<NodeId, Answer> answers_;
   std::set<NodeId> passed_over_;  // they hold a branch of the history that never counted
   pb::Sight sight_;
   NodeId source_ = 0;
-  Entries entries_;
-  pb::Cluster cluster_;
-  meta::Versioned<pb::Lineage> lineage_;
-  std::vector<pb::Node> nodes_;
+  Contents found_;
 };
 
 }  // namespace millpond::manager

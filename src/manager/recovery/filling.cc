@@ -45,10 +45,10 @@ void move_to_leap(pb::Entry& entry, uint32_t from, uint32_t to) {
   } else {
     return;
   }
-  entry.set_revision(base_of_leap(to));
+  entry.set_revision(meta::base_of_leap(to));
 }
 
-// No node has a copy of a group that the records do not know of, unless a restore was before this.
+// No node has a copy of a group that the records do not know of, unless they have gone back before.
 void add_first_comparisons(Entries& entries) {
   Entries added;
   for (const pb::Entry& entry : entries) {
@@ -183,6 +183,8 @@ Task<> Filling::finish(Entries entries, bool may_lack_changes, std::string repor
   lineage.set_leap(leap);
   lineage.set_leaping(may_lack_changes);
   cluster.set_store_id(store_id_);
+  // Older managers would not see that its revisions are rebased.
+  cluster.set_level(std::max(cluster.level(), meta::kCopyLevel));
   pb::CommitRequest last;
   add_put(last, meta::cluster_key().text, commit, cluster);
   add_put(last, meta::lineage_key().text, commit, lineage);

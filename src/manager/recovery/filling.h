@@ -6,7 +6,7 @@
 #pragma once
 
 #include "manager/membership/rebased_store.h"
-#include "manager/recovery/copies.h"
+#include "manager/recovery/contents.h"
 
 namespace millpond::manager {
 
@@ -22,7 +22,7 @@ class Filling {
 
   // These throw kBusy if another filling has begun since the look.
   Task<> begin(uint64_t command, uint32_t leap);
-  // With `may_lack_changes`, managers go on as after the restore of a backup.
+  // With `may_lack_changes`, managers make the counters leap and stop deletion.
   Task<> finish(Entries entries, bool may_lack_changes, std::string report);
 
  private:

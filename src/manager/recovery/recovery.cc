@@ -1,5 +1,6 @@
 #include "manager/recovery/recovery.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -8,8 +9,8 @@
 #include "manager/membership/leap.h"
 #include "manager/recovery/copies.h"
 #include "manager/recovery/filling.h"
-#include "protocol/admin/recovery.h"
 #include "protocol/meta/audit.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/meta/retry.h"
 #include "runtime/base/probe.h"
 
@@ -18,26 +19,48 @@ namespace {
 
 // Enough for an etcd that has just been started to elect a leader.
 constexpr Duration kEtcdPatience = 15s;
+// Members give up no data while they have a quorum, so this need only outlast an election.
+constexpr Duration kFirstPatience = 5s;
+// Those that were running must be started again.
+constexpr Duration kMembersPatience = 1min;
+constexpr Duration kOfferLife = 10min;
 // Enough for nodes that have just been started to open their pools, and be heard.
 constexpr Duration kNodesPatience = 10s;
 // The copy's new holders must register first, and a blank one writes its whole log before that.
 constexpr Duration kCopyPatience = 2min;
 constexpr Duration kSurveyPause = 250ms;
 
-pb::RecoverReply report_of(Copies& copies) {
+pb::RecoverReply report_of(const Entries& entries, const Copies::Unheard& unheard) {
   pb::RecoverReply report;
-  report.set_records(copies.entries().size());
-  for (const pb::Entry& entry : copies.entries()) {
+  report.set_records(entries.size());
+  for (const pb::Entry& entry : entries) {
     if (entry.key().starts_with(meta::disk_names().text)) report.set_disks(report.disks() + 1);
     if (entry.key().starts_with(meta::all_snapshots().text)) {
       report.set_snapshots(report.snapshots() + 1);
     }
   }
-  report.set_source(copies.source());
-  const Copies::Unheard unheard = copies.unheard();
   for (const auto& [name, why] : unheard.nodes) report.add_unheard(name);
   report.set_forced(unheard.may_hide_changes);
   return report;
+}
+
+// A copy yields only to force, and only if it may lack changes itself: because the backup is later
+// and nodes are missing, or because it comes of a forced recovery that has not been accepted.
+void require_no_better_copy(Copies& copies, const Contents& backup, bool force) {
+  if (copies.are_strangers_to(backup.cluster.id())) {
+    throw Error(Code::kInvalid, "the backup is of another cluster than the nodes");
+  }
+  if (!copies.has_found()) return;
+  const Contents& copy = copies.found();
+  const bool is_behind = !meta::is_as_late(copy.standing.sight(), backup.standing.sight()) &&
+                         copies.unheard(copy).may_hide_changes;
+  const bool may_yield = is_behind || copy.cluster.deletion_stopped();
+  if (may_yield && force) return;
+  probe("recovery.backup_outranked");
+  throw Error(Code::kExists, "node {} has a copy of the metadata, so leave out --from{}",
+              copies.source(),
+              may_yield ? ". That copy may lack changes too: --force takes the backup all the same"
+                        : ": the backup would lose what has changed since");
 }
 
 Error too_few(const Copies::Unheard& unheard) {
@@ -46,7 +69,7 @@ Error too_few(const Copies::Unheard& unheard) {
   for (const auto& [name, why] : unheard.nodes) nodes.push_back(fmt::format("{} {}", name, why));
   return Error(Code::kBusy,
                "the metadata's last changes may be only on nodes that cannot give them: {}. Start "
-               "them. If they are lost for good, --force takes the latest copy that is left",
+               "them. If they are lost for good, --force goes on without them",
                fmt::join(nodes, "; "));
 }
 
@@ -69,25 +92,98 @@ void add_audit_entry(Env& env, Entries& entries, const pb::RecoverRequest& reque
 
 }  // namespace
 
+struct Recovery::Run {
+  // What is being recovered, as of the last survey.
+  Contents& contents() { return backup ? *backup : copies.found(); }
+
+  pb::RecoverRequest request;
+  std::optional<Contents> backup;
+  Copies copies;
+  Filling filling;
+  Time forced_at;  // from when --force waits for no node
+};
+
 void Recovery::route(rpc::Router& router) {
   router.on(admin::kRecover, std::bind_front(&Recovery::recover, this));
+  router.on(admin::kOfferBackup, std::bind_front(&Recovery::take_offer, this));
+  router.on(admin::kFreshStart, std::bind_front(&Recovery::tell_member, this));
+}
+
+Task<pb::AdminDone> Recovery::take_offer(pb::BackupRecords records) {
+  if (records.first() == 0) {
+    offer_ = std::move(records);
+    forgetting_.cancel();
+    forgetting_.spawn(forget_offer_later());
+  } else if (records.command() == offer_.command() &&
+             std::cmp_equal(records.first(), offer_.entries_size())) {
+    offer_.mutable_entries()->MergeFrom(records.entries());
+  } else {
+    throw Error(Code::kBusy, "another backup is being offered");
+  }
+  co_return {};
+}
+
+Task<> Recovery::forget_offer_later() {
+  co_await env_.sleep(kOfferLife);
+  offer_ = pb::BackupRecords();
+}
+
+Task<pb::FreshStart> Recovery::tell_member(pb::FreshStart /*question*/) { co_return fresh_start_; }
+
+Recovery::Run Recovery::begin(pb::RecoverRequest request) const {
+  std::optional<Contents> backup;
+  if (request.backup_records() != 0) {
+    if (offer_.command() != request.id() ||
+        std::cmp_not_equal(offer_.entries_size(), request.backup_records())) {
+      throw Error(Code::kBusy, "the backup has not reached this manager: run the command again");
+    }
+    try {
+      backup = Contents::of_backup({offer_.entries().begin(), offer_.entries().end()},
+                                   offer_.revision());
+    } catch (const Error& error) {
+      throw Error(Code::kInvalid, "the backup cannot be used: {}", error.what());
+    }
+  }
+  Copies copies(network_, liveness_, backup ? backup->nodes : std::vector<pb::Node>());
+  return {std::move(request), std::move(backup), std::move(copies),
+          Filling({env_, etcd_, kEtcdPatience}), env_.now() + kNodesPatience};
 }
 
 Task<pb::RecoverReply> Recovery::recover(pb::RecoverRequest request) {
   const Semaphore::Permit turn = co_await running_.acquire();
-  Filling filling({env_, etcd_, kEtcdPatience});
-  co_await filling.look();
-  if (!filling.record().done() || filling.record().command() != request.id()) {
+  const absl::Cleanup withdraw = [this] { fresh_start_.Clear(); };
+  Run run = begin(std::move(request));
+  if (Filling trial({env_, etcd_, kFirstPatience}); !co_await attempt(trial.look())) {
+    co_await start_etcd_afresh(run);
+  }
+  co_await run.filling.look();
+  if (!run.filling.record().done() || run.filling.record().command() != run.request.id()) {
     co_await require_need();
-    co_await refill(filling, std::move(request));
+    co_await refill(run);
   }
   pb::RecoverReply report;
-  if (!report.ParseFromString(filling.record().report())) {
+  if (!report.ParseFromString(run.filling.record().report())) {
     throw Error(Code::kDamaged, "the record of the recovery cannot be parsed");
   }
-  // Too few nodes may be left for that.
-  if (!report.forced()) co_await until_copied_again();
+  // After force, too few nodes may be left for a copy.
+  co_await until_served(/*needs_copy=*/!report.forced());
   co_return report;
+}
+
+// No member sets its data aside before there is something to take its place.
+Task<> Recovery::start_etcd_afresh(Run& run) {
+  co_await hear_enough(run, 0);
+  spdlog::warn("etcd cannot be used, so its members are asked to start empty");
+  probe("recovery.fresh_start");
+  store_.expect_cluster();
+  fresh_start_.set_id(meta::new_id(env_));
+  Filling trial({env_, etcd_, kMembersPatience});
+  const Result<> answered = co_await attempt(trial.look());
+  if (answered) co_return;
+  throw Error(Code::kBusy,
+              "etcd still cannot be used ({}). Start most of its members, see that they and this "
+              "manager reach each other, and run this again",
+              answered.error().what());
 }
 
 Task<> Recovery::require_need() {
@@ -97,7 +193,7 @@ Task<> Recovery::require_need() {
       throw Error(Code::kExists,
                   "etcd holds metadata that is in use, and no node has shown it to be out of date. "
                   "To replace it all the same, stop every member of etcd, move their folders "
-                  "aside, and start them again");
+                  "aside, start them, and run this again");
     }
     if (store_.needs_recovery()) co_return;
     co_await retry.after(inspected.error());
@@ -105,16 +201,18 @@ Task<> Recovery::require_need() {
 }
 
 // Until heartbeats have had time to arrive, it waits for every node.
-Task<> Recovery::hear_enough(Copies& copies, uint32_t least_leap, bool force) {
-  for (const Time deadline = env_.now() + kNodesPatience;; co_await env_.sleep(kSurveyPause)) {
+Task<> Recovery::hear_enough(Run& run, uint32_t least_leap) {
+  const bool force = run.request.force();
+  const Time deadline = force ? run.forced_at : env_.now() + kNodesPatience;
+  for (;; co_await env_.sleep(kSurveyPause)) {
     const bool is_last = env_.now() >= deadline;
-    const bool has_listened = liveness_.settled();
-    const Result<> found = co_await attempt(copies.survey(least_leap));
-    if (!found && !is_last && found.error().code() == Code::kNotFound) continue;
-    unwrap(found);
-    const Copies::Unheard unheard = copies.unheard();
-    if (!unheard.may_hide_changes && (has_listened || is_last || unheard.nodes.empty())) co_return;
-    if (!is_last) continue;
+    const bool has_listened = liveness_.settled() || is_last;
+    co_await run.copies.survey(least_leap);
+    if (run.backup) require_no_better_copy(run.copies, *run.backup, force);
+    if (!run.backup && !run.copies.has_found() && !is_last) continue;
+    const Copies::Unheard unheard = run.copies.unheard(run.contents());
+    if (!unheard.may_hide_changes && (has_listened || unheard.nodes.empty())) co_return;
+    if (!is_last && (unheard.has_silent || !has_listened)) continue;
     probe("recovery.too_few_nodes");
     if (!force) throw too_few(unheard);
     co_return;
@@ -123,27 +221,38 @@ Task<> Recovery::hear_enough(Copies& copies, uint32_t least_leap, bool force) {
 
 // Nothing is changed until a first survey has shown that the second can succeed. Nodes shut out
 // the earlier leaps only once etcd is this recovery's, so never one that is in use.
-Task<> Recovery::refill(Filling& filling, pb::RecoverRequest request) {
-  Copies copies(network_, liveness_);
-  co_await hear_enough(copies, 0, request.force());
-  const uint32_t leap =
-      leap_after(env_, std::max({copies.last_leap(), filling.last_leap(), store_.last_leap()}));
-  co_await filling.begin(request.id(), leap);
-  co_await hear_enough(copies, leap, request.force());
+Task<> Recovery::refill(Run& run) {
+  co_await hear_enough(run, 0);
+  const uint32_t leap = leap_after(
+      env_,
+      std::max({run.copies.last_leap(), run.filling.last_leap(), store_.last_leap(),
+                run.contents().standing.sight().leap(), last_leap_in(run.contents().entries)}));
+  co_await run.filling.begin(run.request.id(), leap);
+  co_await hear_enough(run, leap);
 
-  const pb::RecoverReply report = report_of(copies);
-  spdlog::info("recovering {} records, as of revision {}, from node {}", report.records(),
-               copies.sight().revision(), report.source());
-  add_audit_entry(env_, copies.entries(), request, base_of_leap(leap));
-  co_await filling.finish(std::move(copies.entries()), report.forced(), report.SerializeAsString());
+  Contents& contents = run.contents();
+  pb::RecoverReply report = report_of(contents.entries, run.copies.unheard(contents));
+  if (run.backup) {
+    report.set_forced(true);
+  } else {
+    report.set_source(run.copies.source());
+  }
+  spdlog::info("recovering {} records, as of revision {}, from {}", report.records(),
+               contents.standing.revision, run.backup ? "a backup" : "node " + report.source());
+  if (report.forced()) {
+    contents.end_access(std::max<uint64_t>(run.request.now_us(), env_.unix_seconds() * 1'000'000));
+  }
+  add_audit_entry(env_, contents.entries, run.request, meta::base_of_leap(leap));
+  co_await run.filling.finish(std::move(contents.entries), report.forced(),
+                              report.SerializeAsString());
   probe("recovery.done");
   spdlog::info("the metadata has been recovered");
 }
 
-Task<> Recovery::until_copied_again() {
+Task<> Recovery::until_served(bool needs_copy) {
   co_await attempt(store_.inspect());
   pb::ReadRequest request;
-  request.set_needs_copy(true);
+  request.set_needs_copy(needs_copy);
   request.add_ranges()->set_begin(meta::cluster_key().text);
   for (const Time deadline = env_.now() + kCopyPatience;; co_await env_.sleep(kSurveyPause)) {
     const Result<pb::ReadReply> served = co_await attempt(store_.read(request));

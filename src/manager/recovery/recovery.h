@@ -1,20 +1,20 @@
-// `metadata recover`: the one remedy for an etcd that is empty, or has gone back in time.
+// `metadata recover`: the one remedy for an etcd that is lost, damaged or out of date.
 //
 // A revision counts once nodes in `copies` failure domains have it. So when the nodes of all
 // domains but `copies - 1` have shut out the old store, no more of its revisions can come to count,
 // and the longest history among them has every one that did.
+//
+// Their copy outranks everything else: a backup is taken only where they can show nothing better.
 #pragma once
 
 #include "manager/membership/liveness.h"
 #include "manager/membership/watched_store.h"
-#include "protocol/admin/recovery.pb.h"
+#include "protocol/admin/recovery.h"
 #include "runtime/io/sync.h"
+#include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::manager {
-
-class Copies;
-class Filling;
 
 class Recovery {
  public:
@@ -25,11 +25,18 @@ class Recovery {
   void route(rpc::Router& router);
 
  private:
+  struct Run;
+
+  Task<pb::AdminDone> take_offer(pb::BackupRecords records);
+  Task<> forget_offer_later();
+  Task<pb::FreshStart> tell_member(pb::FreshStart question);
   Task<pb::RecoverReply> recover(pb::RecoverRequest request);
+  Run begin(pb::RecoverRequest request) const;
+  Task<> start_etcd_afresh(Run& run);
   Task<> require_need();
-  Task<> hear_enough(Copies& copies, uint32_t least_leap, bool force);
-  Task<> refill(Filling& filling, pb::RecoverRequest request);
-  Task<> until_copied_again();
+  Task<> hear_enough(Run& run, uint32_t least_leap);
+  Task<> refill(Run& run);
+  Task<> until_served(bool needs_copy);
 
   rpc::Network& network_;
   Env& env_;
@@ -37,6 +44,9 @@ class Recovery {
   WatchedStore& store_;
   const Liveness& liveness_;
   Semaphore running_{1};
+  pb::BackupRecords offer_;
+  pb::FreshStart fresh_start_;
+  TaskGroup forgetting_{env_};
 };
 
 }  // namespace millpond::manager

@@ -343,7 +343,8 @@ void Manager::complete(pb::ClusterStatus& status) {
   if (foreigner_heard_ > env_.now() - kReconnection) {
     add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
         "etcd was empty when a manager started, or is not the one that they used",
-        "correct the managers' addresses for etcd, put its data back, or restore a backup");
+        "correct the managers' addresses for etcd, put its data back, or empty it again and run "
+        "`millpond metadata recover`");
   }
   for (const pb::Node& node : roster_.records().nodes) {
     if (liveness_.node_up(node.boot()) || !outreach_.spares(node.id())) continue;

@@ -115,13 +115,17 @@ Task<pb::HistoryState> Copy::run_in_turn(Task<> change) {
   co_await loaded_.get();
   const Semaphore::Permit turn = co_await turn_.acquire();
   co_await change;
+  co_return state();
+}
+
+pb::HistoryState Copy::state() const {
   pb::HistoryState state;
   state.set_node(pool_.id());
   state.set_cluster(pool_.cluster());
   if (layout_) *state.mutable_sight() = layout_->sight;
   state.set_damaged(is_damaged_);
   state.set_least_leap(least_leap_);
-  co_return state;
+  return state;
 }
 
 Task<pb::HistoryState> Copy::describe(const pb::HistoryQuery& query) {
@@ -242,7 +246,7 @@ Task<> Copy::write_page(pb::HistoryFill request, std::string last_key, bool is_l
 
 Task<> Copy::drop_if_before(pb::Sight counted) {
   admit(counted);
-  if ((!layout_ && !draft_) || env_.now() - added_to_ < kLeastDisuse) co_return;
+  if ((!layout_ && !draft_ && !is_damaged_) || env_.now() - added_to_ < kLeastDisuse) co_return;
   if (layout_ && meta::is_as_late(layout_->sight, counted)) co_return;
   probe("history.dropped");
   co_await forget(/*is_damaged=*/false);

@@ -18,6 +18,10 @@ class Copy {
 
   void route(rpc::Router& router);
 
+  Task<> until_loaded() const { co_await loaded_.get(); }
+  // Only from then on.
+  pb::HistoryState state() const;
+
   Task<pb::HistoryState> describe(const pb::HistoryQuery& query = {});
   Task<pb::HistoryPage> read(pb::HistoryRead request);
   Task<pb::HistoryState> append(pb::HistoryAppend request);

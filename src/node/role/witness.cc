@@ -1,7 +1,6 @@
 #include "node/role/witness.h"
 
 #include <array>
-#include <ranges>
 
 #include "node/pool/superblock.h"
 #include "protocol/cluster/level.h"
@@ -22,28 +21,17 @@ struct Note {
   uint64_t start_number = 0;
   uint32_t leap = 0;
   uint32_t checksum = 0;  // of the whole, with this field zero
-  uint64_t origin = 0;
+  uint64_t unused = 0;
 };
 static_assert(sizeof(Note) == 48);
 
-// Follows the Note. Releases before 0.7.0 leave zeros there.
-struct RestoreList {
-  struct Entry {
-    uint64_t store = 0;
-    uint64_t id = 0;
-  };
-  uint32_t checksum = 0;  // of the whole, with this field zero
-  uint32_t count = 0;
-  std::array<Entry, meta::kRestoresKept> entries{};
-};
-
-// Follows that. Releases before 0.8.1 leave zeros there.
+// Releases before 0.8.1 leave zeros there.
 struct LevelNote {
   uint32_t level = 0;
   uint32_t checksum = 0;
 };
 
-// And that. Releases before 0.8.2 leave zeros there.
+// Releases before 0.8.2 leave zeros there.
 struct ChangeNote {
   uint64_t manager = 0;
   int64_t revision = 0;
@@ -52,7 +40,7 @@ struct ChangeNote {
 
 struct Notes {
   Note note;
-  RestoreList restores;
+  std::array<uint8_t, 392> unused;
   LevelNote level;
   ChangeNote change;
 };
@@ -60,21 +48,15 @@ static_assert(sizeof(Notes) == 472);
 
 Notes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
-  note.origin = sight.origin();
   note.checksum = checksum(bytes_of(note));
-  RestoreList list;
-  for (const pb::Restore& each : sight.restores()) {
-    list.entries.at(list.count++) = {each.store(), each.id()};
-  }
-  list.checksum = checksum(bytes_of(list));
   const uint32_t level = sight.level();
   ChangeNote change{sight.last_change().manager(), sight.last_change().revision()};
   change.checksum = checksum(bytes_of(change));
-  return {note, list, {level, checksum(bytes_of(level))}, change};
+  return {note, {}, {level, checksum(bytes_of(level))}, change};
 }
 
 pb::Sight decode(const Bytes& block) {
-  auto [note, list, level, change] = load<Notes>(block);
+  auto [note, unused, level, change] = load<Notes>(block);
   const uint32_t stored = std::exchange(note.checksum, 0);
   pb::Sight sight;
   if (stored != checksum(bytes_of(note))) return sight;
@@ -83,19 +65,10 @@ pb::Sight decode(const Bytes& block) {
   sight.set_start(note.start);
   sight.set_start_number(note.start_number);
   sight.set_leap(note.leap);
-  sight.set_origin(note.origin);
   if (level.checksum == checksum(bytes_of(level.level))) sight.set_level(level.level);
   if (const uint64_t sum = std::exchange(change.checksum, 0); sum == checksum(bytes_of(change))) {
     sight.mutable_last_change()->set_manager(change.manager);
     sight.mutable_last_change()->set_revision(change.revision);
-  }
-  if (const uint32_t sum = std::exchange(list.checksum, 0); sum != checksum(bytes_of(list))) {
-    return sight;
-  }
-  for (const RestoreList::Entry& each : list.entries | std::views::take(list.count)) {
-    pb::Restore& restore = *sight.add_restores();
-    restore.set_store(each.store);
-    restore.set_id(each.id);
   }
   return sight;
 }
@@ -110,15 +83,24 @@ Task<pb::Sight> read_note(File& pool) {
 
 Task<> Witness::recall() {
   sight_ = co_await read_note(pool_);
-  const Result<pb::HistoryState> held = co_await attempt(copy_.describe());
-  if (held && !meta::is_as_late(sight_, held->sight())) {
-    sight_ = meta::with_restores_of(sight_, held->sight());
+  co_await copy_.until_loaded();
+}
+
+pb::Sight Witness::sight() const {
+  const pb::HistoryState copy = copy_.state();
+  pb::Sight latest = sight_;
+  if (!meta::is_as_late(sight_, copy.sight())) latest = copy.sight();
+  if (latest.leap() == sight_.leap() && sight_.has_last_change()) {
+    *latest.mutable_last_change() = sight_.last_change();
   }
+  latest.set_level(std::max(sight_.level(), copy.has_sight() ? meta::kCopyLevel : 0));
+  if (!copy.damaged()) latest.set_copy_cluster(copy.cluster());
+  return latest;
 }
 
 Task<> Witness::run() {
   is_running_ = true;
-  if (sight_.cluster() == 0) clear();
+  if (sight().cluster() == 0) clear();
   for (;;) {
     co_await attempt(look());
     if (is_wanted_) continue;
@@ -151,7 +133,7 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
     if (co_await changed_.wait_until(deadline)) continue;
     throw Error(Code::kUnavailable, "the drive has not seen revision {}", wanted.revision());
   }
-  co_return sight_;
+  co_return sight();
 }
 
 void Witness::clear() {
@@ -166,7 +148,7 @@ Task<> Witness::until_cleared() {
 Task<> Witness::look() {
   const Semaphore::Permit turn = co_await looking_.acquire();
   if (!is_running_) co_return;
-  const pb::Sight before = sight_;
+  const pb::Sight before = sight();
   const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
   meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
   const meta::Standing standing = co_await meta::read_standing(reader);
@@ -184,11 +166,11 @@ Task<> Witness::look() {
   clear();
   if (lineage.revision == 0 || (!is_ours && before.cluster() != 0)) co_return;
   pb::Sight now = standing.sight();
-  if (before.level() < cluster::kOwnLevel) {
+  if (sight_.level() < cluster::kOwnLevel) {
     const auto cluster = co_await reader.get(meta::cluster_key());
     if (cluster) now.set_level(cluster->record.level());
   }
-  if (is_kept_ && meta::is_as_late(before, now) && before.level() >= now.level()) co_return;
+  if (is_kept_ && meta::is_as_late(sight_, now) && sight_.level() >= now.level()) co_return;
   const bool is_passing = lineage.record.unasked() && co_await meta::went_back_unasked(reader);
   co_await keep(now, is_passing);
 }
@@ -200,7 +182,7 @@ Task<> Witness::keep(pb::Sight sight, bool is_passing) {
   const uint32_t level = std::max(sight_.level(), sight.level());
   if (level > sight_.level()) is_kept_ = false;
   if (!meta::is_as_late(sight_, sight)) {
-    sight_ = meta::with_restores_of(sight_, std::move(sight));
+    sight_ = std::move(sight);
     is_passing_ = is_passing;
     is_kept_ = false;
   }

@@ -27,7 +27,8 @@ class Witness {
 
   // Reads what the drive remembers. It comes before all else.
   Task<> recall();
-  const pb::Sight& sight() const { return sight_; }
+  // Its note, or its copy of the metadata if that is later.
+  pb::Sight sight() const;
   // Until cancelled.
   Task<> run();
   Task<> until_cleared();
@@ -46,7 +47,7 @@ class Witness {
   Cleared cleared_;
   Condition changed_;
   Semaphore looking_{1};
-  pb::Sight sight_;
+  pb::Sight sight_;  // of the note
   bool is_running_ = false;
   Semaphore keeping_{1};
   bool is_kept_ = true;

@@ -12,6 +12,10 @@ namespace millpond::admin {
 
 // Returns once the recovered metadata is served, and has been copied to the nodes again.
 inline constexpr rpc::Method<pb::RecoverRequest, pb::RecoverReply> kRecover{0x0b10};
+// To each manager, before that.
+inline constexpr rpc::Method<pb::BackupRecords, pb::AdminDone> kOfferBackup{0x0b11};
+// Members of etcd keep asking each manager whether a recovery waits for an empty etcd.
+inline constexpr rpc::Method<pb::FreshStart, pb::FreshStart> kFreshStart{0x0b12};
 
 inline constexpr std::string_view kRecoveryRemedy =
     "start the nodes, and run `millpond metadata recover`";

@@ -12,11 +12,6 @@ namespace {
 constexpr int kStartsKept = 200;
 constexpr int kLastChangesKept = 64;
 
-const pb::Restore* find_restore(const pb::Sight& sight, const pb::Restore& restore) {
-  const auto found = std::ranges::find(sight.restores(), restore.store(), &pb::Restore::store);
-  return restore.id() == 0 || found == sight.restores().end() ? nullptr : &*found;
-}
-
 }  // namespace
 
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
@@ -24,8 +19,6 @@ pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
   sight.set_cluster(lineage.cluster());
   sight.set_leap(lineage.leap());
   sight.set_revision(revision);
-  sight.set_origin(lineage.origin());
-  if (lineage.restore().id() != 0) *sight.add_restores() = lineage.restore();
   if (!lineage.starts().empty()) {
     sight.set_start(lineage.starts().rbegin()->id());
     sight.set_start_number(lineage.forgotten() + lineage.starts_size() - 1);
@@ -33,23 +26,13 @@ pb::Sight sight_of(const pb::Lineage& lineage, Revision revision) {
   return sight;
 }
 
-pb::Sight with_restores_of(const pb::Sight& earlier, pb::Sight later) {
-  auto restores = earlier.restores();
-  for (const pb::Restore& restore : later.restores()) {
-    if (find_restore(earlier, restore) == nullptr) *restores.Add() = restore;
-  }
-  restores.DeleteSubrange(0, std::max(0, restores.size() - kRestoresKept));
-  *later.mutable_restores() = std::move(restores);
-  return later;
-}
-
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight) {
   const pb::Lineage& record = lineage.record;
-  const pb::Restore* accepted = find_restore(sight, record.restore());
-  if (accepted != nullptr && accepted->id() != record.restore().id() && !record.unasked()) {
-    return true;
+  if (sight.leap() > record.leap()) return true;
+  // Release 0.8.4 leaps past a backup that it has restored, and knows of no copy.
+  if (sight.leap() < record.leap()) {
+    return sight.level() >= kCopyLevel && revision < base_of_leap(record.leap());
   }
-  if (sight.leap() != record.leap()) return sight.leap() > record.leap();
   if (sight.revision() > revision) return true;
   if (sight.start() == 0 || sight.start_number() < record.forgotten()) return false;
   if (sight.start_number() >= record.forgotten() + record.starts_size()) return true;
@@ -115,11 +98,6 @@ Task<bool> refute(Client client, pb::Sight sight) {
   spdlog::error("etcd has gone back in time: it lacks what it had at revision {}",
                 sight.revision());
   record = with_refutation(standing.lineage, sight.leap());
-  // If it was accepted once, this is not a restore that leapt too short.
-  if ((sight.origin() != 0 && sight.origin() == record.origin()) ||
-      find_restore(sight, record.restore()) != nullptr) {
-    record.set_unasked(true);
-  }
   Transaction transaction(client, Urgency::kUrgent);
   transaction.expect(lineage_key(), standing.lineage.revision);
   transaction.put(lineage_key(), record);
@@ -141,6 +119,7 @@ pb::Lineage with_refutation(Versioned<pb::Lineage> lineage, uint32_t leap) {
     starts.rbegin()->set_revision(lineage.revision);
   }
   lineage.record.set_refuted(leap);
+  lineage.record.set_unasked(true);
   return std::move(lineage.record);
 }
 

@@ -8,10 +8,8 @@
 // each manager also records its last change before it answers, and a Sight names the latest. Only
 // that manager could make that up, and it looks first.
 //
-// Once a store is known to have gone back its counters leap, and Sights from before prove nothing.
-//
-// Only a restore may go back, and each only once. So a Sight also lists the restores that came
-// before it, and an old copy of a restored store does not pass for a new restore.
+// Only a recovery makes good a store that has gone back. It begins a *leap*, and Sights from before
+// then prove nothing.
 #pragma once
 
 #include "protocol/meta/client.h"
@@ -30,6 +28,8 @@ constexpr uint32_t first_count(uint32_t leap) { return leap << kLeapShift; }
 constexpr bool is_leap_between(uint32_t term, uint32_t later) {
   return later > term && later - term >= first_count(1);
 }
+// A recovered store counts its revisions from this.
+constexpr Revision base_of_leap(uint32_t leap) { return Revision{leap} << 40; }
 // Its record names an owner, but no host has taken it since a leap.
 inline bool has_lost_owner_to_leap(const pb::Disk& disk) {
   return !disk.owner().empty() && disk.term() != 0 && disk.term() % first_count(1) == 0;
@@ -37,9 +37,6 @@ inline bool has_lost_owner_to_leap(const pb::Disk& disk) {
 
 // Of a store that had `lineage` at `revision`.
 pb::Sight sight_of(const pb::Lineage& lineage, Revision revision);
-// `later`, with the restores of `earlier` too, or the last kRestoresKept.
-inline constexpr int kRestoresKept = 24;
-pb::Sight with_restores_of(const pb::Sight& earlier, pb::Sight later);
 // Whether that store has lost something that it had at `sight`. It must have been read afterwards.
 bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const pb::Sight& sight);
 
@@ -57,14 +54,16 @@ pb::LastChanges with_change(pb::LastChanges changes, const pb::LastChange& last)
 
 // Whether its last leap ended after that revision.
 bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision);
+// A node has a copy only once every manager is at this level, and so leaps only in a recovery.
+inline constexpr uint32_t kCopyLevel = 7;
 inline bool is_as_late(const pb::Sight& sight, const pb::Sight& as) {
   return std::pair(sight.leap(), sight.revision()) >= std::pair(as.leap(), as.revision());
 }
 // Makes sure of a contradiction, since a stale read looks the same, and then records it for the
 // managers. False if there is none. Another cluster's store contradicts nothing.
 Task<bool> refute(Client client, pb::Sight sight);
-// Whether the store has gone back with no restore, and nobody has accepted that yet. Its newest
-// state may still be put back.
+// Whether a manager of 0.8.4 serves a store that has gone back, and nobody has accepted that yet.
+// Its newest state may still be put back.
 Task<bool> went_back_unasked(Reader& reader);
 
 // These two are for a commit that expects the record's revision.

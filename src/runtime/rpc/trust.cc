@@ -42,8 +42,12 @@ void Trust::revoke(const std::string& host, uint64_t through) {
 
 bool Trust::is_revoked(const Identity& identity) const {
   const std::lock_guard lock(mutex_);
-  const auto found = revoked_.find(identity.host);
-  return found != revoked_.end() && identity.serial <= found->second;
+  const auto is_under = [&](const std::string& name) {
+    const auto found = revoked_.find(name);
+    return found != revoked_.end() && identity.serial <= found->second;
+  };
+  // A revocation with no name is for every host.
+  return identity.is_host() && (is_under(identity.host) || is_under(""));
 }
 
 void Trust::keep(const Grant& grant) {

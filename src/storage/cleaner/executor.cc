@@ -1,7 +1,6 @@
 #include "storage/cleaner/executor.h"
 
 #include "protocol/meta/copied_store.h"
-#include "protocol/meta/last_backup.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -28,9 +27,6 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   order.set_disk(layer.record.disk());
   order.set_layer(layer.record.id());
   if (!takes_orders(layer)) throw Error(Code::kBusy, "an earlier order is late");
-  if (order.converts() || order.rekeys()) {
-    co_await meta::wear_backup(tools_.meta, pb::LastBackup::CONVERTED);
-  }
   if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
   LayerWriter::Job job{order, options_.is_of_image(order.layer()),
                        order.converts() ? host_for_keys("") : ""};
@@ -131,7 +127,6 @@ Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
   meta::Reader reader(tools_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster || cluster->record.deletion_stopped()) co_return;
-  co_await meta::wear_backup(tools_.meta, pb::LastBackup::FREED);
   co_await tools_.pool.erase(std::move(segments));
 }
 

@@ -253,9 +253,10 @@ void add_cluster_commands(CLI::App& app, Context& context) {
   add_json(check_command, context);
   check_command.callback([&] { check(context, resumes); });
 
-  add_command(app, "resume-deletion",
-              "After a restore of the metadata, let the cleaner delete what it does not name",
-              {"resume-deletion"})
+  add_command(
+      app, "resume-deletion",
+      "After a forced recovery of the metadata, let the cleaner delete what it does not name",
+      {"resume-deletion"})
       .callback([&] { context.call(admin::kResumeDeletion, {}); });
 
   add_node_commands(app, context);

@@ -1,5 +1,4 @@
 // `millpond etcd`: this process becomes etcd, and leaves one behind to promote it.
-#include <absl/time/clock.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -10,10 +9,11 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <fstream>
 #include <thread>
+#include "manager/etcd/fresh_start.h"
 #include "manager/etcd/shelf.h"
 #include "manager/etcd/wal.h"
+#include "protocol/admin/recovery.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/address.h"
 #include "runtime/os/descriptor.h"
@@ -26,13 +26,15 @@
 #include "tools/config/etcd_room.h"
 #include "tools/config/lasting.h"
 #include "tools/config/secrets.h"
-#include "tools/setup/backup.h"
+#include "tools/setup/etcd_release.h"
 #include "tools/setup/ownership.h"
 
 namespace millpond::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kBetweenQuestions = 500ms;
 
 Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
@@ -45,7 +47,6 @@ fs::path founded_mark(const etcd::MemberOptions& member) {
 Task<> promote(Env& env, etcd::MemberOptions member) {
   co_await etcd::await_member(env, member);
   if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
-  std::ofstream(founded_mark(member)) << absl::ToUnixMillis(absl::Now());
 }
 
 bool has_manager_beside(const config::Config& config, const etcd::MemberOptions& member) {
@@ -83,9 +84,45 @@ Task<> end_if_covered(Env& env, etcd::MemberOptions member, int process) {
   syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0);
 }
 
+// Zero unless a manager asks for one, and the member agrees.
+Task<uint64_t> find_fresh_start(rpc::Network& network, const config::Config& config,
+                                const etcd::MemberOptions& member,
+                                const std::vector<etcd::MemberAddress>& judges) {
+  std::vector<Task<Result<pb::FreshStart>>> questions;
+  questions.reserve(config.manager_addresses.size());
+  for (const std::string& manager : config.manager_addresses) {
+    questions.push_back(
+        attempt(network.peer(manager).call(admin::kFreshStart, {}, kBetweenQuestions)));
+  }
+  uint64_t id = 0;
+  for (const auto& answer : co_await gather(network.env(), std::move(questions))) {
+    if (answer) id = std::max(id, answer->id());
+  }
+  co_return id != 0 && co_await etcd::is_fresh_start_due(network.env(), member, id, judges) ? id
+                                                                                            : 0;
+}
+
+Task<> await_fresh_start(rpc::Network& network, const config::Config& config,
+                         etcd::MemberOptions member, std::vector<etcd::MemberAddress> judges,
+                         uint64_t& id) {
+  while (id == 0) {
+    co_await network.env().sleep(kBetweenQuestions);
+    id = co_await find_fresh_start(network, config, member, judges);
+  }
+}
+
+// It goes by its own member alone, since the others may have started afresh already.
+Task<> end_for_recovery(rpc::Network& network, const config::Config& config,
+                        etcd::MemberOptions member, int process) {
+  uint64_t id = 0;
+  co_await await_fresh_start(network, config, member, {member.self()}, id);
+  spdlog::error("{} stops for `millpond metadata recover`: start it again", member.name);
+  syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0);
+}
+
 // Leaves a process behind that, once the result is closed, sees the member through to its vote, and
-// then watches its folder, and its room if no manager does. It ends with the member. Call this
-// before any thread is started.
+// then watches its folder, for a recovery, and its room if no manager does. It ends with the
+// member. Call this before any thread is started.
 os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member) {
   const os::Descriptor self(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
   std::array<int, 2> ends{};
@@ -107,6 +144,7 @@ os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member
       std::vector<Task<>> tasks;
       tasks.push_back(end_if_covered(env, member, self.get()));
       tasks.push_back(promote(env, member));
+      tasks.push_back(end_for_recovery(network, context.config(), member, self.get()));
       if (!has_manager_beside(context.config(), member)) {
         tasks.push_back(report_lack_of_room(network, context.config().manager_addresses, member));
       }
@@ -118,8 +156,18 @@ os::Descriptor fork_promoter(Context& context, const etcd::MemberOptions& member
   _exit(0);
 }
 
-Task<> prepare_etcd(rpc::Network& network, etcd::MemberOptions member, etcd::Start& start) {
+Task<> prepare_as_usual(rpc::Network& network, etcd::MemberOptions member, etcd::Start& start) {
   start = co_await etcd::prepare_member(network, std::move(member));
+}
+
+Task<> prepare_etcd(rpc::Network& network, const config::Config& config, etcd::MemberOptions member,
+                    etcd::Start& start) {
+  uint64_t id = co_await find_fresh_start(network, config, member, member.members);
+  if (id == 0) {
+    co_await either(network.env(), prepare_as_usual(network, member, start),
+                    await_fresh_start(network, config, member, member.members, id));
+  }
+  if (id != 0) start = etcd::prepare_fresh_start(network.env(), member, id);
   start.arguments.insert(start.arguments.begin(), "etcd");
 }
 
@@ -184,19 +232,13 @@ bool get_first_log(const etcd::Start& start, const etcd::MemberOptions& member) 
   return fs::exists(log) && etcd::read_log(log).member == start.learner;
 }
 
-void follow_restore(const etcd::FetchedBackup& backup, etcd::MemberOptions& member) {
-  const fs::path former = setup::restore(member, backup.file, backup.restore);
-  fs::remove(backup.file);
-  if (!former.empty()) spdlog::warn("its former data is kept in {}", former.native());
-  member.excused = backup.excused;
-}
-
 // Under its mount point it would find no data, and rejoin there.
 void await_mount(const etcd::MemberOptions& member) {
   for (bool has_said = false;; std::this_thread::sleep_for(200ms)) {
     try {
-      return config::note_mounts({fs::path(member.directory) / "member"},
-                                 setup::note_of_mounts(member));
+      return config::note_mounts(
+          {fs::path(member.directory) / "member"},
+          fs::path(member.credentials.certificate).replace_extension(".mounts"));
     } catch (const Error& error) {
       if (error.code() != Code::kUnavailable) {
         return spdlog::warn("{} cannot note its mounts: {}", member.name, error.what());
@@ -224,17 +266,14 @@ void run_etcd(Context& context, const std::string& name) {
   config::require_usable(member);
   setup::check_etcd(member);
   member.founding = !fs::exists(founded_mark(member));
-  member.vote_mark = founded_mark(member);
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(context, member);
   etcd::Start start;
   for (;;) {
-    context.run([&](rpc::Network& network) { return prepare_etcd(network, member, start); });
-    if (start.backup) {
-      follow_restore(*start.backup, member);
-      continue;
-    }
+    context.run([&](rpc::Network& network) {
+      return prepare_etcd(network, context.config(), member, start);
+    });
     if (get_first_log(start, member) && catch_up_as_follower(start, member) &&
         pass_trial(start, member))
       break;

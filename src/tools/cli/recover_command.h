@@ -1,7 +1,7 @@
 // `metadata recover`.
 #pragma once
 
-#include "tools/cli/commands.h"
+#include "tools/cli/arguments.h"
 
 namespace millpond::cli {
 

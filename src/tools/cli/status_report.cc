@@ -13,15 +13,6 @@ bool tells_of_encryption(const pb::ClusterStatus& status) {
   return status.has_level() || status.unencrypted_bytes() > 0 || status.unwiped_nodes() > 0;
 }
 
-std::string backup_text(const pb::ClusterStatus& status) {
-  const auto taken = static_cast<int64_t>(status.metadata_backup_time_seconds());
-  if (taken == 0) return "no backup is on record";
-  return fmt::format("backed up at {}{}", date_text(taken),
-                     status.metadata_backup_outdated()
-                         ? "; data may have been freed since, and would not be restored"
-                         : "");
-}
-
 std::string space_text(const pb::Space& space) {
   if (space.capacity_bytes() == 0) return "-";
   return fmt::format("{} of {} ({}%)", human_size(space.used_bytes()),
@@ -182,7 +173,6 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
     table.add({"Encryption", "old data is yet to be wiped from the free space of " +
                                  count_text(status.unwiped_nodes(), "node")});
   }
-  if (status.has_metadata_backup_outdated()) table.add({"Metadata", backup_text(status)});
   add_images(table, status);
   add_lags(table, "Backups", status.backup());
   add_lags(table, "Standby", status.standby());
@@ -255,10 +245,6 @@ Json status_json(const pb::ClusterStatus& status) {
   const bool is_told = tells_of_encryption(status);
   json["pool"]["unencrypted_bytes"] = is_told ? Json(status.unencrypted_bytes()) : Json();
   json["pool"]["unwiped_nodes"] = is_told ? Json(status.unwiped_nodes()) : Json();
-  json["metadata_backup"] = status.metadata_backup_time_seconds() == 0
-                                ? Json()
-                                : Json{{"taken", status.metadata_backup_time_seconds()},
-                                       {"outdated", status.metadata_backup_outdated()}};
   for (const pb::NodeStatus& node : status.nodes())
     json["nodes"].push_back(node_json(status, node));
   for (const pb::HostStatus& host : status.hosts()) {

@@ -1,6 +1,7 @@
 #include "tools/dev/startup.h"
 
 #include "host/disk/budget.h"
+#include "manager/etcd/roll_call.h"
 #include "protocol/admin/client.h"
 #include "protocol/admin/credentials.h"
 #include "protocol/admin/recovery.h"
@@ -42,7 +43,12 @@ class Watch {
   }
 
   Task<> until_serving(rpc::Network& network) {
-    for (const Process& process : processes(config_)) co_await await_process(network, process);
+    for (const Process& process : processes(config_)) {
+      co_await await_process(network, process);
+      if (!has_lost_etcd_) continue;
+      throw Error(Code::kNotFound,
+                  "most members of etcd have no data: run `millpond metadata recover`");
+    }
     if (config_.commit_memory) co_await await_memory(network.env());
     waiting_for_ = "the cluster's health";
     // With no node or member to spare it never becomes ok, and a repair may take long.
@@ -145,12 +151,25 @@ class Watch {
         [&](const auto& drive) { return is_up(status_.nodes(), drive.name) || has_failed(drive); });
   }
 
+  Task<> await_loss(rpc::Network& network, const etcd::MemberOptions& member) {
+    while (!has_lost_etcd_) {
+      co_await network.env().sleep(kMistakeShowsWithin);
+      has_lost_etcd_ = co_await etcd::has_lost_most(network, member.members);
+    }
+  }
+
   Task<> await_process(rpc::Network& network, const Process& process) {
     Env& env = network.env();
     waiting_for_ = process.name;
     if (process.role == "etcd") {
-      co_return co_await etcd::await_member(
-          env, *std::ranges::find(config_.etcd_members, process.name, &etcd::MemberOptions::name));
+      const etcd::MemberOptions& member =
+          *std::ranges::find(config_.etcd_members, process.name, &etcd::MemberOptions::name);
+      const Promise<> ended;
+      TaskGroup waits(env);
+      waits.spawn(relay(etcd::await_member(env, member), ended));
+      waits.spawn(relay(await_loss(network, member), ended));
+      co_await ended.get();
+      co_return;
     }
     // The managers may still list the previous run as up, so see this one listen.
     for (const std::string& address : process.addresses) {
@@ -167,6 +186,7 @@ class Watch {
   const OnWait& on_wait_;
   std::string waiting_for_;
   pb::ClusterStatus status_;
+  bool has_lost_etcd_ = false;
 };
 
 // Whether enough is running for one more process to join.

@@ -130,9 +130,9 @@ Member& Cluster::add(Role role, std::optional<int> rack) {
   return member;
 }
 
-void Cluster::issue_credential(const std::string& host) {
+void Cluster::issue_credential(const std::string& host, uint64_t serial) {
   handshake_.process_at = [](const Stream& stream) { return Socket::other_end(stream).name(); };
-  handshake_.credentials[host] = {host, 1};
+  handshake_.credentials[host] = {host, serial};
   if (!plan_.allows_all) return;
   pb::Allowance allowance;
   allowance.set_host(host);

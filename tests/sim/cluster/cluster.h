@@ -85,6 +85,9 @@ class Cluster {
   // It looks at all that the nodes write from its first use on, which takes time.
   DurableWrites& durable_writes();
 
+  // It counts from the host's next connection.
+  void issue_credential(const std::string& host, uint64_t serial = 1);
+
   // For managers that start from now on: see manager::Options::shares_etcd.
   bool shares_store = false;
 
@@ -92,7 +95,6 @@ class Cluster {
   Task<> supervise(Member& member);
   Task<> run_role(Member& member);
   Task<> run_node(Member& member, rpc::Network& network);
-  void issue_credential(const std::string& host);
   void fit_blank_drive(Member& node, size_t drive, const std::string& suffix);
   void note_durable(int rack, ByteSpan block);
 

@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/admin/credentials.h"
 #include "protocol/meta/keys.h"
+#include "unit/host/going_back.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -123,6 +125,54 @@ TEST_P(LostMetadata, CountsAsARestoreIfItIsForced) {
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).deletion_stopped(); }));
   command(admin::kResumeDeletion, {});
   EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_P(LostMetadata, BringsBackNoRevokedCredentialIfItIsForced) {
+  spare->process.cut_power();
+  world.run_for(3s);
+  pb::RevokeRequest revocation;
+  revocation.set_name(host(2).name());
+  command(admin::kRevokeHost, revocation);
+  lose_etcd_and({first, second});
+  ASSERT_TRUE(unwrap(try_recover(true)).forced());
+  for (sim::Member* node : {first, second}) cluster.start(*node);
+  world.run_for(20s);
+  const pb::ClusterStatus status = command(admin::kStatus, {});
+  EXPECT_FALSE(std::ranges::find(status.hosts(), host(2).name(), &pb::HostStatus::name)->up());
+  EXPECT_THAT(cluster.store().records(meta::allowances()), testing::IsEmpty());
+}
+
+TEST_P(LostMetadata, IsNotTakenFromABackupWhileANodeHasALaterCopy) {
+  const sim::MemoryStore::Copy backup = cluster.store().save();
+  create("last");
+  lose_etcd_and({first, second});
+  for (const bool force : {false, true}) {
+    const Result<pb::RecoverReply> reply = try_recover_from(stage, backup, force);
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().what(), HasSubstr(spare->name() + " has a copy"));
+  }
+  EXPECT_EQ(cluster.store().revision(), 1);
+  cluster.start(*first);
+  EXPECT_FALSE(recover().forced());
+  EXPECT_NE(record("last").id(), 0);
+}
+
+TEST_P(LostMetadata, IsNotTakenFromABackupUnforcedWhileNodesThatMayHaveACopyAreDown) {
+  const sim::MemoryStore::Copy backup = cluster.store().save();
+  lose_etcd_and({first, second, spare});
+  const Result<pb::RecoverReply> reply = try_recover_from(stage, backup, /*force=*/false);
+  ASSERT_FALSE(reply);
+  EXPECT_THAT(reply.error().what(), HasSubstr("does not answer"));
+  EXPECT_EQ(cluster.store().revision(), 1);
+}
+
+TEST_P(LostMetadata, IsTakenFromABackupThatIsLaterThanTheOnlyCopyLeft) {
+  leave_spare_behind();
+  const sim::MemoryStore::Copy backup = cluster.store().save();
+  lose_etcd_and({first, second});
+  EXPECT_FALSE(try_recover_from(stage, backup, /*force=*/false));
+  EXPECT_TRUE(unwrap(try_recover_from(stage, backup, /*force=*/true)).forced());
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(LostMetadata, IsOnTwoNodesAgainOnceItIsRecovered) {

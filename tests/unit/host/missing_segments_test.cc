@@ -3,6 +3,7 @@
 
 #include "protocol/meta/keys.h"
 #include "storage/pool/peers.h"
+#include "unit/host/going_back.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -44,18 +45,6 @@ class MissingSegments : public Site {
     // They would go on serving the blocks from memory.
     for (sim::Member* node : nodes()) restart(*node);
     world.run_for(5s);
-  }
-
-  void restore(sim::Member& keeper) {
-    restart(keeper, [&] {
-      pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
-      record.set_store_id(record.store_id() + 1);
-      pb::CommitRequest change;
-      pb::Entry& put = *change.add_puts();
-      put.set_key(meta::cluster_key().text);
-      put.set_value(meta::encode_value(1, record));
-      cluster.store().commit_now(change);
-    });
   }
 
   bool status_names_the_loss() {
@@ -117,7 +106,7 @@ TEST_P(MissingSegments, WhatACheckHasFoundOutlastsItsManager) {
 TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {
   erase(/*with_map=*/false);
   sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
-  restore(keeper);
+  go_back_to(stage, cluster.store().save());
   world.run_for(20s);
   EXPECT_TRUE(status_names_the_loss());
   command(admin::kResumeDeletion, {});
@@ -129,7 +118,7 @@ TEST_P(MissingSegments, AfterARestoreTheyAreFoundWithNoCheckByEveryManager) {
 TEST_P(MissingSegments, AfterARestoreHealthIsNotOkBeforeTheMapsHaveBeenRead) {
   erase(/*with_map=*/false);
   sim::Member& keeper = *cluster.members(sim::Role::kManager)[0];
-  restore(keeper);
+  go_back_to(stage, cluster.store().save());
   world.run_for(20s);
   command(admin::kResumeDeletion, {});
   world.run_for(20s);

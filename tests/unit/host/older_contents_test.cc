@@ -1,5 +1,6 @@
 // A disk that goes back serves nobody who knew its later contents.
 #include "unit/host/clients_site.h"
+#include "unit/host/going_back.h"
 
 namespace millpond::host {
 namespace {
@@ -10,7 +11,7 @@ class OlderContents : public ClientsSite {
 
   // Every process runs on.
   void go_back_to(sim::MemoryStore::Copy copy) {
-    cluster.store().put_back(std::move(copy));
+    host::go_back_to(stage, std::move(copy));
     world.run_for(5s);
     ASSERT_TRUE(command(admin::kStatus, {}).deletion_stopped());
     command(admin::kResumeDeletion, {});
@@ -77,7 +78,7 @@ TEST_P(OlderContents, OpenByANameThatIsPrintedJustAfterTheyAreAccepted) {
   client->write(0, 3);
   client->say_goodbye();
   world.run_for(1s);
-  cluster.store().put_back(std::move(old));
+  host::go_back_to(stage, std::move(old));
   ASSERT_TRUE(eventually([&] { return command(admin::kStatus, {}).deletion_stopped(); }));
   command(admin::kResumeDeletion, {});
   EXPECT_EQ(open(0, name_for(pb::Attachment::TOOL, 0), newcomer())->read(0), 2);

@@ -1,11 +1,13 @@
-// The metadata comes back old with no restore, as when etcd's volume is rolled back.
+// The metadata comes back old, as when etcd's volume is rolled back.
 #include <gmock/gmock.h>
 
 #include "node/drive/watched_file.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
+#include "protocol/meta/lineage.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
+#include "unit/host/going_back.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
 
@@ -32,7 +34,7 @@ class PutBackMetadata : public Site {
   }
   void expect_alarm() {
     world.run_for(5s);
-    EXPECT_THAT(problems(), testing::HasSubstr("no backup was restored"));
+    EXPECT_THAT(problems(), testing::HasSubstr("has gone back in time"));
   }
   void write_noise(Client& guest, int times) {
     for (int i = 0; i < times; ++i) {
@@ -197,16 +199,7 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   open(0, "new")->write(0, 1);
 }
 
-TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutLeavesTwoOfFiveNodesDown) {
-  const std::array others{&cluster.add(sim::Role::kNode), &cluster.add(sim::Role::kNode)};
-  world.run_for(10s);
-  restart_all_with(cluster.store().save());
-  for (sim::Member* node : others) node->process.cut_power();
-  world.run_for(30s);
-  expect_to_fail("the metadata is served", !problems().contains("metadata trust"));
-}
-
-TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutKillsANodeAndTearsAnothersNote) {
+TEST_P(PutBackMetadata, IsNotSuspectedIfAPowerCutKillsANodeAndTearsAnothersNote) {
   world.run_for(10s);
   for (sim::Member* member : cluster.members()) member->process.cut_power();
   second->pool().flip_bit(drive::kNoteBlock * kBlockBytes);
@@ -214,7 +207,55 @@ TEST_P(PutBackMetadata, ShouldNotBeSuspectedIfAPowerCutKillsANodeAndTearsAnother
     if (member != first) cluster.start(*member);
   }
   world.run_for(30s);
-  expect_to_fail("the metadata is served", !problems().contains("metadata trust"));
+  create("new");
+}
+
+// The notes of the nodes that hold the copy are up to a second older than it.
+TEST_P(PutBackMetadata, IsNotServedByANewManagerThoughOnlyTheCopiesKnowBetter) {
+  Copy old = copy_when_detached();
+  create("last");
+  for (sim::Member* node : nodes()) wires.cut(node->process, manager());
+  restart_with(std::move(old), cluster.members(sim::Role::kManager));
+  bool has_started = false;
+  cluster.store().on_commit = [&](const pb::CommitRequest& /*request*/) {
+    has_started |= !cluster.store().records(meta::Prefix<pb::Lineage>{"lineage"})[0].has_refuted();
+  };
+  wires.heal_all();
+  expect_alarm();
+  cluster.store().on_commit = nullptr;
+  EXPECT_FALSE(has_started);
+}
+
+TEST_P(PutBackMetadata, IsNotRuledOutByANodeWhoseCopyIsDamaged) {
+  world.run_for(10s);
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  damage_copy_on(*second, /*spare_last=*/true);
+  for (sim::Member* member : cluster.members()) {
+    if (member != first) cluster.start(*member);
+  }
+  world.run_for(10s);
+  EXPECT_THAT(problems(), testing::HasSubstr("has not been confirmed by nodes"));
+}
+
+// As a manager of 0.8.4 leaves a backup that it has restored.
+TEST_P(PutBackMetadata, ThatHasLeaptWithNoRecoveryDisplacesNoCopy) {
+  Copy old = copy_when_detached();
+  create("last");
+  for (sim::Member* member : cluster.members()) member->process.cut_power();
+  cluster.store().put_back(std::move(old));
+  pb::Lineage leapt;
+  leapt.set_cluster(cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0).id());
+  leapt.set_leap(15);
+  leapt.set_leaping(true);
+  pb::CommitRequest change;
+  pb::Entry& put = *change.add_puts();
+  put.set_key(meta::lineage_key().text);
+  put.set_value(meta::encode_value(1, leapt));
+  cluster.store().commit_now(change);
+  for (sim::Member* member : cluster.members()) cluster.start(*member);
+  expect_alarm();
+  EXPECT_FALSE(recover().forced());
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(PutBackMetadata, IsNotSuspectedForNodesThatWereRebuiltOrForOneMore) {
@@ -239,7 +280,7 @@ TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
 TEST_P(PutBackMetadata, IsNoticedThenIfItLacksOnlyTheLastMoment) {
   lose_a_command_of_a_shared_store_after(0s);
   expect_alarm();
-  EXPECT_TRUE(command(admin::kStatus, {}).deletion_stopped());
+  EXPECT_FALSE(try_command(admin::kListDisks, {}));
 }
 
 TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
@@ -271,7 +312,11 @@ TEST_P(PutBackMetadata, OfAnotherClusterTakesNothingFromRunningNodes) {
   client->write(0, 1);
   const std::vector<sim::Member*> managers = cluster.members(sim::Role::kManager);
   Copy own = cluster.store().save();
+  managers[0]->knows_cluster = false;
+  for (sim::Member* member : cluster.members()) wires.cut(member->process, manager());
   restart_with({.revision = own.revision + 1000, .compacted = 0}, managers);
+  world.run_for(1s);
+  wires.heal_all();
   world.run_for(1min);
   EXPECT_THAT(problems(), testing::HasSubstr("put its data back"));
   restart_all_with(std::move(own));
@@ -334,19 +379,19 @@ TEST_P(PutBackMetadata, LosesNoLoggedWriteOfAnOwnerThatItKnows) {
   cluster.store().put_back(std::move(old));
   client->write(0, 2);
   expect_alarm();
-  command(admin::kResumeDeletion, {});
+  recover();
   EXPECT_EQ(open(1, attach(1, true))->read(0), 2);
 }
 
-TEST_P(PutBackMetadata, ShouldLoseNoWriteOfAnOwnerThatItLacks) {
+TEST_P(PutBackMetadata, LosesNoWriteOfAnOwnerThatItLacks) {
   Copy old = copy_when_detached();
   client = open(0);
   client->write(0, 2);
   cluster.store().put_back(std::move(old));
   client->write(0, 3);
   expect_alarm();
-  command(admin::kResumeDeletion, {});
-  expect_to_fail("the write is kept", open(1, attach(1, true))->read(0) == 3);
+  recover();
+  EXPECT_EQ(open(1, attach(1, true))->read(0), 3);
 }
 
 TEST_P(PutBackMetadata, IsNotedByNodesWhoseOwnLooksAreStuck) {
@@ -386,6 +431,7 @@ TEST_P(PutBackMetadata, LeavesNoCopyBehindOnceTheNewestIsBack) {
   Copy newest = cluster.store().save();
   restart_all_with(std::move(old));
   expect_alarm();
+  std::ignore = try_command(admin::kCheck, {});
   world.run_for(20s);
   restart_all_with(std::move(newest));
   world.run_for(10s);
@@ -426,16 +472,9 @@ class RestoredMetadata : public PutBackMetadata {
  protected:
   RestoredMetadata() : PutBackMetadata(256 * kMiB, 32 * kMiB) {}
 
-  // The store gets another id.
   void restore_after_a_power_cut(Copy backup) {
-    restart_all_with(std::move(backup));
-    pb::Cluster record = cluster.store().records(meta::Prefix<pb::Cluster>{"cluster"}).at(0);
-    record.set_store_id(record.store_id() + 1);
-    pb::CommitRequest change;
-    pb::Entry& put = *change.add_puts();
-    put.set_key(meta::cluster_key().text);
-    put.set_value(meta::encode_value(1, record));
-    cluster.store().commit_now(change);
+    restart_all_with({.revision = 1});
+    go_back_to(stage, std::move(backup));
     world.run_for(10s);
   }
   void turn_logs_over(Client& guest) {
@@ -450,6 +489,26 @@ class RestoredMetadata : public PutBackMetadata {
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RestoredMetadata, kSeeds);
+
+TEST_P(RestoredMetadata, IsNotAcceptedWhileAForgottenOwnerCanStillWrite) {
+  Copy old = copy_when_detached();
+  client = open(0);
+  client->write(0, 2);
+  for (sim::Process* process : {&host(0), &first->process, &second->process}) {
+    wires.cut(*process, manager());
+  }
+  wires.cut(host(0), spare->process);
+  go_back_to(stage, std::move(old));
+  client->write(0, 3);
+  const auto refused = try_command(admin::kResumeDeletion, {});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().what(), testing::HasSubstr(first->name()));
+
+  wires.heal_all();
+  wires.cut(host(0), manager());
+  command(admin::kResumeDeletion, {});
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+}
 
 TEST_P(RestoredMetadata, KeepsOfALaterDiskOnlyWhatHadNotBeenDestaged) {
   Copy backup = copy_when_detached();

@@ -1,8 +1,10 @@
 // Registration, the view, and what managers conclude from silence.
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "unit/manager/site.h"
+#include "unit/old_backup.h"
 #include "unit/probe_count.h"
 
 namespace millpond::manager {
@@ -432,18 +434,30 @@ class Restore : public Site {
   bool deletion_stopped() const {
     return records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).at(0).deletion_stopped();
   }
+  // As an operator may, with etcd's own tool.
+  void restore() { ++store_id; }
+  void recover() {
+    world.run_for(2s);
+    world.run(process("operator"), sim::recover_from(network, "m0:1", store.save(), true), 5min);
+  }
+
+  sim::OpenHandshake handshake;
+  rpc::Network network{process("operator").env(), handshake};
 };
 
 TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
   start(2, 3, 0);
   create("a");
   world.shut_down();
-  ++store_id;
+  restore();
   start_manager("m0");
   start_manager("m1");
+  EXPECT_THROW(create("b"), Error);
+  recover();
   create("b");
   EXPECT_TRUE(deletion_stopped());
   EXPECT_GT(disk("a").term(), 1'000'000U);
+  EXPECT_GT(disk("a").snapshots_taken(), 1'000'000U);
   for (const pb::Layer& layer : records(meta::layers())) {
     EXPECT_EQ(layer.term() > 1'000'000U, layer.id() == disk("a").layer());
   }
@@ -458,7 +472,8 @@ TEST_F(Restore, StopsDeletionAndLeapsEveryTermBeforeAnyRequestIsServed) {
 
 TEST_F(Restore, IsAcceptedThoughGroupsAreMadeDuringTheCommand) {
   start(1, 3, 0);
-  ++store_id;
+  restore();
+  recover();
   world.run_for(3s);
   ASSERT_TRUE(deletion_stopped());
   const size_t groups = records(meta::groups()).size();
@@ -472,7 +487,8 @@ TEST_F(Restore, IsAcceptedThoughGroupsAreMadeDuringTheCommand) {
 
 TEST_F(Restore, IsNoticedToGoBackTheMomentAfterItWasAccepted) {
   start(1, 3, 0);
-  ++store_id;
+  restore();
+  recover();
   world.run_for(3s);
   ASSERT_TRUE(deletion_stopped());
   sim::MemoryStore::Copy old = store.save();
@@ -487,14 +503,17 @@ TEST_F(Restore, LeapsEachCounterOnceHoweverManyManagersSeeIt) {
   start(3, 3, 0);
   desktops(500);
   world.shut_down();
-  ++store_id;
+  restore();
   std::map<std::string, int> leaps;
   store.on_commit = [&](const pb::CommitRequest& commit) {
     for (const pb::Entry& put : commit.puts()) {
-      if (put.key().starts_with(meta::disks().text)) ++leaps[put.key()];
+      pb::Disk disk;
+      if (put.key().starts_with(meta::disks().text)) meta::decode_value(put, disk);
+      if (disk.term() >= meta::first_count(1)) ++leaps[put.key()];
     }
   };
   for (const char* name : {"m0", "m1", "m2"}) start_manager(name);
+  recover();
   world.run_for(10s);
   store.on_commit = nullptr;
   EXPECT_EQ(leaps.size(), 501);
@@ -508,7 +527,8 @@ TEST_F(Restore, IsNotFoundAgainBecauseOfAProcessThatOutlivedIt) {
   pb::ClusterView from_the_future = directory.view();
   from_the_future.set_revision(store.revision() + 1000);
   directory.update(from_the_future);
-  ++store_id;
+  restore();
+  recover();
   world.run_for(3s);
   EXPECT_TRUE(deletion_stopped());
   ask(admin::kResumeDeletion);

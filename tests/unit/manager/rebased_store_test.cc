@@ -59,7 +59,7 @@ TEST_F(Rebased, RecordsKeepTheirRevisionsUntilTheyChange) {
   EXPECT_FALSE(changes("a", 3));
   EXPECT_TRUE(changes("a", 900));
   EXPECT_FALSE(changes("a", 900));
-  EXPECT_GT(get("a").revision(), base_of_leap(11));
+  EXPECT_GT(get("a").revision(), meta::base_of_leap(11));
   EXPECT_TRUE(changes("a", get("a").revision()));
 }
 

@@ -43,6 +43,15 @@ TEST(Lineage, OnlySightsSinceTheLeapCountAgainstIt) {
   EXPECT_TRUE(contradicts(lineage, 900, sight));
 }
 
+TEST(Lineage, OnlyARecoveryLeapsPastANodeThatMayHaveACopy) {
+  auto lineage = started({}, 1, 10);
+  lineage.record.set_leap(12);
+  pb::Sight sight = sight_of(started({}, 2, 10).record, 500);
+  sight.set_level(kCopyLevel);
+  EXPECT_TRUE(contradicts(lineage, 900, sight));
+  EXPECT_FALSE(contradicts(lineage, base_of_leap(12) + 20, sight));
+}
+
 TEST(Lineage, ASightOlderThanAllThatIsKeptProvesNothing) {
   auto lineage = started({}, 1, 10);
   const pb::Sight sight = sight_of(lineage.record, 10);

@@ -1,0 +1,65 @@
+#include "manager/recovery/contents.h"
+
+#include <algorithm>
+
+#include "manager/membership/rebased_store.h"
+#include "protocol/meta/keys.h"
+#include "protocol/meta/token_keys.h"
+
+namespace millpond::manager {
+namespace {
+
+template <class Record>
+void change_each(Entries& entries, std::string_view prefix,
+                 const std::function<void(Record&)>& change) {
+  for (pb::Entry& entry : entries) {
+    if (!entry.key().starts_with(prefix)) continue;
+    Record record;
+    meta::decode_value(entry, record);
+    change(record);
+    entry.set_value(meta::encode_value(meta::commit_of(entry), record));
+  }
+}
+
+}  // namespace
+
+Contents Contents::of(Entries entries, Revision revision) {
+  Contents contents{.entries = std::move(entries), .standing = {.revision = revision}};
+  for (const pb::Entry& entry : contents.entries) {
+    if (entry.key() == meta::cluster_key().text) {
+      meta::decode_value(entry, contents.cluster);
+    } else if (entry.key() == meta::lineage_key().text) {
+      contents.standing.lineage = meta::Reader::decode<pb::Lineage>(entry);
+    } else if (entry.key() == meta::last_changes_key().text) {
+      contents.standing.changes = meta::Reader::decode<pb::LastChanges>(entry);
+    } else if (entry.key().starts_with(meta::nodes().text)) {
+      meta::decode_value(entry, contents.nodes.emplace_back());
+    }
+  }
+  if (contents.cluster.id() == 0) throw Error(Code::kDamaged, "it lacks the cluster's record");
+  return contents;
+}
+
+Contents Contents::of_backup(Entries stored, Revision revision) {
+  std::ranges::for_each(stored, meta::remove_checksum);
+  revision = RebasedStore::translate_all(stored, revision);
+  return of(std::move(stored), revision);
+}
+
+void Contents::end_access(uint64_t now_us) {
+  std::erase_if(entries, [](const pb::Entry& entry) {
+    return entry.key().starts_with(meta::kTokenKeys) ||
+           entry.key().starts_with(meta::allowances().text);
+  });
+  change_each<pb::Disk>(entries, meta::disks().text, &pb::Disk::clear_given_to);
+  change_each<pb::Snapshot>(entries, meta::all_snapshots().text, &pb::Snapshot::clear_given_to);
+  change_each<pb::Host>(entries, meta::hosts().text, [&](const pb::Host& host) {
+    now_us = std::max(now_us, host.credential());
+  });
+  pb::Revocation& all = *cluster.add_revocations();
+  all.set_through(now_us);
+  const auto record = std::ranges::find(entries, meta::cluster_key().text, &pb::Entry::key);
+  record->set_value(meta::encode_value(0, cluster));
+}
+
+}  // namespace millpond::manager
