@@ -1,5 +1,7 @@
 #include "manager/commands/holdings.h"
 
+#include "protocol/packing/key.h"
+
 namespace millpond::manager {
 
 Task<Amount> Holdings::of(uint32_t tenant, meta::Bookmark seen) {
@@ -41,8 +43,9 @@ void Holdings::take(const pb::Entry& entry) {
   pb::Disk disk;
   meta::decode_value(entry, disk);
   if (disk.removed()) return;
-  disks_[entry.key()] = {disk.tenant(), disk.size()};
-  Amount& total = totals_[disk.tenant()];
+  const uint32_t tenant = packing::customer_of(disk.tenant());
+  disks_[entry.key()] = {tenant, disk.size()};
+  Amount& total = totals_[tenant];
   total.bytes += disk.size();
   ++total.disks;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/packing/key.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -67,7 +68,7 @@ Task<Quotas::Charge> Quotas::charge(meta::Reader& reader, meta::Transaction& tra
 
 Task<Quotas::Charge> Quotas::charge_growth(meta::Reader& reader, meta::Transaction& transaction,
                                            const pb::Disk& disk, uint64_t size) {
-  if (size <= disk.size()) co_return Charge{disk.tenant()};
+  if (size <= disk.size()) co_return Charge{packing::customer_of(disk.tenant())};
   co_return co_await charge(reader, transaction, std::string(meta::tenant_of(disk.name())),
                             {.bytes = size - disk.size()});
 }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <map>
 
 #include "manager/commands/audited_store.h"
 #include "manager/commands/converge.h"
@@ -37,7 +37,7 @@ Task<std::vector<Trashed>> resolve_trashed(Context& context, const pb::TrashRequ
     throw Error(Code::kNotFound, "the trash has no such disk {}; `millpond trash ls` lists them",
                 name);
   }
-  std::ranges::sort(found, {}, &Trashed::revision);
+  std::ranges::sort(found, {}, [](const Trashed& each) { return each.record.since(); });
   co_return found;
 }
 
@@ -46,7 +46,7 @@ Task<std::optional<meta::Versioned<pb::Disk>>> take_out(meta::Reader& reader,
                                                         meta::Transaction& transaction, DiskId disk,
                                                         Revision seen) {
   const auto entry = co_await reader.get(meta::trash() / disk);
-  if (!entry || entry->revision > seen) co_return std::nullopt;
+  if (!entry || entry->record.since() >= seen) co_return std::nullopt;
   transaction.expect(meta::trash() / disk, entry->revision);
   transaction.erase(meta::trash() / disk);
   co_return co_await reader.get(meta::disks() / disk);
@@ -104,21 +104,44 @@ Task<uint64_t> read_trash_seconds(meta::Reader& reader) {
   co_return cluster ? cluster->record.trash_seconds() : 0;
 }
 
-// Adds it to `unowned` once it has no owner.
-Task<> sweep_one(Context context, Trashed entry, std::set<std::pair<DiskId, Revision>>& unowned) {
-  if (context.env().unix_seconds() > entry.record.expires()) {
+// What one manager knows of an entry.
+struct Stay {
+  Time end = kNever;  // by its own clock
+  bool is_unowned = false;
+
+  Duration left(const Env& env) const { return end - env.now(); }
+};
+
+// A manager that starts later goes on from the stored count.
+bool is_count_behind(const pb::TrashEntry& entry, Duration left) {
+  const Duration stored = static_cast<int64_t>(entry.seconds_left()) * 1s;
+  return stored - left >= std::clamp<Duration>(stored / 100, 1min, 1h);
+}
+
+Task<> store_count(meta::Client meta, Trashed entry, Duration left) {
+  const int64_t seconds = std::chrono::ceil<std::chrono::seconds>(left).count();
+  entry.record.set_seconds_left(seconds);
+  entry.record.set_expires(meta.env.unix_seconds() + seconds);
+  meta::Transaction transaction(meta);
+  transaction.expect(meta::trash() / entry.record.disk(), entry.revision);
+  transaction.put(meta::trash() / entry.record.disk(), entry.record);
+  co_await transaction.commit();
+}
+
+Task<> sweep_one(Context context, Trashed entry, Stay& stay) {
+  const Duration left = stay.left(context.env());
+  if (left <= 0s) {
     OwnWork work(context, "trash purge");
     co_await purge(work.context, entry.record.disk(), entry.revision);
     spdlog::info("disk {} has had its time in the trash", entry.record.name());
     co_return;
   }
+  if (is_count_behind(entry.record, left)) co_await store_count(context.meta, entry, left);
+  if (stay.is_unowned) co_return;
   meta::Reader reader(context.meta);
   const auto disk = co_await reader.get(meta::disks() / entry.record.disk());
-  if (disk && disk->record.trashed() && !disk->record.owner().empty()) {
-    co_await release(context, disk->record, Clients::kRefuse);
-  } else {
-    unowned.emplace(entry.record.disk(), entry.revision);
-  }
+  stay.is_unowned = !disk || !disk->record.trashed() || disk->record.owner().empty();
+  if (!stay.is_unowned) co_await release(context, disk->record, Clients::kRefuse);
 }
 
 Task<> try_for_a_while(Env& env, Task<> step) {
@@ -131,8 +154,9 @@ Task<pb::TrashList> list_trash(Context& context, pb::ListTrashRequest request) {
   meta::Reader reader(context.meta);
   if (!request.tenant().empty()) co_await meta::find_tenant(reader, request.tenant());
   std::vector<Trashed> entries = co_await reader.list(meta::trash());
-  std::ranges::sort(
-      entries, {}, [](const Trashed& each) { return std::tie(each.record.name(), each.revision); });
+  std::ranges::sort(entries, {}, [](const Trashed& each) {
+    return std::pair(std::string_view(each.record.name()), each.record.since());
+  });
   pb::TrashList list;
   list.set_keep_seconds(co_await read_trash_seconds(reader));
   for (const auto& [entry, revision] : entries) {
@@ -190,6 +214,8 @@ Task<bool> try_trash_disk(Context& context, meta::Reader& reader, meta::Versione
   entry.set_size(disk.size());
   entry.set_removed(context.env().unix_seconds());
   entry.set_expires(entry.removed() + static_cast<int64_t>(seconds));
+  entry.set_seconds_left(seconds);
+  entry.set_since(reader.revision());
   meta::Transaction transaction(context.meta);
   transaction.put(meta::trash() / disk.id(), entry);
   meta::end_attachments(disk);
@@ -208,7 +234,7 @@ Task<> purge(Context& context, DiskId disk, Revision seen) {
 
 Task<> sweep_trash(Context& context, std::function<bool(DiskId)> is_mine) {
   Env& env = context.env();
-  for (std::set<std::pair<DiskId, Revision>> unowned;;) {
+  for (std::map<std::pair<DiskId, Revision>, Stay> stays;;) {
     co_await env.sleep(kTrashSweepInterval);
     meta::Reader reader(context.meta, meta::Urgency::kAtLeisure);
     const auto entries = co_await attempt(reader.list(meta::trash()));
@@ -216,16 +242,17 @@ Task<> sweep_trash(Context& context, std::function<bool(DiskId)> is_mine) {
     // Restored metadata may show in the trash a disk that has been brought back since.
     const auto cluster = co_await attempt(reader.get(meta::cluster_key()));
     if (!cluster || !*cluster || (*cluster)->record.deletion_stopped()) continue;
-    auto before = std::exchange(unowned, {});
+    auto before = std::exchange(stays, {});
     std::vector<Task<>> steps;
     for (const Trashed& entry : *entries) {
-      const bool rests =
-          unowned.insert(before.extract({entry.record.disk(), entry.revision})).inserted;
-      if ((rests && env.unix_seconds() <= entry.record.expires()) ||
-          !is_mine(entry.record.disk())) {
-        continue;
-      }
-      steps.push_back(try_for_a_while(env, sweep_one(context, entry, unowned)));
+      const std::pair key(entry.record.disk(), entry.record.since());
+      Stay& stay = stays[key] = before[key];
+      const auto stored = static_cast<int64_t>(entry.record.seconds_left()) * 1s;
+      stay.end = std::min<Time>(stay.end, env.now() + stored);
+      const Duration left = stay.left(env);
+      const bool rests = stay.is_unowned && left > 0s && !is_count_behind(entry.record, left);
+      if (rests || !is_mine(entry.record.disk())) continue;
+      steps.push_back(try_for_a_while(env, sweep_one(context, entry, stay)));
     }
     co_await run_all(env, std::move(steps), kSweptAtOnce);
   }

@@ -11,6 +11,7 @@
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/meta/tenants.h"
+#include "protocol/packing/key.h"
 
 namespace millpond::meta {
 namespace {
@@ -135,7 +136,7 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent) {
 
 pb::Layer new_layer(Env& env, const pb::Disk& disk, const pb::Layer* parent) {
   pb::Layer layer = new_layer(env, disk.id(), parent);
-  layer.set_tenant(disk.tenant());
+  layer.set_tenant(packing::customer_of(disk.tenant()));
   return layer;
 }
 
@@ -187,8 +188,8 @@ void next_term(pb::Layer& layer) {
 }
 
 pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const pb::Layer& top,
-                       const std::string& name, uint64_t id, uint64_t intent,
-                       Provenance provenance, LayerId next_id) {
+                       const std::string& name, uint64_t id, uint64_t intent, Provenance provenance,
+                       LayerId next_id) {
   refuse_standby(disk);
   pb::Snapshot snapshot;
   snapshot.set_name(name);

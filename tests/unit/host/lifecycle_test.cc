@@ -115,6 +115,20 @@ TEST_P(Lifecycle, ADiskComesBackAtOnceToTheOwnerThatStillHasIt) {
   EXPECT_EQ(guest->read(0), 2);
 }
 
+TEST_P(Lifecycle, TheTrashKeepsADiskForItsTimeWhateverTheClockShows) {
+  keep_trash(600);
+  stop_vm();
+  remove();
+  manager().clock_lead = 24h;
+  world.run_for(5min);
+  EXPECT_EQ(trashed(), 1);
+  manager().clock_lead = -24h;
+  restart(*cluster.members(sim::Role::kManager)[0]);
+  world.run_for(295s);
+  EXPECT_EQ(trashed(), 1);
+  EXPECT_TRUE(eventually([&] { return disk_records() == 0; }, 90s));
+}
+
 TEST_P(Lifecycle, TheTrashGivesUpItsRoomWhenTheTimeIsOver) {
   keep_trash(60);
   stop_vm();

@@ -319,5 +319,26 @@ TEST_F(Tenants, TheBusiestDisksAreRememberedForADay) {
   EXPECT_THAT(records(cluster::busy_periods()), testing::IsEmpty());
 }
 
+TEST_F(Tenants, ADiskUnderTheSecondKeyIsStillOneOfDefaults) {
+  create("d");
+  pb::Disk converted = disk("d");
+  converted.set_tenant(packing::kSecondTenant);
+  pb::CommitRequest commit;
+  pb::Entry& entry = *commit.add_puts();
+  entry.set_key((meta::disks() / converted.id()).text);
+  entry.set_value(meta::encode_value(1, converted));
+  store.commit_now(commit);
+  snapshot("d@s");
+
+  const pb::TenantInfo info =
+      ask(admin::kListTenants, about<pb::ListTenantsRequest>("default")).tenants(0);
+  EXPECT_EQ(info.disks(), 1);
+  EXPECT_EQ(info.provisioned_bytes(), kGiB);
+  // Bills go by layers.
+  for (const pb::Layer& layer : records(meta::layers())) EXPECT_EQ(layer.tenant(), 0);
+  set_quota(kGiB, "default");
+  EXPECT_EQ(refusal(admin::kCreateDisk, sized<pb::CreateDiskRequest>("e")), Code::kOverQuota);
+}
+
 }  // namespace
 }  // namespace millpond::manager
