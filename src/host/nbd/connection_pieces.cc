@@ -11,6 +11,9 @@
 namespace millpond::nbd {
 namespace {
 
+// Others may be waiting for the room that a client's held pieces take.
+constexpr Duration kLongestStall = 30s;
+
 // An export may throw before it has made a task.
 Task<> write_piece(Export& to, Request request, uint32_t done, Bytes piece) {
   const Place place{done, request.length - done - piece.size()};
@@ -48,7 +51,10 @@ Task<> Connection::write_in_pieces(Request request) {
       if (held.size() == 1) room = co_await server_state_.held_pieces.acquire(unread);
       const uint32_t length = std::min(kPieceBytes, unread);
       piece_awaited_since_ = server_state_.scheduler.now();
-      held.push_back(co_await stream_->read(length));
+      Task<Bytes> next = stream_->read(length);
+      held.push_back(co_await (
+          held.empty() ? std::move(next)
+                       : with_timeout(server_state_.scheduler, kLongestStall, std::move(next))));
       unread -= length;
       if (unread > 0) continue;
       piece_awaited_since_.reset();
