@@ -92,7 +92,7 @@ def start_two_under_the_damaged_one(cluster: Cluster) -> None:
     cluster.start("etcd0", "etcd1")
 
     def leads() -> bool:
-        cluster.cli("metadata", "start-without", "etcd2", status=None)
+        cluster.cli("start-without", "etcd2", status=None)
         if "no longer waits" not in cluster.log("etcd0") + cluster.log("etcd1"):
             return False
         try:

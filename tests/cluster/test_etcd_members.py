@@ -44,7 +44,7 @@ def test_start_without_also_tells_a_member_that_is_still_starting(
     cluster.start("etcd0")
     wait_until(lambda: "start-without" in cluster.log("etcd0"), "the first one's wait")
     with ThreadPoolExecutor() as threads:
-        command = threads.submit(cluster.cli, "metadata", "start-without", "etcd2")
+        command = threads.submit(cluster.cli, "start-without", "etcd2")
         wait_until(lambda: "no longer waits" in cluster.log("etcd0"), "the first one's start")
         cluster.start("etcd1")
         command.result()

@@ -71,14 +71,14 @@ def test_etcd_starts_without_a_member_only_when_told_to(
 ) -> None:
     cluster = make_cluster(etcd=3)
     cluster.create("kept")
-    assert "waiting" in cluster.refused("metadata", "start-without", "etcd2")
+    assert "waiting" in cluster.refused("start-without", "etcd2")
     cluster.kill(*cluster.processes("etcd"))
     cluster.start("etcd0", "etcd1")
     log = cluster.dir / "logs" / "etcd1.log"
     wait_until(lambda: "start-without etcd2`" in log.read_text(), "etcd1 asking for etcd2")
     assert "start-without" in str(cluster.status()["problems"])
-    cluster.refused("metadata", "start-without", "etcd9")
-    cluster.cli("metadata", "start-without", "etcd2")
+    cluster.refused("start-without", "etcd9")
+    cluster.cli("start-without", "etcd2")
     absent = cluster.settings()["etcd"]["etcd2"]["address"]
     only = [f"the member of etcd at {absent} is down, so no further one may stop"]
     wait_until(lambda: [p["what"] for p in cluster.status()["problems"]] == only, "the others")

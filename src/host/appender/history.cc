@@ -138,6 +138,22 @@ bool is_over(const Loss& loss, const pb::Disk& disk, Seq last, const Testimonies
          (!loss.logs || std::ranges::all_of(disk.epochs(), is_witnessed));
 }
 
+std::vector<pb::SkippedLog> skipped_logs(const pb::Disk& disk, Seq last,
+                                         const Testimonies& testimonies) {
+  std::vector<pb::SkippedLog> all;
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    for (const pb::Member& member : epoch.members()) {
+      const auto found = testimonies.find(member.node());
+      if (epoch.has_end() || found == testimonies.end() || !found->second.skipped) continue;
+      pb::SkippedLog& skipped = all.emplace_back();
+      skipped.set_node(member.node());
+      skipped.set_epoch(epoch.id());
+      skipped.set_last(last);
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 bool is_restored(const pb::Disk& disk, log::EpochId epoch) {
@@ -176,6 +192,7 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   }
   if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
   history.loss = loss.words();
+  history.skipped = skipped_logs(disk, last, testimonies);
   history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
     return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);
   });

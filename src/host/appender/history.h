@@ -14,7 +14,8 @@ namespace millpond::appender {
 
 // What a survey has learned of one node. A node with no entry has not answered.
 struct Testimony {
-  bool gone = false;  // wiped or removed, and so will never answer
+  bool gone = false;     // wiped or removed, and so will never answer
+  bool skipped = false;  // it counts as gone only on an operator's word
   BootId boot;
   uint32_t log = 0;  // see RenewReply
   bool damaged = false;
@@ -36,6 +37,7 @@ struct History {
   std::string loss;
   // The next record was in a torn batch, and no log can deny that it was acknowledged.
   bool is_doubtful = false;
+  std::vector<pb::SkippedLog> skipped;
 };
 
 // Whether record `seq` counts if it is found in `epoch`.

@@ -19,7 +19,17 @@ struct Inquiry {
   Condition heard;
 };
 
+// The directory will not do by itself, since the node may have come back.
+Task<bool> is_skipped(Inquiry& inquiry, NodeId node) {
+  const pb::NodeView* view = inquiry.links.directory().node(node);
+  if (view == nullptr || !view->node().is_skipped()) co_return false;
+  meta::Reader reader = meta::Reader::certain(inquiry.meta, meta::Urgency::kUrgent);
+  const auto now = co_await reader.get(meta::nodes() / view->node().name());
+  co_return now && now->record.is_skipped();
+}
+
 Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
+  if (co_await is_skipped(inquiry, node)) co_return Testimony{.gone = true, .skipped = true};
   if (inquiry.links.directory().node(node) == nullptr &&
       !(co_await registered_nodes(inquiry.meta)).contains(node)) {
     probe("survey.node_gone");

@@ -7,12 +7,14 @@
 namespace millpond::disk {
 namespace {
 
+// The last one stays, and tells the next owner that it takes over.
 void drop_destaged_epochs(pb::Disk& disk) {
   auto& epochs = *disk.mutable_epochs();
   const auto spent = [&](const pb::Epoch& epoch) {
     return epoch.has_end() && epoch.end() <= disk.destaged();
   };
-  epochs.erase(std::remove_if(epochs.begin(), epochs.end(), spent), epochs.end());
+  if (epochs.empty()) return;
+  epochs.erase(std::remove_if(epochs.begin(), epochs.end() - 1, spent), epochs.end() - 1);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/obstacle.h"
+#include "protocol/meta/skipping.h"
 #include "protocol/meta/stopped_vms.h"
 #include "protocol/meta/strikes.h"
 #include "runtime/base/probe.h"
@@ -75,10 +76,9 @@ struct Decided {
 Task<> report_silent_log(Context& context, Ownership& ownership, NodeId id) {
   const pb::NodeView* node = context.links.directory().node(id);
   if (node == nullptr) co_return;
-  const Error why(Code::kUnavailable,
-                  "{0} while {1} does not reach the log of node {2}: if that is gone for good, run "
-                  "`millpond node remove --force {2}`",
-                  meta::kCannotOpen, context.host, node->node().name());
+  const Error why(Code::kUnavailable, "{0} while {1} does not reach the log of node {2}: {3}",
+                  meta::kCannotOpen, context.host, node->node().name(),
+                  meta::start_or_skip({meta::machine_of(node->node())}));
   if (!ownership.record().loss().empty()) {
     co_await ownership.declare_loss(ownership.record().loss(),
                                     fmt::format("Besides, {}", why.what()));
@@ -110,7 +110,8 @@ Task<Decided> decide_history(Context& context, Ownership& ownership, const pb::D
     }
     if (fetched.complete) {
       Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
-                          .is_doubtful = history.is_doubtful && history.loss.empty()};
+                          .is_doubtful = history.is_doubtful && history.loss.empty(),
+                          .skipped = history.skipped};
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
@@ -281,11 +282,13 @@ Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered
     *disk.add_epochs() = epoch;
     disk.clear_loss();
     disk.clear_obstacle();
+    meta::add_skipped_logs(disk, recovered.skipped);
     if (!recovered.is_doubtful) return;
     disk.set_doubtful_term(disk.term());
     meta::note_doubt(disk);
   };
   co_await ownership.commit(co_await ownership.lock(), meta::Urgency::kUrgent, edit);
+  if (!recovered.skipped.empty()) probe("takeover.log_skipped");
   if (!recovered.is_doubtful) co_return;
   probe("takeover.doubtful");
   spdlog::warn("disk {} goes on, although {}", ownership.record().name(), meta::kDoubtWords);

@@ -34,6 +34,7 @@ struct Recovered {
   Seq mark = 0;
   std::vector<log::Record> records;  // pointers, and those past the mark, have their data
   bool is_doubtful = false;          // see appender::History
+  std::vector<pb::SkippedLog> skipped{};
 };
 
 // Fences the old owner and decides the disk's history, any part of which may be destaged from then

@@ -17,6 +17,7 @@ class DiskExport : public nbd::Export {
         info_(export_info(owned_->disk->record(), use_->attachment())),
         writes_(writes) {
     ++owned_->connections;
+    owned_->unused_since = kNever;
   }
   ~DiskExport() override {
     --owned_->connections;

@@ -38,7 +38,10 @@ struct Options {
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};
   LoopOptions loops{};
-  int64_t crashed_at = 0;  // in Unix seconds, if that is how its last run ended
+  int64_t crashed_at = 0;       // in Unix seconds, if that is how its last run ended
+  Duration unused_stay = 1min;  // for how long a disk stays attached with no client
+  // Given the managers that it has learnt of, whenever those change. It may block.
+  std::function<void(const std::vector<std::string>&)> note_learnt_managers{};
   std::vector<Service> services{};
 };
 

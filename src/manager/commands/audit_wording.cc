@@ -54,6 +54,7 @@ std::string operation_of(uint16_t method, const Message& request) {
       {admin::kRemoveFromEach.id, "snapshot rm"},
       {admin::kDrainNode.id, "node drain"},
       {admin::kRemoveNode.id, "node remove"},
+      {admin::kSkipLogs.id, "start-without"},
       {admin::kExcuseNode.id, "node away"},
       {admin::kReplaceLog.id, "node replace-log"},
       {admin::kDrainHost.id, "host drain"},

@@ -66,6 +66,7 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
 Task<pb::AdminDone> drain_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> excuse_node(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request);
+Task<pb::AdminDone> skip_logs(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_node(Context& context, pb::MemberRequest request);
 Task<pb::Outcomes> drain_host(Context& context, pb::MemberRequest request);
 Task<pb::AdminDone> remove_host(Context& context, pb::MemberRequest request);

@@ -13,6 +13,7 @@
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
+#include "protocol/meta/skipping.h"
 
 namespace millpond::manager {
 namespace {
@@ -314,6 +315,27 @@ Task<pb::AdminDone> replace_log(Context& context, pb::MemberRequest request) {
     node.clear_may_format_until();
   };
   co_await converge(context, [&] { return try_change_node(context, seen, change); });
+  co_return {};
+}
+
+// A node's next record ends this, and so does a manager that hears from it.
+Task<pb::AdminDone> skip_logs(Context& context, pb::MemberRequest request) {
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, request.intent().revision());
+  auto nodes = co_await reader.list(meta::nodes());
+  std::erase_if(nodes, [&](const auto& node) {
+    return node.record.name() != request.name() && meta::machine_of(node.record) != request.name();
+  });
+  if (nodes.empty()) throw no_such_member("node", request.name());
+  co_await until_settled(context);
+  std::erase_if(nodes,
+                [&](const auto& node) { return context.liveness.node_up(node.record.boot()); });
+  if (nodes.empty()) throw Error(Code::kBusy, "node {} is up", request.name());
+  for (const auto& seen : nodes) {
+    const auto change = [&](pb::Node& node) {
+      if (node.boot() == seen.record.boot()) node.set_is_skipped(true);
+    };
+    co_await converge(context, [&] { return try_change_node(context, seen.record, change); });
+  }
   co_return {};
 }
 

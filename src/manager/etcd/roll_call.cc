@@ -296,7 +296,7 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
   if (!missing.empty()) {
     throw Error(Code::kUnavailable,
                 "etcd has no quorum, and only {0} can show that {2}. Start {0}. If that cannot be "
-                "done, and {3}, run `millpond metadata start-without {1}`",
+                "done, and {3}, run `millpond start-without {1}`",
                 absl::StrJoin(missing, " and "), absl::StrJoin(missing, " "),
                 log_ ? "this member's disk is not an old copy" : "the cluster is a new one",
                 log_ ? "no disk of etcd has been put back from a copy" : "it is new");
@@ -309,7 +309,7 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
     throw Error(Code::kUnavailable,
                 "{} run, and have not chosen a leader. If that lasts, mend the network between "
                 "them. If that cannot be done, and this member's disk has not been put back from a "
-                "copy, run `millpond metadata start-without {}`",
+                "copy, run `millpond start-without {}`",
                 absl::StrJoin(running, " and "), absl::StrJoin(running, " "));
   }
   const bool settled =

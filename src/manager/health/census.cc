@@ -7,6 +7,7 @@
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/obstacle.h"
+#include "protocol/meta/skipping.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -98,6 +99,7 @@ Census::Count Census::count() const {
 
   Count count;
   absl::flat_hash_set<size_t> users;
+  absl::flat_hash_set<NodeId> awaited;
   for (const auto& [key, disk] : disks_) {
     users.insert(disk.users.begin(), disk.users.end());
     for (size_t i = 0; i < disk.logs.size(); ++i) {
@@ -110,9 +112,18 @@ Census::Count Census::count() const {
     }
     if (disk.first_key) count.first_key.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
+    if (disk.trouble.starts_with(meta::kCannotOpen)) {
+      if (count.shut.add(disk.name)) count.wait = disk.trouble;
+      for (const auto& [node, boot] : disk.logs) awaited.insert(node);
+      continue;
+    }
     if (!disk.trouble.empty() && count.stuck.add(disk.name)) count.obstacle = disk.trouble;
     if (!std::ranges::all_of(disk.logs, is_up)) count.exposed.add(disk.name);
     if (disk.owner && !sessions.contains(*disk.owner)) count.stranded.add(disk.name);
+  }
+  for (const pb::Node& node : context_.roster.records().nodes) {
+    if (!awaited.contains(node.id()) || context_.liveness.node_up(node.boot())) continue;
+    count.awaited.insert(meta::machine_of(node));
   }
   for (const auto& [name, host] : context_.roster.records().hosts) {
     if (users.contains(absl::HashOf(name))) count.needed_hosts.insert(name);

@@ -34,6 +34,9 @@ class Census {
     Tally first_key;  // its owner may write, or have logged, under the first master key
     Tally stuck;      // its log cannot be destaged
     std::string obstacle;
+    Tally shut;  // its takeover waits for a log
+    std::string wait;
+    std::set<std::string> awaited;  // the machines of such disks' logs that are down
     absl::flat_hash_map<NodeId, uint32_t> log_disks;  // how many have an epoch that names each
     absl::flat_hash_set<std::string> needed_hosts;    // where a disk is in use
   };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/meta/doubt.h"
+#include "protocol/meta/skipping.h"
 
 namespace millpond::manager {
 namespace {
@@ -28,6 +29,12 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
     add(status, Problem::WARNING, "a last write may be missing from " + tally_text(count.doubtful),
         std::string(meta::kDoubtWords),
         "check the guest's data, and then clear this with `millpond disk accept-loss`");
+  }
+  if (count.shut.disks != 0) {
+    add(status, Problem::UNAVAILABLE, "a log is awaited for " + tally_text(count.shut),
+        count.wait.substr(0, count.wait.find(": ")),
+        count.awaited.empty() ? "check the network between that host and the node"
+                              : meta::start_or_skip(count.awaited));
   }
   if (count.stuck.disks != 0) {
     add(status, Problem::DEGRADED, "the log cannot be destaged for " + tally_text(count.stuck),

@@ -16,6 +16,7 @@
 #include "manager/health/trial.h"
 #include "protocol/admin/recovery.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/meta/skipping.h"
 #include "runtime/base/probe.h"
 #include "runtime/base/wording.h"
 
@@ -146,14 +147,12 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   } else if (outage && !store_.unheard().empty()) {
     add(status, Problem::UNAVAILABLE, "the metadata is not served, since it may be an old copy",
         "it has not been confirmed by " + names_text("node", store_.unheard()),
-        "start them. If that cannot be done, and etcd's data has not been put back, run `millpond "
-        "metadata trust`");
+        meta::start_or_skip({store_.unheard().begin(), store_.unheard().end()}));
   } else if (outage) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,
-        "start every member of etcd; for one that is lost, run `millpond metadata start-without "
-        "NAME`");
+        "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`");
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());

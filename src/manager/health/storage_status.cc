@@ -7,6 +7,7 @@
 
 #include "manager/health/unusable_room.h"
 #include "protocol/cluster/ailment.h"
+#include "protocol/meta/skipping.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/wording.h"
 #include "storage/admission/room.h"
@@ -70,7 +71,7 @@ void warn_of_shortfalls(pb::ClusterStatus& status, const pb::ClusterView& view,
     const auto shortfall = assessment.shortfalls.find(node.id());
     if (shortfall == assessment.shortfalls.end()) continue;
     status.mutable_nodes(i)->set_indispensable(true);
-    const std::string& name = node.machine().empty() ? node.name() : node.machine();
+    const std::string name = meta::machine_of(node);
     if (std::ranges::count(names, name) == 0) names.push_back(name);
     most = std::max(most, shortfall->second);
   }

@@ -20,8 +20,10 @@ class Lapses {
     for (const pb::Node& node : nodes) {
       const std::optional<int64_t> until = next_format_limit(node);
       const std::optional<uint32_t> away = next_count(node);
-      if (!until && !away) continue;
+      const bool is_back = node.is_skipped() && liveness_.node_up(node.boot());
+      if (!until && !away && !is_back) continue;
       pb::Node& next = changes.emplace_back(node, node).second;
+      if (is_back) next.clear_is_skipped();
       if (until) {
         next.set_may_format_log(*until != 0);
         next.set_may_format_until(*until);

@@ -1,5 +1,6 @@
 #include "manager/role/manager.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include "manager/access/commands.h"
@@ -98,7 +99,7 @@ class Manager {
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
   Task<pb::HelloReply> new_era(pb::HelloRequest request);
-  Task<pb::AdminDone> trust_metadata(pb::HelloRequest request);
+  Task<pb::AdminDone> trust_metadata(pb::TrustRequest request);
 
   bool leads(uint64_t work) const { return overview_.informed() && peers_.is_mine(work); }
   Task<> once_founded(std::function<void()> note);
@@ -468,8 +469,19 @@ Task<pb::HelloReply> Manager::new_era(pb::HelloRequest request) {
   co_return reply;
 }
 
-Task<pb::AdminDone> Manager::trust_metadata(pb::HelloRequest /*request*/) {
-  store_.excuse_unheard();
+Task<pb::AdminDone> Manager::trust_metadata(pb::TrustRequest request) {
+  std::vector<std::string> nodes = store_.unheard();
+  std::erase_if(nodes, [&](const std::string& node) {
+    const auto is_its = [&](const std::string& name) {
+      return node == name || node.starts_with(name + ".");
+    };
+    return !request.machines().empty() && std::ranges::none_of(request.machines(), is_its);
+  });
+  if (nodes.empty() && !request.machines().empty() && store_.outage()) {
+    throw Error(Code::kNotFound, "the metadata is not waiting for {}: see `millpond status`",
+                absl::StrJoin(request.machines(), " or "));
+  }
+  store_.excuse_unheard(nodes);
   co_await roster_.refresh(kOperatorPatience);
   co_return {};
 }

@@ -101,6 +101,7 @@ void route_cluster(const CommandRouter& router) {
   router.on(admin::kExcuseNode, excuse_node);
   router.on(admin::kReplaceLog, replace_log);
   router.on(admin::kRemoveNode, remove_node);
+  router.on(admin::kSkipLogs, skip_logs);
   router.on(admin::kDrainHost, drain_host);
   router.on(admin::kRemoveHost, remove_host);
   router.on(admin::kAllowHost, access::allow_host);

@@ -66,8 +66,11 @@ inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kRemoveHost{0x063
 // After a restore of the metadata: lets the cleaner delete whatever the restored records do not
 // name.
 inline constexpr rpc::Method<pb::ResumeDeletionRequest, pb::AdminDone> kResumeDeletion{0x0635};
-// Has a manager that has started serve the metadata, though too few nodes have confirmed it.
-inline constexpr rpc::Method<pb::HelloRequest, pb::AdminDone> kTrustMetadata{0x0671};
+// The two steps of `start-without`. The first has a manager that has started serve the metadata,
+// though those machines' nodes have not confirmed it. The second has takeovers skip the logs of one
+// machine, and throws kBusy if it is up.
+inline constexpr rpc::Method<pb::TrustRequest, pb::AdminDone> kTrustMetadata{0x0671};
+inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kSkipLogs{0x0672};
 // Puts off the rebuilding of a node's copies until it has restarted, or the time has passed.
 inline constexpr rpc::Method<pb::MemberRequest, pb::AdminDone> kExcuseNode{0x0636};
 // Lets a node format a blank log in place of its own, at its present or its next start.

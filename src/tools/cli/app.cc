@@ -42,6 +42,7 @@ void define(CLI::App& app, Context& context) {
   add_role_commands(app, context);
   add_setup_commands(app, context);
   add_metadata_commands(app, context);
+  add_start_without_command(app, context);
   add_api_commands(app, context);
   add_audit_command(app, context);
   add_key_commands(app, context);
@@ -71,7 +72,7 @@ void explain_usage(const CLI::App& app, const CLI::ParseError& error) {
 
 void log_to_stderr() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("millpond"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::set_pattern(kLogPattern);
   spdlog::set_level(spdlog::level::warn);
   spdlog::cfg::load_env_levels();
 }

@@ -22,6 +22,7 @@ void add_setup_commands(CLI::App& app, Context& context);
 void add_metadata_commands(CLI::App& app, Context& context);
 void add_api_commands(CLI::App& app, Context& context);  // `token` and `api`
 void add_audit_command(CLI::App& app, Context& context);
+void add_start_without_command(CLI::App& app, Context& context);
 void add_key_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);

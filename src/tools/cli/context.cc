@@ -9,6 +9,7 @@
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
 #include "tools/cli/role_startup.h"
+#include "tools/config/learnt_managers.h"
 
 namespace millpond::cli {
 namespace {
@@ -83,8 +84,10 @@ Task<> with_client(rpc::Network& network, Context& context, const std::string& a
 }  // namespace
 
 const config::Config& Context::config() {
-  if (!config_)
+  if (!config_) {
     config_ = config::load(config::locate(config_flag), {.drives = false, .caches = false});
+    config::add_learnt_managers(*config_);
+  }
   return *config_;
 }
 

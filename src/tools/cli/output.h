@@ -10,6 +10,8 @@
 
 namespace millpond::cli {
 
+inline constexpr const char* kLogPattern = "%Y-%m-%d %H:%M:%S.%e %l: %v";
+
 using Json = nlohmann::ordered_json;
 
 void print_json(const Json& value);

@@ -19,11 +19,14 @@
 #include "runtime/os/crash_note.h"
 #include "runtime/os/files.h"
 #include "runtime/os/heap.h"
+#include "runtime/os/log_sink.h"
 #include "runtime/os/os.h"
 #include "tools/api/server.h"
 #include "tools/cli/node_role.h"
+#include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/config/host_sizes.h"
+#include "tools/config/learnt_managers.h"
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
@@ -132,6 +135,8 @@ void forbid_core_files() { CHECK(prctl(PR_SET_DUMPABLE, 0) == 0); }
 // Runs a role with its metrics, and its page if it has one.
 void run_monitored(Context& context, monitor::Options options,
                    const std::function<Task<>(rpc::Network&)>& role) {
+  spdlog::default_logger()->sinks() = {os::make_log_sink(STDERR_FILENO)};
+  spdlog::set_pattern(kLogPattern);
   options.metrics_address = context.config().metrics_addresses.at({options.role, options.name});
   context.run([&](rpc::Network& network) {
     return either(network.env(), role(network), monitor::serve(network, options));
@@ -166,6 +171,7 @@ void run_host(Context& context, const std::string& name) {
   context.insist_on_encryption(tls::Encryption::kAsServer);
   make_parent(options.socket);
   options.crashed_at = os::exchange_crash_note(options.socket + ".crashed");
+  options.note_learnt_managers = std::bind_front(config::note_learnt_managers, options.socket);
   find_cache(context.config(), options);
   options.services.emplace_back(offsite::make_backups);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});

@@ -38,6 +38,7 @@ struct Plan {
   bool keeps_rebuild_room = true;
   bool open_by_name = true;
   bool confirm_reads = true;
+  Duration unused_stay = 1min;
   bool has_credentials = true;  // each host, in place of the cluster's key
   bool allows_all = true;       // or else a host takes only the disks that it is given
 

@@ -193,7 +193,7 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   restart_all_with(cluster.store().save());
   for (sim::Member* node : others) node->process.cut_power();
   world.run_for(5s);
-  EXPECT_THAT(problems(), testing::ContainsRegex("nodes node3, node4.*metadata trust"));
+  EXPECT_THAT(problems(), testing::ContainsRegex("nodes node3, node4.*start-without node3 node4"));
   command(admin::kTrustMetadata, {});
   create("new");
   open(0, "new")->write(0, 1);
