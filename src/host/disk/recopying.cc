@@ -59,8 +59,9 @@ Task<> add_holdings(appender::Links& links, const pb::Disk& disk, NodeId node, W
   request.mutable_successor()->set_disk(disk.id());
   request.mutable_successor()->set_term(disk.term());
   request.set_after(disk.destaged());
-  const pb::SurveyReply reply =
-      co_await links.log_to_survey(node).call(log::kSurvey, request, kLogAnswersWithin);
+  rpc::Caller& log = links.log_to_survey(node);
+  log.vouch(log::right_to(disk.id(), disk.term()));
+  const pb::SurveyReply reply = co_await log.call(log::kSurvey, request, kLogAnswersWithin);
   const pb::NodeView* view = links.directory().node(node);
   const bool counts = view != nullptr && view->up() &&
                       std::ranges::count(needed_members(disk), reply.boot(), &pb::Member::boot) > 0;
@@ -108,6 +109,7 @@ Task<> await_stored(appender::Links& links, NodeId node, log::RecordHeader heade
   for (Backoff backoff(10ms, 250ms);;) {
     co_await backoff.wait(links.env());
     rpc::Caller& log = links.log_of(node, appender::Links::Lane::kFetch);
+    log.vouch(log::right_to(header.disk, log::term_of(header.epoch)));
     if (!(co_await log.call(log::kFetch, request, kLogAnswersWithin)).empty()) co_return;
   }
 }

@@ -46,10 +46,11 @@ pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& chan
   return request;
 }
 
-// These say who holds the copy, and so cannot wait for it.
+// These say who holds the copy and whether etcd continues it, and so cannot wait for it.
 bool reads_only_roster(const pb::ReadRequest& request) {
   return std::ranges::all_of(request.ranges(), [](const pb::KeyRange& range) {
-    return in_roster(range.begin()) || range.begin() == meta::lineage_key().text;
+    return in_roster(range.begin()) || range.begin() == meta::lineage_key().text ||
+           range.begin() == meta::last_changes_key().text;
   });
 }
 
