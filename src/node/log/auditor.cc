@@ -107,9 +107,11 @@ Task<> Auditor::outlast(std::vector<Listing> records, std::map<ChunkId, Generati
     std::ranges::copy(index_.between(layout.start_of(chunk), layout.end_of(chunk)),
                       back_inserter(records));
   }
+  Time mend_at = env_.now() + Mender::kDestageFirst;
   for (const Time deadline = env_.now() + kDestagePatience;; co_await env_.sleep(kAuditRound)) {
     std::erase_if(records, [this](const Listing& each) {
-      return index_.find(each.disk, each.epoch, each.entry.seq) == nullptr;
+      const Entry* now = index_.find(each.disk, each.epoch, each.entry.seq);
+      return now == nullptr || (!now->lost && !index_.holds(each));
     });
     std::erase_if(chunks, [this](const auto& each) { return !is_needed(each.first, each.second); });
     if (records.empty() && chunks.empty()) co_return;
@@ -119,6 +121,9 @@ Task<> Auditor::outlast(std::vector<Listing> records, std::map<ChunkId, Generati
                   "`millpond status`, and check again");
     }
     for (const Listing& each : records) reclaimer_.hurry(each.disk);
+    if (env_.now() < mend_at) continue;
+    co_await mender_.mend(records);
+    mend_at = env_.now() + Mender::kDestageFirst;
   }
 }
 

@@ -2,12 +2,14 @@
 // thread.
 //
 // A log is not mended in place. What is bad is made needless: owners destage the records that
-// cannot be read, and a head with a bad table is closed, which writes all its tables again.
+// cannot be read, or else the Mender writes them again. A head with a bad table is closed, which
+// writes all its tables again.
 #pragma once
 
 #include <map>
 #include <vector>
 
+#include "node/log/mender.h"
 #include "node/log/reclaimer.h"
 
 namespace millpond::logstore {
@@ -15,13 +17,14 @@ namespace millpond::logstore {
 class Auditor {
  public:
   Auditor(Env& env, Device& device, Space& space, Index& index, Writer& writer,
-          Reclaimer& reclaimer)
+          Reclaimer& reclaimer, Mender& mender)
       : env_(env),
         device_(device),
         space_(space),
         index_(index),
         writer_(writer),
-        reclaimer_(reclaimer) {}
+        reclaimer_(reclaimer),
+        mender_(mender) {}
 
   // Returns how many records and tables were bad, once none of them counts any more. Throws
   // kDamaged if that takes too long.
@@ -42,6 +45,7 @@ class Auditor {
   Index& index_;
   Writer& writer_;
   Reclaimer& reclaimer_;
+  Mender& mender_;
 };
 
 }  // namespace millpond::logstore

@@ -92,6 +92,7 @@ class Service::State {
   LiveFloor live_floor_;
   Reclaimer reclaimer_;
   Compactor compactor_;
+  Mender mender_;
   Auditor auditor_;
   Suspects suspects_;
   Wiper wiper_;
@@ -117,7 +118,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       live_floor_(env_, storage_->device, storage_->space),
       reclaimer_(env_, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
-      auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_),
+      mender_(network, options_.other_logs, storage_->space, index_, writer_),
+      auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_, mender_),
       suspects_(env_, writer_, options_.node, options_.boot),
       wiper_(env_, storage_->device, storage_->space, writer_, compactor_),
       lending_(options_.lender, env_, storage_->lender) {
@@ -201,7 +203,8 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
     return;
   }
-  const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero;
+  const bool is_recopied = header.mark == header.seq;
+  const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero && !is_recopied;
   if (is_write && has_had_its_part(peer->session, peer->bytes_since_manager)) {
     probe("log.host_had_its_part");
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
@@ -401,6 +404,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(reclaimer_.audit_marks(meta));
   upkeep.spawn(compactor_.run());
+  upkeep.spawn(mender_.run());
   upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));

@@ -7,6 +7,7 @@
 
 #include "node/drive/watched_file.h"
 #include "node/log/lender.h"
+#include "node/log/mender.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"
@@ -24,6 +25,7 @@ struct Options {
   Pins pins = {};                           // of the pool's scattered segments
   uint64_t pool_salt = 0;                   // see Device::pair_with
   Remote<Lender> lender = {};               // which it serves
+  OtherLogs other_logs = {};
 };
 
 class Service {

@@ -51,6 +51,7 @@ struct OpenPool {
   poolstore::Service& service;
   std::string address;
   Witness& witness;
+  const cluster::Directory& directory;
 };
 
 // What the drive's threads know of it. Each has a copy.
@@ -84,6 +85,18 @@ struct Drive::Plan {
 };
 
 namespace {
+
+// Without managers the view is old, so those that it calls down are asked too, but last.
+std::vector<std::string> other_logs(const OpenPool& pool) {
+  std::vector<std::string> addresses;
+  for (const bool up : {true, false}) {
+    for (const pb::NodeView& each : pool.directory.view().nodes()) {
+      if (each.up() == up && each.node().id() != pool.service.id())
+        addresses.push_back(each.node().log_address());
+    }
+  }
+  return addresses;
+}
 
 // A drive waits for a view of the cluster, which managers with another key never give.
 Task<> fail_if_refused(meta::Client meta) {
@@ -144,15 +157,16 @@ Drive::Drive(const Surroundings& surroundings, DriveOptions options, uint32_t nu
 Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
   Env& env = place.network.env();
   ClearedStore store(place.meta.store, plan.cleared);
-  const auto service =
-      co_await logstore::Service::open(place.network, {.path = plan.options.log_path,
-                                                       .size_if_new = plan.options.log_bytes,
-                                                       .node = id,
-                                                       .boot = plan.boot,
-                                                       .small_records = plan.small_records,
-                                                       .pins = plan.pins,
-                                                       .pool_salt = plan.pool_salt,
-                                                       .lender = plan.lender});
+  const auto service = co_await logstore::Service::open(
+      place.network, {.path = plan.options.log_path,
+                      .size_if_new = plan.options.log_bytes,
+                      .node = id,
+                      .boot = plan.boot,
+                      .small_records = plan.small_records,
+                      .pins = plan.pins,
+                      .pool_salt = plan.pool_salt,
+                      .lender = plan.lender,
+                      .other_logs = [&] { return plan.pool.call(env, other_logs); }});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), {env, store}};
   const Remote<OpenLog>::Home home(plan.log, env, open);
@@ -187,7 +201,7 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   co_await witness.recall();
   // Opening the log raises its format, and another cluster could then not take the drive back.
   if (service->has_older_format()) co_await service->join(place.directory);
-  OpenPool open{*service, listener->address(), witness};
+  OpenPool open{*service, listener->address(), witness, place.directory};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
   co_await serve_only_copy(place.network, *listener, copy, place.directory);
   // Until the witness runs, the log releases nothing, and the drive does not register.

@@ -1,6 +1,8 @@
 // Logs are lost one after the other, while a disk cannot destage.
 #include <gmock/gmock.h>
 
+#include "protocol/log/protocol.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -48,6 +50,25 @@ class StuckTail : public Site {
     restart(node, [&] { node.log().wipe(); });
     world.run_for(90s);
   }
+  void rot_first_write() {
+    const Bytes stored = as_stored(0, client->read_bytes(0));
+    world.run_for(1s);
+    const Bytes log = first->log().peek(0, plan.log_bytes);
+    const size_t at = log.text().find(stored.text().substr(0, kSectorBytes));
+    ASSERT_NE(at, std::string::npos);
+    first->log().flip_bit(at + 100);
+  }
+  Bytes first_record_in(const sim::Member& node, const pb::Disk& disk) {
+    const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+    pb::FetchRequest request;
+    request.set_disk(disk.id());
+    pb::RecordName& name = *request.add_records();
+    name.set_epoch(disk.epochs(0).id());
+    name.set_seq(1);
+    rpc::Caller& log =
+        stage.network.peer(std::ranges::find(all, node.name(), &pb::Node::name)->log_address());
+    return world.run(stage.process, log.call(log::kFetch, request, 1s));
+  }
   void expect_writes_on_another_host() {
     host(0).kill();
     world.run_for(kPatience);
@@ -83,6 +104,31 @@ TEST_P(StuckTail, IsCopiedToTheSpareWhileTheMetadataIsAway) {
   // Nobody can know that no later write went to those two.
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }, 1min));
   accept_loss();
+  expect_writes_on_another_host();
+}
+
+TEST_P(StuckTail, HasARottenRecordMendedByACheck) {
+  for (sim::Member* node : nodes()) node->pool().full = true;
+  rot_first_write();
+  const pb::CheckReport report = unwrap(try_command(admin::kCheck, {}));
+  EXPECT_THAT(report.faults(), testing::IsEmpty());
+  ASSERT_EQ(record().destaged(), 0);
+  restart(*second, [&] { second->log().wipe(); });
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  expect_writes_on_another_host();
+}
+
+TEST_P(StuckTail, HasARottenRecordMendedWithNoOwnerAndNoManager) {
+  const pb::Disk disk = record();
+  rot_first_write();
+  manager().pause();
+  host(0).kill();
+  EXPECT_TRUE(first_record_in(*first, disk).empty());
+  world.run_for(kPatience);
+  EXPECT_FALSE(first_record_in(*first, disk).empty());
+  restart(*first);
+  restart(*second, [&] { second->log().wipe(); });
+  manager().resume();
   expect_writes_on_another_host();
 }
 
