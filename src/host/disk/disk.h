@@ -48,7 +48,9 @@ class Disk {
   Task<> refuse_on_detour();
   bool has_ended() const { return ownership_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
-  void set_terms(admission::TenantTerms terms) { turnstile_.set_tenant(record().tenant(), terms); }
+  void set_terms(admission::TenantTerms terms) {
+    turnstile_.set_tenant(packing::customer_of(record().tenant()), terms);
+  }
   Task<Error> ended() { return ownership_.ended(); }
 
   // `position` is for a piece of a longer request.

@@ -128,8 +128,9 @@ Task<> obtain_keys(Context& context, std::vector<packing::KeyName> names) {
 }
 
 Task<> obtain_keys_of(Context& context, pb::Disk disk) {
-  std::vector<packing::KeyName> names{keys::name_of(disk),
-                                      {disk.id(), context.directory.view().tenant()}};
+  std::vector<packing::KeyName> names{
+      keys::name_of(disk),
+      {disk.id(), packing::current_key_tenant(disk.tenant(), context.directory.view().tenant())}};
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   for (LayerId id = disk.layer(); id != 0;) {
     const std::optional<VersionedLayer> layer = co_await reader.get(meta::layers() / id);

@@ -120,7 +120,14 @@ bool changes_at_stop(const pb::Disk& disk) {
 
 bool is_last_and_unsaved(const pb::Disk& disk, const pb::Process& vm) {
   const meta::Processes vms = meta::vms_of(disk);
-  return !vms.empty() && meta::is_same_process(*vms.rbegin(), vm);
+  if (vms.empty() || !meta::is_same_process(*vms.rbegin(), vm)) return false;
+  const auto is_vouched_for = [&](const pb::Attachment& each) {
+    return meta::is_same_process(meta::vm_of(each), vm) && each.first_serial() != meta::kNoSerial;
+  };
+  return std::ranges::none_of(disk.attachments(), is_vouched_for) &&
+         std::ranges::none_of(disk.stopped_vms().processes(), [&](const pb::Process& each) {
+           return meta::is_same_process(each, vm) && each.serial() != meta::kNoSerial;
+         });
 }
 
 void add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastRecord last) {
@@ -184,8 +191,9 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
 
 std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOrder& order) {
   std::erase_if(arrivals_, [](const auto& each) { return each.expired(); });
-  auto arrival = std::make_shared<Arrival>(
-      Arrival{order.name(), order.pid_file(), context_.env.read_pid_file(order.pid_file())});
+  auto arrival = std::make_shared<Arrival>(Arrival{order.name(), order.pid_file(),
+                                                   context_.env.read_pid_file(order.pid_file()),
+                                                   order.askers()});
   arrivals_.push_back(arrival);
   return arrival;
 }
@@ -193,7 +201,12 @@ std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOr
 // libvirt starts a VM only once its hook has the answer. If one has started meanwhile, this order
 // is an earlier hook's, and could give that VM back a disk that has been taken from it since.
 void Attaching::check_in_time(const Arrival& arrival) const {
-  if (arrival.is_released) throw Error(Code::kBusy, "this start of the VM has been given up");
+  const auto has_exited = [this](const pb::Process& asker) {
+    return asker.boot() == context_.env.boot() && !context_.env.age_of(meta::from_record(asker));
+  };
+  if (arrival.is_released || std::ranges::any_of(arrival.askers, has_exited)) {
+    throw Error(Code::kBusy, "this start of the VM has been given up");
+  }
   const uint32_t pid = context_.env.read_pid_file(arrival.pid_file);
   if (pid == 0 || pid == arrival.pid) return;
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
@@ -333,6 +346,7 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
     check_has_source(record, order);
     erase_unused(record, host, order);
     meta::begin_migration(record, id, attachment);
+    *record.mutable_migration()->mutable_with() = order.with();
   };
   const auto record = co_await disks_.edit(disk.id(), clients_.tidying(begin), true);
   if (!record) throw meta::no_such_disk(order.name());

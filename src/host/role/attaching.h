@@ -19,6 +19,7 @@ class Attaching {
     std::string name;
     std::string pid_file;
     uint32_t pid = 0;
+    meta::Processes askers{};
     bool is_released = false;
   };
   std::shared_ptr<const Arrival> note_arrival(const pb::VmOrder& order);

@@ -28,8 +28,8 @@ Task<pb::TenantNumbers> forget_tenants(Loops& loops, pb::TenantNumbers tenants) 
 
 }  // namespace
 
-Dispatch::Dispatch(Loops& loops, std::shared_ptr<Common> common)
-    : loops_(loops), first_(loops.first()), common_(std::move(common)) {
+Dispatch::Dispatch(rpc::Network& network, Loops& loops, std::shared_ptr<Common> common)
+    : network_(network), loops_(loops), first_(loops.first()), common_(std::move(common)) {
   const auto by_disk = [this]<class... Order, class... Reply>(rpc::Method<Order, Reply>... method) {
     ((router_.calls[method.id] =
           [this, id = method.id](const Bytes& order) {
@@ -54,6 +54,7 @@ Dispatch::Dispatch(Loops& loops, std::shared_ptr<Common> common)
   };
   router_.calls[cleaner::kLayersChanged.id] = std::bind_front(&Dispatch::catch_up, this);
   router_.on(control::kFindClients, std::bind_front(&Dispatch::find_clients, this));
+  router_.on(control::kHandOverVm, std::bind_front(&VmMoves::hand_over, &vm_moves_));
   router_.open_to_hosts = first_.orders.router().open_to_hosts;
   admit_other_hosts(router_, first_.context.meta);
   router_.on(keys::kForgetTenants, std::bind_front(forget_tenants, std::ref(loops_)));
@@ -70,6 +71,10 @@ Task<Rope> Dispatch::pass_on(uint16_t method, DiskId disk, Bytes order) {
 }
 
 Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
+  if (!query.host().empty() && query.host() != first_.context.host) {
+    const std::string host = std::exchange(*query.mutable_host(), "");
+    co_return co_await find_clients_on(network_, first_.context.meta, host, std::move(query));
+  }
   Env& env = first_.context.env;
   std::vector<Task<pb::Whereabouts::Answer>> searches;
   for (const pb::ClientsQuery::Entry& entry : query.entries()) {
@@ -85,6 +90,7 @@ Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
   found.set_unix_seconds(env.unix_seconds());
   for (const auto answer : co_await gather(env, std::move(searches))) found.add_answers(answer);
   if (query.reader().pid() == 0 || !first_.server) co_return found;
+  found.set_drives(meta::shown_media(env, query.pid_file(), query.reader()));
   for (const nbd::Export* each : first_.server->exports_of(meta::from_record(query.reader()))) {
     if (dynamic_cast<const SnapshotExport*>(each) != nullptr) found.add_snapshots(each->info().id);
   }

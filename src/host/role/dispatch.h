@@ -1,14 +1,14 @@
 // Passes the orders and the NBD clients that reach a host on to the right loop. Owned by the first.
 #pragma once
 
-#include "host/role/loops.h"
+#include "host/role/vm_moves.h"
 #include "storage/cleaner/cleaner.pb.h"
 
 namespace millpond::host {
 
 class Dispatch : public nbd::Exports {
  public:
-  Dispatch(Loops& loops, std::shared_ptr<Common> common);
+  Dispatch(rpc::Network& network, Loops& loops, std::shared_ptr<Common> common);
 
   // It has every order that a loop takes.
   rpc::Router& router() { return router_; }
@@ -31,9 +31,11 @@ class Dispatch : public nbd::Exports {
   Task<pb::Whereabouts> find_clients(pb::ClientsQuery query);
   Task<Rope> catch_up(Bytes news);
 
+  rpc::Network& network_;
   Loops& loops_;
   Loop& first_;
   const std::shared_ptr<Common> common_;
+  VmMoves vm_moves_{loops_, common_};
   uint64_t tickets_ = 0;
   rpc::Router router_;
 };

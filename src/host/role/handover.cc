@@ -4,6 +4,7 @@
 #include "protocol/meta/migration.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
+#include "runtime/rpc/not_served.h"
 
 namespace millpond::host {
 namespace {
@@ -56,6 +57,16 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   unwrap(answer);
 }
 
+// A host of an earlier release gives each disk up by itself.
+Task<> order_handover(rpc::Network& network, meta::Client meta, std::string host,
+                      pb::DetachOrder order, bool& is_old) {
+  const std::string address = co_await address_of(meta, std::move(host));
+  const Result<pb::Done> done =
+      co_await attempt(network.peer(address).call(control::kHandOverVm, order, kDetachTimeout));
+  is_old = !done && std::string_view(done.error().what()).ends_with(rpc::kNotServed);
+  if (!is_old) unwrap(done);
+}
+
 Task<> keep_asking(Env& env, std::string disk, std::string host, std::function<Task<>()> ask,
                    Promise<Handover> outcome) {
   const Time deadline = env.now() + kUnreachableFor;
@@ -93,7 +104,7 @@ Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
 }
 
 Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
-                        std::string host, pb::UnusedOrder order) {
+                        std::string host, std::function<Task<>()> ask) {
   meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
   const auto registered = co_await reader.get(meta::hosts() / host);
   if (!registered) co_return Handover::kSilent;
@@ -104,7 +115,6 @@ Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk
   }
   const Promise<Handover> outcome;
   TaskGroup askers(network.env());
-  const auto ask = [&] { return require_unused(network, uplink.meta(), host, order); };
   askers.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
   askers.spawn(watch_for_silence(network.env(), uplink, session, outcome));
   co_return co_await outcome.get();
@@ -131,24 +141,56 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
                                               pb::UnusedOrder order) {
   order.set_disk(disk.id());
   for (const std::string& host : hosts) {
-    if (co_await ask_host(network, uplink, disk, host, order) == Handover::kReleased) {
+    const auto ask = [&] { return require_unused(network, uplink.meta(), host, order); };
+    if (co_await ask_host(network, uplink, disk, host, ask) == Handover::kReleased) {
       throw Error(Code::kStale, "the attachments on {} have changed", host);
     }
   }
   co_return hosts;
 }
 
+Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration) {
+  pb::DetachOrder order;
+  order.set_disk(disk);
+  order.set_migration(migration);
+  for (bool is_old = false, is_silent = false; !is_old;) {
+    meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
+    const auto seen = co_await reader.get(meta::disks() / disk);
+    const auto* source = seen ? meta::find_resumable_source(seen->record, migration) : nullptr;
+    if (source == nullptr || seen->record.migration().with().empty()) co_return;
+    const std::string& host = source->client().host();
+    if (is_silent) throw source_is_silent(host);
+    const auto ask = [&] { return order_handover(network, uplink.meta(), host, order, is_old); };
+    is_silent = co_await ask_host(network, uplink, seen->record, host, ask) == Handover::kSilent;
+  }
+}
+
+Error source_may_run(const std::string& host) {
+  return {Code::kBusy,
+          "the VM may still run on {}: either its migration has failed, or millpond-libvirt does "
+          "not run there",
+          host};
+}
+
+Error source_is_silent(const std::string& host) {
+  return {Code::kBusy, "the VM may still run on {}, which does not answer: start that host", host};
+}
+
+Task<pb::Whereabouts> find_clients_on(rpc::Network& network, meta::Client meta, std::string host,
+                                      pb::ClientsQuery query) {
+  const std::string address = co_await address_of(meta, std::move(host));
+  co_return co_await network.peer(address).call(control::kFindClients, query, kQuestionTimeout);
+}
+
 Task<bool> is_said_to_run(rpc::Network& network, meta::Client meta, DiskId disk,
                           pb::Attachment source) {
-  const Result<std::string> address = co_await attempt(address_of(meta, source.client().host()));
-  if (!address) co_return false;
   pb::ClientsQuery query;
   pb::ClientsQuery::Entry& entry = *query.add_entries();
   entry.set_disk(disk);
   *entry.mutable_client() = source.client();
   entry.set_pid_file(source.pid_file());
   const Result<pb::Whereabouts> found =
-      co_await attempt(network.peer(*address).call(control::kFindClients, query, kQuestionTimeout));
+      co_await attempt(find_clients_on(network, meta, source.client().host(), query));
   co_return found && found->answers_size() == 1 && found->answers(0) <= pb::Whereabouts::CONNECTED;
 }
 

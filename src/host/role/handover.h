@@ -35,6 +35,15 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
                                               pb::Disk disk, std::set<std::string> hosts,
                                               pb::UnusedOrder order);
 
+// For the destination of a VM that has several disks: see vm_moves.h. Once this returns, the disk
+// may be taken by itself. Throws kBusy while the source may run.
+Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration);
+Error source_may_run(const std::string& host);
+Error source_is_silent(const std::string& host);
+
+// Throws kUnavailable unless `host` answers soon.
+Task<pb::Whereabouts> find_clients_on(rpc::Network& network, meta::Client meta, std::string host,
+                                      pb::ClientsQuery query);
 // Whether the host of a source that libvirt runs says, and soon, that it has not been stopped.
 Task<bool> is_said_to_run(rpc::Network& network, meta::Client meta, DiskId disk,
                           pb::Attachment source);

@@ -30,7 +30,7 @@ class Host {
         first_(network, uplink_, common_, 0),
         lookout_(network, uplink_.directory(), options_.name),
         loops_(network, common_, first_),
-        dispatch_(loops_, common_),
+        dispatch_(network, loops_, common_),
         marks_(context_.links, context_.meta, options_.name, [this] { return collect_marks(); }),
         usage_(context_.meta, context_.directory, options_.name, [this] { return collect_io(); }),
         tasks_(network.env()) {
@@ -100,14 +100,26 @@ class Host {
     for (auto& [method, handler] : control_router_.calls) {
       handler = std::bind_front(&Host::answer_once_registered, this, method);
     }
+    for (auto& [method, handler] : control_router_.hosts_calls) {
+      handler = std::bind_front(&Host::answer_host_once_registered, this, method);
+    }
     control_router_.on(cluster::kIntroduce, std::bind_front(&cluster::Uplink::meet, &uplink_));
     control_.emplace(network_, std::move(listener), control_router_);
   }
 
-  Task<Rope> answer_once_registered(uint16_t method, Bytes request) {
+  Task<> until_registered() {
     if (!is_registered_) co_await registered_.wait_until(network_.env().now() + kStartPatience);
     if (!is_registered_) throw Error(Code::kUnavailable, "host {} is starting", options_.name);
+  }
+
+  Task<Rope> answer_once_registered(uint16_t method, Bytes request) {
+    co_await until_registered();
     co_return co_await dispatch_.router().calls.at(method)(std::move(request));
+  }
+
+  Task<Rope> answer_host_once_registered(uint16_t method, rpc::Connection& from, Bytes request) {
+    co_await until_registered();
+    co_return co_await dispatch_.router().hosts_calls.at(method)(from, std::move(request));
   }
 
   // The addresses are taken first, so that a second copy of a running host changes nothing.

@@ -188,6 +188,11 @@ void check_is_that_save(const pb::Process& stamp, const pb::Process& vouched) {
                 "this save's XML gives a drive other contents than the VM had: put back what its "
                 "stamp lists, with `virsh save-image-edit` or `managedsave-edit`");
   }
+  if (stamp.written_until() != 0 && !meta::is_same_save(stamp, vouched)) {
+    throw Error(Code::kExists,
+                "nothing shows that this save has its own stamp: it has no checksum, and it has "
+                "been edited or copied, or is from an earlier release");
+  }
 }
 
 // The disk may have been written since libvirt's hook looked at it.

@@ -47,6 +47,17 @@ class Destinations {
   std::set<std::tuple<DiskId, uint64_t, std::string>> known_;
 };
 
+// A snapshot's id opens it, so the asker learns none that it did not know.
+Task<pb::Whereabouts> find_clients_for_host(const rpc::Router& router, pb::ClientsQuery query) {
+  query.clear_host();
+  auto found = rpc::decode<pb::Whereabouts>(
+      flatten(co_await router.calls.at(control::kFindClients.id)(flatten(rpc::encode(query)))));
+  for (uint64_t& id : *found.mutable_snapshots()) {
+    if (std::ranges::count(query.snapshots(), id) == 0) id = 0;
+  }
+  co_return found;
+}
+
 }  // namespace
 
 void admit_other_hosts(rpc::Router& router, meta::Client meta) {
@@ -58,6 +69,12 @@ void admit_other_hosts(rpc::Router& router, meta::Client meta) {
   };
   visit(control::kVisitRead);
   visit(control::kVisitAllocation);
+  router.for_hosts(control::kFindClients, [&router](const rpc::Connection&, auto query) {
+    return find_clients_for_host(router, std::move(query));
+  });
+  router.for_hosts(control::kHandOverVm, [=](const rpc::Connection& from, pb::DetachOrder order) {
+    return destinations->pass(control::kHandOverVm, from, std::move(order));
+  });
   router.for_hosts(control::kDetach, [=](const rpc::Connection& from, pb::DetachOrder order) {
     if (order.force() || order.discard()) throw rpc::forbid(from.peer(), "take a disk by force");
     return destinations->pass(control::kDetach, from, std::move(order));

@@ -86,6 +86,16 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order, meta::LastRecord last) 
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
 
+Task<> resume_once_current(Env& env, std::shared_ptr<OwnedDisk> owned) {
+  while (owned->is_opening()) co_await owned->changed.wait();
+  while (owned->disk && !owned->is_over() && !owned->disk->has_ended() &&
+         !co_await attempt(owned->disk->refresh())) {
+    co_await env.sleep(kRetryPause);
+  }
+  --owned->giving_way;
+  owned->changed.notify_all();
+}
+
 // For a disk that this host had as it crashed. Throws kBusy while that is held back.
 Task<uint32_t> strikes_after_crash(disk::Context& context, meta::Reader& reader,
                                    const pb::Disk& disk) {
@@ -223,14 +233,14 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
   // An owner that gives way has done this. One that is silent, or of 0.6.0, has not.
   const Edit finish = [this, migration](pb::Disk& record) {
     if (const pb::Attachment* source = meta::find_resumable_source(record, migration)) {
-      throw Error(Code::kBusy, "the VM may still run on {}, which does not answer: start that host",
-                  source->client().host());
+      throw source_is_silent(source->client().host());
     }
     meta::finish_migration(record, migration, last_record(record));
   };
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_migration(migration);
+  co_await despite_lost_races([&] { return ask_for_vm(network_, uplink_, disk, migration); });
   co_await despite_lost_races([&] { return ask_absent_source(disk, migration); });
   const std::shared_ptr<OwnedDisk> owned = co_await attach(order, {std::move(unwanted), finish});
   co_await see_through(owned, owned->disk->refresh());
@@ -254,10 +264,28 @@ Task<> OwnedDisks::await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t mig
     if (owned->disk->has_ended() || meta::has_left(env, *source)) co_return;
     co_await env.sleep(kRetryPause);
   }
-  throw Error(Code::kBusy,
-              "the VM may still run on {}: either its migration has failed, or millpond-libvirt "
-              "does not run there",
-              context_.host);
+  throw source_may_run(context_.host);
+}
+
+Task<> OwnedDisks::await_source(DiskId disk, uint64_t migration) {
+  const std::shared_ptr<OwnedDisk> owned = find(disk);
+  if (!owned) co_return;
+  co_await see_through(owned, owned->disk->refresh());
+  co_await see_through(owned, await_handover(owned, migration));
+}
+
+meta::LastRecord OwnedDisks::suspend_writes(const pb::Disk& disk, uint64_t ticket) {
+  if (const auto found = held_.find(disk.id()); found != held_.end()) {
+    ++found->second->giving_way;
+    suspended_[ticket].push_back(found->second);
+  }
+  return last_record(disk);
+}
+
+void OwnedDisks::resume_writes(uint64_t ticket) {
+  for (const auto& owned : suspended_[ticket])
+    tasks_.spawn(resume_once_current(context_.env, owned));
+  suspended_.erase(ticket);
 }
 
 // The commit decides between this and a cancellation. It ends the source's attachment, so that the

@@ -9,6 +9,7 @@
 #include "host/role/places.h"
 #include "protocol/cluster/uplink.h"
 #include "protocol/control/host.pb.h"
+#include "protocol/meta/attachments.h"
 
 namespace millpond::host {
 
@@ -74,6 +75,12 @@ class OwnedDisks {
   // As require_owned, but throws kBusy unless the disk admits the destination of `migration`.
   Task<std::shared_ptr<OwnedDisk>> visited(DiskId disk, uint64_t migration);
 
+  // These three are for vm_moves.h. The first waits for a migration's source to stop, if its disk
+  // is here. The second gives last_record. Writes go on once their disk has read its record again.
+  Task<> await_source(DiskId disk, uint64_t migration);
+  meta::LastRecord suspend_writes(const pb::Disk& disk, uint64_t ticket);
+  void resume_writes(uint64_t ticket);
+
   // Takes back the disks of this host's earlier runs. It goes on looking, since a claim that one of
   // them sent may be applied at any later time.
   // One loop does so, and has `on_its_loop` call the second for each disk.
@@ -120,6 +127,7 @@ class OwnedDisks {
   disk::TakeoverTimes takeover_times_;
   Tenancies tenancies_{context_.meta, context_.directory};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> held_;
+  std::map<uint64_t, std::vector<std::shared_ptr<OwnedDisk>>> suspended_;  // by ticket
   std::set<DiskId> down_;      // those that outlast_loss is at work on
   std::set<DiskId> unopened_;  // and outlast_stuck_image
   TaskGroup tasks_;

@@ -87,6 +87,13 @@ void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string
   }
 }
 
+// In this order, since the checksum is written before the link is made.
+uint32_t shown_media(const Env& env, const std::string& pid_file, const pb::Process& vm) {
+  const bool is_current = !pid_file.empty() && env.read_pid_file(pid_file) == vm.pid() &&
+                          env.has_other_link(media_link(pid_file));
+  return is_current ? env.read_pid_file(media_file(pid_file)) : 0;
+}
+
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination) {
   renew(disk, migration, destination.client().host()).set_for_attachment(true);
   destination.set_migration(migration);

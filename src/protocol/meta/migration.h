@@ -38,6 +38,14 @@ void call_off_if_source_stayed(const Env& env, pb::Disk& disk, const std::string
 // The hook puts a destination's pid in this file if its migration copies no storage.
 inline std::string no_copy_file(const std::string& pid_file) { return pid_file + ".no-copy"; }
 
+// libvirt does not tell a destination which media the VM has now. So the source's service puts
+// their checksum in the first file, and shows as above that it is current: the second is a link to
+// the status that it came from. That is never a status of a handover.
+inline std::string media_file(const std::string& pid_file) { return pid_file + ".media"; }
+inline std::string media_link(const std::string& pid_file) { return pid_file + ".media-status"; }
+// Zero unless it is current.
+uint32_t shown_media(const Env& env, const std::string& pid_file, const pb::Process& vm);
+
 // All three call off any earlier migration.
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);
 void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,

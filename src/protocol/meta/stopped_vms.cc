@@ -127,6 +127,8 @@ void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last) {
     listed->set_serial(stamp.serial());
     listed->set_memory(stamp.memory());
     listed->set_drives(stamp.drives());
+    listed->set_written_from(stamp.written_from());
+    listed->set_written_until(stamp.written_until());
   }
 }
 
@@ -140,6 +142,12 @@ Task<> vouch_in_snapshots(Client meta, pb::Disk disk, pb::Process stamp) {
     *listed = *last;
     return true;
   });
+}
+
+bool is_same_save(const pb::Process& file, const pb::Process& vouched) {
+  if (file.memory() != 0 && vouched.memory() != 0) return file.memory() == vouched.memory();
+  return vouched.written_from() != 0 && vouched.written_from() <= file.written_from() &&
+         file.written_until() <= vouched.written_until();
 }
 
 void note_heir(pb::Disk& disk, const pb::Process& stamp, const pb::Process& heir) {

@@ -37,6 +37,10 @@ Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Pro
 void vouch_for(pb::Disk& disk, const pb::Process& stamp, LastRecord last);
 Task<> vouch_in_snapshots(Client meta, pb::Disk disk, pb::Process stamp);
 
+// Whether the file that is being restored is known to be the save that was vouched for: by the
+// checksum of its memory, or failing that because nothing has written it since that save.
+bool is_same_save(const pb::Process& file, const pb::Process& vouched);
+
 // Until a VM has a stamp of its own, copies of its memory carry the one that it started with. So no
 // rollback makes that fit again, unless the VM turns out to have made no copy, or no write.
 void note_heir(pb::Disk& disk, const pb::Process& stamp, const pb::Process& heir);
