@@ -5,7 +5,7 @@ from __future__ import annotations
 import random
 
 from clients import Clients, Qemu
-from cluster import KIB, MIB, MILLPOND, assert_same, wait_until
+from cluster import KIB, MIB, assert_same, wait_until
 
 SIZE = 16 * MIB
 BLOCK = 4 * KIB
@@ -25,9 +25,7 @@ class MovingVm:
 
     def printed_by(self, verb: str, *words: str) -> list[str]:
         """As `$(...)` would pass it on."""
-        text = self.cluster.cli("disk", verb, "vm", *words, "--qemu", *self.flags).stdout
-        is_release = self.cluster.program != MILLPOND  # It quotes a name that has a token.
-        return (text.replace("'", "") if is_release else text).split()
+        return self.cluster.cli("disk", verb, "vm", *words, "--qemu", *self.flags).stdout.split()
 
     def start(self, host: str, options: list[str]) -> Qemu:
         drive = "-d millpond0-device/virtio-backend"

@@ -6,11 +6,12 @@ import resource
 import signal
 import subprocess
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
-from test_upgrade import old, sizes  # noqa: F401
+from stored import SHAPE, become_one_before_encryption, derive_master_key
 
 OWN_ETCD = '[cluster]\netcd_endpoints = ["e:1"]\n[manager.m]\naddress = "m:1"\n'
 
@@ -77,10 +78,9 @@ def test_a_crash_leaves_no_core_file_whatever_the_limit(cluster: Cluster, role: 
     assert ending and ending.si_code == os.CLD_KILLED
 
 
-def test_a_derived_master_key_outlasts_its_source(old: Cluster) -> None:  # noqa: F811
-    cluster, data = old, os.urandom(MIB)
-    cluster.down()
-    cluster.program = MILLPOND
+def test_a_derived_master_key_outlasts_its_source(make_cluster: Callable[..., Cluster]) -> None:
+    cluster, data = make_cluster(**SHAPE), os.urandom(MIB)
+    become_one_before_encryption(cluster)
     cluster.up()
     wait_for_keystore(cluster)
     cluster.create("d", "1M")
@@ -104,30 +104,27 @@ def test_root_leaves_a_pinned_key_to_the_user_of_the_roles(tmp_path: Path) -> No
 
 
 def test_no_keystore_is_made_from_the_key_that_every_machine_has(
-    old: Cluster,  # noqa: F811
+    make_cluster: Callable[..., Cluster]
 ) -> None:
-    cluster = old
-    cluster.down()
-    cluster.program = MILLPOND
-    own_etcd = cluster.dir / "own-etcd.toml"
-    own_etcd.write_text(OWN_ETCD)
-    run(MILLPOND, "--config", own_etcd, "key", "pin")
+    cluster = make_cluster(**SHAPE)
+    stored = become_one_before_encryption(cluster)
+    derive_master_key(cluster, (cluster.dir / "cluster.key").read_text())
     cluster.start(*cluster.processes())
     wait_until(lambda: "comes from cluster.key" in problems(cluster), lambda: problems(cluster))
-    cluster.wait_for_health("ok")
-    assert "disks are not encrypted" in problems(cluster)
+    assert cluster.status()["health"] == "unavailable"
     assert "no recovery key yet" in cluster.refused("key", "show")
     restore(cluster, key := os.urandom(32).hex())
     wait_for_keystore(cluster)
     assert cluster.cli("key", "show").stdout.strip() == key
+    cluster.wait_for_health("ok")
+    assert_same(cluster.read(cluster.attach("desk")), stored["desk"])
 
 
-def test_an_upgraded_cluster_gets_keys_and_tells_of_them(old: Cluster) -> None:  # noqa: F811
-    cluster, data, backup = old, os.urandom(MIB), old.dir / "backup"
-    cluster.create("d", "1M")
-    cluster.cli("metadata", "backup", backup)
-    cluster.down()
-    cluster.program = MILLPOND
+def test_an_upgraded_cluster_gets_keys_and_tells_of_them(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(**SHAPE)
+    stored = become_one_before_encryption(cluster)
     cluster.up()
     wait_until(lambda: "millpond key show" in problems(cluster), "the reminder")
     cluster.wait_for_health("ok")
@@ -135,15 +132,12 @@ def test_an_upgraded_cluster_gets_keys_and_tells_of_them(old: Cluster) -> None: 
     wait_until(lambda: "millpond key show" not in problems(cluster), "the reminder going")
     wait_for_keystore(cluster)
 
-    # The backup is older than the keys, and new certificates give another master key.
+    # New certificates give another master key.
     cluster.down()
-    for member in cluster.processes("etcd"):
-        cluster.cli("metadata", "restore", backup, "--name", member)
     for file in (*cluster.dir.glob("certs/client.*"), cluster.dir / "master.key"):
         file.unlink()
     cluster.cli("dev", "up", cluster.dir, status=None)
     wait_until(lambda: "millpond key restore" in problems(cluster), lambda: problems(cluster))
     restore(cluster, key)
     wait_until(lambda: "keystore" not in problems(cluster), lambda: problems(cluster))
-    cluster.write("d", 0, data)
-    assert_same(cluster.read("d", host="host1"), data)
+    assert_same(cluster.read(cluster.attach("desk")), stored["desk"])

@@ -15,10 +15,8 @@ from cluster import MILLPOND, PATIENCE, Cluster, run, wait_until
 from conftest import SMALL
 from libvirt_machine import (
     SOCKET, Machine, create_guest, device_xml, domain_xml, export_of, made_to_pause,
-    qemu_waits_for_hosts,
 )
 from test_restore import restore as restore_metadata
-from test_upgrade import RELEASE
 
 Machines = tuple[Machine, Machine]
 # The end of the guest's loop, and what makes it idle.
@@ -703,40 +701,6 @@ def test_a_managed_save_is_not_resumed_after_a_restore_of_the_metadata(tmp_path:
         for host in ("host0", "host1"):
             cluster.wait_for_member(host, up=True)
         assert "disk vm has been written, reset" in a.virsh("start", "vm", status=1)
-
-
-@pytest.mark.parametrize("then", ["save", "migration with no stamp"])
-def test_a_vm_runs_on_through_an_upgrade(tmp_path: Path, then: str) -> None:
-    """The last release's hook did nothing at a start, and its service left no stamp."""
-    if not RELEASE.exists():
-        pytest.skip("run scripts/build-release")
-    with site(tmp_path, str(RELEASE)) as (cluster, (a, b)):
-        create_guest(cluster, "vm", tmp_path)
-        a.stop_service()
-        a.hook.chmod(0o644)
-        boot((a, b), domain_xml(device_xml(cluster, "vm")), tmp_path, stamp=False)
-        a.hook.chmod(0o755)
-        # The package is installed, and the host is still the old one.
-        assert "in use on host0" in b.virsh("start", "vm", status=1)
-        assert "still runs an earlier release" in a.migrate(b, status=1)
-
-        cluster.program = MILLPOND
-        for name in cluster.processes():
-            if not name.startswith("etcd"):
-                cluster.kill(name, number=signal.SIGTERM)
-                cluster.start(name)
-                cluster.wait_for_health("ok")
-        a.start_service()
-        a.wait_for_work()
-        assert "in use on host0" in b.virsh("start", "vm", status=1)
-        if then == "save":
-            a.virsh("save", "vm", tmp_path / "save")
-            b.virsh("restore", tmp_path / "save")
-        else:
-            a.stop_service()
-            a.virsh("metadata", "vm", "urn:millpond:stamp", "--live", "--remove")
-            a.migrate(b)
-        b.wait_for_work()
 
 
 @with_a_vm_that_pauses

@@ -12,11 +12,10 @@ import pytest
 
 import test_libvirt
 import test_libvirt_memory
-from cluster import MILLPOND, Cluster, wait_until
-from libvirt_machine import Machine, create_guest, device_xml, domain_xml, export_of
-from test_libvirt import SOURCE, Machines, boot, plain_device, site
+from cluster import Cluster, wait_until
+from libvirt_machine import Machine, device_xml, domain_xml, export_of
+from test_libvirt import SOURCE, Machines, boot, plain_device
 from test_libvirt_memory import PROXY
-from test_upgrade_from_last import LAST
 
 shared_site, shared_cluster = test_libvirt.shared_site, test_libvirt.shared_cluster
 machines, vm, proxies = test_libvirt.machines, test_libvirt.vm, test_libvirt_memory.proxies
@@ -206,27 +205,6 @@ def test_no_disk_is_copied_onto_itself_between_machines_with_no_host(
     with changed_command(machines, str(shared_cluster.config), str(bare)):
         test_libvirt_memory.test_no_migration_copies_a_disk_with_a_token_onto_itself(
             shared_cluster, machines, proxies, vm, tmp_path, PROXY)
-
-
-def test_a_memory_image_from_before_its_hosts_upgrade_is_not_restored(tmp_path: Path) -> None:
-    if not LAST.exists():
-        pytest.skip("run scripts/build-release")
-    with site(tmp_path, str(LAST)) as (cluster, (a, b)):
-        create_guest(cluster, "vm", tmp_path)
-        boot((a, b), domain_xml(device_xml(cluster, "vm")), tmp_path)
-        a.virsh("managedsave", "vm")
-        a.virsh("start", "vm")
-        a.wait_for_work()
-        a.virsh("snapshot-create-as", "vm", "--no-metadata", "--diskspec", "vda,snapshot=no",
-                "--memspec", f"file={tmp_path}/image")
-        a.wait_for_work()
-        log = a.root / "service.log"
-        wait_until(lambda: "stamps of the VM vm: done" in log.read_text(), "the word to the host")
-        a.virsh("destroy", "vm")
-        cluster.kill("host0", number=signal.SIGTERM)
-        cluster.program = MILLPOND
-        cluster.start("host0")
-        assert "memory image" in a.virsh("restore", tmp_path / "image", status=1)
 
 
 def test_blockcommit_works_after_a_restart_on_an_overlay(

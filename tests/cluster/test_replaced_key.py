@@ -2,16 +2,12 @@
 
 import os
 from pathlib import Path
+from typing import Callable
 
-import pytest
-
-import test_upgrade
-from cluster import MILLPOND, Cluster, run, wait_until
-from test_keys import OWN_ETCD, problems, restore, wait_for_keystore
-from test_upgrade import RELEASE, assert_stored, store_a_family
-
-FIRST_TO_ENCRYPT = RELEASE.parents[1] / "0.8.0" / "millpond"
-sizes = test_upgrade.sizes
+from cluster import MIB, Cluster, wait_until
+from stored import SHAPE, become_one_before_encryption, change_cluster_key, derive_master_key
+from test_keys import problems, restore, wait_for_keystore
+from test_upgrade import assert_stored
 
 
 def replace_the_key(cluster: Cluster, new: Path) -> None:
@@ -20,6 +16,8 @@ def replace_the_key(cluster: Cluster, new: Path) -> None:
 
     wait_for("upgrade", False)
     wait_for("any machine's files give the master key", True)
+    assert "must first be replaced" in cluster.refused("tenant", "create", "acme")
+    assert "millpond key replace" in cluster.refused("cluster-key", "add")
     former = cluster.cli("key", "show").stdout
     for unfit in ("master.key", "cluster.key", "millpond.toml", "absent"):
         cluster.refused("key", "replace", cluster.dir / unfit)
@@ -28,6 +26,7 @@ def replace_the_key(cluster: Cluster, new: Path) -> None:
     cluster.kill("manager1")
     cluster.cli("key", "replace", new)
     wait_for("the new master key is not in use yet", True)
+    assert "is being replaced" in cluster.refused("tenant", "create", "acme")
     assert cluster.cli("key", "show").stdout == former
     cluster.kill_all()
     cluster.up()
@@ -60,34 +59,40 @@ def test_a_replacement_that_was_given_up_lets_no_wrong_key_in(tmp_path: Path) ->
         cluster.destroy()
 
 
-@pytest.mark.skipif(not FIRST_TO_ENCRYPT.exists(), reason="run scripts/build-release")
 def test_a_master_key_that_every_machine_had_is_replaced(
-    tmp_path: Path, sizes: dict[str, str]
+    make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
-    cluster = Cluster(tmp_path / "pond")
+    cluster = make_cluster(**SHAPE, managers=2)
     (new := tmp_path / "recovery.key").write_text(os.urandom(32).hex() + "\n")
-    try:
-        cluster.program = str(RELEASE)
-        cluster.up(managers=2, **sizes, pool_size="1G", node_cache="8M")
-        cluster.down()
-        (own_etcd := cluster.dir / "own-etcd.toml").write_text(OWN_ETCD)
-        run(MILLPOND, "--config", own_etcd, "key", "pin")
-        cluster.program = str(FIRST_TO_ENCRYPT)
-        cluster.up()
-        stored = store_a_family(cluster)
-        cluster.program = MILLPOND
-        assert "finish the upgrade" in cluster.refused("key", "replace", new)
-        cluster.down()
-        cluster.up()
-        assert "metadata backup" not in str(cluster.status()["problems"])
-        replace_the_key(cluster, new)
-        assert "metadata backup" in str(cluster.status()["problems"])
+    stored = become_one_before_encryption(cluster)
+    derive_master_key(cluster, source := os.urandom(32).hex())
+    cluster.up()
+    wait_for_keystore(cluster)
+    wait_until(lambda: cluster.status()["pool"]["unencrypted_bytes"] == 0, "the conversion")
+    cluster.down()
+    change_cluster_key(cluster, source)
+    cluster.up()
+    replace_the_key(cluster, new)
+    cluster.cli("tenant", "create", "acme")
+    cluster.create("acme:d", MIB)
+    cluster.write("acme:d", 0, stored.setdefault("acme:d", os.urandom(MIB)))
 
-        cluster.kill_all()
-        next(cluster.dir.glob("master.key.former*")).unlink()
-        (cluster.dir / "cluster.key").write_text(os.urandom(32).hex())
-        cluster.up()
-        assert_stored(cluster, stored, "host0")
-        cluster.cli("check")
-    finally:
-        cluster.destroy()
+    cluster.kill_all()
+    next(cluster.dir.glob("master.key.former*")).unlink()
+    change_cluster_key(cluster, os.urandom(32).hex())
+    cluster.up()
+    assert_stored(cluster, {cluster.attach(name): data for name, data in stored.items()}, "host0")
+    cluster.cli("check")
+
+
+def test_the_master_key_is_not_replaced_while_a_tenant_has_a_key(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    (new := tmp_path / "recovery.key").write_text(os.urandom(32).hex() + "\n")
+    cluster.cli("tenant", "create", "acme")
+    former = (cluster.dir / "master.key").read_text()
+    assert "once there are tenants" in cluster.refused("key", "replace", new)
+    assert [file.read_text() for file in cluster.dir.glob("master.key*")] == [former]
+    cluster.cli("tenant", "rm", "acme", "--erase")
+    cluster.cli("key", "replace", new)
+    wait_until(lambda: cluster.cli("key", "show").stdout == new.read_text(), "the new key")

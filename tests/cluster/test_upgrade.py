@@ -1,29 +1,33 @@
 """From the last release, which scripts/build-release builds, to this version."""
 
+import base64
+import json
+import os
 import random
 import signal
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Iterator
+from typing import Callable, Iterator
 
 import pytest
 
 from api import Api
-from clients import Clients, Qemu, remake_snapshot
+from clients import Clients
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
-from guest import advance, finish, start_guests, stream
+from guest import Guest, advance, finish, start_guests, stream
 from moving_vm import MovingVm
 from ports import free_ports
+from stored import SHAPE, become_one_before_encryption
 
-RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.6.0" / "millpond"
+RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.8.4" / "millpond"
 MACHINES = 3
-EMPTY = bytes(MIB)
+HOSTS = [f"host{number}" for number in range(MACHINES)]
+LEVEL = ("get", "millpond/cluster", "--hex", "--print-value-only")
 
 
 @pytest.fixture
 def sizes() -> dict[str, str]:
     """The logs are small, so that they wrap."""
-    return {"log_size": "16M", "host_memory": "32M"}
+    return {"log_size": "16M", "host_memory": "32M", "pool_size": "1G"}
 
 
 @pytest.fixture
@@ -35,7 +39,7 @@ def old(tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
     cluster.program = str(RELEASE)
     try:
         counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
-        cluster.up(**counts, **sizes, pool_size="1G", node_cache="8M")
+        cluster.up(**counts, **sizes, node_cache="8M", open_by_name=False)
         yield cluster
     finally:
         cluster.destroy()
@@ -62,7 +66,7 @@ def store_a_family(cluster: Cluster) -> dict[str, bytes]:
         cluster.cli("snapshot", "create", f"{parent}@s")
         stored[parent] = stored[f"{parent}@s"] = bytes(contents)
         cluster.cli("clone", f"{parent}@s", child)
-        client = cluster.open(child)
+        client = cluster.open(cluster.attach(child))
         for _ in range(50):
             data = chance.randbytes(chance.choice([512, 4 * KIB, 37 * KIB]))
             offset = chance.randrange(0, len(contents) - len(data), 512)
@@ -77,17 +81,27 @@ def assert_stored(cluster: Cluster, stored: dict[str, bytes], host: str) -> None
         assert_same(cluster.read(export, host=host), contents, export)
 
 
-def nodes_showing(cluster: Cluster, contents: bytes) -> list[Path]:
-    """The logs and pools in which some of these bytes can be read."""
-    samples = [contents[at : at + 32] for at in range(0, len(contents), 2 * MIB)]
-    found = []
-    for path in cluster.config.parent.glob("node*/*"):
-        if path.stat().st_size >= MIB:
-            with path.open("rb") as file:
-                parts = iter(lambda: file.read(MIB), b"")
-                if any(sample in part for part in parts if part != EMPTY for sample in samples):
-                    found.append(path)
-    return found
+def upgrade(cluster: Cluster, *names: str) -> None:
+    restart_as(MILLPOND, cluster, *names)
+
+
+def restart_as(program: object, cluster: Cluster, *names: str) -> None:
+    cluster.program = str(program)
+    cluster.kill(*names, number=signal.SIGTERM)
+    cluster.start(*names)
+    cluster.wait_for_health("ok")
+
+
+def wait_for_the_new_level(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.etcdctl(*LEVEL).startswith(r"\x08"), "the level being recorded")
+
+
+def replace_master_key(cluster: Cluster) -> None:
+    """Returns once the new one is in use. Stored data may still have the former."""
+    (new := cluster.dir / "recovery.key").write_text(os.urandom(32).hex() + "\n")
+    cluster.cli("key", "replace", new)
+    wait_until(lambda: "not in use yet" not in str(cluster.status()["problems"])
+               and cluster.cli("key", "show").stdout == new.read_text(), "the new key")
 
 
 def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
@@ -98,7 +112,7 @@ def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
         guest.stop()
 
     old.program = MILLPOND
-    old.up(open_by_name=False)
+    old.up()
     old.wait_for_health("ok")
     assert_stored(old, stored, "host0")
     for guest in guests:
@@ -106,58 +120,93 @@ def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
     assert old.json("check")["faults"] == []
 
 
-def test_one_machine_at_a_time_under_load(old: Cluster) -> None:
-    stored = store_a_family(old)
-    old.cli("disk", "detach", "base", "child", "grandchild")
-    hosts = [f"host{number}" for number in range(MACHINES)]
-    guests = [guest for host in hosts for guest in start_guests(old, 1, host, reconnects=True)]
-
-    assert nodes_showing(old, stored["base"])
-
+def upgrade_under_load(old: Cluster, guests: list[Guest]) -> Iterator[int]:
+    """Gives each machine's number once it is back."""
     old.program = MILLPOND
     for number in range(MACHINES):
         machine = processes_of(number)
         old.kill(*machine, number=signal.SIGTERM)
         advance([guest for guest in guests if guest.host not in machine])
         old.start(*machine)
+        old.wait_for_member(HOSTS[number], up=True)
         old.wait_for_health("ok")
         advance(guests)
-        # Hosts of both versions make, and read, what the other version reads and made.
-        name = f"mixed{number}"
-        old.cli("clone", "child@s", name)
-        written = bytes([number + 1]) * (MIB + 512)
-        old.write(name, 0, written, hosts[number])
-        old.cli("snapshot", "create", f"{name}@s")
-        stored[f"{name}@s"] = written + stored["child@s"][len(written) :]
-        for host in hosts:
-            assert_stored(old, {f"{name}@s": stored[f"{name}@s"]}, host)
+        yield number
+    wait_for_the_new_level(old)
+    advance(guests)
 
-    wait_until(lambda: old.json("status")["pool"]["unencrypted_bytes"] == 0, "the conversion")
+
+def test_one_machine_at_a_time_under_load_with_a_replaced_key(old: Cluster) -> None:
+    stored = store_a_family(old)
+    old.cli("disk", "detach", "base", "child", "grandchild")
+    guests = [guest for host in HOSTS for guest in start_guests(old, 1, host, reconnects=True)]
+    stored[old.attach("child@s", "host1")] = stored["child@s"]
+    replace_master_key(old)
+
+    for number in upgrade_under_load(old, guests):
+        # Hosts of both versions make, and read, what the other version reads and made.
+        for maker in (HOSTS[number], HOSTS[number - 1]):
+            name = f"mixed{number}-{maker}"
+            old.cli("clone", "child@s", name)
+            written = os.urandom(MIB + 512)
+            old.write(name, 0, written, maker)
+            old.cli("snapshot", "create", f"{name}@s")
+            stored[f"{name}@s"] = written + stored["child@s"][len(written) :]
+            for host in HOSTS:
+                assert_stored(old, {f"{name}@s": stored[f"{name}@s"]}, host)
+
+    old.cli("tenant", "create", "acme")
+    old.create("acme:d", MIB)
+    old.write("acme:d", 0, stored.setdefault("acme:d", os.urandom(MIB)), "host1")
+    wait_until(lambda: "master key" not in str(old.status()["problems"]), "the conversion")
     finish(guests)
-    wait_until(lambda: old.json("status")["pool"]["unwiped_nodes"] == 0, "the wiping")
-    assert not nodes_showing(old, stored["base"])
+    # What the release's hosts stored under the second key is still that of `default`.
+    assert {each["name"]: each["disks"] for each in old.json("tenant", "ls")} == {
+        "default": 3 + 3 * MACHINES, "acme": 1}
+
+    old.kill_all()
+    next(old.dir.glob("master.key.former*")).unlink()
+    old.up()
     assert_stored(old, stored, "host1")
     assert old.json("check")["faults"] == []
 
 
-def upgrade(cluster: Cluster, *names: str) -> None:
-    cluster.program = MILLPOND
-    cluster.kill(*names, number=signal.SIGTERM)
-    cluster.start(*names)
-    cluster.wait_for_health("ok")
+def share_used(cluster: Cluster) -> float:
+    """Of the room that guests may fill."""
+    status = cluster.status()
+    room = status["pool"]["capacity_bytes"] - status["kept_back_bytes"]
+    return float(status["pool"]["used_bytes"] / room)
+
+
+@pytest.mark.parametrize("sizes", [{"log_size": "16M", "host_memory": "32M", "pool_size": "256M"}],
+                         ids=["small"])
+def test_no_guest_is_refused_room_that_the_release_gave(old: Cluster) -> None:
+    guests = [guest for host in HOSTS for guest in start_guests(old, 1, host, reconnects=True,
+                                                                most=0)]
+    old.create("filler", "1G")
+    filled = 0
+    while share_used(old) < 0.8:
+        old.write("filler", filled, os.urandom(8 * MIB))
+        old.cli("disk", "detach", "filler")
+        filled += 8 * MIB
+    advance(guests)
+
+    for _ in upgrade_under_load(old, guests):
+        old.write("filler", 0, os.urandom(8 * MIB))
+    old.write("filler", filled, os.urandom(8 * MIB))
+    finish(guests)
 
 
 @pytest.mark.parametrize("role", ["node", "host"])
 def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str) -> None:
     old.kill_all()
-    settings = old.config.read_text()
     old.program = MILLPOND
-    old.up(open_by_name=False)
-    old.config.write_text(settings)  # The release knows no such setting.
-    old.wait_for_health("ok")
+    old.up()
+    wait_for_the_new_level(old)
     old.kill(f"{role}0")
     error = run(RELEASE, "--config", old.config, role, f"--name={role}0", status=1).stderr
-    assert f"{role} {role}0 runs an older millpond" in error and "upgrade it" in error
+    refusals = (f"{role} {role}0 runs an older millpond", "format 5")
+    assert any(each in error for each in refusals), error
     old.start(f"{role}0")
     old.wait_for_health("ok")
 
@@ -181,20 +230,36 @@ def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluste
         return str(old.status()["problems"])
 
     upgrade(old, *(name for name in old.processes() if "etcd" not in name))
-    value = ("get", "millpond/cluster", "--hex", "--print-value-only")
-    wait_until(lambda: old.etcdctl(*value).startswith(r"\x07"), "the level being recorded")
+    wait_for_the_new_level(old)
     old.kill("manager0")
     old.program = str(RELEASE)
     old.start("manager0")
     old.program = MILLPOND
     wait_until(lambda: "cannot read" in old.log("manager0"), "the refusal")
     wait_until(lambda: "runs an older millpond" in problems(), problems)
+    old.kill("manager1", "manager2")
+    assert run(RELEASE, "disk", "ls", env=old.env, status=None).returncode != 0
 
 
-def test_a_new_command_says_that_the_managers_are_old(old: Cluster) -> None:
+def test_nothing_new_is_stored_until_the_last_machine_is_upgraded(old: Cluster) -> None:
     old.program = MILLPOND
-    assert "upgrade the managers" in old.refused("node", "replace-log", "node0")
-    assert old.status()["pool"]["unencrypted_bytes"] is None
+    assert "upgrade the managers" in old.refused("tenant", "create", "acme")
+    upgrade(old, *processes_of(0), *processes_of(1), "manager2", "node2")
+    assert "finish the upgrade" in old.refused("tenant", "create", "acme")
+    assert "it waits for host host2" in str(old.status()["problems"])
+    assert old.etcdctl(*LEVEL).startswith(r"\x07")
+
+
+def test_upgraded_machines_go_back_until_the_last_is_upgraded(
+    old: Cluster, clients: Clients
+) -> None:
+    old.create("d", "1M")
+    upgrade(old, *processes_of(0), *processes_of(1))
+    vm = clients.vm(old.attach("d", "host0", "--qemu"), delay=60)
+    assert vm.does("write -P 1")
+    restart_as(RELEASE, old, *processes_of(0), *processes_of(1))
+    assert vm.does("read -P 1") and vm.does("write -P 2")
+    assert old.json("check")["faults"] == []
 
 
 def test_new_managers_check_and_clean_the_pools_of_old_nodes(old: Cluster) -> None:
@@ -230,7 +295,7 @@ def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:
     """On host0: parts of an image's blocks, which are destaged, and a stream, whose end is not."""
     cluster.cli("clone", "base@s", "patched")
     contents = bytearray(stored["base@s"])
-    client = cluster.open("patched", "host0")
+    client = cluster.open(cluster.attach("patched"))
     for offset in range(512, 2 * MIB, 20 * KIB):
         contents[offset : offset + KIB] = data = random.Random(offset).randbytes(KIB)
         client.pwrite(data, offset)
@@ -240,10 +305,11 @@ def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:
 
     stored["streamed"] = random.Random(2).randbytes(120 * MIB)
     cluster.create("streamed", 120 * MIB)
-    stream(cluster.open("streamed", "host0"), stored["streamed"], 8 * MIB)
+    stream(cluster.open(cluster.attach("streamed")), stored["streamed"], 8 * MIB)
 
 
-@pytest.mark.parametrize("sizes", [{"log_size": "256M", "host_memory": "512M"}], ids=["roomy"])
+@pytest.mark.parametrize("sizes", [{"log_size": "256M", "host_memory": "512M", "pool_size": "1G"}],
+                         ids=["roomy"])
 def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
     stored = store_a_family(old)
     old.cli("disk", "detach", "base", "child", "grandchild")
@@ -253,95 +319,6 @@ def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
     old.kill("host0", "host1")
     wait_until(lambda: old.owner("streamed") == "host2", "the takeover")
     assert_stored(old, stored, "host2")
-
-
-def start_old_vms(clients: Clients, host: str, stem: str, delay: int) -> dict[str, Qemu]:
-    """By the disk, one VM for each way in which the release let one in. Each has written ones."""
-    cluster, vms = clients.cluster, {}
-    for way in ("plain", "token", "proxied"):
-        cluster.create(disk := f"{stem}-{way}", "1M")
-        export = disk if way == "plain" else cluster.attach(disk, host, "--token")
-        via = clients.socat(stem, host, forks=True) if way == "proxied" else host
-        vms[disk] = clients.vm(export, via, delay=delay)
-        assert vms[disk].does("write -P 1")
-    return vms
-
-
-def which_do(vms: dict[str, Qemu], request: str) -> set[str]:
-    with ThreadPoolExecutor(len(vms)) as pool:
-        done = pool.map(lambda vm: vm.does(request), vms.values())
-        return {name for name, did in zip(vms, done) if did}
-
-
-def wait_for_plain_names_to_end(cluster: Cluster) -> None:
-    cluster.create("unattached", "1M")
-    for host in cluster.processes("host"):
-        ask = ["nbdinfo", "--size", cluster.uri("unattached", host)]
-        wait_until(lambda: run(*ask, status=None).returncode != 0, f"a refusal by {host}")
-
-
-def test_vms_of_the_release_run_on_and_then_no_plain_name_opens(
-    old: Cluster, clients: Clients
-) -> None:
-    old.create("image", "1M")
-    old.cli("snapshot", "create", "image@s")
-    busy, idle, readers, idle_readers = {}, {}, {}, {}
-    for host in old.processes("host"):
-        busy |= start_old_vms(clients, host, f"busy-{host}", delay=60)
-        idle |= start_old_vms(clients, host, f"idle-{host}", delay=60)
-        readers[host] = clients.vm("image@s", host, delay=60, read_only=True)
-        idle_readers[host] = clients.vm("image@s", host, read_only=True)
-    assert which_do(idle_readers, "read -P 0") == set(idle_readers)
-
-    for number in range(MACHINES):
-        upgrade(old, *processes_of(number))
-        for request in (f"read -P {number + 1}", f"write -P {number + 2}"):
-            assert which_do(busy, request) == set(busy)
-        assert which_do(readers, "read -P 0") == set(readers)
-        assert old.cli("disk", "rm", *busy, *idle, status=1).stderr.count("in use") == 2 * len(busy)
-
-    wait_for_plain_names_to_end(old)
-    for name in ("unattached", "image@s", "idle-host0-plain"):
-        assert "has no attachment" in clients.vm(name, read_only=True).refusal
-    old.restart_host()
-    assert which_do(idle, "read -P 1") == set(idle)
-    assert which_do(busy | idle, "write -P 9") == set(busy | idle)
-    assert which_do(readers, "read -P 0") == set(readers)
-    remake_snapshot(old, "image")
-    assert which_do(idle_readers, "read") == set()
-    for vm in (busy | idle).values():
-        vm.quit()
-    old.cli("disk", "rm", *busy, *idle)
-
-
-def test_vms_that_had_lost_their_disks_stay_out(old: Cluster, clients: Clients) -> None:
-    # A VM that has been refused waits no more, so each is asked at one stage only.
-    stages = []
-    for stage in range(3):
-        taken, reset, remade = (
-            start_old_vms(clients, "host0", f"{loss}{stage}", delay=3)
-            for loss in ("taken", "reset", "remade")
-        )
-        old.cli("disk", "attach", *taken, "--host", "host1", "--force")
-        old.cli("disk", "detach", *taken)
-        old.cli("disk", "detach", *remade, "--force")
-        old.cli("disk", "rm", *remade)
-        for disk in remade:
-            old.create(disk, "1M")
-        old.cli("snapshot", "create", f"remade{stage}-plain@s")
-        old.cli("disk", "reset", *reset, "--to", f"remade{stage}-plain@s", "--force")
-        stages.append(taken | reset | remade)
-
-    upgrade(old, "host0")
-    assert which_do(stages[0], "write -P 2") == set()
-    upgrade(old, *old.processes("manager"))
-    assert which_do(stages[1], "write -P 2") == set()
-    upgrade(old, "host1", "host2", *old.processes("node"))
-    wait_for_plain_names_to_end(old)
-    assert which_do(stages[2], "write -P 2") == set()
-    for disk in stages[2]:
-        new = clients.vm(old.attach(disk, "host0", "--qemu"))
-        assert new.does(f"read -P {int(disk.startswith('taken'))}") and new.does("write -P 3")
 
 
 @pytest.mark.parametrize("flags", [[], ["--token"]], ids=["local", "token"])
@@ -357,24 +334,26 @@ def test_a_vm_migrates_between_old_and_new_hosts(
         [writer] = [c for c in old.json("disk", "info", "vm")["clients"] if c["role"] == "writer"]
         assert (writer["host"], writer["kind"] == "relayed") == (host, bool(flags))
     upgrade(old, "host0", "host2", *old.processes("manager"), *old.processes("node"))
-    wait_for_plain_names_to_end(old)
+    wait_for_the_new_level(old)
     old.restart_host("host1")
     vm.work()
     vm.migrate("host0")
     vm.finish()
 
 
-def test_a_dead_old_host_lets_no_stranger_in_on_the_others(old: Cluster) -> None:
-    old.create("private", "1M")
-    others = [*old.processes("manager"), *old.processes("node"), "host0", "host1"]
-    old.kill("host2", *others)
-    old.program = MILLPOND
-    old.start(*others)
-    old.wait_for_member("host0", up=True)
-    old.write(old.attach("private", "host0", "--token"), 0, b"x" * 512)
-    assert "has no attachment" in run("qemu-img", "info", old.uri("private"), status=1).stderr
+def test_the_records_of_a_stopped_older_cluster_gain_checksums(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    def formats(prefix: str) -> set[int]:
+        found = json.loads(cluster.etcdctl("get", "--prefix", f"millpond/{prefix}", "-wjson"))
+        return {base64.b64decode(record["value"])[0] for record in found["kvs"]}
 
-
-def test_status_warns_of_plain_names_while_the_release_runs(old: Cluster) -> None:
-    upgrade(old, *old.processes("manager"))
-    wait_until(lambda: "open by their plain names" in str(old.status()["problems"]), "the warning")
+    cluster = make_cluster(**SHAPE)
+    stored = become_one_before_encryption(cluster)
+    cluster.start("etcd0")
+    assert formats("") == {1}
+    cluster.up()
+    guests = start_guests(cluster, 2)
+    wait_until(lambda: formats("snapshot/") == formats("name/") == {2}, "the checksums")
+    finish(guests)
+    assert_stored(cluster, {cluster.attach(name): data for name, data in stored.items()}, "host0")
