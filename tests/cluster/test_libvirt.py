@@ -16,7 +16,7 @@ from conftest import SMALL
 from libvirt_machine import (
     SOCKET, Machine, create_guest, device_xml, domain_xml, export_of, made_to_pause,
 )
-from test_restore import restore as restore_metadata
+from recovery import back_up, go_back_to
 
 Machines = tuple[Machine, Machine]
 # The end of the guest's loop, and what makes it idle.
@@ -694,10 +694,10 @@ def test_a_managed_save_is_not_resumed_after_a_restore_of_the_metadata(tmp_path:
         a = machines[0]
         create_guest(cluster, "vm", tmp_path)
         boot(machines, domain_xml(device_xml(cluster, "vm")), tmp_path)
-        cluster.cli("metadata", "backup", tmp_path / "backup")
+        back_up(cluster, tmp_path / "backup")
         a.wait_for_work()
         a.virsh("managedsave", "vm")
-        restore_metadata(cluster, tmp_path / "backup")
+        go_back_to(cluster, tmp_path / "backup")
         for host in ("host0", "host1"):
             cluster.wait_for_member(host, up=True)
         assert "disk vm has been written, reset" in a.virsh("start", "vm", status=1)

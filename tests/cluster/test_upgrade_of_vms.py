@@ -8,6 +8,7 @@ from cluster import MILLPOND, wait_until
 from guest import advance, finish, start_guests
 from libvirt_machine import Machine, create_guest, device_xml, domain_xml
 from test_libvirt import boot, site
+from test_libvirt_memory import slow_saves
 from test_upgrade import RELEASE, replace_master_key, upgrade, wait_for_the_new_level
 
 
@@ -29,7 +30,8 @@ def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path) -> None:
             create_guest(cluster, disk, tmp_path)
             xml[disk] = domain_xml(device_xml(cluster, disk))
         boot((a, b), xml["saved"], tmp_path)
-        a.virsh("save", "vm", tmp_path / "save")
+        with slow_saves(a):
+            a.virsh("save", "vm", tmp_path / "save")
         boot((a, b), xml["running"], tmp_path)
         guests = start_guests(cluster, 1, "host1", reconnects=True)
         replace_master_key(cluster)

@@ -180,8 +180,7 @@ void erase_tenant(Context& context, const std::string& name) {
   }
   fmt::print(stderr,
              "Nothing in the cluster has the key of {} any more. Copies of nodes' drives, and "
-             "drives that have left,\ngive it to whoever has the master key: `millpond key rotate` "
-             "ends that.\n",
+             "drives that have left,\ngive it to whoever has the master key: destroy those.\n",
              name);
 }
 

@@ -85,6 +85,7 @@ TEST_P(KeyTableTest, EitherSideOfOneNodeIsEnoughAndAScrubMendsTheOther) {
     for (const size_t node : {1, 2, 3}) wipe(*nodes[node]);
     nodes[0]->pool().flip_bit(side_offset(side) + 30);
     start(cluster.members());
+    trust_metadata(0);
     EXPECT_EQ(secret_of(tenant), secret);
     nodes[0]->pool().flip_bit(side_offset(1 - side) + 31);
     ASSERT_TRUE(call(address_of(0), admin::kCheck, {}));

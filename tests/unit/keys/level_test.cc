@@ -7,6 +7,7 @@
 #include "protocol/keys/methods.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
+#include "unit/host/going_back.h"
 #include "unit/keys/plan.h"
 
 namespace millpond::keys {
@@ -65,8 +66,8 @@ TEST_P(ClusterLevel, OutlastsMetadataFromBeforeTheUpgrade) {
   ASSERT_EQ(level(), cluster::kOldestLevel);
   remove_old_host();
   ASSERT_EQ(level(), cluster::kOwnLevel);
+  host::go_back_to(stage, std::move(old));
   for (sim::Member* member : cluster.members()) member->process.kill();
-  cluster.store().put_back(std::move(old));
   start(cluster.members());
   EXPECT_EQ(level(), cluster::kOwnLevel);
 }
