@@ -5,6 +5,7 @@
 #include "runtime/base/outcome.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
