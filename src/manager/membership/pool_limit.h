@@ -1,5 +1,6 @@
-// How much guests may store: what the other machines could hold, with all its copies, if any one
-// were lost. The rest of the pool is kept back for that rebuild. See admission::Room.
+// How much guests may store: what the other failure domains could hold, with all its copies, if any
+// one were lost. Where they are too few for that, or too full, it is one machine that is reckoned
+// with. The rest of the pool is kept back for that rebuild. See admission::Room.
 //
 // The limit is in the cluster's record, so a node's absence does not move it. It follows the nodes,
 // but falls only if that leaves the pool far from full: an upgrade, a drain or a loss takes no room

@@ -63,14 +63,6 @@ std::string trouble_with(const Picture& picture, const GroupState& group, NodeId
   if (!picture.has_survivor(group)) return lost + ", and wait for a partner to return";
   if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
   if (picture.is_extra(group, id)) return {};
-  if (node.down_with_others && picture.find_successor(group, id) == nullptr &&
-      picture.find_home(partners, 0) != nullptr) {
-    return fmt::format(
-        "in {} are out of reach, and are not rebuilt, since that would leave guests under a fifth "
-        "of the pool: bring its machines back, add nodes, or `millpond node remove` those that are "
-        "gone for good",
-        node.domain);
-  }
   if (!moves_in_parts && picture.find_home(partners, group.bytes) == nullptr) {
     return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
   }
@@ -176,6 +168,12 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
       return id != node && picture.node(id).readable && picture.is_verified(group, id) &&
              flawed_bytes(reports, id, group) == 0;
     });
+    if (std::ranges::count(picture.returned(group), node) > 0) {
+      holdings.obstacle =
+          "it may have blocks that no other node has. If its drive cannot read them, write again "
+          "what `millpond check` names, or give them up by stopping the node first";
+      continue;
+    }
     if (group.is_moving() || in_parts.contains(group.record.id())) continue;
     const std::vector<NodeId> partners = without(group.final_nodes(), node);
     if (!picture.has_source(group)) {

@@ -109,7 +109,6 @@ Picture::Picture(const pb::ClusterView& view, const Reports& reports,
     nodes[node.node().id()] = state_of(node, reports, overdue.contains(node.node().id()));
   }
   suspend_needed_drains(nodes, copies);
-  for (const NodeId id : admission::down_together(view)) nodes.at(id).down_with_others = true;
   if (const std::optional<admission::Room> room = admission::Room::of(view)) {
     guest_room = std::max<int64_t>(room->slack(), 0);
     guest_capacity = room->capacity;
@@ -253,9 +252,8 @@ const NodeState* Picture::find_home(const std::vector<NodeId>& partners, uint64_
 }
 
 const NodeState* Picture::find_successor(const GroupState& group, NodeId member) const {
-  const bool can_wait = node(member).down_with_others || is_extra(group, member);
   return find_home(without(group.final_nodes(), member), group.bytes,
-                   can_wait ? Claim::kAmple : Claim::kAll);
+                   is_extra(group, member) ? Claim::kAmple : Claim::kAll);
 }
 
 std::string Picture::why_homeless(const std::vector<NodeId>& partners) const {

@@ -26,7 +26,6 @@ struct NodeState {
   bool draining = false;
   bool ails = false;        // or has lately, so it is given nothing merely to even out the pools
   bool is_excused = false;  // an operator has taken it out for maintenance
-  bool down_with_others = false;  // see admission::down_together
   std::string name;
   std::string domain;
   std::string machine;  // the same for drives that stop together

@@ -73,7 +73,7 @@ bool is_homeless(const Picture& picture, const GroupState& group) {
   if (group.is_moving() || group.bytes == 0 || !picture.has_source(group)) return false;
   return std::ranges::any_of(group.record.nodes(), [&](NodeId id) {
     if (!picture.is_missing(group, id) && !picture.node(id).draining) return false;
-    if (picture.is_extra(group, id) || picture.node(id).down_with_others) return false;
+    if (picture.is_extra(group, id)) return false;
     const std::vector<NodeId> partners = without(group.final_nodes(), id);
     return picture.find_home(partners, group.bytes) == nullptr &&
            picture.find_home(partners, 0) != nullptr;

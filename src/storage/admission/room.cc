@@ -118,6 +118,21 @@ uint64_t rebuildable(const pool::Takers& takers, uint32_t copies, uint64_t if_ir
   return least;
 }
 
+// Likewise for a whole failure domain, where the others are enough to take its copies.
+uint64_t rebuildable_domain(const pb::ClusterView& view, const pool::Takers& takers,
+                            uint64_t if_irreplaceable) {
+  const uint64_t of_machine = rebuildable(takers, view.copies(), if_irreplaceable);
+  std::set<std::string_view> domains;
+  for (const pb::NodeView& node : view.nodes()) {
+    if (!node.node().draining()) domains.insert(node.node().domain());
+  }
+  pool::DomainRooms sizes;
+  for (const pb::NodeView* node : takers) sizes[node->node().domain()] += fillable_by_size(*node);
+  if (domains.size() <= view.copies() || sizes.empty()) return of_machine;
+  sizes.erase(std::ranges::max_element(sizes, {}, [](const auto& each) { return each.second; }));
+  return std::min(of_machine, pool::placeable(sizes, view.copies()).value_or(if_irreplaceable));
+}
+
 // The limit that suits the nodes. Nothing while one that has copies is absent.
 std::optional<uint64_t> fitting_limit(const pb::ClusterView& view, const pool::Takers& takers) {
   std::set<NodeId> absent;
@@ -130,8 +145,11 @@ std::optional<uint64_t> fitting_limit(const pb::ClusterView& view, const pool::T
                                [&](NodeId id) { return absent.contains(id); });
   };
   if (!absent.empty() && std::ranges::any_of(view.groups(), lacks_member)) return std::nullopt;
-  const uint64_t limit = rebuildable(takers, view.copies(), UINT64_MAX);
-  return limit == 0 ? std::nullopt : std::optional(limit);
+  const uint64_t limit = rebuildable_domain(view, takers, UINT64_MAX);
+  if (limit == 0) return std::nullopt;
+  // Pools shrink a little as the copy of the metadata grows. The margins cover that much.
+  const uint64_t present = view.pool_limit_bytes();
+  return limit < present && limit >= present - present / 128 ? present : limit;
 }
 
 bool keeps_most_back(const std::optional<Room>& room) {
@@ -140,6 +158,12 @@ bool keeps_most_back(const std::optional<Room>& room) {
 
 bool is_lower(uint64_t limit, const pb::ClusterView& view) {
   return view.pool_limit_bytes() == 0 || limit < view.pool_limit_bytes();
+}
+
+bool takes_too_much(uint64_t limit, const pb::ClusterView& view, const pool::Takers& takers) {
+  const std::optional<Room> room = room_under(limit, view, takers);
+  if (keeps_most_back(room)) return true;
+  return is_lower(limit, view) && room && room->kept_back > 0 && room->slack() < room->little();
 }
 
 }  // namespace
@@ -159,22 +183,28 @@ std::optional<Room> Room::without_limit(const pb::ClusterView& view) {
 bool is_limit_waived(const pb::ClusterView& view) {
   const pool::Takers takers = pool::takers_in(view);
   const std::optional<uint64_t> limit = fitting_limit(view, takers);
-  if (!limit) return false;
-  const std::optional<Room> room = room_under(*limit, view, takers);
-  if (keeps_most_back(room)) return true;
-  return is_lower(*limit, view) && room && room->kept_back > 0 && room->slack() < room->little();
+  return limit && takes_too_much(*limit, view, takers);
 }
 
 uint64_t next_pool_limit(const pb::ClusterView& view) {
   const uint64_t present = view.pool_limit_bytes();
   const pool::Takers takers = pool::takers_in(view);
-  if (const auto limit = fitting_limit(view, takers)) {
-    if (keeps_most_back(room_under(*limit, view, takers))) return whole_pool(takers, view.copies());
-    return is_limit_waived(view) ? present : *limit;
+  const std::optional<uint64_t> limit = fitting_limit(view, takers);
+  if (!limit) {
+    // The return of a node can only add to this.
+    const uint64_t least = rebuildable_domain(view, takers, 0);
+    return is_lower(least, view) ? present : least;
   }
-  // The return of a node can only add to this.
-  const uint64_t least = rebuildable(takers, view.copies(), 0);
-  return is_lower(least, view) ? present : least;
+  if (!takes_too_much(*limit, view, takers)) return *limit;
+  const uint64_t for_a_machine = rebuildable(takers, view.copies(), UINT64_MAX);
+  if (keeps_most_back(room_under(for_a_machine, view, takers))) {
+    return whole_pool(takers, view.copies());
+  }
+  // Room that is kept back is not given up while it would still do for a domain.
+  const bool would_do =
+      view.stored_bytes() <= *limit && !keeps_most_back(room_under(*limit, view, takers));
+  if (would_do && !is_lower(for_a_machine, view)) return present;
+  return takes_too_much(for_a_machine, view, takers) ? present : for_a_machine;
 }
 
 int64_t Room::slack(Need need) const {
@@ -216,29 +246,6 @@ bool is_full_but_for_margins(const pb::ClusterView& view) {
 
 std::string_view process_of(const pb::Node& node) {
   return node.shard_addresses().empty() ? node.name() : node.shard_addresses(0);
-}
-
-std::set<NodeId> down_together(const pb::ClusterView& view) {
-  std::map<std::string_view, std::set<std::string_view>> down;  // machines, by domain
-  for (const pb::NodeView& node : view.nodes()) {
-    if (!cluster::is_readable(node)) down[node.node().domain()].insert(process_of(node.node()));
-  }
-  const auto is_kept_back = [&] {
-    return view.pool_limit_bytes() != 0 &&
-           view.pool_limit_bytes() <= whole_pool(pool::takers_in(view), view.copies());
-  };
-  if (down.empty() || is_kept_back()) return {};
-  for (const pb::NodeView& node : view.nodes()) {
-    if (cluster::is_readable(node)) down[node.node().domain()].erase(process_of(node.node()));
-  }
-  std::set<NodeId> nodes;
-  for (const pb::NodeView& node : view.nodes()) {
-    const std::set<std::string_view>& machines = down[node.node().domain()];
-    if (machines.size() > 1 && machines.contains(process_of(node.node()))) {
-      nodes.insert(node.node().id());
-    }
-  }
-  return nodes;
 }
 
 std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view) {

@@ -1,6 +1,6 @@
 // The one account of the pool's room, for admission, the cleaner and `status`. Room is what destage
 // can write now: none of it is on a node that is down, out of reach or being emptied. Nor is any
-// beyond the view's limit, which keeps back the room to rebuild a machine.
+// beyond the view's limit, which keeps back the room to rebuild a failure domain.
 //
 // What the logs owe the pool is only an upper bound: a block counts each time that it is written,
 // a sector counts as a block, and a batch counts twice until it is committed. So a large debt is
@@ -9,7 +9,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/pool/space.h"
@@ -74,10 +73,6 @@ bool is_full_but_for_margins(const pb::ClusterView& view);
 
 // The drives of one process stop together, and have the same shards.
 std::string_view process_of(const pb::Node& node);
-// The nodes of the machines that are down together with another of their failure domain. Operators
-// keep room to rebuild one machine, so these get none that guests may need. Empty while the room
-// that is kept back covers them all.
-std::set<NodeId> down_together(const pb::ClusterView& view);
 // The least slack that the stop of one node would leave, whatever the logs owe at the moment.
 // Nothing if any such stop leaves too few nodes.
 std::optional<int64_t> slack_after_a_stop(const pb::ClusterView& view);

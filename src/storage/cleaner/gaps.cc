@@ -9,7 +9,7 @@ namespace millpond::cleaner {
 Gaps::Gaps(const pb::ClusterView& view, const std::map<NodeId, uint64_t>& headroom, double share) {
   const pool::Takers takers = pool::takers_in(view);
   std::set<NodeId> taking;
-  std::set<NodeId> awaited = admission::down_together(view);
+  std::set<NodeId> awaited;
   for (const pb::NodeView* node : takers) taking.insert(node->node().id());
   for (const pb::NodeView& node : view.nodes()) {
     if (admission::is_awaited(node)) awaited.insert(node.node().id());

@@ -162,7 +162,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
                                  status.copies(), degraded)});
   if (status.kept_back_bytes() > 0) {
     table.add(
-        {"Kept back", human_size(status.kept_back_bytes()) + " more, to rebuild a lost machine"});
+        {"Kept back", human_size(status.kept_back_bytes()) + " more, to rebuild what is lost"});
   }
   if (!tells_of_encryption(status)) {
     table.add({"Encryption", "not known, since the manager that answered is yet to be upgraded"});

@@ -1,4 +1,4 @@
-// Guests cannot take the room that the rebuild of a machine needs.
+// Guests cannot take the room that the rebuild of a failure domain needs.
 #include "unit/host/clone_pool.h"
 
 namespace millpond::host {
@@ -48,6 +48,39 @@ TEST_P(KeptRoom, APoolThatGuestsHaveFilledShowsAsFullAndRebuildsALostMachine) {
   ASSERT_FALSE(fill());
   world.run_for(30s);
   EXPECT_GE(percent_full(), 70);
+  kill_fullest_node();
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+class KeptRoomOfRacks : public testing::Test, protected FillablePool {
+ protected:
+  KeptRoomOfRacks() : FillablePool({.nodes = 6, .hosts = 1, .pool_bytes = 48 * kMiB, .racks = 3}) {}
+
+  void stop_a_rack() {
+    for (const char* name : {"node0", "node3"}) world.process(name).cut_power();
+    world.run_for(1min);
+  }
+};
+
+TEST_F(KeptRoomOfRacks, APoolThatGuestsHaveFilledRebuildsALostRack) {
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  EXPECT_GE(percent_full(), 70);
+  EXPECT_THAT(problems(), Not(HasSubstr("is not kept back")));
+  stop_a_rack();
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+TEST_F(KeptRoomOfRacks, APoolThatIsTooFullForThatStillKeepsAMachinesAndRefusesNoGuest) {
+  plan.keeps_rebuild_room = false;
+  restart_manager();
+  ASSERT_TRUE(fill(52 * kMiB));
+  world.run_for(30s);
+  plan.keeps_rebuild_room = true;
+  restart_manager();
+  EXPECT_THAT(problems(), HasSubstr("is not kept back"));
+  EXPECT_TRUE(fill(74 * kMiB));
+  ASSERT_FALSE(fill());
   kill_fullest_node();
   EXPECT_TRUE(becomes_whole()) << problems();
 }

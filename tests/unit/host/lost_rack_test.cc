@@ -8,7 +8,12 @@ namespace {
 
 class ThreeRacks : public testing::Test, protected ClonePool {
  protected:
-  ThreeRacks() : ClonePool({.nodes = 6, .hosts = 3, .pool_bytes = 64 * kMiB, .racks = 3}) {}
+  explicit ThreeRacks(bool keeps_room = true)
+      : ClonePool({.nodes = 6,
+                   .hosts = 3,
+                   .pool_bytes = 64 * kMiB,
+                   .racks = 3,
+                   .keeps_rebuild_room = keeps_room}) {}
 
   static std::vector<std::string> nodes_of(int rack) {
     return {fmt::format("node{}", rack), fmt::format("node{}", rack + 3)};
@@ -41,6 +46,12 @@ class ThreeRacks : public testing::Test, protected ClonePool {
   }
 };
 
+// As in a pool that was too full to keep a rack's room back.
+class ThreeFullRacks : public ThreeRacks {
+ protected:
+  ThreeFullRacks() : ThreeRacks(false) {}
+};
+
 TEST_F(ThreeRacks, OneIsRebuiltIfThereIsAmpleRoom) {
   write(50 * kMiB);
   stop(0);
@@ -49,42 +60,28 @@ TEST_F(ThreeRacks, OneIsRebuiltIfThereIsAmpleRoom) {
   expect_contents();
 }
 
-// The other two could hold it all, with next to nothing left.
-TEST_F(ThreeRacks, ARebuildLeavesGuestsRoom) {
-  write(98 * kMiB);
-  // Garbage in every segment, which is no reason for the cleaner to do the rebuild.
-  for (int host = 0; host < plan.hosts; ++host) {
-    const auto client = open(host);
-    for (uint64_t piece = 0; piece < 250; ++piece) {
-      ASSERT_TRUE(
-          client->succeeds(client->send_trim(piece * kPieceBytes + kBlockBytes, 5 * kBlockBytes)));
-    }
-  }
+// The other two can hold it all, with next to nothing left.
+TEST_F(ThreeFullRacks, OneIsRebuiltUnaidedThoughThatTakesTheGuestsRoom) {
+  write(90 * kMiB);
   stop(0);
   world.run_for(2min);
-  EXPECT_THAT(problems(), testing::HasSubstr("in rack0 are out of reach, and are not rebuilt"));
-  const auto client = open(0);
-  for (uint64_t piece = 0; piece < 20 * kMiB / kPieceBytes; ++piece) {
-    ASSERT_TRUE(writes_piece(*client, 1000 + piece)) << piece;
-  }
-  start(0);
   EXPECT_TRUE(becomes_whole()) << problems();
   expect_contents();
 }
 
-TEST(TwoMachinesOfARack, AreBothRebuiltIfRoomWasKeptBackAfterTheFirst) {
-  ClonePool pool({.nodes = 6, .hosts = 3, .pool_bytes = 64 * kMiB, .racks = 3});
-  pool.world.process("node0").cut_power();
-  pool.world.run_for(1min);
-  pool.write(80 * kMiB);
-  pool.world.process("node3").cut_power();
-  pool.world.run_for(2min);
-  EXPECT_THAT(pool.problems(), testing::Not(testing::HasSubstr("out of reach")));
-  EXPECT_TRUE(pool.becomes_whole());
+TEST_F(ThreeFullRacks, TwoMachinesOfOneAreRebuiltInTurn) {
+  world.process("node0").cut_power();
+  world.run_for(1min);
+  write(80 * kMiB);
+  world.process("node3").cut_power();
+  world.run_for(2min);
+  EXPECT_THAT(problems(), testing::Not(testing::HasSubstr("out of reach")));
+  EXPECT_TRUE(becomes_whole());
 }
 
-TEST_F(ThreeRacks, OneThatIsRemovedIsRebuiltWhole) {
+TEST_F(ThreeFullRacks, OneThatIsRemovedIsRebuiltWhole) {
   write(90 * kMiB);
+  ASSERT_EQ(take_out(nodes_of(0)), "");
   stop(0);
   world.run_for(30s);
   EXPECT_GT(status().degraded_bytes(), 0);
