@@ -123,12 +123,12 @@ Task<Gaps> catch_up_once(pool::Peers& peers, pb::CatchUpRequest request,
 }
 
 // A member that is away may have the only good copy of a block. So only a move accepts damage, and
-// only to garbage unless `can_go_on`. It then sets `lacks_live_blocks`.
-Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
-                               const Registered& registered, bool is_closed, bool can_go_on,
-                               bool& lacks_live_blocks) {
+// only to garbage unless `can_go_on`. It then returns false.
+Task<bool> catch_up_without_absent(pool::Peers& peers, meta::Client meta,
+                                   pb::CatchUpRequest request, const Registered& registered,
+                                   bool is_closed, bool can_go_on) {
   Gaps gaps = co_await catch_up_once(peers, request, registered);
-  if (gaps.damaged.empty()) co_return;
+  if (gaps.damaged.empty()) co_return true;
   const pool::Nodes sources(request.sources().begin(), request.sources().end());
   if (is_closed && (can_go_on || co_await lack_only_garbage(peers, meta, request.group(), sources,
                                                             gaps.damaged))) {
@@ -136,12 +136,11 @@ Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchU
     gaps = co_await catch_up_once(peers, request, registered);
     if (co_await lack_only_garbage(peers, meta, request.group(), {request.node()}, gaps.damaged)) {
       probe("repair.damage_was_garbage");
-      co_return;
+      co_return true;
     }
     if (can_go_on) {
       probe("repair.moved_past_damage");
-      lacks_live_blocks = true;
-      co_return;
+      co_return false;
     }
   }
   throw Error(Code::kDamaged,
@@ -150,32 +149,29 @@ Task<> catch_up_without_absent(pool::Peers& peers, meta::Client meta, pb::CatchU
 }
 
 // Read errors are given time to pass. If they last, the node stores what there is, and goes on
-// asking its partners for the rest: so the source must stay one of them, unless the rest is
-// garbage.
-Task<> catch_up(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
-                const Registered& registered, bool is_closed, bool a_source_leaves) {
+// asking its partners for the rest. Returns false if a source that leaves must be kept for that.
+Task<bool> catch_up(pool::Peers& peers, meta::Client meta, pb::CatchUpRequest request,
+                    const Registered& registered, bool is_closed, bool a_source_leaves) {
   request.set_accept_damage(true);
   request.set_awaits_unreadable(true);
   Time first_error = kNever;
-  const pool::Nodes sources(request.sources().begin(), request.sources().end());
   while (true) {
     const Gaps gaps = co_await catch_up_once(peers, request, registered);
-    if (!gaps.unreadable) co_return;
+    if (!gaps.unreadable) co_return true;
     probe("repair.source_unreadable");
     first_error = std::min(first_error, peers.env().now());
-    if (peers.env().now() > first_error + pool::kReadErrorsPass) {
-      // More may have failed to be read by the time that the node stored it.
-      const bool is_stored = !request.awaits_unreadable();
-      const pool::Nodes holders = is_stored ? pool::Nodes{request.node()} : sources;
-      if (a_source_leaves && !(is_closed && co_await lack_only_garbage(peers, meta, request.group(),
-                                                                       holders, gaps.damaged))) {
-        throw Error(Code::kIo, "a node that is to leave cannot read a block that no other has");
-      }
-      if (is_stored) co_return;
-      request.set_awaits_unreadable(false);
+    if (!request.awaits_unreadable()) {
+      co_return !a_source_leaves ||
+          (is_closed && co_await lack_only_garbage(peers, meta, request.group(), {request.node()},
+                                                   gaps.damaged));
     }
+    request.set_awaits_unreadable(peers.env().now() <= first_error + pool::kReadErrorsPass);
     co_await peers.env().sleep(kRetryPause);
   }
+}
+
+Task<bool> all_catch_up(Env& env, std::vector<Task<bool>> nodes) {
+  co_return std::ranges::all_of(co_await gather(env, std::move(nodes)), std::identity());
 }
 
 // The record after `caught_up` have done so.
@@ -222,13 +218,17 @@ Task<> hear(pool::Peers& peers, meta::Client meta, meta::Versioned<pb::Group> fo
     }
   }
   if (back.empty()) co_return;
-  std::vector<Task<>> copies;
+  // A node that is no member has been given nothing that can still be committed.
+  const bool is_closed = group.closed() || std::ranges::find_first_of(back, members) == back.end();
+  std::vector<Task<bool>> copies;
   copies.reserve(members.size());
   for (const NodeId member : members) {
-    copies.push_back(catch_up(peers, meta, request_to(member, group, back), registered,
-                              group.closed(), /*a_source_leaves=*/true));
+    copies.push_back(catch_up(peers, meta, request_to(member, group, back), registered, is_closed,
+                              /*a_source_leaves=*/true));
   }
-  co_await run_all(meta.env, std::move(copies));
+  if (!co_await all_catch_up(meta.env, std::move(copies))) {
+    throw Error(Code::kIo, "a node that has left cannot read a block that no other has");
+  }
   for (const NodeId node : back) note_heard(group, registered.at(node).record);
   if (co_await change_group(meta, group, revision)) probe("repair.node_heard");
 }
@@ -290,18 +290,16 @@ Task<> resync(pool::Peers& peers, meta::Client meta, GroupId id) {
 
   const bool a_source_leaves =
       std::ranges::find_first_of(sources, group.leaving()) != sources.end();
-  bool lacks_live_blocks = false;
-  std::vector<Task<>> copies;
+  std::vector<Task<bool>> copies;
   for (const NodeId node : behind) {
     pb::CatchUpRequest request = request_to(node, group, sources);
     copies.push_back(someone_is_away
                          ? catch_up_without_absent(peers, meta, std::move(request), registered,
-                                                   group.closed(), absence == Absence::kOverdue,
-                                                   lacks_live_blocks)
+                                                   group.closed(), absence == Absence::kOverdue)
                          : catch_up(peers, meta, std::move(request), registered, group.closed(),
                                     a_source_leaves));
   }
-  co_await run_all(meta.env, std::move(copies));
+  const bool lacks_live_blocks = !co_await all_catch_up(meta.env, std::move(copies));
 
   pb::Group next = resynced(group, behind, registered);
   // The sources may all be old. One that leaves may have failed, and listed only a part.

@@ -13,10 +13,17 @@ namespace {
 
 constexpr Duration kHandOverTimeout = 30s;
 
+bool is_member(const pb::Group& group, NodeId node) {
+  return std::ranges::count(group.nodes(), node) + std::ranges::count(group.joining(), node) > 0;
+}
+
+bool is_unheard(const pb::Group& group, NodeId node, const BootId& boot) {
+  const auto boot_of = [&](NodeId /*node*/) { return boot; };
+  return std::ranges::count(pool::unheard_in(group, boot_of), node) > 0;
+}
+
 bool includes(const pb::Group& group, NodeId node, const BootId& boot) {
-  const auto is_in = [node](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
-  return is_in(group.nodes()) || is_in(group.joining()) ||
-         is_in(pool::unheard_in(group, [&](NodeId /*node*/) { return boot; }));
+  return is_member(group, node) || is_unheard(group, node, boot);
 }
 
 // The group may have been rebuilt with holes while this node counted as gone. Throws unless every
@@ -78,9 +85,10 @@ Task<> read_what_is_lacking(Store& store, pool::Peers& peers, meta::Client meta,
 }
 
 // What the index hides may be of any group. So each must be whole without this node: it has been
-// rebuilt, or else a partner shows that it has what this pool lacks.
+// rebuilt, or else a partner shows that it has what this pool lacks. If those that were
+// called whole may be old, only the maps can tell.
 Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Client meta,
-                                     const BootId& boot) {
+                                     const BootId& boot, const AwaitUnneeded& await_unneeded) {
   const auto whole_partner = [&](const pb::Group& group) -> NodeId {
     const auto found = std::ranges::find_if(group.nodes(), [&](NodeId id) {
       return id != store.id() && peers.is_up(id) &&
@@ -92,7 +100,10 @@ Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Cli
     return !group.closed() && std::ranges::count(group.nodes(), store.id()) > 0;
   };
   const auto is_needed = [&](const pb::Group& group) {
-    return (includes(group, store.id(), boot) && !stays_in(group)) || whole_partner(group) == 0;
+    return (is_member(group, store.id()) && !stays_in(group)) || whole_partner(group) == 0;
+  };
+  const auto was_left_out = [&](const pb::Group& group) {
+    return is_unheard(group, store.id(), boot);
   };
   if (std::ranges::any_of(peers.directory().view().groups(), is_needed, &pb::GroupView::group))
     co_return;
@@ -101,6 +112,10 @@ Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Cli
   if (!co_await may_delete(reader, store.id(), leap)) co_return;
   const auto groups = co_await reader.list(meta::groups());
   if (std::ranges::any_of(groups, is_needed, &meta::Versioned<pb::Group>::record)) co_return;
+  if (std::ranges::any_of(groups, was_left_out, &meta::Versioned<pb::Group>::record)) {
+    if (!await_unneeded) co_return;
+    co_await await_unneeded(store.id());
+  }
   for (const auto& [group, revision] : groups) {
     if (!stays_in(group)) continue;
     const NodeId partner = whole_partner(group);
@@ -130,7 +145,8 @@ Task<> drop_if_left(Store& store, pool::Peers& peers, meta::Client meta, const B
 
 }  // namespace
 
-Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot) {
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot,
+                        AwaitUnneeded await_unneeded) {
   const cluster::Directory& directory = peers.directory();
   while (true) {
     std::vector<GroupId> left;
@@ -144,7 +160,7 @@ Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, Boo
     }
     for (const GroupId id : left) co_await attempt(drop_if_left(store, peers, meta, boot, id));
     if (store.has_bad_sectors()) {
-      co_await attempt(erase_bad_sectors_if_unneeded(store, peers, meta, boot));
+      co_await attempt(erase_bad_sectors_if_unneeded(store, peers, meta, boot, await_unneeded));
     }
     co_await meta.env.sleep(1s);
   }

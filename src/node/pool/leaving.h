@@ -7,7 +7,11 @@
 
 namespace millpond::poolstore {
 
+// Returns once a reading of all maps has shown that nobody needs what the node cannot give.
+using AwaitUnneeded = std::function<Task<>(NodeId)>;
+
 // Until cancelled.
-Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot);
+Task<> drop_groups_left(Store& store, pool::Peers& peers, meta::Client meta, BootId boot,
+                        AwaitUnneeded await_unneeded);
 
 }  // namespace millpond::poolstore

@@ -310,7 +310,8 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   background.spawn(borrower.keep_sound_blocks());
   background.spawn(wipe_once_hosts_pack(*state.store, directory));
   background.spawn(handlers.mender().scrub(state.options.scrub_period));
-  co_await drop_groups_left(*state.store, handlers.peers(), meta, state.boot);
+  co_await drop_groups_left(*state.store, handlers.peers(), meta, state.boot,
+                            state.options.await_unneeded);
 }
 
 }  // namespace millpond::poolstore

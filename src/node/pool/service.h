@@ -30,6 +30,7 @@ struct Options {
   std::string log_path = {};
   // Mends what only a start would read in the rest of the drive, and gives how much was bad.
   std::function<Task<uint64_t>()> audit_rest = {};
+  std::function<Task<>(NodeId)> await_unneeded = {};  // see leaving.h
 };
 
 class Store;

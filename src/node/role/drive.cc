@@ -68,6 +68,11 @@ struct Drive::Plan {
     co_return in_log + co_await divided->call(env, [](Divided& whole) { return whole.audit(); });
   }
 
+  Task<> await_unneeded(Env& env, NodeId id) const {
+    return uplink.call(env,
+                       [id](cluster::Uplink& there) { return outlast_former_pool(there, id); });
+  }
+
   DriveOptions options;
   uint32_t number;
   BootId boot;
@@ -78,6 +83,7 @@ struct Drive::Plan {
   Remote<OpenPool> pool;
   admission::ByteCount small_records{};
   Remote<logstore::Lender> lender{};
+  Remote<cluster::Uplink> uplink{};
   std::optional<Remote<Divided>> divided{};
   Witness::Cleared cleared = std::make_shared<std::atomic<bool>>();
   logstore::Pins pins{};   // known once the pool is open
@@ -188,7 +194,8 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
        .reads = reads,
        .lender = plan.lender,
        .log_path = plan.options.log_path,
-       .audit_rest = [&] { return plan.audit_log_and_label(env); }},
+       .audit_rest = [&] { return plan.audit_log_and_label(env); },
+       .await_unneeded = [&](NodeId id) { return plan.await_unneeded(env, id); }},
       plan.boot);
   const shard::Shards::Attachment attachment(plan.shards, {.node = service->id(),
                                                            .boot = plan.boot,
@@ -239,6 +246,7 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   co_await await_mounts(plan.options);
   if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
   record_.set_unmet(options_.unmet);
+  const Remote<cluster::Uplink>::Home uplink(plan.uplink, env_, surroundings_.uplink);
   std::vector<Task<>> tasks;
   tasks.push_back(pool_thread.run(std::bind_front(serve_pool, plan)));
   tasks.push_back(follow_pool(plan, log_thread));
@@ -254,7 +262,7 @@ Task<std::string> Drive::obstacle_to_blank_log() {
   if (obstacle_.empty()) probe("node.waited_for_log");
   co_return fmt::format(
       "its log {} {}: mount the log or put it back, or if it is gone for good run "
-      "`millpond node replace-log {}`",
+      "`millpond node replace {}`",
       options_.log_path, cluster::kBlankLogWords, options_.name);
 }
 

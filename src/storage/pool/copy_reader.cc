@@ -76,11 +76,22 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       continue;
     }
     const pb::Group& group = groups_.find(address.group)->group();
-    const std::string_view unless =
-        awaited_keepers(group, peers_.directory()).empty() ? "" : kUnlessAwaited;
+    const std::set<NodeId> keepers = awaited_keepers(group, peers_.directory());
+    const std::string_view unless = keepers.empty() ? "" : kUnlessAwaited;
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
       throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment), unless);
+    }
+    // One that was drained of all that it could read still runs.
+    if (!keepers.empty() && std::ranges::all_of(keepers, std::bind_front(&Peers::is_up, &peers_))) {
+      answers = co_await ask({keepers.begin(), keepers.end()}, address, count, blocks, purpose);
+      if (!blocks.empty() && is_complete(blocks)) answers.whole = join_blocks(blocks);
+      if (answers.whole.count() == count) co_return std::move(answers.whole);
+      if (!answers.unreadable.empty()) {
+        give_up_if_lasting(answers.unreadable, unreadable_since, address, purpose);
+        co_await peers_.extras().before_retry(backoff);
+        continue;
+      }
     }
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment),
                 unless);
