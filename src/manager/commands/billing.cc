@@ -7,7 +7,6 @@ namespace millpond::manager {
 namespace {
 
 constexpr int kRestPerBill = 49;
-// A count that has waited out an outage says little about its cost.
 constexpr Duration kLongestBillRest = 1min;
 
 }  // namespace
@@ -46,7 +45,7 @@ Task<> Billing::count() {
   usages_ = std::move(usages);
   knows_stored_bytes_ = knows_all;
   const Time now = context_.env().now();
-  good_until_ = now + std::min(kRestPerBill * (now - began), kLongestBillRest);
+  good_until_ = now + std::min(kRestPerBill * count_time_.after(now - began), kLongestBillRest);
 }
 
 }  // namespace millpond::manager

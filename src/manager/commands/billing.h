@@ -7,6 +7,7 @@
 #include "manager/commands/context.h"
 #include "protocol/admin/tenants.pb.h"
 #include "runtime/io/sync.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
 
@@ -22,6 +23,7 @@ class Billing {
 
   Context& context_;
   Semaphore counting_;
+  UsualTime count_time_;
   Time good_until_ = Time::min();
   std::map<uint32_t, pb::TenantInfo> usages_;
   bool knows_stored_bytes_ = false;

@@ -43,10 +43,14 @@ Task<pb::CheckReport> check(Context& context, pb::CheckRequest request) {
                                   mapped.error().what()));
   }
   cleaner::MapReport& maps = checkpoint.maps;
+  // One that is resumed says nothing about the maps that it has read before.
+  std::optional<pb::Cluster> before;
+  if (mapped && maps.sound_below == 0) before = co_await repair::begin_reading_maps(context.meta);
   co_await context.cleaner.check_maps(
       repair::suspects_of(context.network, directory, context.meta, copies), cleaner::Scope::kAll,
       maps);
   co_await repair::record_loss_finding(context.meta, maps);
+  if (before) co_await repair::clear_loss_finding(context.meta, before->loss_finding(), maps);
   if (maps.problems.empty()) co_await attempt(reuse_lost_groups_if_unnamed(context));
   report.set_layers(maps.layers);
   for (const std::string& problem : maps.problems) report.add_faults(problem);

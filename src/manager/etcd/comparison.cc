@@ -213,7 +213,7 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
       }
     }
     if (!more) break;
-    if (members.size() > 1) co_await env_.sleep(rest_ * (env_.now() - began));
+    if (members.size() > 1) co_await env_.sleep(rest_ * page_time_.after(env_.now() - began));
   }
   // An etcd that an operator runs may refuse this.
   const auto key = (co_await attempt(find_outside_prefix(members.front()))).value_or(std::nullopt);

@@ -10,6 +10,7 @@
 
 #include "manager/etcd/database.h"
 #include "manager/etcd/transactions.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::etcd {
 
@@ -79,6 +80,7 @@ class Comparison {
   Env& env_;
   Options options_;
   int rest_;
+  UsualTime page_time_;
   std::deque<Gateway> gateways_;
   std::optional<Fingerprints> sound_records_;
 };

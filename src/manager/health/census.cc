@@ -9,6 +9,7 @@
 #include "protocol/meta/obstacle.h"
 #include "protocol/meta/skipping.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
 namespace {
@@ -35,6 +36,7 @@ Census::Census(Context& context)
 
 Task<> Census::keep_following() {
   Env& env = context_.env();
+  UsualTime reading;
   for (bool read_all_before = false;;) {
     co_await env.sleep(kFollowInterval);
     const Time began = env.now();
@@ -43,7 +45,8 @@ Task<> Census::keep_following() {
     // Twice in a row means that the ledgers are of no use for now.
     const bool read_all = readings_ != readings;
     read_all_before = read_all && !read_all_before;
-    if (read_all && !read_all_before) co_await env.sleep(kRestPerReading * (env.now() - began));
+    if (read_all && !read_all_before)
+      co_await env.sleep(kRestPerReading * reading.after(env.now() - began));
   }
 }
 

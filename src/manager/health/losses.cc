@@ -5,10 +5,10 @@
 #include "manager/repair/check.h"
 #include "manager/repair/loss_finding.h"
 #include "protocol/meta/keys.h"
-#include "protocol/meta/lineage.h"
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/hopeless.h"
 #include "protocol/pool/protocol.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
 namespace {
@@ -54,6 +54,7 @@ Losses::Unheard Losses::unheard() const {
 Task<> Losses::keep_looking() {
   Env& env = context_.env();
   Segments tried;
+  UsualTime looking;
   for (Time due = env.now();; co_await env.sleep(kWatchInterval)) {
     Segments segments = reported();
     if (segments == tried &&
@@ -72,47 +73,47 @@ Task<> Losses::keep_looking() {
     found_ = std::move(*found);
     if (mapped) examined_ = segments;
     tried = std::move(segments);
-    due = env.now() + std::max(kLeastBetweenLooks, kRestPerLook * (env.now() - began));
+    due = env.now() + std::max(kLeastBetweenLooks, kRestPerLook * looking.after(env.now() - began));
   }
 }
 
 // Returns whether what it found stands. Until deletion resumes, logs may still add to the maps.
 Task<bool> Losses::look_for_missing() {
-  meta::Reader reader(context_.meta);
-  if (co_await meta::went_back_unasked(reader)) co_return false;
-  const auto cluster = co_await reader.get(meta::cluster_key());
+  const std::optional<pb::Cluster> before = co_await repair::begin_reading_maps(context_.meta);
+  if (!before) co_return false;
   const cleaner::MapReport found = co_await context_.cleaner.check_maps();
-  if (!cluster) co_return false;
-  const uint64_t earlier = cluster->record.loss_finding();
-  examined_finding_ = earlier;
+  const uint64_t earlier = before->loss_finding();
   if (earlier == 0) co_await repair::record_loss_finding(context_.meta, found);
-  if (earlier != 0 && found.victims.empty())
-    co_await repair::clear_loss_finding(context_.meta, earlier);
-  co_return !cluster->record.deletion_stopped();
+  co_await repair::clear_loss_finding(context_.meta, earlier, found);
+  examined_finding_ = earlier;
+  co_return !before->deletion_stopped();
 }
 
 Task<> Losses::keep_looking_for_missing() {
   Env& env = context_.env();
+  // Health waits for such a look, so it does not wait for a rest.
+  const auto is_awaited = [this] {
+    return (finding() != 0 && finding() != examined_finding_) ||
+           (leap() != examined_leap_ && !context_.roster.records().cluster.deletion_stopped());
+  };
+  UsualTime looking;
   for (Time rested = env.now();; co_await env.sleep(kWatchInterval)) {
     const uint32_t present = leap();
     if (present == examined_leap_ && finding() == 0 && context_.cleaner.last_victims().empty())
       continue;
-    // Health waits for this one, so it does not wait for a rest.
-    const bool is_awaited =
-        present != examined_leap_ && !context_.roster.records().cluster.deletion_stopped();
     const Time began = env.now();
-    if (began < rested && !is_awaited) continue;
+    if (began < rested && !is_awaited()) continue;
     const Result<bool> stands = co_await attempt(look_for_missing());
     if (stands.value_or(false)) examined_leap_ = present;
-    rested =
-        env.now() + kLeastBetweenLooks + std::min(kRestPerLook * (env.now() - began), kLongestRest);
-    if (is_awaited && present != examined_leap_) co_await env.sleep(kLeastBetweenLooks);
+    const Duration usual = looking.after(env.now() - began);
+    rested = env.now() + kLeastBetweenLooks + std::min(kRestPerLook * usual, kLongestRest);
+    if (!stands) co_await env.sleep(usual);
   }
 }
 
 Task<> Losses::keep_looking_at_survivors() {
   Env& env = context_.env();
-  for (;; co_await env.sleep(kWatchInterval)) {
+  for (UsualTime looking;; co_await env.sleep(kWatchInterval)) {
     Unheard present = unheard();
     const Time began = env.now();
     bool stands = std::ranges::includes(examined_unheard_, present);
@@ -126,7 +127,7 @@ Task<> Losses::keep_looking_at_survivors() {
     if (stands) {
       examined_unheard_ = std::move(present);
     } else {
-      co_await env.sleep(kLeastBetweenLooks + (env.now() - began));
+      co_await env.sleep(kLeastBetweenLooks + looking.after(env.now() - began));
     }
   }
 }
@@ -152,9 +153,9 @@ bool Losses::are_ruled_out() const {
 void Losses::judge(pb::ClusterStatus& status) const {
   const Segments segments = reported();
   const Unheard awaited = unheard();
-  const std::string keeper =
-      awaited.empty() ? ""
-                      : context_.overview.directory().node(awaited.begin()->first)->node().name();
+  const pb::NodeView* node =
+      awaited.empty() ? nullptr : context_.overview.directory().node(awaited.begin()->first);
+  const std::string keeper = node == nullptr ? "" : node->node().name();
   const std::set<std::string> lost = victims();
   if (!lost.empty()) {
     const size_t others = lost.size() - 1;
@@ -162,7 +163,7 @@ void Losses::judge(pb::ClusterStatus& status) const {
         fmt::format("{}{} lost data", *lost.begin(),
                     others == 0 ? " has" : fmt::format(" and {} more have", others)),
         "no good copy is left of some blocks, so reads of them fail",
-        keeper.empty()
+        node == nullptr || node->up()
             ? "run `millpond check`, which names them all; write those blocks again, or restore or "
               "remove what it names"
             : fmt::format("start {0}, which may have them: reads wait for it until you run "
@@ -177,7 +178,8 @@ void Losses::judge(pb::ClusterStatus& status) const {
         "they are too many to list, so a disk may need one", "run `millpond check`");
   } else if (finding() != 0 && finding() != examined_finding_) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
-        "one had, and this manager is still reading the maps", "wait, or run `millpond check`");
+        "a drive was replaced or a loss was found, and this manager is still reading the maps",
+        "wait, or run `millpond check`");
   } else if (!std::ranges::includes(examined_unheard_, awaited)) {
     add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
         fmt::format("{} was lost with what may be the only good copies, and this manager is still "

@@ -3,6 +3,7 @@
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 #include "runtime/rpc/not_served.h"
 
 namespace millpond::manager {
@@ -49,7 +50,7 @@ void Holder::note_failure(bool is_lasting) {
 }
 
 Task<> Holder::run() {
-  for (;;) {
+  for (UsualTime filling(1s);;) {
     const Time began = env_.now();
     const Result<> outcome = co_await attempt(bring_up_to_date());
     if (outcome) continue;
@@ -59,7 +60,7 @@ Task<> Holder::run() {
     source_.on_change();
     // Fills that keep failing near their end must not keep etcd busy.
     if (code == Code::kDamaged || code == Code::kNoSpace) {
-      co_await env_.sleep(std::min<Duration>(10 * (env_.now() - began), 1min));
+      co_await env_.sleep(std::min<Duration>(10 * filling.after(env_.now() - began), 1min));
     }
     co_await env_.sleep(is_failing_ ? kFailingHolderPause : kHolderRetryPause);
   }

@@ -25,7 +25,7 @@ Task<> CloneCount::count_unless_since(Time time) {
   co_await reader.follow(meta::disks().text, counted_at_, forget_all,
                          std::bind_front(&CloneCount::take, this));
   counted_from_ = start;
-  next_count_ = meta_.env.now() + kRestPerCount * (meta_.env.now() - start);
+  next_count_ = meta_.env.now() + kRestPerCount * counting_.after(meta_.env.now() - start);
 }
 
 void CloneCount::forget(const std::string& key) {

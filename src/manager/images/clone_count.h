@@ -8,6 +8,7 @@
 #include <string>
 
 #include "protocol/meta/client.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
 
@@ -41,6 +42,7 @@ class CloneCount {
   meta::Client meta_;
   meta::Bookmark counted_at_;
   Time counted_from_ = Time::min();
+  UsualTime counting_;
   Time next_count_ = Time::min();
   absl::flat_hash_map<std::string, LayerId> origins_;  // by the key of each clone
   absl::flat_hash_set<std::string> originals_;         // the keys of the disks that are no clones

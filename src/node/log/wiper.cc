@@ -2,6 +2,7 @@
 
 #include "node/drive/wiping.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::logstore {
 namespace {
@@ -40,10 +41,11 @@ Task<> Wiper::free_next_chunk() {
 }
 
 Task<> Wiper::wipe_chunks() {
+  UsualTime wiping;
   for (; unexamined_ > 0; --unexamined_) {
     const Time began = env_.now();
     if (co_await may_be_plain(unexamined_ - 1)) writer_.note_plain(unexamined_ - 1);
-    co_await env_.sleep(env_.now() - began);
+    co_await env_.sleep(wiping.after(env_.now() - began));
   }
   const auto is_plain = [this](std::optional<ChunkId> chunk) {
     return chunk && writer_.plain_chunks().contains(*chunk);
@@ -65,18 +67,19 @@ Task<> Wiper::wipe_chunks() {
     probe("log.chunk_wiped");
     co_await writer_.close_head();
     if (writer_.landed().generation != head.generation) {
-      rest = (is_busy ? kRestPerWipeWhenBusy : kRestPerWipe) * (env_.now() - began);
+      rest = (is_busy ? kRestPerWipeWhenBusy : kRestPerWipe) * wiping.after(env_.now() - began);
     }
   }
 }
 
 Task<> Wiper::wipe_past_the_chunks() {
+  UsualTime wiping;
   File& file = device_.drive();
   const uint64_t end = round_down(file.size(), kBlockBytes);
   for (uint64_t at = device_.layout().start_of(device_.layout().chunks); at < end; at += kMiB) {
     const Time began = env_.now();
     if (co_await drive::zero_out(file, at, std::min(kMiB, end - at)) > 0) co_await file.sync();
-    co_await env_.sleep(kRestPerWipe * (env_.now() - began));
+    co_await env_.sleep(kRestPerWipe * wiping.after(env_.now() - began));
   }
 }
 

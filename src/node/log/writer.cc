@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::logstore {
 namespace {
@@ -322,12 +323,13 @@ Task<> Writer::write_batches() {
 
 Task<> Writer::prepare_chunks() {
   bool warned = false;
+  UsualTime preparing;
   while (space_.prepared() < device_.layout().chunks && failure_.empty()) {
     const Time start = env_.now();
     const Result<> prepared = co_await attempt(device_.prepare(space_.prepared()));
     if (prepared) {
       space_.add_prepared();
-      const Time rest_until = env_.now() + kPreparingRest * (env_.now() - start);
+      const Time rest_until = env_.now() + kPreparingRest * preparing.after(env_.now() - start);
       while (env_.now() < std::min(rest_until, shared_until_) && space_.has_spares()) {
         co_await space_.changed().wait_until(std::min(rest_until, shared_until_));
       }

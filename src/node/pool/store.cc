@@ -5,6 +5,7 @@
 
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::poolstore {
 
@@ -424,6 +425,7 @@ Task<> Store::sync_when_wanted() {
 
 // Gives back to the file system as much warm space as a whole period has passed without needing.
 Task<> Store::return_idle_space() {
+  UsualTime discarding;
   while (failure_.empty()) {
     while (space_.warm.blocks() == 0) co_await space_freed_.wait();
     least_warm_blocks_ = space_.warm.blocks();
@@ -441,7 +443,7 @@ Task<> Store::return_idle_space() {
       discarding_blocks_ = 0;
       alone = {};
       // The file takes no other request during a discard.
-      co_await env_.sleep(1ms + 100 * (env_.now() - start));
+      co_await env_.sleep(1ms + 100 * discarding.after(env_.now() - start));
     }
   }
 }

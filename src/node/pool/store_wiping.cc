@@ -5,6 +5,7 @@
 #include "node/drive/wiping.h"
 #include "node/pool/store.h"
 #include "runtime/base/probe.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::poolstore {
 namespace {
@@ -42,6 +43,7 @@ Task<> Store::find_plain() {
 
 // Pages of maps stay plain. They share no segment with data, and only a tag tells them apart.
 Task<> Store::rule_out_pages() {
+  UsualTime reading;
   while (!plain_.empty() && plain_.begin()->second.may_be_pages) {
     const Name name = plain_.begin()->first;
     const Time began = env_.now();
@@ -50,7 +52,7 @@ Task<> Store::rule_out_pages() {
     if (!first || !is_complete(*first) || !plain_.contains(name)) co_return;
     plain_[name].may_be_pages = false;
     if (first->front().seal.tag() >= pool::kPageTag) forget_plain(name);
-    co_await env_.sleep(kRestPerWipe * (env_.now() - began));
+    co_await env_.sleep(kRestPerWipe * reading.after(env_.now() - began));
   }
 }
 

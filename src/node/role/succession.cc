@@ -8,6 +8,7 @@
 #include "protocol/meta/loss_finding.h"
 #include "protocol/pool/blank_member.h"
 #include "runtime/base/address.h"
+#include "runtime/io/usual_time.h"
 #include "runtime/rpc/not_served.h"
 
 namespace millpond::node {
@@ -84,7 +85,8 @@ Task<bool> is_last_keeper(meta::Client meta, pb::Node former) {
     co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
       is_last |= cluster && may_have_last_records(disk, node, left, cluster->record.copies());
     });
-    if (is_last) co_await meta.env.sleep(kRestPerReading * (meta.env.now() - began));
+    if (is_last)
+      co_await meta.env.sleep(kRestPerReading * UsualTime(1s).after(meta.env.now() - began));
     if (is_last || has_owned_up) co_return is_last;
     co_await own_up(meta, groups, node, marks.at(node));
   }
@@ -150,8 +152,8 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
     if (!claim) continue;
     const std::string blank = fmt::format("its pool {} {}", self.drive(), cluster::kBlankPoolWords);
     if (!claim->empty()) {
-      co_return fmt::format("{}, {}, or give it up with `millpond node replace-log {}`", blank,
-                            *claim, self.name());
+      co_return fmt::format("{}, {}, or give it up with `millpond node replace {}`", blank, *claim,
+                            self.name());
     }
     if (log_owner == 0) break;
     const Result<std::string> lack = co_await attempt(

@@ -5,6 +5,7 @@
 
 #include "protocol/cluster/data_thread.h"
 #include "protocol/keys/ring.h"
+#include "runtime/io/usual_time.h"
 #include "storage/cleaner/audit.h"
 #include "storage/cleaner/collector.h"
 #include "storage/cleaner/flattener.h"
@@ -102,8 +103,7 @@ struct Cleaner::State {
     const Time stocked = env.now();
     const bool read_all = co_await taker.update();
     const Duration took = (read_all ? env.now() : stocked) - last_round + collector.ranking_time();
-    // One survey that waited for a dead node, or for the store, says nothing about the next.
-    survey = std::min(took, 2 * survey + 10ms);
+    survey = surveying.after(took);
     const Census& census = taker.census();
     LayerSet touched = taker.take_touched();
     executor.change_notifier().note(touched);
@@ -170,6 +170,7 @@ struct Cleaner::State {
   std::string broken_link;
   Time last_change{};
   Time last_round{};
+  UsualTime surveying{10ms};
   Duration survey{};
 };
 
@@ -234,8 +235,12 @@ Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
 }
 
 Task<> Cleaner::check_maps(Suspects suspects, Scope scope, MapReport& report) {
+  const bool is_resumed = report.sound_below != 0;
   co_await audit_maps(state_->tools, state_->stock, suspects, scope, report);
-  if (scope == Scope::kAll) last_victims_ = report.victims;
+  if (scope != Scope::kAll) co_return;
+  // The maps that it has passed over may have lost something since they were read.
+  if (!is_resumed) last_victims_.clear();
+  for (const auto& [name, harm] : report.victims) last_victims_[name] = harm;
 }
 
 }  // namespace millpond::cleaner

@@ -47,7 +47,7 @@ bool Executor::takes_orders(const Census::Layer& layer) const {
 Task<pb::Cleaned> Executor::send_to_owner(std::string owner, pb::Cleaning order) {
   const auto pending_order = std::make_shared<PendingOrder>();
   orders_.spawn(run_pending_order(owner, std::move(order), pending_order));
-  co_await pending_order->done.wait_until(network_.env().now() + kLeastPatience + 4 * usual_);
+  co_await pending_order->done.wait_until(network_.env().now() + kLeastPatience + 4 * usual_.get());
   if (!pending_order->result) {
     probe("cleaner.order_left_running");
     pending_order->is_late = true;
@@ -71,8 +71,7 @@ Task<> Executor::run_pending_order(std::string owner, pb::Cleaning order,
   const Duration took = env.now() - began;
   if (cleaned) {
     probe("cleaner.by_owner");
-    // One order that waited for a fault to end says little about the next.
-    usual_ = std::clamp(took, usual_ - usual_ / 16, 2 * usual_ + 500ms);
+    usual_.after(std::max(took, usual_.get() - usual_.get() / 16));
     if (const Result<> erased = co_await attempt(erase_emptied(*cleaned)); !erased) {
       cleaned = std::unexpected(erased.error());
     }

@@ -3,6 +3,7 @@
 
 #include "runtime/io/remote.h"
 #include "runtime/io/task_group.h"
+#include "runtime/io/usual_time.h"
 #include "storage/cleaner/change_notifier.h"
 #include "storage/cleaner/layer_writer.h"
 
@@ -64,7 +65,7 @@ class Executor {
   Options options_;
   ChangeNotifier change_notifier_;
   uint64_t cleaned_bytes_ = 0;
-  Duration usual_{};  // about the longest that owners have taken of late
+  UsualTime usual_{500ms};  // about the longest that owners have taken of late
   std::multiset<std::string> late_owners_;
   std::map<LayerId, Time> resting_until_;
   TaskGroup orders_;

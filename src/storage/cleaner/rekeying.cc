@@ -119,7 +119,7 @@ Task<bool> Rekeyer::advance(const Census& census, uint64_t room, Time deadline) 
       got_on = true;
     } else {
       spdlog::debug("cannot change the keys of layer {:016x} now: {}", id, cleaned.error().what());
-      rest_until = env_.now() + kRekeyingRest + 4 * (env_.now() - began);
+      rest_until = env_.now() + kRekeyingRest + 4 * failing_.after(env_.now() - began);
     }
   }
   co_return got_on;

@@ -4,6 +4,7 @@
 // A layer's record says whether it may have such blocks, and how far they have been done.
 #pragma once
 
+#include "runtime/io/usual_time.h"
 #include "storage/cleaner/executor.h"
 
 namespace millpond::cleaner {
@@ -34,6 +35,7 @@ class Rekeyer {
   Env& env_;
   Executor& executor_;
   std::function<bool(LayerId)> is_mine_;
+  UsualTime failing_;
   std::map<LayerId, Time> rest_until_;
 };
 

@@ -184,7 +184,7 @@ Task<> Reshaper::search(Pass& pass, const Census::Layer& layer) {
     pass.changed = true;
     probe("cleaner.dropped_unread");
   }
-  progress.spent += env.now() - start;
+  progress.spent += searching_.after(env.now() - start);
   if (progress.next_block == 0) {
     progress.not_before = env.now() + std::max(kLeastRestOfSearch, progress.spent * kRestFactor);
   }

@@ -6,6 +6,7 @@
 // The mark is cleared once there is something to free, and a later census decides afresh.
 #pragma once
 
+#include "runtime/io/usual_time.h"
 #include "storage/cleaner/executor.h"
 
 namespace millpond::cleaner {
@@ -40,6 +41,7 @@ class Reshaper {
   Task<> clear_marks(std::vector<const Census::Layer*> images) const;
   Task<> search(Pass& pass, const Census::Layer& layer);
 
+  UsualTime searching_;  // for one step
   Tools tools_;
   Executor& executor_;
   std::function<bool(LayerId)> is_mine_;

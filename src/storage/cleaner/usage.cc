@@ -2,6 +2,7 @@
 
 #include "protocol/meta/mirror.h"
 #include "runtime/io/task_group.h"
+#include "runtime/io/usual_time.h"
 #include "storage/cleaner/liveness.h"
 #include "storage/pool/reach.h"
 
@@ -80,10 +81,11 @@ Task<Semaphore::Permit> Usage::update(Time since) {
 
 Task<> Usage::keep_up(std::function<bool()> is_worthwhile) {
   Env& env = tools_.meta.env;
-  while (true) {
+  for (UsualTime updating;;) {
     const Time began = env.now();
     if (is_worthwhile()) co_await attempt(update(began));
-    co_await env.sleep(std::max(kLeastBetweenUpdates, kRestPerUpdate * (env.now() - began)));
+    co_await env.sleep(
+        std::max(kLeastBetweenUpdates, kRestPerUpdate * updating.after(env.now() - began)));
   }
 }
 
