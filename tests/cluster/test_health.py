@@ -137,7 +137,7 @@ def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Clust
         cluster.kill("node0")
         log.replace(hidden)
         with subprocess.Popen([cluster.program, "dev", "start", cluster.dir, "node0"]) as starter:
-            wait_until(lambda: "replace-log node0" in str(cluster.status()), "the advice")
+            wait_until(lambda: "replace node0" in str(cluster.status()), "the advice")
             starter.kill()
         # Its pool is whole, and its log may be.
         wait_until(lambda: not node(cluster.status(), "node0")["up"], "the node being down")
@@ -149,7 +149,7 @@ def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Clust
     cluster.wait_for_health("ok")
 
     start_without_its_log()
-    cluster.cli("node", "replace-log", "node0")
+    cluster.cli("node", "replace", "node0")
     cluster.wait_for_health("ok")
 
 
@@ -189,7 +189,7 @@ def test_a_node_makes_no_log_where_a_mount_would_hide_it(
         run("mount", "-o", "loop", volume.with_suffix(".img"), volume)
 
     (volume / "log").unlink()
-    cluster.cli("node", "replace-log", "node0")
+    cluster.cli("node", "replace", "node0")
     assert not start_is_refused()
     cluster.wait_for_health("ok")
     assert cluster.read("a", 0, 4096) == b"a" * 4096

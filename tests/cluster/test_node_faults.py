@@ -78,7 +78,7 @@ def test_only_an_operator_accepts_a_loss(cluster: Cluster) -> None:
     cluster.kill("host0", "node0", "node1", "node2")
     for node in ("node0", "node1", "node2"):
         cluster.wipe(node)
-        cluster.cli("node", "replace-log", node)
+        cluster.cli("node", "replace", node)
     cluster.start("node0", "node1", "node2")
     wait_until(lambda: cluster.json("disk", "info", "lost")["loss"], "the loss being noticed")
     with pytest.raises(nbd.Error):

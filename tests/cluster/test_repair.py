@@ -212,7 +212,7 @@ def test_a_loss_is_reported_until_its_disks_are_deleted(cluster: Cluster) -> Non
     cluster.kill("node0", "node1")
     for name in ("node0", "node1"):
         cluster.wipe(name)
-        cluster.cli("node", "replace-log", name)
+        cluster.cli("node", "replace", name)
         cluster.start(name)
     wait_for_problem(cluster, "were all on nodes that have been wiped")
     cluster.cli("check", status=1)

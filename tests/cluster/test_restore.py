@@ -149,7 +149,7 @@ def test_logs_that_were_replaced_since_the_backup_vouch_for_nothing(
     for node in cluster.processes("node"):
         cluster.kill(node, number=SIGTERM)
         (cluster.dir / node / "log").unlink()
-        cluster.cli("node", "replace-log", node)
+        cluster.cli("node", "replace", node)
         cluster.start(node)
         cluster.wait_for_health("ok")
 

@@ -56,7 +56,7 @@ std::string operation_of(uint16_t method, const Message& request) {
       {admin::kRemoveNode.id, "node remove"},
       {admin::kSkipLogs.id, "start-without"},
       {admin::kExcuseNode.id, "node away"},
-      {admin::kReplaceLog.id, "node replace-log"},
+      {admin::kReplaceLog.id, "node replace"},
       {admin::kDrainHost.id, "host drain"},
       {admin::kRemoveHost.id, "host remove"},
       {admin::kAllowHost.id, "host allow"},

@@ -156,9 +156,9 @@ void judge_replacement(pb::ClusterStatus& status, const pb::Node& node) {
   if (!node.may_format_log()) return;
   add(status, pb::Problem::WARNING,
       fmt::format("node {} may format a blank log at its next start", node.name()),
-      fmt::format("`node replace-log` holds until then, or until it has run on for {} min",
+      fmt::format("`node replace` holds until then, or until it has run on for {} min",
                   kReplacementLapses / 1min),
-      fmt::format("replace its log, or run `millpond node replace-log {} --cancel`", node.name()));
+      fmt::format("replace its log, or run `millpond node replace {} --cancel`", node.name()));
 }
 
 // Takes up to `bytes` of what is free from the pool's capacity, and gives how many.
@@ -186,7 +186,7 @@ void judge_unusable_room(pb::ClusterStatus& status, const pb::ClusterView& view)
 
 void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
   if (admission::is_limit_waived(view)) {
-    add(status, pb::Problem::WARNING, "the room to rebuild a machine is not kept back",
+    add(status, pb::Problem::WARNING, "the room to rebuild a failure domain is not kept back",
         "that would leave guests little or none", "add a node, or remove disks or snapshots");
   }
   const std::optional<admission::Room> room = admission::Room::of(view);

@@ -81,7 +81,7 @@ Task<> store_lapse(meta::Client meta, pb::Node seen, pb::Node next) {
   transaction.put(key, next);
   const bool is_stored = (co_await transaction.commit()).has_value();
   if (is_stored && seen.may_format_log() != next.may_format_log()) {
-    spdlog::info("`node replace-log {}` has lapsed, since the node has kept its log", seen.name());
+    spdlog::info("`node replace {}` has lapsed, since the node has kept its log", seen.name());
   }
 }
 

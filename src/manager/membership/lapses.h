@@ -1,4 +1,4 @@
-// Ends what operators have said of a node for a limited time: `node away`, and `node replace-log`.
+// Ends what operators have said of a node for a limited time: `node away`, and `node replace`.
 // The latter is for a node's next start. If it were forgotten, a start months later could format
 // the empty directory under a late mount, so it lapses if the node goes on running.
 #pragma once

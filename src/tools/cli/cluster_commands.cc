@@ -194,10 +194,11 @@ void add_node_commands(CLI::App& app, Context& context) {
 
   add_away_command(family, context);
 
-  CLI::App& replace = add_command(family, "replace-log",
+  CLI::App& replace = add_command(family, "replace",
                                   "Let a node format a blank log or pool in place of its own, once",
-                                  {"node replace-log node3", "node replace-log node3 --cancel"});
-  add_operand(replace, "NAME", *request.mutable_name(), "The node, as `node ls` names it");
+                                  {"node replace node3", "node replace node3 --cancel"});
+  add_operand(*replace.alias("replace-log"), "NAME", *request.mutable_name(),
+              "The node, as `node ls` names it");
   replace.add_flag_callback(
       "--cancel", [&] { request.set_cancel(true); }, "Have it wait for its own log again");
   replace.callback([&] { context.call(admin::kReplaceLog, request); });

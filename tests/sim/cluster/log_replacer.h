@@ -1,4 +1,4 @@
-// An operator who has erased a node's log runs `node replace-log`.
+// An operator who has erased a node's log runs `node replace`.
 #pragma once
 
 #include <set>

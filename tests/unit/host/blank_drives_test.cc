@@ -289,7 +289,7 @@ TEST_P(BlankDrives, NoReadFailsThoughBothItsNodesLackTheirDrives) {
 TEST_P(BlankDrives, ThatAreAllLostJoinOnAnOperatorsWord) {
   store();
   unmount_everything();
-  EXPECT_THAT(problems(), testing::HasSubstr("give it up with `millpond node replace-log"));
+  EXPECT_THAT(problems(), testing::HasSubstr("give it up with `millpond node replace"));
   for (sim::Member* node : nodes()) stage.log_replacer.given_up.insert(node);
   world.run_for(kPatience);
   wrap_the_logs();

@@ -227,7 +227,7 @@ TEST_P(BothCopies, NodesWaitForALateMountAndSoItHidesNoWrite) {
   for (sim::Member* node : nodes()) stage.log_replacer.left_waiting.insert(node);
   swap_logs(logs);
   EXPECT_THAT(command(admin::kStatus, {}).DebugString(),
-              HasSubstr("millpond node replace-log " + first->name()));
+              HasSubstr("millpond node replace " + first->name()));
   EXPECT_FALSE(try_open(0));
   for (size_t i = 0; i < logs.size(); ++i) {
     sim::Drive& log = nodes()[i]->log();
