@@ -147,7 +147,9 @@ class Store {
   uint64_t used_bytes() const;
   // No more than the file has already and its file system can give it.
   uint64_t capacity_bytes() const;
-  uint64_t size_bytes() const { return data_blocks() * kBlockBytes; }
+  uint64_t size_bytes() const {
+    return (data_blocks() - std::min(data_blocks(), blocks_set_aside())) * kBlockBytes;
+  }
   uint64_t queued_bytes() const { return queued_bytes_; }
   uint64_t bytes_written() const { return device_.bytes_written(); }
   drive::WatchedFile& drive() const { return *file_; }

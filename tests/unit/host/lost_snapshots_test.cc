@@ -5,7 +5,6 @@
 #include "runtime/base/outcome.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -157,13 +156,13 @@ TEST_P(LostSnapshots, AnOwnedDiskThatWasResetToOneCanBeResetAgain) {
   EXPECT_EQ(open(1, "other@s")->read(0), 5);
 }
 
-TEST_P(LostSnapshots, ARefusalToAcceptTheLossShouldLeaveNothingOpen) {
+TEST_P(LostSnapshots, ARefusalToAcceptTheLossLeavesNothingOpen) {
   write_noise();
   snapshot("d@s");
   lose_noise();
   const std::string why = objection();
   ASSERT_THAT(why, HasSubstr("remove d@s with"));
-  expect_to_fail("it is a plain refusal", !says_left_open(why));
+  EXPECT_FALSE(says_left_open(why));
 }
 
 TEST_P(LostSnapshots, TwoDisksThatWereResetToEachOthersHaveAWayOn) {
