@@ -228,7 +228,7 @@ Task<PackedRanges> SnapshotSource::fetch(std::vector<bucket::Range> ranges) {
   const std::shared_ptr<const disk::LayerView> view = view_;
   Result<PackedRanges> packed = co_await attempt(fetch_packed(ranges, *view));
   if (packed) co_return std::move(*packed);
-  if (disk::may_mean_stale(packed.error())) co_await reload(view);
+  co_await reload(view);
   co_return co_await fetch_as_guest(ranges);
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/cluster/usage.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
+#include "protocol/packing/key.h"
 #include "runtime/io/task_group.h"
 #include "unit/manager/site.h"
 
