@@ -83,6 +83,9 @@ Task<uint32_t> KeyService::make_tenant_key() {
 
 Task<pb::TenantNumbers> KeyService::make_key_here(pb::TenantNumbers reply) {
   co_await wait_until_open();
+  // `key replace` returns as soon as the file is written.
+  master_ = co_await attempt(compute(meta_.env, source_));
+  note_trouble();
   require_no_replacement();
   // Even a key that is given up takes its place in the table.
   co_await make_durable({});

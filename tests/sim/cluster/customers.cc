@@ -2,6 +2,7 @@
 
 #include "protocol/admin/tenants.h"
 #include "protocol/meta/tenants.h"
+#include "protocol/packing/key.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 
@@ -17,7 +18,8 @@ bool has_customer(Stage& stage) { return !stage.cluster.store().records(meta::te
 
 std::vector<pb::Disk> customers_disks(Stage& stage) {
   std::vector<pb::Disk> disks = stage.cluster.store().records(meta::disks());
-  std::erase_if(disks, [](const pb::Disk& disk) { return disk.tenant() == 0; });
+  std::erase_if(disks,
+                [](const pb::Disk& disk) { return packing::customer_of(disk.tenant()) == 0; });
   return disks;
 }
 
