@@ -8,13 +8,25 @@
 #include "node/role/node.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
+#include "runtime/rpc/network.h"
 
 namespace millpond::node {
 
-// True while the log is blank, the metadata lists the pool's node, and no operator has said that
-// the log was replaced; once one has, this formats it. For a blank log beside a pool, it first
-// waits for the metadata. Managers may wait for the pool's word in turn, so `word` is given its
-// node and its sight meanwhile.
-Task<bool> must_keep_log_blank(meta::Client meta, DriveOptions options, pb::PoolReport& word);
+struct BlankLog {
+  rpc::Network& network;
+  meta::Client meta;
+  DriveOptions options;
+  std::function<std::unique_ptr<Listener>()> listen;  // at the pool's address
+  std::function<void()> on_wait;                      // for an operator
+  pb::PoolReport& word;                               // for the node's heartbeats
+};
+
+// Waits while the log is blank, the metadata lists the pool's node, and no operator has said that
+// the log was replaced; once one has, this formats it. Gives false if either file has changed
+// meanwhile, and must be looked at again.
+//
+// Managers may give no metadata until they have heard from this pool. So it serves its copy of the
+// metadata meanwhile, and nothing else.
+Task<bool> outlast_blank_log(BlankLog drive);
 
 }  // namespace millpond::node

@@ -243,7 +243,7 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
     plan.options.pool_path = division.pool_path;
     options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);
   }
-  co_await await_mounts(plan.options);
+  co_await await_mounts(plan);
   if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
   record_.set_unmet(options_.unmet);
   const Remote<cluster::Uplink>::Home uplink(plan.uplink, env_, surroundings_.uplink);
@@ -254,30 +254,41 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   co_await run_all(env_, std::move(tasks));
 }
 
-Task<std::string> Drive::obstacle_to_blank_log() {
-  if (options_.log_path == options_.pool_path ||
-      !co_await must_keep_log_blank(surroundings_.uplink.meta(), options_, unopened_pool_)) {
-    co_return "";
-  }
-  if (obstacle_.empty()) probe("node.waited_for_log");
-  co_return fmt::format(
-      "its log {} {}: mount the log or put it back, or if it is gone for good run "
-      "`millpond node replace {}`",
-      options_.log_path, cluster::kBlankLogWords, options_.name);
+void Drive::note_obstacle(std::string why) {
+  if (why != obstacle_) spdlog::warn("drive {} waits, since {}", options_.name, why);
+  obstacle_ = std::move(why);
 }
 
-// Neither file is kept open meanwhile, so a late mount is found.
-Task<> Drive::await_mounts(DriveOptions parts) {
-  for (;; co_await env_.sleep(kBlankLogPause)) {
-    std::string why = co_await obstacle_to_blank_pool(surroundings_, record_, parts);
-    if (!why.empty() && obstacle_.empty()) probe("node.waited_for_pool");
-    if (why.empty()) why = co_await obstacle_to_blank_log();
-    if (why.empty()) break;
-    if (why != obstacle_) spdlog::warn("drive {} waits, since {}", options_.name, why);
-    obstacle_ = std::move(why);
+Task<bool> Drive::await_log(const Plan& plan) {
+  if (options_.log_path == options_.pool_path) co_return true;
+  const auto listen = [&] { return plan.listen(env_, options_.pool_address, 1); };
+  const auto on_wait = [this] {
+    if (obstacle_.empty()) probe("node.waited_for_log");
+    note_obstacle(
+        fmt::format("its log {} {}: mount the log or put it back, or if it is gone for good run "
+                    "`millpond node replace {}`",
+                    options_.log_path, cluster::kBlankLogWords, options_.name));
+  };
+  const bool may_open =
+      co_await outlast_blank_log({surroundings_.network, surroundings_.uplink.meta(), options_,
+                                  listen, on_wait, unopened_pool_});
+  unopened_pool_.Clear();
+  co_return may_open;
+}
+
+// A blank file is not kept open meanwhile, so a late mount is found.
+Task<> Drive::await_mounts(const Plan& plan) {
+  for (;;) {
+    std::string why = co_await obstacle_to_blank_pool(surroundings_, record_, plan.options);
+    if (!why.empty()) {
+      if (obstacle_.empty()) probe("node.waited_for_pool");
+      note_obstacle(std::move(why));
+      co_await env_.sleep(kBlankLogPause);
+    } else if (co_await await_log(plan)) {
+      break;
+    }
   }
   obstacle_.clear();
-  unopened_pool_.Clear();
 }
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.

@@ -54,8 +54,9 @@ class Drive {
 
   static Task<> serve_log(const Plan& plan, NodeId id, Workplace place);
   static Task<> serve_pool(const Plan& plan, Workplace place);
-  Task<std::string> obstacle_to_blank_log();
-  Task<> await_mounts(DriveOptions parts);
+  void note_obstacle(std::string why);
+  Task<bool> await_log(const Plan& plan);
+  Task<> await_mounts(const Plan& plan);
   Task<> follow_pool(Plan plan, DataThread& log_thread);
   Task<> announce();
   Task<> register_after_leaps();

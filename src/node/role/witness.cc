@@ -73,13 +73,14 @@ pb::Sight decode(const Bytes& block) {
   return sight;
 }
 
-}  // namespace
-
+// Blank if the pool has none that is sound.
 Task<pb::Sight> read_note(File& pool) {
   const Result<Bytes> block =
       co_await attempt(pool.read(drive::kNoteBlock * kBlockBytes, kBlockBytes));
   co_return block ? decode(*block) : pb::Sight();
 }
+
+}  // namespace
 
 Task<> Witness::recall() {
   sight_ = co_await read_note(pool_);

@@ -13,9 +13,6 @@
 
 namespace millpond::node {
 
-// Blank if the pool has none that is sound.
-Task<pb::Sight> read_note(File& pool);
-
 // Belongs to the pool's thread.
 class Witness {
  public:
