@@ -12,7 +12,11 @@ It does so for at most 16 blocks: a long run of zeros would pass for the end of 
 **With nowhere to rebuild,** it stayed so until 0.8.3. The sector can hide only segments that the pool lacks. So it now reads just those from a partner that is known to be whole, and goes on if all are sound.
 Having the partner read all its copies was rejected: the drive's restarts would cut that short.
 
-**Still so.** The pool stays as it is if its partner is down or has restarted too, or if it has had the bad sector since before a restore. The partner may then be an old copy, and the sector may hold the only entry of a segment.
-Only a reading of all maps could tell. `KnownDriveFaults.APoolWithABadSectorInItsIndexIsUsedAgainAfterAPowerCut` is expected to fail.
+**After a power cut,** it stayed so until 0.9.0. The partners may then be old copies, and the sector may hold the only entry of a segment. Only a reading of all maps can tell,
+and the managers already make one for a pool that was replaced. So a pool that a group was called whole without now asks the same question, and writes once no disk lacks data.
+Marking the node as heard was rejected: it would then drop segments that only it has, and that the reading had counted as present.
+`BadSectors.APoolWithOneInItsIndexIsUsedAgainAfterAPowerCut` failed without this, and `OneInTheIndexIsKeptIfItMayHideWhatAnOldPartnerLacks` guards the other side.
+
+**Still so.** The pool stays as it is while a group of its own has no other copy.
 
 **Tests.** `RecoveringDrives.OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain`, `SoIsOneWhoseGroupsHaveNowhereToBeRebuilt`, `ItKeepsThatSectorIfThePartnersCopyOfWhatItHidesIsBad` and `ItWritesNothingOverThatSectorWhileAPartnerIsDown`.

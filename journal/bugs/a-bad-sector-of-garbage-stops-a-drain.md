@@ -10,7 +10,10 @@
 
 **Cost.** A walk of those layers' maps at each try. The drained node does not free that group's space.
 
-**No cure while a disk needs the block.** "Drained" says that the node can go and no copy is missing. A read error that has lasted any given time equals one that passes just afterwards,
-so calling it drained would have the operator throw away the only copy. That choice is `node remove --force`.
+**While a disk needs the block,** the whole group stayed closed on that node until 0.9.0. A read error that has lasted any given time equals one that passes just afterwards, so the node cannot be given up unasked.
+But the rest need not wait. The move now stores the segment with a hole, and records the old node as unheard, as it does a dead one. That state existed, so no new one was needed:
+the members keep asking the node, it drops nothing, and `node remove` refuses it while it runs.
 
-**Test.** `KnownDriveFaults.ANodeThatCannotReadTheOnlyGoodCopyIsDrained`. Its first half is expected to fail, and its second failed without the fix.
+That alone would have turned a guest's EIO after 30 s into a wait without end, since readers wait for unheard nodes. So a reader whose members all lack a block now asks those that run.
+
+**Tests.** `BadSectors.*`: the block is written again, or the sector recovers, and the node can then be removed.

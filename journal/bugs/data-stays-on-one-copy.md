@@ -1,6 +1,6 @@
 # After a rack's loss, data stays on one copy though it would fit
 
-Open. One cure was built, and undone.
+Ended by [keeping a whole domain back](../room-for-a-whole-domain.md). One earlier cure was built, and undone. This is the bug as it stood.
 
 **Found by.** A model's reading of the project's own notes.
 
@@ -23,4 +23,4 @@ Without the cure, the second guess did not show. Over 30 fillings from 55 to 93 
 
 **Rejected.** Lifting the limit after a day gives guests ENOSPC for a rack that may come back.
 
-**Test.** `KnownRepairFaults.ALostRackIsRebuiltUnaidedIfTheOthersCanHoldIt` is expected to fail.
+**Test.** `ThreeFullRacks.OneIsRebuiltUnaidedThoughThatTakesTheGuestsRoom`, which was expected to fail until then.
