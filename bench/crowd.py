@@ -114,8 +114,7 @@ class Crowd:
             self.start()
             list(starts.map(self.cluster.start, running))
         # The stand-ins have no drives, so none can confirm the metadata.
-        wait_until(lambda: self.cluster.cli("metadata", "trust", status=None).returncode == 0,
-                   "the metadata", self.options.patience)
+        wait_until(self.serves_without_stand_ins, "the metadata", self.options.patience)
         self.wait(self.all_serve, "all to be up again")
         up = time.monotonic()
         self.wait(lambda s: bool(sum(h["disks"] for h in s["hosts"]) >= disks), "the disks")

@@ -82,8 +82,25 @@ def test_etcd_starts_without_a_member_only_when_told_to(
     absent = cluster.settings()["etcd"]["etcd2"]["address"]
     only = [f"the member of etcd at {absent} is down, so no further one may stop"]
     wait_until(lambda: [p["what"] for p in cluster.status()["problems"]] == only, "the others")
+    assert "etcdctl member remove" in cluster.status()["problems"][0]["remedy"]
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
     cluster.start("etcd2")
+    cluster.wait_for_health("ok")
+
+
+def test_one_command_starts_the_site_without_a_machine(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(etcd=3, hosts=1, log_size="8M")
+    cluster.create("d", "1M")
+    data = os.urandom(4096)
+    guest = cluster.open("d")
+    guest.pwrite(data, 0)
+    cluster.kill_all()
+    cluster.start(*(name for name in cluster.processes() if name not in ("etcd2", "node2")))
+    wait_until(lambda: "start-without etcd2`" in cluster.log("etcd1"), "etcd1 asking for etcd2")
+    assert "start-without MACHINE" in cluster.refused("metadata", "trust")
+    cluster.cli("start-without", "etcd2", "node2")
+    assert_same(cluster.read("d")[:4096], data)
+    cluster.start("etcd2", "node2")
     cluster.wait_for_health("ok")
 
 

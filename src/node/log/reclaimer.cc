@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/log/skipped.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
@@ -160,6 +161,12 @@ Task<> Reclaimer::audit(meta::Client meta, std::span<const DiskId> disks) {
   const uint64_t live_before = space_.live_bytes();
   for (size_t i = 0; i < disks.size(); ++i) {
     if (records[i]) {
+      if (!records[i]->record.skipped_logs().empty() &&
+          !co_await report_skipped(meta, node_, index_, *records[i])) {
+        // Before the owner's release can come.
+        co_await audit(meta, disks.subspan(i, 1));
+        continue;
+      }
       index_.release(log::release_for(records[i]->record),
                      is_on_trial ? live_floor_.stored() : Index::kSpareNone);
     } else if (confirmed[i]) {

@@ -14,8 +14,14 @@ namespace millpond::logstore {
 
 class Reclaimer {
  public:
-  Reclaimer(Env& env, Space& space, Index& index, const Writer& writer, const LiveFloor& live_floor)
-      : env_(env), space_(space), index_(index), writer_(writer), live_floor_(live_floor) {}
+  Reclaimer(Env& env, NodeId node, Space& space, Index& index, const Writer& writer,
+            const LiveFloor& live_floor)
+      : env_(env),
+        node_(node),
+        space_(space),
+        index_(index),
+        writer_(writer),
+        live_floor_(live_floor) {}
 
   // A record of `disk` that came over `connection` has been stored.
   void note_stored(DiskId disk, const std::shared_ptr<rpc::Connection>& connection, Time now);
@@ -56,6 +62,7 @@ class Reclaimer {
   Task<> audit(meta::Client meta, std::span<const DiskId> disks);
 
   Env& env_;
+  const NodeId node_;
   Space& space_;
   Index& index_;
   const Writer& writer_;

@@ -116,7 +116,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
               std::bind_front(&State::answer, this)),
       live_floor_(env_, storage_->device, storage_->space),
-      reclaimer_(env_, storage_->space, index_, writer_, live_floor_),
+      reclaimer_(env_, options_.node, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
       mender_(network, options_.other_logs, storage_->space, index_, writer_),
       auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_, mender_),

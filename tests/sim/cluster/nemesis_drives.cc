@@ -361,6 +361,11 @@ Task<> Nemesis::fatal_blackout() {
   ++nodes_added_;
   co_await blackout();
   cluster_.add(Role::kNode, stage_.plan.racks == 0 ? std::nullopt : std::optional(node->rack));
+  if (nodes_added_ % 2 == 1) {
+    pb::MemberRequest request;
+    request.set_name(node->name());
+    if (co_await attempt(stage_.admin.call(admin::kSkipLogs, request))) co_await hold();
+  }
   co_await remove_node(*node);
   co_await await_recovery(*node);
 }

@@ -1,9 +1,9 @@
 // Every machine loses power, and one node does not come back.
 #include <gmock/gmock.h>
 
+#include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -41,12 +41,13 @@ class FatalPowerCut : public Site {
     detach();
     return holders;
   }
-  void give_up(const sim::Member& node) {
-    EXPECT_THAT(status(), HasSubstr("node remove --force"));
-    pb::MemberRequest removal;
-    removal.set_name(node.name());
-    removal.set_force(true);
-    command(admin::kRemoveNode, removal);
+  Result<pb::AdminDone> start_without(const sim::Member& node) {
+    pb::MemberRequest request;
+    request.set_name(node.name());
+    return try_command(admin::kSkipLogs, request);
+  }
+  bool is_any_skipped() {
+    return std::ranges::any_of(cluster.store().records(meta::nodes()), &pb::Node::is_skipped);
   }
   bool is_settled() {
     world.run_for(1s);
@@ -72,17 +73,81 @@ TEST_P(FatalPowerCut, TheCopiesAreRebuiltWithoutAnOperator) {
   world.run(stage.process, sim::check_copies(stage));
 }
 
-TEST_P(FatalPowerCut, AnAttachedDiskShouldOpenWithoutAnOperator) {
+TEST_P(FatalPowerCut, ADiskInUseWaitsForTheOneCommandThatStatusNames) {
   put_in_the_pool(0, 1);
   client->write(1, 2);
   cut_power(*second);
   world.run_for(kPastTheDelay);
-  expect_to_fail("the disk opens", try_open(1) != nullptr);
+  EXPECT_FALSE(try_open(1));
   EXPECT_THAT(status(), HasSubstr("the log of node " + second->name()));
-  give_up(*second);
+  const pb::Problem worst = command(admin::kStatus, {}).problems(0);
+  EXPECT_THAT(worst.remedy(), HasSubstr("`millpond start-without " + second->name() + "`"));
+  EXPECT_THAT(status(), testing::Not(testing::ContainsRegex("make room|wait while their hosts")));
+  EXPECT_EQ(start_without(*first).error().code(), Code::kBusy);
+  ASSERT_TRUE(start_without(*second));
   client = open(1);
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(1), 2);
+  client->write(1, 3);
+
+  cluster.start(*second);
+  world.run(stage.process, sim::await_health(stage));
+  EXPECT_FALSE(is_any_skipped());
+  EXPECT_EQ(record().doubtful_term(), 0);
+  EXPECT_EQ(client->read(1), 3);
+}
+
+TEST_P(FatalPowerCut, ADiskInUseAlsoOpensOnceTheNodeIsRemoved) {
+  client->write(1, 2);
+  cut_power(*second);
+  world.run_for(kPastTheDelay);
+  pb::MemberRequest removal;
+  removal.set_name(second->name());
+  removal.set_force(true);
+  command(admin::kRemoveNode, removal);
+  EXPECT_EQ(open(1)->read(1), 2);
+}
+
+TEST_P(FatalPowerCut, ASkippedLogThatComesBackWithLaterWritesNamesTheDisk) {
+  world.run_for(1s);
+  client->write(0, 1);
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 2);
+  cut_power(*first, [&] { second->log().restore(old); });
+  world.run_for(kPatience);
+  ASSERT_TRUE(start_without(*first));
+  client = open(0);
+  ASSERT_EQ(client->read(0), 1);
+  cluster.start(*first);
+  world.run_for(kPatience);
+  EXPECT_THAT(status(), HasSubstr("a last write may be missing from disk d"));
+  accept_loss();
+  restart(*first);
+  world.run_for(kPatience);
+  EXPECT_EQ(record().doubtful_term(), 0);
+}
+
+TEST_P(FatalPowerCut, SkippingALogGivesUpNoWriteThatIsKnownOf) {
+  client->write(0, 1);
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 2);
+  world.run_for(400ms);
+  cut_power(*first, [&] { second->log().restore(old); });
+  world.run_for(kPatience);
+  ASSERT_TRUE(start_without(*first));
+  EXPECT_FALSE(try_open(0));
+  cluster.start(*first);
+  world.run_for(1min);
+  EXPECT_EQ(open(0)->read(0), 2);
+}
+
+TEST_P(FatalPowerCut, ANodeThatWasOnlyPausedIsNotSkippedAgain) {
+  first->process.pause();
+  world.run_for(5s);
+  ASSERT_TRUE(start_without(*first));
+  ASSERT_TRUE(is_any_skipped());
+  first->process.resume();
+  EXPECT_TRUE(eventually([&] { return !is_any_skipped(); }));
 }
 
 TEST_P(FatalPowerCut, ALateNodeBringsBackWhatAnOldLogLacks) {

@@ -194,7 +194,11 @@ TEST_P(PutBackMetadata, IsRuledOutOnlyByTheOperatorIfAPowerCutLeavesTwoOfFiveNod
   for (sim::Member* node : others) node->process.cut_power();
   world.run_for(5s);
   EXPECT_THAT(problems(), testing::ContainsRegex("nodes node3, node4.*start-without node3 node4"));
-  command(admin::kTrustMetadata, {});
+  pb::TrustRequest trust;
+  trust.add_machines("node0");
+  EXPECT_EQ(try_command(admin::kTrustMetadata, trust).error().code(), Code::kNotFound);
+  trust.add_machines("node3");
+  command(admin::kTrustMetadata, trust);
   create("new");
   open(0, "new")->write(0, 1);
 }

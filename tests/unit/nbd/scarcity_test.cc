@@ -65,6 +65,19 @@ TEST_F(ScarcityTest, RequestsOfAnyLengthWaitForNobody) {
   EXPECT_EQ(hoarders[1].reply().payload.size(), 16 * kMiB);
 }
 
+TEST_F(ScarcityTest, AHeldWriteThatStallsDoesNotKeepTheRoomOfOthers) {
+  RawClient stalled = open("other");
+  RawClient client = open("other");
+  world.run(world.process("server"), server->fence_gone_clients(other.info.id));
+  stalled.request(kCmdWrite, 0, kMaxPayloadBytes);
+  stalled.send(std::string(2 * kPieceBytes, 's'));
+  world.run_for(1s);
+  client.write(0, std::string(kLong, 'w'));
+  EXPECT_EQ(client.reply().error, 0);
+  EXPECT_TRUE(stalled.is_closed());
+  EXPECT_TRUE(client.call(kCmdRead, 0, kLong).payload == std::string(kLong, 'w'));
+}
+
 TEST_F(ScarcityTest, RepliesThatNobodyTakesCountAsMemory) {
   constexpr size_t kStalled = 100;
   std::vector<RawClient> stalled;
