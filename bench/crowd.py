@@ -88,6 +88,11 @@ class Crowd:
         hosts, nodes = ([e for e in status.get(kind, []) if e["up"]] for kind in ("hosts", "nodes"))
         return bool(len(hosts) == self.options.hosts and len(nodes) > self.options.nodes)
 
+    def serves_without_stand_ins(self) -> bool:
+        names = [f"crowd{number}" for number in range(self.options.nodes + 1)]
+        self.cluster.cli("start-without", *names, status=None)
+        return self.cluster.cli("host", "ls", status=None).returncode == 0
+
     def lose_rack(self) -> float:
         """Returns the seconds until etcd names no host of it as an owner."""
 

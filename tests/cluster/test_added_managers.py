@@ -62,3 +62,6 @@ def test_a_node_and_a_host_start_though_they_list_only_a_lost_manager(
         cluster.wait_for_health("ok")
         cluster.create("d", "1M")
         cluster.write("d", 0, b"d" * MIB)
+        learnt = Path(cluster.socket() + ".managers")
+        wait_until(learnt.exists, "the host's note of the other manager")
+        assert "d" in run(MILLPOND, "--config", earlier, "disk", "ls").stdout.split()

@@ -291,6 +291,32 @@ Task<> Disk::amend(const Ownership::Lock& lock, std::function<void(pb::Disk&)> c
   }
 }
 
+bool Disk::is_drained() const {
+  return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
+}
+
+Task<bool> Disk::settle() {
+  if (destager_.has_work()) destager_.hurry();
+  co_await boots_.finish();
+  co_return is_drained();
+}
+
+Task<> Disk::end_epochs() {
+  const Ownership::Lock lock = co_await ownership_.lock();
+  const absl::Cleanup leave = [this] { abandon(); };
+  // A snapshot's cut may count on a record that has yet to be acknowledged.
+  if (appender_->numbered() != appender_->acknowledged()) co_return;
+  // The next owner will wait for no lease, so this one ends first.
+  appender_->stop();
+  const auto edit = [end = appender_->acknowledged()](pb::Disk& disk, meta::Transaction&) {
+    for (pb::Epoch& epoch : *disk.mutable_epochs()) {
+      if (!epoch.has_end()) epoch.set_end(end);
+    }
+  };
+  co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit);
+  probe("disk.epochs_ended");
+}
+
 Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host) {
   Env& env = context_.env;
   // A takeover costs a lease. One that loses its claim to a commit of the destage asks again.
@@ -299,9 +325,6 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
   leaving_ = true;
   const absl::Cleanup stay = [this] { leaving_ = ownership_.has_ended(); };
   if (!for_host) co_await boots_.finish();
-  const auto drained = [this] {
-    return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
-  };
   const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
     meta::check_not_withdrawn(disk, withdrawals);
     meta::expect_era(transaction, era);
@@ -318,7 +341,7 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
     stack_.put_filling(transaction, layer);
   };
   for (;;) {
-    while (!drained()) {
+    while (!is_drained()) {
       ownership_.check();
       if (const std::optional<Error> obstacle = destager_.obstacle()) {
         probe("disk.detach_obstructed");
@@ -335,7 +358,7 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
     }
     const Ownership::Lock lock = co_await ownership_.lock();
     // A snapshot may have slipped in.
-    if (!drained()) continue;
+    if (!is_drained()) continue;
     if (co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit)) {
       ownership_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
       co_return;

@@ -92,6 +92,11 @@ class Disk {
   Task<> map_pointers();
   // Gives cuts a moment to be destaged.
   Task<> await_cuts(Time deadline);
+  // Has all destaged that a detach would wait for, and tells whether that is done.
+  Task<bool> settle();
+  // Stops serving, and records where its log ends, so that a takeover needs no log to prove that.
+  // The metadata goes on naming this host.
+  Task<> end_epochs();
   // Stops serving, and commits nothing more. The metadata goes on naming this host.
   void abandon() {
     ownership_.end(Error(Code::kStale, "disk {} has been set aside", record().name()));
@@ -129,6 +134,7 @@ class Disk {
   bool can_number_unawaited() const;
   Task<> await_number(Meter::Request& request, log::RecordHeader header);
   Task<> fail_after_numbered(Task<> step);
+  bool is_drained() const;
   void check_staying(uint64_t bytes_numbered) const;
   Task<> amend(const Ownership::Lock& lock, std::function<void(pb::Disk&)> change, meta::Era era);
   // Of a map that was written while destage was excluded. Throws kStale if `prepared` fails.

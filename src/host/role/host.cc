@@ -16,6 +16,8 @@ namespace {
 
 // How long a stopping host waits for requests in flight. Clients send the unanswered ones again.
 constexpr Duration kShutdownPatience = 5s;
+// And then for the metadata.
+constexpr Duration kEndingPatience = 3s;
 constexpr Duration kFiguresPatience = 1s;
 constexpr Duration kStartPatience = 2s;
 // The marks of a loop that takes longer stay as they were.
@@ -49,9 +51,11 @@ class Host {
     }
     tasks_.spawn(start(stop));
     tasks_.spawn(note_leaps());
+    if (options_.note_learnt_managers) tasks_.spawn(note_learnt_managers());
     co_await stop.get();
     if (!first_.server) co_return;
     co_await loops_.on_each([](Loop& loop) { return loop.server->shut_down(); }, kShutdownPatience);
+    co_await loops_.on_each([](Loop& loop) { return loop.disks.end_epochs(); }, kEndingPatience);
     co_await attempt(with_timeout(network_.env(), kFiguresPatience, usage_.flush()));
   }
 
@@ -79,6 +83,20 @@ class Host {
     record.set_leap(lineage->record.leap());
     record.set_leap_heard_at_ns(heard.time_since_epoch().count());
     first_.exports.went_back_at = std::max(first_.exports.went_back_at, heard);
+  }
+
+  Task<> note_learnt_managers() {
+    // Until then it may be a second copy of a running host.
+    while (!is_registered_) co_await registered_.wait();
+    for (std::optional<std::vector<std::string>> noted;; co_await network_.env().sleep(1s)) {
+      std::vector<std::string> learnt = uplink_.manager_addresses();
+      std::erase_if(learnt, [this](const std::string& address) {
+        return std::ranges::count(options_.managers, address) != 0;
+      });
+      if (learnt == noted) continue;
+      const auto note = std::bind_front(options_.note_learnt_managers, learnt);
+      if (co_await attempt(network_.env().offload(note))) noted = learnt;
+    }
   }
 
   Task<> start(Promise<> stop) {

@@ -93,6 +93,12 @@ class OwnedDisks {
   // come.
   Task<std::optional<pb::Disk>> edit(DiskId disk, Edit change, bool surely = false);
 
+  // From now on it detaches each disk that has had no client for `time`. One that stayed would wait
+  // for a dead node's log after a power cut.
+  void detach_unused(Duration time) { tasks_.spawn(keep_detaching_unused(time)); }
+  // For a host that stops: see Disk::end_epochs.
+  Task<> end_epochs();
+
   // Runs a call on a disk to its end, even if the caller is cancelled.
   Task<> see_through(std::shared_ptr<OwnedDisk> owned, Task<> call);
   std::vector<pb::DiskIo> take_io() { return tenancies_.take_io(); }
@@ -104,6 +110,8 @@ class OwnedDisks {
   Task<> give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order);
   Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order,
                            const Update& update);
+  Task<> keep_detaching_unused(Duration time);
+  Task<> detach_if_settled(std::shared_ptr<OwnedDisk> owned);
   Task<bool> abandon_unopened(const pb::DetachOrder& order);
   void abandon(disk::Disk& disk);
   Task<> follow_abandoned(pb::Disk before);

@@ -71,6 +71,7 @@ Plan Plan::draw(Random& random) {
   plan.restlessness = random.one_of({0.0, 0.1, 0.9});
   plan.confirm_reads = random.chance(0.6);
   plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
+  plan.unused_stay = Random(random).one_of<Duration>({1min, 2s, 300ms, 300ms, 1min});
   return plan;
 }
 
