@@ -1,10 +1,11 @@
 """Managers that nodes and hosts were not told of."""
 
 import re
+from pathlib import Path
 from typing import Callable
 
 from clients import Clients, Process
-from cluster import MIB, MILLPOND, Cluster, wait_until
+from cluster import MIB, MILLPOND, Cluster, run, wait_until
 from ports import free_ports
 
 
