@@ -81,7 +81,7 @@ TEST_P(FatalPowerCut, ADiskInUseWaitsForTheOneCommandThatStatusNames) {
   EXPECT_FALSE(try_open(1));
   EXPECT_THAT(status(), HasSubstr("the log of node " + second->name()));
   const pb::Problem worst = command(admin::kStatus, {}).problems(0);
-  EXPECT_THAT(worst.remedy(), HasSubstr("`millpond start-without " + second->name() + "`"));
+  EXPECT_THAT(worst.action(), HasSubstr("`millpond start-without " + second->name() + "`"));
   EXPECT_THAT(status(), testing::Not(testing::ContainsRegex("make room|wait while their hosts")));
   EXPECT_EQ(start_without(*first).error().code(), Code::kBusy);
   ASSERT_TRUE(start_without(*second));
