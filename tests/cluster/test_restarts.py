@@ -82,7 +82,7 @@ def test_etcd_starts_without_a_member_only_when_told_to(
     absent = cluster.settings()["etcd"]["etcd2"]["address"]
     only = [f"the member of etcd at {absent} is down, so no further one may stop"]
     wait_until(lambda: [p["what"] for p in cluster.status()["problems"]] == only, "the others")
-    assert "etcdctl member remove" in cluster.status()["problems"][0]["remedy"]
+    assert "etcdctl member remove" in cluster.status()["problems"][0]["action"]
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["kept"]
     cluster.start("etcd2")
     cluster.wait_for_health("ok")

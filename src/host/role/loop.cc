@@ -48,7 +48,8 @@ Loop::Loop(rpc::Network& network, cluster::Uplink& uplink, std::shared_ptr<Commo
       attaching(network, uplink, context, disks, clients),
       exports(network, uplink, context, disks, clients, common_->options.open_by_name),
       orders(context, disks, clients, attaching, exports) {
-  disks.detach_unused(common_->options.unused_stay);
+  // An attach leaves no sign of a client that will come by name.
+  if (!common_->options.open_by_name) disks.detach_unused(common_->options.unused_stay);
   context.links.set_confirms_reads(common_->options.confirm_reads);
   context.links.watch_pool([this] { return context.pool.reach().can_write(); });
   if (index == 0) {
