@@ -64,7 +64,7 @@ class Classroom(threading.Thread):
 
     def _teach(self, image: str) -> None:
         """A new clone is written and destaged. The oldest is read on any host before it goes."""
-        if not self._site.make("clone", image, desktop := next(self._names)):
+        if not (desktop := self._clone(image)):
             return
         self._desktops.append(desktop)
         self._site.disks.append(desktop)
@@ -83,6 +83,10 @@ class Classroom(threading.Thread):
             self._site.read_whole(old, host, 10)
             self._site.disks.remove(old)
             self._remove(old)
+
+    def _clone(self, image: str) -> str | None:
+        desktop = next(self._names)
+        return desktop if self._site.make("clone", image, desktop) else None
 
     def _remove(self, disk: str) -> None:
         self._site.insist("disk", "detach", disk, "--force")

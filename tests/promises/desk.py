@@ -47,7 +47,7 @@ class Desk(threading.Thread):
                    self._roll_back: 2, self._reset: 2, self._replace: 1, self._migrate: 3,
                    self._resize: 1, self._rename: 1, self._limit: 1, self._ask_amiss: 1,
                    self._export: 2, self._look: 4, self._intrude: 4, self._disconnect: 1,
-                   self._race: 1}
+                   self._race: 1, self._flatten: 2}
         with self._turn:
             self._replace()
         while not self._site.calm.wait(self._rng.uniform(0.1, 1.2)):
@@ -232,6 +232,11 @@ class Desk(threading.Thread):
                 guest.disk = new
         if self._disk == new or not self.guests:
             self._boot(self._host())
+
+    def _flatten(self) -> None:
+        """It goes on behind whatever comes next."""
+        how = self._rng.choice(["--no-wait"] * 5 + ["--cancel"])
+        self._pond.command("disk", "flatten", self._disk, how)
 
     def _limit(self) -> None:
         self._pond.command("disk", "limit", self._disk, "--weight", str(self._rng.randint(1, 9)),

@@ -12,6 +12,7 @@ import math
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -22,7 +23,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import AWAY, DONE, DRAINED, HOG, IMPORTING, SLOW, STORMS, UPGRADE, Fault
+from .record import AWAY, DONE, DRAINED, EMPTIED, HOG, IMPORTING, SLOW, STORMS, UPGRADE, Fault
 from .sightings import note_caches, note_packed_caches, note_state
 from .site import Site
 
@@ -32,9 +33,9 @@ ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late
           "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
           "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3,
           "slow_drives": 4, "unreadable": 2, "late_mount": 2, "restore": 2, "manager_apart": 2,
-          "rack_outage": 3, "rack_lost": 2}
+          "rack_outage": 3, "rack_lost": 2, "etcd_lost": 3, "revocation": 2}
 # Releases have known bugs under these, so an upgrade meets them only once it is complete.
-AFTER_UPGRADES = ("unreadable", "late_mount", "restore", "manager_apart")
+AFTER_UPGRADES = ("unreadable", "late_mount", "restore", "manager_apart", "etcd_lost")
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
                "flip bits live"]
 STALL = 4000  # A node whose drive takes this many milliseconds counts as down.
@@ -268,7 +269,7 @@ class Faults:
 
     def _complete_restore(self) -> bool:
         pond = self._pond
-        for prefix in (self._site.prefix, IMPORTING, STORMS):
+        for prefix in (*self._site.prefixes(), IMPORTING, STORMS):
             listing = pond.command("disk", "ls", prefix, "--json")
             for disk in json.loads(listing.output) if listing.outcome == DONE else []:
                 if disk["loss"]:
@@ -412,6 +413,39 @@ class Faults:
             self._damage(kind, member)
             self._linger()
         demand_health(self._pond)
+
+    def _etcd_lost(self) -> None:
+        """Every member, under running guests or with every process and a failure domain's nodes."""
+        pond, members = self._pond, self._pond.names("etcd")
+        rack = self._any_rack()
+        others, lost = self._rng.choice([(members, members), (self._free, members), (
+            self._free, members + [name for name in rack if name.startswith("node")])])
+        with self._noted(EMPTIED, members):
+            with self._down("power loss", others), self._noted("wipe", lost):
+                self._damage("wipe", lost)
+                for member in members:
+                    shutil.rmtree(self._old_copy(member), ignore_errors=True)
+            self._linger()
+            demand(pond, "the metadata can be recovered",
+                   lambda: pond.command("metadata", "recover").outcome == DONE)
+        demand_health(pond)
+
+    def _revocation(self) -> None:
+        """A host goes on running with a credential that is void, and then is given another."""
+        pond, [host] = self._pond, self._take("host", 1)
+        if not (file := pond.tables("host")[host].get("credential_file")):
+            return
+        demand_health(pond)
+        pond.leave([host])
+        with self._noted("revoked", [host, "from", *self._free]):
+            demand(pond, f"{host} can be revoked",
+                   lambda: pond.command("host", "revoke", host).outcome == DONE)
+            self._linger()
+            with self._down("kill", [host]):
+                invitation = subprocess.run(pond.line("invite", host, "--host-only"), check=True,
+                                            capture_output=True).stdout
+                (pond.folder / file).write_text(json.loads(invitation)["secrets"]["credential"])
+        demand_health(pond)
 
     def _full_pool(self) -> None:
         hog = Hog(self._site, self._rng.choice(list(self._pond.hosts)))

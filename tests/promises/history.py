@@ -57,7 +57,7 @@ class History:
                             for link in only(Connection, events)}
         self.requests = [request for request in only(Request, events)
                          if request.connection in self.connections]
-        self.spoken = sorted((command for command in only(Command, events)
+        self.spoken = sorted((_in_plain_words(command) for command in only(Command, events)
                               if not any(word.startswith(STORMS) for word in command.words)),
                              key=lambda command: command.start)
         self.commands = [replace(command, words=list(map(first_name, command.words)))
@@ -96,6 +96,8 @@ class History:
                 self.lives[disk].append(Life(disk, -math.inf, parent))
             case ["disk", "rm", disk] if command.outcome == DONE:
                 self._removed.add(disk)
+            case ["trash", "restore", disk] if command.outcome != REFUSED:
+                self._removed.discard(disk)
             case ["disk", "create", disk, *_] | ["clone", _, disk] if (
                     disk in self._removed and command.outcome != REFUSED):
                 self._removed.remove(disk)
@@ -130,6 +132,14 @@ class History:
 
     def life(self, disk: str, time: float) -> Life:
         return [life for life in self.lives[disk] if life.start <= time][-1]
+
+
+def _in_plain_words(command: Command) -> Command:
+    """For one disk, `snapshot create-each` promises all that `snapshot create` does."""
+    match command.words:
+        case ["snapshot", "create-each", name, disk]:
+            return replace(command, words=["snapshot", "create", f"{disk}@{name}"])
+    return command
 
 
 def first_name(name: str) -> str:

@@ -122,6 +122,8 @@ class Ledger:
                     self._flip(command, name, True)
             case ["disk" | "snapshot", "rm", name]:
                 self._flip(command, name, False)
+            case ["trash", "restore", name]:
+                self._flip(command, name, True)
             case ["disk", "rename", old, new]:
                 self._flip(command, old, False)
                 self._flip(command, new, True)

@@ -6,7 +6,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .record import AWAY, DONE, ENDING, Command, Fault
+from .record import AWAY, DONE, EMPTIED, ENDING, Command, Fault
 
 RESTART = 2.0  # A role that is started again does not serve at once.
 ROLL_CALL = 20.0  # The longest that etcd may take to find its quorum again.
@@ -16,7 +16,7 @@ class Moment:
     """Which processes could work together, under these faults. A cut one way parts both ways."""
 
     def __init__(self, faults: list[Fault], everyone: set[str]) -> None:
-        self._out = {name for fault in faults if fault.kind in (*ENDING, "freeze")
+        self._out = {name for fault in faults if fault.kind in (*ENDING, "freeze", EMPTIED)
                      for name in fault.targets}
         self._parted = {frozenset(pair) for fault in faults for pair in parted(fault)}
         self.managers = [name for name in everyone - self._out if name.startswith("manager")]

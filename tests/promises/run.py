@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .archivist import Archivist
 from .classroom import Classroom
+from .customer import Customer
 from .demands import Stuck, demand, demand_clean_check, demand_empty, demand_health, demand_tidy
 from .desk import Desk
 from .dev import GUESTS_HOSTS, DevPond
@@ -87,7 +88,7 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
                     faults.play(plan.rounds)
             demand(pond, "all scattered segments settle", lambda: is_settled(pond))
             if plan.empty:
-                demand_empty(pond, [site.prefix, IMPORTING, STORMS])
+                demand_empty(pond, [*site.prefixes(), IMPORTING, STORMS])
     finally:
         pond.demand_alive(pond.names())
         note_caches(pond, pond.names())
@@ -151,6 +152,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
                   for n in range(SLEEPERS if holds else 0)]
     operators += [Classroom(site, f"{site.prefix}class{n}", rng.random())
                   for n in range(CLASSROOMS)]
+    operators += [Customer(site, f"{site.prefix}customer", rng.random())]
     for operator in operators:
         operator.start()
     try:
@@ -161,7 +163,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
                lambda: not any(operator.is_alive() for operator in operators))
         ended = time.monotonic()
         _inspect(site, desks)
-        demand_tidy(site.pond, [site.prefix, *[IMPORTING] * imports], ended)
+        demand_tidy(site.pond, [*site.prefixes(), *[IMPORTING] * imports], ended)
     finally:
         site.calm.set()
         site.over.set()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .guest import sweep
 from .pond import Pond
-from .record import DONE, MISSING, REFUSED, TAKEN, Command
+from .record import DONE, MISSING, REFUSED, TAKEN, TENANT, Command
 
 _numbers = itertools.count()
 
@@ -31,8 +31,13 @@ class Site:
     end: float  # Of the faults.
     disks: list[str] = field(default_factory=list)
     snapshots: list[str] = field(default_factory=list)
+    has_tenant: bool = False
     calm: threading.Event = field(default_factory=threading.Event)  # Start nothing new.
     over: threading.Event = field(default_factory=threading.Event)  # Give up what was started.
+
+    def prefixes(self) -> list[str]:
+        """Of its disks in every tenant that it has made."""
+        return [self.prefix, *[f"{TENANT}:{self.prefix}"] * self.has_tenant]
 
     def insist(self, *words: str) -> Command:
         """Repeats a command until it is answered."""

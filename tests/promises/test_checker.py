@@ -195,6 +195,26 @@ def test_source_is_refused_before_the_destination_writes(planted: bool) -> None:
 
 
 @both
+def test_disk_leaves_the_trash_without_its_last_write(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.vm.end = story.now()
+    story.command("disk rm a")
+    story.command("trash restore a")
+    story.read(story.open("a", "host1"), ZERO if planted else 1)
+    story.expect(Promise.DURABLE, planted)
+
+
+@both
+def test_snapshot_of_each_disk_misses_a_write(planted: bool) -> None:
+    story = Story()
+    story.write(story.vm, 1)
+    story.command("snapshot create-each s a")
+    story.read(story.open("a@s", "host2"), ZERO if planted else 1)
+    story.expect(Promise.SNAPSHOT, planted)
+
+
+@both
 def test_snapshots_of_two_disks_are_of_two_instants(planted: bool) -> None:
     story = Story()
     story.command("disk create b --size 4096")
