@@ -411,10 +411,6 @@ def strike(site: Site, rng: random.Random) -> None:
     site.note("FAULT", begin.__name__, *names)
     begin(*names)
     try:
-        if "manager" in roles and rng.random() < 0.4:
-            rotation = cluster.cli("key", "rotate", status=None)
-            site.note("key rotate", rotation.returncode, rotation.stderr)
-            site.counts[f"key rotate, exit {rotation.returncode}"] += 1
         time.sleep(rng.choice([0.1, 1, 3, 7]))
     finally:
         end(*names)

@@ -1,2 +1,2 @@
 find_package(pugixml REQUIRED)
-millpond_library(tools_libvirt protocol_admin protocol_control runtime_process tools_config pugixml::pugixml)
+millpond_library(tools_libvirt protocol_admin protocol_control runtime_process tools_config tools_setup pugixml::pugixml)

@@ -6,11 +6,13 @@
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/stopped_vms.h"
+#include "runtime/base/address.h"
 #include "runtime/base/checksum.h"
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
 #include "runtime/rpc/not_served.h"
+#include "tools/setup/machine.h"
 
 namespace millpond::libvirt {
 namespace {
@@ -81,6 +83,10 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
   const Time deadline = env.now() + kRestartWait;
   for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(env)) {
     const std::string address = co_await address_for_orders(network, host);
+    // This has no effect unless the machine has the cluster's key.
+    if (!host.address.empty() &&
+        setup::Place{bracketed(millpond::host_of(address))}.is_this_machine())
+      network.peer(address).vouch({rpc::Right::Kind::kAnyDisk});
     const Result<Reply> reply =
         co_await attempt(network.peer(address).call(method, order, kOrderTimeout));
     if (reply) co_return *reply;
