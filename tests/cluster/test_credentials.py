@@ -40,10 +40,9 @@ class RunningSite(Site):
         for role in ROLES[name]:
             self.processes[name].enter_context(self.running(name, role))
 
-    def pass_keys(self, name: str, *options: str, status: int = 0) -> str:
+    def pass_keys(self, name: str, *options: str) -> None:
         invitation = self.a.cli("invite", name, *options).stdout
-        env = self.machines[name].env
-        return run(MILLPOND, "join", "--keys", input=invitation, env=env, status=status).stderr
+        run(MILLPOND, "join", "--keys", input=invitation, env=self.machines[name].env)
 
     def warns(self) -> bool:
         return any("key is on host d" in each["what"] for each in self.a.status()["problems"])
@@ -82,7 +81,11 @@ def test_a_host_gives_up_the_key_which_is_then_changed_and_is_revoked(tmp_path: 
         a, d = site.a, site.d
         wait_until(site.warns, "the warning")
         assert "has the cluster's key" in a.refused("host", "revoke", "d")
-        assert "runs more than a host" in site.pass_keys("c", "--host-only", status=1)
+        assert "runs more than a host" in a.refused("invite", "c", "--host-only")
+        keyless = json.loads(a.cli("invite", "c").stdout)
+        del keyless["secrets"]["cluster_key"]
+        assert "runs more than a host" in run(MILLPOND, "join", "--keys", input=json.dumps(keyless),
+                                              env=site.machines["c"].env, status=1).stderr
         before = Cluster(tmp_path / "before")
         before.dir.mkdir()
         for name in ("millpond.toml", "cluster.key"):
