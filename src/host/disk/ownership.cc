@@ -87,7 +87,8 @@ Task<> Ownership::declare_loss(std::string what, std::string advice) {
 }
 
 packing::Keys Ownership::keys() const {
-  packing::Keys keys = packing::Keys::of(context_.keys.find({.owner = record().id()}));
+  const packing::KeyName first{record().id(), packing::customer_of(record().tenant())};
+  packing::Keys keys = packing::Keys::of(context_.keys.find(first));
   if (const packing::Key* second = context_.keys.find(second_key_name())) keys.add(*second);
   return keys;
 }
