@@ -16,7 +16,9 @@ No text conflicted. Reading every commit, read and call of the host gave these, 
 | Vouch for a save | `inherited_stamps`, and a rule that let serials only rise |
 | Poll the nodes for room, or vouch for a node that no manager hears | `kFigures` was closed to hosts. The review had missed this one |
 | Leave a manager of another cluster | Its commit was judged against that cluster's records, and refused for good. Missed too |
+| Be a migration's destination | It asks for the keys before it owns the disk, and only owners got them. No reading found this |
 
+The last showed only under real libvirt with a narrow `host allow`: nearly every test allows `*`, which gives all keys.
 The fourth is the dangerous kind: no small test reaches it, and the disk stalls once the logs are full.
 So `access/fields.cc` names every field of the four records with who may set it, and a test fails on a field that it lacks.
 A field that is overlooked is still refused. Letting it pass by default would turn each new field of a manager's into a hole.

@@ -69,10 +69,15 @@ Task<std::vector<bool>> screen_disks(HostCaller& host, const pb::KeyRange& range
   for (pb::Entry& entry : *result.mutable_entries()) {
     pb::Disk disk;
     meta::decode_value(entry, disk);
-    const bool is_open = host.is_named_in(disk) || co_await host.is_given(disk);
+    const bool is_given = co_await host.is_given(disk);
+    const bool is_open = host.is_named_in(disk) || is_given;
     stay.push_back(is_open || range.end().empty());
     if (!range.end().empty()) continue;
     grant_new_layers(host, disk);
+    // A migration's destination makes sure of the keys before it owns the disk.
+    if (is_given && disk.owner() != host.name()) {
+      for (const LayerId layer : layers_of(disk)) host.connection.vouch({Kind::kChain, 0, layer});
+    }
     if (!is_open) entry.set_value(meta::encode_value(meta::commit_of(entry), public_part(disk)));
   }
   co_return stay;

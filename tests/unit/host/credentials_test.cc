@@ -579,6 +579,18 @@ TEST_P(Credentials, AnotherClustersRecordsRefuseNothing) {
   EXPECT_TRUE(says(ask(kManager, cluster::kPulse, pulse), "another cluster's metadata"));
 }
 
+TEST_P(Credentials, AMigrationsDestinationGetsTheKeys) {
+  pb::MigrateRequest request;
+  request.add_names("d");
+  request.set_host("host2");
+  request.set_needs_id(true);
+  const pb::Outcomes outcomes = command(admin::kMigrate, request);
+  admin::require_success(outcomes);
+  const auto destination = try_open(2, outcomes.outcomes(0).export_name());
+  ASSERT_TRUE(destination) << refusal;
+  EXPECT_EQ(destination->read(0), 7);
+}
+
 TEST_P(Credentials, AHostCannotUseAnothersMigration) {
   pb::MigrateRequest request;
   request.add_names("d");
