@@ -3,6 +3,7 @@
 from typing import Callable
 
 from cluster import MIB, Cluster
+from recovery import recover_with_restarts
 
 
 def leave_only_etcd0_with_data(cluster: Cluster) -> None:
@@ -29,8 +30,9 @@ def test_every_commit_is_recovered_though_the_last_member_lacks_a_quorum(
     leave_only_etcd0_with_data(cluster)
 
     assert "metadata recover" in cluster.refused("dev", "up", cluster.dir)
-    assert not cluster.json("metadata", "recover")["forced"]
+    recover_with_restarts(cluster, "etcd0")
     assert [disk["name"] for disk in cluster.json("disk", "ls")] == ["elected", "kept", "last"]
     cluster.wait_for_health("ok")
     assert cluster.read("kept", 0, MIB) == b"k" * MIB
-    assert list(cluster.dir.glob("etcd0/before-recovery-*/member/snap/db"))
+    kept = ("before-recovery-*/member", "kept-*")  # the second, if it was too late to found
+    assert any(list(cluster.dir.glob(f"etcd0/{each}/snap/db")) for each in kept)

@@ -23,7 +23,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import AWAY, DONE, DRAINED, EMPTIED, HOG, IMPORTING, SLOW, STORMS, UPGRADE, Fault
+from .record import AWAY, DONE, DRAINED, EMPTIED, HOG, SLOW, UPGRADE, Fault
 from .sightings import note_caches, note_packed_caches, note_state
 from .site import Site
 
@@ -32,10 +32,10 @@ Harm = contextlib.AbstractContextManager[None]
 ROUNDS = {"passing": 8, "node_damage": 9, "blackout": 2, "etcd_damage": 2, "late_orders": 2,
           "drain": 1, "long_outage": 2, "hosts_apart": 1, "full_pool": 1, "replace_node": 1,
           "staggered": 2, "manager_lost": 2, "power_cut": 4, "drive_failure": 3, "cache_damage": 3,
-          "slow_drives": 4, "unreadable": 2, "late_mount": 2, "restore": 2, "manager_apart": 2,
+          "slow_drives": 4, "unreadable": 2, "late_mount": 2, "manager_apart": 2,
           "rack_outage": 3, "rack_lost": 2, "etcd_lost": 3, "revocation": 2}
 # Releases have known bugs under these, so an upgrade meets them only once it is complete.
-AFTER_UPGRADES = ("unreadable", "late_mount", "restore", "manager_apart", "etcd_lost")
+AFTER_UPGRADES = ("unreadable", "late_mount", "manager_apart", "etcd_lost")
 NODE_DAMAGE = ["wipe", "wipe pool", "wipe log", "old copy", "old pool", "old log", "flip bits",
                "flip bits live"]
 STALL = 4000  # A node whose drive takes this many milliseconds counts as down.
@@ -247,34 +247,6 @@ class Faults:
                     self._linger()
             pond.recorder.add(Fault(AWAY, nodes, start, time.monotonic()))
         demand_health(pond)
-
-    def _restore(self) -> None:
-        """Of all of etcd, from a backup that lacks nothing. So `accept-loss` may lose nothing."""
-        pond, backup = self._pond, self._pond.folder / "backup.db"
-        demand_health(pond)
-        members = pond.names("etcd")
-        with self._down("kill all", [name for name in pond.names() if name not in members]):
-            time.sleep(1)  # For the last commits to be applied.
-            demand(pond, "the metadata can be backed up",
-                   lambda: pond.command("metadata", "backup", str(backup)).outcome == DONE)
-            with self._down("kill", members), self._noted("restore", members):
-                for member in members:
-                    demand(pond, f"{member} can be restored", lambda: DONE == pond.command(
-                        "metadata", "restore", str(backup), "--name", member).outcome)
-                    shutil.rmtree(self._old_copy(member), ignore_errors=True)
-            backup.unlink()
-        self._linger()
-        demand(pond, "a restore can be completed", self._complete_restore)
-        demand_health(pond)
-
-    def _complete_restore(self) -> bool:
-        pond = self._pond
-        for prefix in (*self._site.prefixes(), IMPORTING, STORMS):
-            listing = pond.command("disk", "ls", prefix, "--json")
-            for disk in json.loads(listing.output) if listing.outcome == DONE else []:
-                if disk["loss"]:
-                    pond.command("disk", "accept-loss", disk["name"])
-        return pond.command("resume-deletion").outcome == DONE and pond.is_healthy()
 
     def _long_outage(self) -> None:
         """Of the managers or etcd. Commands give up, and what they had asked for arrives later."""

@@ -29,7 +29,10 @@ inline Task<pb::RecoverReply> recover_from(rpc::Network& network, std::string ma
   request.set_force(force);
   const pb::BackupRecords records = backup_of(backup, request.id());
   request.set_backup_records(records.entries_size());
-  co_await network.peer(manager).call(admin::kOfferBackup, records, 5s);
+  // The manager may have just started.
+  while (!co_await attempt(network.peer(manager).call(admin::kOfferBackup, records, 5s))) {
+    co_await network.env().sleep(100ms);
+  }
   co_return co_await network.peer(manager).call(admin::kRecover, request, 5min);
 }
 

@@ -152,7 +152,8 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,
-        "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`");
+        "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
+        "If most have lost their data or are damaged, run `millpond metadata recover`");
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());

@@ -22,7 +22,7 @@ constexpr Duration kEtcdPatience = 15s;
 // Members give up no data while they have a quorum, so this need only outlast an election.
 constexpr Duration kFirstPatience = 5s;
 // Those that were running must be started again.
-constexpr Duration kMembersPatience = 1min;
+constexpr Duration kMembersPatience = 30s;
 constexpr Duration kOfferLife = 10min;
 // Enough for nodes that have just been started to open their pools, and be heard.
 constexpr Duration kNodesPatience = 10s;

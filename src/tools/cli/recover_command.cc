@@ -107,15 +107,14 @@ void add_recover_command(CLI::App& family, Context& context) {
   command.callback([&] { recover_metadata(context, force, file); });
 
   const auto refuse = [&](const std::string& name, std::string_view instead) {
-    add_command(family, name, "Removed: see `metadata recover`")
-        .group("")
-        ->allow_extras()
-        ->callback([=] {
-          throw Error(
-              Code::kInvalid,
-              "`metadata {}` has been removed, since the nodes keep a copy of every change. {}",
-              name, instead);
-        });
+    CLI::App& removed = *add_command(family, name, "Removed: see `metadata recover`").group("");
+    removed.add_option("FILE");
+    removed.add_option("--name,--from-stopped");
+    removed.callback([=] {
+      throw Error(Code::kInvalid,
+                  "`metadata {}` has been removed, since the nodes keep a copy of every change. {}",
+                  name, instead);
+    });
   };
   refuse("backup", "Finish the upgrade, and take this command out of your scripts");
   refuse("restore",

@@ -151,25 +151,29 @@ class Watch {
         [&](const auto& drive) { return is_up(status_.nodes(), drive.name) || has_failed(drive); });
   }
 
-  Task<> await_loss(rpc::Network& network, const etcd::MemberOptions& member) {
+  Task<> await_loss(rpc::Network& network) {
     while (!has_lost_etcd_) {
       co_await network.env().sleep(kMistakeShowsWithin);
-      has_lost_etcd_ = co_await etcd::has_lost_most(network, member.members);
+      if (config_.etcd_members.empty()) continue;
+      has_lost_etcd_ = co_await etcd::has_lost_most(network, config_.etcd_members.front().members);
     }
   }
 
+  // Nothing can join while etcd is lost.
   Task<> await_process(rpc::Network& network, const Process& process) {
+    const Promise<> ended;
+    TaskGroup waits(network.env());
+    waits.spawn(relay(await_joining(network, process), ended));
+    waits.spawn(relay(await_loss(network), ended));
+    co_await ended.get();
+  }
+
+  Task<> await_joining(rpc::Network& network, const Process& process) {
     Env& env = network.env();
     waiting_for_ = process.name;
     if (process.role == "etcd") {
-      const etcd::MemberOptions& member =
-          *std::ranges::find(config_.etcd_members, process.name, &etcd::MemberOptions::name);
-      const Promise<> ended;
-      TaskGroup waits(env);
-      waits.spawn(relay(etcd::await_member(env, member), ended));
-      waits.spawn(relay(await_loss(network, member), ended));
-      co_await ended.get();
-      co_return;
+      co_return co_await etcd::await_member(
+          env, *std::ranges::find(config_.etcd_members, process.name, &etcd::MemberOptions::name));
     }
     // The managers may still list the previous run as up, so see this one listen.
     for (const std::string& address : process.addresses) {

@@ -1,7 +1,7 @@
 // The store gives records that nobody wrote, or has lost some.
 #include <gmock/gmock.h>
 
-#include "protocol/meta/lineage.h"
+#include "protocol/meta/client.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -96,7 +96,7 @@ TEST_P(DamagedMetadata, RecordsOfEarlierReleasesGainChecksums) {
   EXPECT_EQ(client->read(0), 1);
   EXPECT_EQ(client->read(2), 3);
   let_go();
-  EXPECT_THAT(keys_without_checksum(), testing::ElementsAre(meta::lineage_key().text));
+  EXPECT_THAT(keys_without_checksum(), testing::IsEmpty());
 }
 
 }  // namespace

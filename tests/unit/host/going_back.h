@@ -28,16 +28,26 @@ inline Result<pb::RecoverReply> try_recover_from(sim::Stage& stage, sim::MemoryS
       10min);
 }
 
-// Every process runs on. Hosts are given new credentials, and deletion is left stopped.
-inline void go_back_to(sim::Stage& stage, sim::MemoryStore::Copy backup) {
+enum class Hosts : uint8_t { kRunOn, kRestart };
+
+inline void renew_credentials(sim::Stage& stage, Hosts hosts) {
+  for (sim::Member* host : stage.cluster.members(sim::Role::kHost)) {
+    stage.cluster.issue_credential(host->name(), (stage.env.unix_seconds() + 1) * 1'000'000);
+    if (hosts == Hosts::kRunOn) continue;
+    host->process.kill();
+    stage.cluster.start(*host);
+  }
+}
+
+// Nodes and managers run on. Hosts are given new credentials, and deletion is left stopped.
+inline void go_back_to(sim::Stage& stage, sim::MemoryStore::Copy backup,
+                       Hosts hosts = Hosts::kRunOn) {
   sim::Cluster& cluster = stage.cluster;
   cluster.store().wipe();
   stage.world.run_for(2s);
   for (sim::Member* node : cluster.members(sim::Role::kNode)) damage_copy_on(*node);
   unwrap(try_recover_from(stage, std::move(backup), /*force=*/true));
-  for (sim::Member* host : cluster.members(sim::Role::kHost)) {
-    cluster.issue_credential(host->name(), (stage.env.unix_seconds() + 1) * 1'000'000);
-  }
+  renew_credentials(stage, hosts);
 }
 
 }  // namespace millpond::host

@@ -121,6 +121,7 @@ TEST_P(LostMetadata, TakesNoBlankNodesWord) {
 TEST_P(LostMetadata, CountsAsARestoreIfItIsForced) {
   lose_etcd_and({first, second});
   EXPECT_TRUE(unwrap(try_recover(true)).forced());
+  renew_credentials(stage, Hosts::kRestart);
   for (sim::Member* node : {first, second}) cluster.start(*node);
   EXPECT_TRUE(eventually([&] { return command(admin::kStatus, {}).deletion_stopped(); }));
   command(admin::kResumeDeletion, {});

@@ -32,6 +32,12 @@ class PutBackMetadata : public Site {
       text += each.why() + ": " + each.action() + "\n";
     return text;
   }
+  // The site's own client would keep trying until the metadata is recovered.
+  template <class Request, class Reply>
+  bool is_carried_out(rpc::Method<Request, Reply> method, Request request = {}) {
+    admin::Client hasty(stage.network, cluster.manager_addresses());
+    return world.run(stage.process, attempt(hasty.call(method, request)), 1min).has_value();
+  }
   void expect_alarm() {
     world.run_for(5s);
     EXPECT_THAT(problems(), testing::HasSubstr("has gone back in time"));
@@ -284,7 +290,7 @@ TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
 TEST_P(PutBackMetadata, IsNoticedThenIfItLacksOnlyTheLastMoment) {
   lose_a_command_of_a_shared_store_after(0s);
   expect_alarm();
-  EXPECT_FALSE(try_command(admin::kListDisks, {}));
+  EXPECT_FALSE(is_carried_out(admin::kListDisks));
 }
 
 TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
@@ -296,7 +302,7 @@ TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
   pb::CreateDiskRequest request;
   request.set_name("next");
   request.set_size(kMiB);
-  EXPECT_FALSE(try_command(admin::kCreateDisk, request));
+  EXPECT_FALSE(is_carried_out(admin::kCreateDisk, request));
   expect_alarm();
 }
 
@@ -365,6 +371,8 @@ TEST_P(PutBackMetadata, IsNotRecoveredFromALongerBranchThatNeverCounted) {
   for (sim::Member* node : {first, second}) node->process.cut_power();
   // Each start is a revision.
   for (int i = 0; i < 10; ++i) {
+    world.run_for(2s);
+    command(admin::kTrustMetadata, {});
     world.run_for(2s);
     restart(*cluster.members(sim::Role::kManager)[0]);
   }
@@ -435,7 +443,7 @@ TEST_P(PutBackMetadata, LeavesNoCopyBehindOnceTheNewestIsBack) {
   Copy newest = cluster.store().save();
   restart_all_with(std::move(old));
   expect_alarm();
-  std::ignore = try_command(admin::kCheck, {});
+  EXPECT_FALSE(is_carried_out(admin::kCheck));
   world.run_for(20s);
   restart_all_with(std::move(newest));
   world.run_for(10s);
@@ -478,7 +486,7 @@ class RestoredMetadata : public PutBackMetadata {
 
   void restore_after_a_power_cut(Copy backup) {
     restart_all_with({.revision = 1});
-    go_back_to(stage, std::move(backup));
+    go_back_to(stage, std::move(backup), Hosts::kRestart);
     world.run_for(10s);
   }
   void turn_logs_over(Client& guest) {

@@ -535,7 +535,9 @@ TEST_F(Restore, IsNotFoundAgainBecauseOfAProcessThatOutlivedIt) {
   world.run_for(10s);
   EXPECT_FALSE(deletion_stopped());
   EXPECT_EQ(reached(), 1);
-  EXPECT_LE(directory.view().revision(), store.revision());
+  EXPECT_LE(directory.view().revision() - meta::base_of_leap(directory.view().leap()),
+            store.revision());
+  EXPECT_GT(directory.view().leap(), 0);
 }
 
 TEST_F(Restore, IsNotSuspectedForAStaleRead) {
