@@ -64,7 +64,7 @@ pb::Disk public_part(const pb::Disk& disk) {
 
 // These two say which entries stay.
 Task<std::vector<bool>> screen_disks(HostCaller& host, const pb::KeyRange& range,
-                                     pb::RangeResult& result) {
+                                     pb::RangeResult& result, Revision revision) {
   std::vector<bool> stay;
   for (pb::Entry& entry : *result.mutable_entries()) {
     pb::Disk disk;
@@ -73,7 +73,7 @@ Task<std::vector<bool>> screen_disks(HostCaller& host, const pb::KeyRange& range
     const bool is_open = host.is_named_in(disk) || is_given;
     stay.push_back(is_open || range.end().empty());
     if (!range.end().empty()) continue;
-    grant_new_layers(host, disk);
+    co_await grant_all(host, disk, revision);
     // A migration's destination makes sure of the keys before it owns the disk.
     if (is_given && disk.owner() != host.name()) {
       for (const LayerId layer : layers_of(disk)) host.connection.vouch({Kind::kChain, 0, layer});
@@ -116,7 +116,8 @@ Task<> screen(HostCaller& host, const pb::KeyRange& range, pb::RangeResult& resu
               Revision revision) {
   if (result.entries().empty()) co_return;
   std::vector<bool> stay;
-  if (is_within(range, meta::disks().text)) stay = co_await screen_disks(host, range, result);
+  if (is_within(range, meta::disks().text))
+    stay = co_await screen_disks(host, range, result, revision);
   if (is_within(range, meta::all_snapshots().text))
     stay = co_await screen_snapshots(host, range, result, revision);
   if (std::ranges::count(stay, false) == 0) co_return;
