@@ -27,6 +27,8 @@ namespace {
 using log::Verdict;
 using ConnectionPtr = std::shared_ptr<rpc::Connection>;
 
+constexpr Duration kStuckAfter = 10s;
+
 // The log as recovery found it.
 struct Storage {
   Storage(Device opened, const Pins& pins)
@@ -63,6 +65,7 @@ class Service::State {
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
+  uint64_t room_while_stuck(uint64_t slack = 0) const;
   bool may_release(const rpc::Connection& from, DiskId disk) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
@@ -85,6 +88,7 @@ class Service::State {
   admission::Governor governor_;
   admission::TenantShares tenants_;
   admission::LagMeter lag_{env_};
+  Time flowing_at_ = env_.now();  // when it last got a release, or held too little to ask for one
   Debt debt_;
   Fetcher fetcher_;
   Peers peers_;
@@ -151,6 +155,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     peer.bytes_since_manager = 0;
   });
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
+    flowing_at_ = env_.now();
     peers_.of(from)->bytes_since_manager = 0;
     reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
     if (may_release(*from, release.disk())) index_.release(release);
@@ -176,6 +181,18 @@ bool Service::State::has_had_its_part(SessionId session, uint64_t bytes) const {
   const double taken = space.fill() * static_cast<double>(space.ordinary_bytes());
   return bytes + static_cast<uint64_t>(taken) > space.whole_bytes() &&
          sessions_.has_rival(session, env_.now());
+}
+
+// Records that cannot be destaged get their copies again in other logs, if one is lost. Of three
+// logs, each survivor must then take half as much again as it holds, in chunks that may be only
+// three quarters full. So a log that gets no releases stops when its records take half of it. A
+// tiny one, which a few writes fill, can spare nothing.
+uint64_t Service::State::room_while_stuck(uint64_t slack) const {
+  const Space& space = storage_->space;
+  if (space.capacity_bytes() < 16 * kMiB || env_.now() < flowing_at_ + kStuckAfter)
+    return UINT64_MAX;
+  const uint64_t most = space.whole_bytes() / 2 + slack;
+  return most - std::min(most, space.live_bytes());
 }
 
 // The answer to an append that is not to be written.
@@ -207,6 +224,12 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero && !is_recopied;
   if (is_write && has_had_its_part(peer->session, peer->bytes_since_manager)) {
     probe("log.host_had_its_part");
+    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
+    return;
+  }
+  // A host sends a record to its usual logs first, even if it was others that promised the room.
+  if (is_write && room_while_stuck(log::kMaxRecordBytes) == 0) {
+    probe("log.kept_room_for_repair");
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
     return;
   }
@@ -293,6 +316,7 @@ Task<> Service::State::time_drive() {
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
   sessions_.note_renewal(request, now);
+  if (storage_->space.live_bytes() < storage_->space.whole_bytes() / 4) flowing_at_ = now;
   const bool yields = sessions_.must_yield(request, now);
   if (request.waiting() && !yields) {
     governor_.note_waiting(now, request.lowest());
@@ -313,7 +337,9 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
     const uint64_t stranded = request.room().stranded();
     const uint64_t held = std::max(stranded, reservations_.unreleased(request.session(), now));
     const bool is_barred = stranded > 0 && has_had_its_part(request.session(), held);
-    const Space::Room room = is_barred ? Space::Room() : writer_.room();
+    const uint64_t most = is_barred ? 0 : room_while_stuck();
+    const Space::Room room{.ordinary = std::min(writer_.room().ordinary, most),
+                           .front = std::min(writer_.room().front, most)};
     reply.set_room(reservations_.renew(request.room(), room, now));
   } else {
     reservations_.note_older_host(now);

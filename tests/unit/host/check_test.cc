@@ -230,11 +230,24 @@ TEST_P(Checking, AfterItAFreeChunkWithTwoBadEndsCastsNoDoubtOnItsLog) {
   EXPECT_EQ(damage(), 0);
 }
 
-TEST_P(Checking, ItFailsWhileABadRecordCannotBeDestaged) {
+TEST_P(Checking, ItMendsABadRecordThatCannotBeDestaged) {
   log_noise();
   first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);
   for (size_t i = 0; i < 3; ++i) host(i).kill();
-  EXPECT_THAT(faults(), ElementsAre(HasSubstr("its log has bad copies")));
+  EXPECT_THAT(faults(), IsEmpty());
+  wipe(*second);
+  cluster.start(*cluster.members(sim::Role::kHost)[1]);
+  world.run_for(kPatience);
+  EXPECT_EQ(open(1, attach(1, /*force=*/true))->read_bytes(0).text(), noise(1).text());
+}
+
+TEST_P(Checking, ItFailsWhileABadRecordCanBeNeitherDestagedNorMended) {
+  log_noise();
+  first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  for (const sim::Member* other : {second, spare})
+    wires.cut_one_way(first->process, other->process);
+  EXPECT_THAT(faults(), testing::Contains(HasSubstr("its log has bad copies")));
 }
 
 TEST_P(Checking, ItNamesJustThoseThatReadALostBlock) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/log/protocol.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
@@ -120,9 +121,10 @@ TEST_P(StuckTail, HasARottenRecordMendedByACheck) {
 
 TEST_P(StuckTail, HasARottenRecordMendedWithNoOwnerAndNoManager) {
   const pb::Disk disk = record();
-  rot_first_write();
   manager().pause();
+  rot_first_write();
   host(0).kill();
+  ASSERT_FALSE(first_record_in(*second, disk).empty());
   EXPECT_TRUE(first_record_in(*first, disk).empty());
   world.run_for(kPatience);
   EXPECT_FALSE(first_record_in(*first, disk).empty());
@@ -136,6 +138,59 @@ TEST_P(StuckTail, IsNotCopiedIfItCanBeDestaged) {
   lose_log(*first);
   EXPECT_EQ(recopied(), 0);
   expect_writes_on_another_host();
+}
+
+class FullStuckLogs : public Site {
+ protected:
+  static constexpr uint32_t kWriteBlocks = 32;
+  static constexpr size_t kDisks = 12;
+
+  FullStuckLogs() : Site(256 * kMiB, 20 * kMiB) {}
+
+  static std::string name(size_t disk) { return fmt::format("d{}", disk); }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullStuckLogs, testing::Values(1));
+
+TEST_P(FullStuckLogs, HaveRoomForTheRecordsOfOneThatIsLost) {
+  std::vector<std::unique_ptr<Client>> guests;
+  for (size_t i = 0; i < kDisks; ++i) {
+    create(name(i));
+    guests.push_back(open(i % 3, name(i)));
+  }
+  cluster.store().available = false;
+  std::vector<uint64_t> written(kDisks);
+  std::vector<bool> is_stopped(kDisks);
+  for (uint64_t at = 0; at < kDiskBlocks; at += kWriteBlocks) {
+    world.run_for(4s);
+    for (size_t i = 0; i < kDisks; ++i) {
+      is_stopped[i] =
+          is_stopped[i] || !guests[i]->succeeds(guests[i]->send_write(at, 1, kWriteBlocks));
+      if (!is_stopped[i]) written[i] = at + kWriteBlocks;
+    }
+  }
+  ASSERT_THAT(is_stopped, testing::Each(true));
+
+  first->process.kill();
+  world.run_for(2min);
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+  cluster.store().available = true;
+  for (sim::Member* each : cluster.members(sim::Role::kHost)) cluster.start(*each);
+  for (size_t i = 0; i < kDisks; ++i) {
+    // Nobody can know that no later write went to those two.
+    ASSERT_TRUE(eventually([&] { return !record(name(i)).loss().empty(); }, 1min));
+    pb::AcceptLossRequest request;
+    request.set_name(name(i));
+    command(admin::kAcceptLoss, request);
+    pb::AttachRequest attachment;
+    attachment.add_names(name(i));
+    attachment.set_host(host(0).name());
+    attachment.set_force(true);
+    *attachment.add_askers() = meta::to_record(sim::kOldProgram);
+    const std::string token = command(admin::kAttach, attachment).outcomes(0).export_name();
+    const std::unique_ptr<Client> reader = open(0, token.empty() ? name(i) : token);
+    for (uint64_t at = 0; at < written[i]; at += kWriteBlocks) ASSERT_EQ(reader->read(at), 1);
+  }
 }
 
 }  // namespace
