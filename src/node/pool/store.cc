@@ -247,7 +247,10 @@ Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
 }
 
 void Store::note_failed_write(const Error& error) {
-  if (error.code() == Code::kNoSpace) file_system_full_until_ = env_.now() + kFullFileSystemRetry;
+  // A file system that is seen to be full is also seen to have room again.
+  if (error.code() == Code::kNoSpace && !file_->file_system_is_full()) {
+    file_system_full_until_ = env_.now() + kFullFileSystemRetry;
+  }
   spdlog::warn("cannot write to the pool in {}: {}", path_, error.what());
 }
 
