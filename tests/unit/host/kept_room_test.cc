@@ -79,6 +79,7 @@ TEST_F(KeptRoomOfRacks, APoolThatIsTooFullForThatStillKeepsAMachinesAndRefusesNo
   plan.keeps_rebuild_room = true;
   restart_manager();
   EXPECT_THAT(problems(), HasSubstr("is not kept back"));
+  EXPECT_GT(status().kept_back_bytes(), 0);
   EXPECT_TRUE(fill(74 * kMiB));
   ASSERT_FALSE(fill());
   kill_fullest_node();

@@ -44,6 +44,13 @@ TEST_P(Stalls, DoNotProlongADoubtAboutLostData) {
   }
 }
 
+TEST_P(Stalls, ADoubtDoesNotWaitForTheRestAfterTheLast) {
+  for (int i = 0; i < 2; ++i) {
+    doubt();
+    ASSERT_TRUE(eventually([&] { return !is_doubted(); }, 2s)) << i;
+  }
+}
+
 TEST_P(Stalls, ACleanCheckEndsADoubt) {
   doubt();
   ASSERT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());
