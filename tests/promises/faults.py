@@ -302,7 +302,7 @@ class Faults:
     def _replace_log(self, drive: str) -> None:
         self._upgrade(len(self._pond.outdated), "manager")  # One of 0.6.0 lacks the command.
         demand(self._pond, f"the log of {drive} can be replaced",
-               lambda: self._pond.command("node", "replace-log", drive).outcome == DONE)
+               lambda: self._pond.command("node", "replace", drive).outcome == DONE)
 
     def _node_damage(self) -> None:
         """Mostly with a host dying at the same instant, and sometimes with everything."""
