@@ -7,7 +7,7 @@ from typing import Callable
 from cluster import MIB, Cluster, wait_until
 from stored import SHAPE, become_one_before_encryption, change_cluster_key, derive_master_key
 from test_keys import problems, restore, wait_for_keystore
-from test_upgrade import assert_stored
+from test_upgrade import assert_stored, replace_master_key
 
 
 def replace_the_key(cluster: Cluster, new: Path) -> None:
@@ -96,3 +96,14 @@ def test_the_master_key_is_not_replaced_while_a_tenant_has_a_key(
     cluster.cli("tenant", "rm", "acme", "--erase")
     cluster.cli("key", "replace", new)
     wait_until(lambda: cluster.cli("key", "show").stdout == new.read_text(), "the new key")
+
+
+def test_what_is_written_under_the_second_key_counts_for_default(cluster: Cluster) -> None:
+    wait_for_keystore(cluster)
+    replace_master_key(cluster)
+    cluster.create("d", MIB)
+    for _ in range(2):  # The second opening finds the key's number in the disk's record.
+        cluster.write("d", 0, os.urandom(MIB))
+        cluster.cli("disk", "detach", "d")
+    wait_until(lambda: cluster.json("tenant", "info", "default")["io"]["written_bytes"] == 2 * MIB,
+               "its usage")

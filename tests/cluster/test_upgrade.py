@@ -244,20 +244,22 @@ def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluste
 def test_nothing_new_is_stored_until_the_last_machine_is_upgraded(old: Cluster) -> None:
     old.program = MILLPOND
     assert "upgrade the managers" in old.refused("tenant", "create", "acme")
-    upgrade(old, *processes_of(0), *processes_of(1), "manager2", "node2")
+    old.kill_all()
+    old.start(*(name for name in old.processes() if name != "host2"))
+    old.wait_for_member("host0", up=True)
     assert "finish the upgrade" in old.refused("tenant", "create", "acme")
     assert "it waits for host host2" in str(old.status()["problems"])
     assert old.etcdctl(*LEVEL).startswith(r"\x07")
 
 
-def test_upgraded_machines_go_back_until_the_last_is_upgraded(
+def test_an_upgraded_machine_goes_back_until_the_last_is_upgraded(
     old: Cluster, clients: Clients
 ) -> None:
     old.create("d", "1M")
-    upgrade(old, *processes_of(0), *processes_of(1))
+    upgrade(old, *processes_of(0))
     vm = clients.vm(old.attach("d", "host0", "--qemu"), delay=60)
     assert vm.does("write -P 1")
-    restart_as(RELEASE, old, *processes_of(0), *processes_of(1))
+    restart_as(RELEASE, old, *processes_of(0))
     assert vm.does("read -P 1") and vm.does("write -P 2")
     assert old.json("check")["faults"] == []
 

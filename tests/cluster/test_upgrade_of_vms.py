@@ -37,7 +37,8 @@ def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path) -> None:
         replace_master_key(cluster)
 
         install(b, RELEASE, MILLPOND)
-        upgrade(cluster, "manager0", "node1", "host1")
+        upgrade(cluster, "manager0")
+        upgrade(cluster, "node1", "host1")
         assert "in use on host0" in b.virsh("start", "vm", status=1)
         for source, destination in ((a, b), (b, a)):
             source.migrate(destination)
