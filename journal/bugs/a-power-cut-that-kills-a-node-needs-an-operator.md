@@ -13,7 +13,7 @@ survivor only lacks some: reads of those wait, and `status` names the node. A no
 start. So it never drops a group that the members have not been compared with, whatever pools it came with before.
 It needs level 6. A start [without the pool](a-blank-pool-frees-the-last-copies-in-its-log.md) can still cost what was unsettled in the log.
 
-**Open for logs: no cure is safe.** Disks that were attached wait until the node is back or removed. Let a log be copied, take one more write with its partner, and be put back after a power cut, while the partner stays away.
+**Open for logs: no cure is safe.** Disks that [were in use](../ended-epochs.md) wait until the node is back, removed or [skipped](../start-without.md). Let a log be copied, take one more write with its partner, and be put back after a power cut, while the partner stays away.
 All that can be reached then equals a power cut before that write. So whatever opens the disk unaided after an ordinary cut also opens it here, and loses an acknowledged write, though only one node has lost storage.
 Only a third durable copy before each answer would tell the two apart.
 
@@ -30,4 +30,4 @@ Making it wait for its pool hung 6 of 600 seeds: a pool that is really lost must
 
 **Rejected.** Recording which pool is unheard: an old copy has the same identity.
 
-**Tests.** `FatalPowerCut.*`, of which the unaided opening is expected to fail, `PowerCutWithAnOldPool.*`, and the simulator's `fatal_blackout`.
+**Tests.** `FatalPowerCut.*`, `PowerCutWithAnOldPool.*`, and the simulator's `fatal_blackout`.

@@ -16,6 +16,6 @@ At first that left out a manager which waits for the nodes' word after a power c
 
 **Not chosen.** Storing the addresses. A host has no lasting place, and a machine that was off while managers were added would have none.
 
-**What is left.** A process that has never registered at its address cannot be called. Commands use only their file.
+**What is left.** A process that has never registered at its address cannot be called. A host notes what it has learnt beside its socket, for the commands of its machine. That place need not last, since the host learns it again. Commands on other machines use only their file.
 
 **Test.** `test_nodes_and_hosts_outlive_the_only_manager_that_they_were_told_of` and `test_a_node_and_a_host_start_though_they_list_only_a_lost_manager`.
