@@ -86,16 +86,6 @@ void evict(pb::Disk& disk, const pb::DetachOrder& order, meta::LastRecord last) 
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
 
-Task<> resume_once_current(Env& env, std::shared_ptr<OwnedDisk> owned) {
-  while (owned->is_opening()) co_await owned->changed.wait();
-  while (owned->disk && !owned->is_over() && !owned->disk->has_ended() &&
-         !co_await attempt(owned->disk->refresh())) {
-    co_await env.sleep(kRetryPause);
-  }
-  --owned->giving_way;
-  owned->changed.notify_all();
-}
-
 // For a disk that this host had as it crashed. Throws kBusy while that is held back.
 Task<uint32_t> strikes_after_crash(disk::Context& context, meta::Reader& reader,
                                    const pb::Disk& disk) {
@@ -284,8 +274,22 @@ meta::LastRecord OwnedDisks::suspend_writes(const pb::Disk& disk, uint64_t ticke
 
 void OwnedDisks::resume_writes(uint64_t ticket) {
   for (const auto& owned : suspended_[ticket])
-    tasks_.spawn(resume_once_current(context_.env, owned));
+    tasks_.spawn(resume_once_current(owned));
   suspended_.erase(ticket);
+}
+
+// A connection that has written does not look at the record again, so a disk that has moved leaves.
+Task<> OwnedDisks::resume_once_current(std::shared_ptr<OwnedDisk> owned) {
+  while (owned->is_opening()) co_await owned->changed.wait();
+  while (owned->serving() && !co_await attempt(owned->disk->refresh())) {
+    co_await context_.env.sleep(kRetryPause);
+  }
+  const bool has_moved =
+      owned->serving() && !hosts_in_the_way(owned->disk->record(), context_.host, true).empty();
+  if (has_moved) owned->enter(OwnedDisk::State::kYielding);
+  --owned->giving_way;
+  owned->changed.notify_all();
+  if (has_moved) co_await attempt(leave_for_destination(owned));
 }
 
 // The commit decides between this and a cancellation. It ends the source's attachment, so that the
@@ -314,6 +318,10 @@ Task<> OwnedDisks::give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder or
   // The destination's host commits its opening without a word to the owner.
   co_await owned->disk->refresh();
   co_await commit_giving_way(owned, order);
+  co_await leave_for_destination(owned);
+}
+
+Task<> OwnedDisks::leave_for_destination(std::shared_ptr<OwnedDisk> owned) {
   probe("host.gave_way");
   const Result<> done = co_await attempt(owned->disk->detach({}, {}, /*for_host=*/true));
   if (!owned->disk->has_ended()) abandon(*owned->disk);

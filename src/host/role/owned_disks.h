@@ -108,6 +108,8 @@ class OwnedDisks {
   Task<> await_handover(std::shared_ptr<OwnedDisk> owned, uint64_t migration);
   Task<> commit_giving_way(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order);
   Task<> give_way(std::shared_ptr<OwnedDisk> owned, pb::DetachOrder order);
+  Task<> leave_for_destination(std::shared_ptr<OwnedDisk> owned);
+  Task<> resume_once_current(std::shared_ptr<OwnedDisk> owned);
   Task<> close_connections(std::shared_ptr<OwnedDisk> owned, const pb::DetachOrder& order,
                            const Update& update);
   Task<> keep_detaching_unused(Duration time);

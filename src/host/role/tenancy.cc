@@ -70,7 +70,7 @@ void Tenancy::give_up_io() {
   if (counted_.reads() == before.reads() && counted_.writes() == before.writes()) return;
   pb::DiskIo& disk = all_.io_.emplace_back();
   disk.set_name(disk_.record().name());
-  disk.set_tenant(disk_.record().tenant());
+  disk.set_tenant(packing::customer_of(disk_.record().tenant()));
   pb::IoTotals& io = *disk.mutable_io();
   io.set_reads(counted_.reads() - before.reads());
   io.set_writes(counted_.writes() - before.writes());

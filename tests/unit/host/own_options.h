@@ -8,7 +8,7 @@ namespace millpond::host {
 
 // Fills in where the host is, and its memory. Disks open by name.
 inline Task<> serve_with(sim::Stage& stage, sim::Process& host, Options options) {
-  rpc::Network network(host.env(), stage.cluster.handshake());
+  rpc::Network network(host.env(), stage.cluster.handshake_for(host));
   options.name = host.name();
   options.managers = stage.cluster.manager_addresses();
   options.address = sim::Cluster::address_of(host.name());

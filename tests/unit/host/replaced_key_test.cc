@@ -1,6 +1,8 @@
 // Disks while the master key is replaced.
 #include <gmock/gmock.h>
 
+#include "protocol/admin/tenants.h"
+#include "protocol/cluster/usage.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/key_replacement.h"
@@ -86,6 +88,37 @@ TEST_P(ReplacedKey, AnOpenDiskGoesOnUnderTheNewOne) {
   EXPECT_FALSE(is_on_a_drive(kKept, client->read_bytes(kKept)));
   EXPECT_EQ(client->read(0), 2);
   EXPECT_THAT(problems(), testing::HasSubstr("former master key"));
+}
+
+TEST_P(ReplacedKey, ATenantsDiskStaysUnderItsTenantsKey) {
+  replace();
+  await_conversion();
+  pb::TenantRequest tenant;
+  tenant.set_name("acme");
+  command(admin::kCreateTenant, tenant);
+  create("acme:e");
+  const pb::Disk made = record("acme:e");
+  open(1, "acme:e")->write(0, 7);
+  snapshot("acme:e@s");
+  ASSERT_TRUE(eventually([&] { return record("acme:e").destaged() > 0; }));
+  EXPECT_EQ(record("acme:e").tenant(), made.tenant());
+  const std::vector<pb::Layer> layers = cluster.store().records(meta::layers());
+  const pb::Layer& written = *std::ranges::find(layers, made.layer(), &pb::Layer::id);
+  ASSERT_EQ(written.keys_size(), 1);
+  EXPECT_EQ(written.keys(0).tenant(), made.tenant());
+}
+
+TEST_P(ReplacedKey, ItsNumberIsTakenForNoTenants) {
+  replace();
+  await_conversion();
+  client->write(1, 3);
+  snapshot("d@later");
+  world.run_for(20s);
+  for (const pb::Layer& layer : cluster.store().records(meta::layers()))
+    EXPECT_EQ(layer.tenant(), 0);
+  const pb::HostUsage usage = cluster.store().records(cluster::host_usages()).at(0);
+  ASSERT_EQ(usage.tenants_size(), 1);
+  EXPECT_EQ(usage.tenants(0).tenant(), 0);
 }
 
 TEST_P(ReplacedKey, IsWarnedOfWhileACutOffHostWritesUnderTheFormer) {

@@ -167,6 +167,20 @@ TEST_P(VmOrders, NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess) {
   EXPECT_FALSE(try_open(1, "d", later));
 }
 
+TEST_P(VmOrders, NorDoesOneThatComesAfterItsHookHasExitedUndoForce) {
+  pb::VmOrder late = order_for(1);
+  Process hook = start();
+  *late.add_askers() = meta::to_record(hook->name());
+  ASSERT_TRUE(tell(1, control::kAttachVm, late)) << refusal;
+  hook.reset();
+  ASSERT_TRUE(tell(1, control::kAttachVm, order_for(1))) << refusal;
+  detach(/*force=*/true);
+  EXPECT_FALSE(tell(1, control::kAttachVm, late));
+  const ProcessName& later = newcomer();
+  wires.pid_files[late.pid_file()] = later.pid;
+  EXPECT_FALSE(try_open(1, "d", later));
+}
+
 TEST_P(VmOrders, VmsThatOnlyReadShareADisk) {
   std::vector<Vm> readers;
   for (const char* pid_file : {"/run/a.pid", "/run/b.pid"}) {
@@ -750,6 +764,111 @@ TEST_P(VmOrders, ACompactionOfTheMetadataFailsNoStartOfAVm) {
   EXPECT_TRUE(tell(0, control::kAttachVm, order_for(0, "d@s"))) << refusal;
 }
 
+TEST_P(VmOrders, ASaveWithNoChecksumFitsOnlyIfNothingHasWrittenItsFileSince) {
+  pb::Process stamp = stop(0, boot(0));
+  const auto file_of = [&](int64_t written) {
+    pb::Process file = stamp;
+    file.set_memory(7);
+    file.set_written_from(written);
+    file.set_written_until(written);
+    return file;
+  };
+  vouch(stamp);  // as an earlier release does
+  EXPECT_FALSE(resume(1, file_of(150)).disk);
+  stamp.set_written_from(100);
+  stamp.set_written_until(200);
+  vouch(stamp);
+  for (const int64_t written : {99, 201}) {
+    EXPECT_FALSE(resume(1, file_of(written)).disk);
+    EXPECT_THAT(refusal, HasSubstr("edited or copied"));
+  }
+  EXPECT_TRUE(resume(1, file_of(150)).disk) << refusal;
+}
+
+// A VM with the disks d and e has migrated from host 0 to host 1, and libvirt has paused its source.
+class TwoDisks : public VmOrders {
+ protected:
+  void SetUp() override {
+    create("e");
+    source = boot(0);
+    ASSERT_TRUE(tell(0, control::kAttachVm, order_for(0, "e"))) << refusal;
+    sources_e = open(0, "e", source.process->name());
+    sources_e->write(0, 2);
+    ASSERT_TRUE(tell(1, control::kAttachVm, moving("e", "d"))) << refusal;
+    moved = launch(1, moving("d", "e"));
+    moveds_e = open(1, "e", moved.process->name());
+    hand_over();
+  }
+  pb::VmOrder moving(const std::string& name, const std::string& with) const {
+    pb::VmOrder order = order_for(1, name);
+    *order.mutable_resumes() = meta::to_record(source.process->name());
+    order.set_migrating(true);
+    order.add_with(with);
+    return order;
+  }
+  Task<> confirm_unawaited() {
+    co_await attempt(stage.network.peer(host(1).name() + ":1")
+                         .call(control::kConfirmVm, order_for(1), kPatience));
+  }
+  // How many of the two it can write, on new connections where it needs them.
+  int disks_of(const Vm& vm, size_t index, Client& e) {
+    int written = 0;
+    for (const auto& [name, old] : {std::pair("d", vm.disk.get()), std::pair("e", &e)}) {
+      if (index == 1) tell(1, control::kConfirmVm, order_for(1, name));
+      bool writes = old->succeeds(old->send_write(1, 5));
+      if (!old->is_open()) {
+        const auto again = try_open(index, name, vm.process->name());
+        writes = again && again->succeeds(again->send_write(1, 5));
+      }
+      written += writes ? 1 : 0;
+    }
+    return written;
+  }
+
+  Vm source;
+  Vm moved;
+  std::unique_ptr<Client> sources_e;
+  std::unique_ptr<Client> moveds_e;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoDisks, kSeeds);
+
+TEST_P(TwoDisks, ASourceThatIsResumedKeepsNoneOnceOneHasMoved) {
+  ASSERT_TRUE(tell(1, control::kConfirmVm, order_for(1))) << refusal;
+  wires.linked_files.clear();
+  EXPECT_EQ(disks_of(source, 0, *sources_e), 0);
+  EXPECT_EQ(disks_of(moved, 1, *moveds_e), 2);
+}
+
+TEST_P(TwoDisks, NoneMovesOnceOneHasBeenCalledOff) {
+  ASSERT_EQ(run(admin::kMigrate, {}, "e"), "");  // as `disk migrate --cancel`
+  EXPECT_FALSE(tell(1, control::kConfirmVm, order_for(1)));
+  wires.linked_files.clear();
+  EXPECT_EQ(disks_of(source, 0, *sources_e), 2);
+  EXPECT_EQ(disks_of(moved, 1, *moveds_e), 0);
+}
+
+class TwoDisksUnderFaults : public TwoDisks {};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoDisksUnderFaults, testing::Range(1, 25));
+
+// The seed also chooses the moment and the fault.
+TEST_P(TwoDisksUnderFaults, OneSideHasBothAndTheOtherHasWrittenNeither) {
+  cluster.store().latency = {5ms, 5ms};
+  if (GetParam() % 3 == 1) cluster.store().lost_reply_rate = 0.5;
+  TaskGroup service(stage.env);
+  service.spawn(confirm_unawaited());
+  world.run_for(GetParam() / 3 * 25ms);
+  wires.linked_files.clear();
+  const Client::Ticket resumed = sources_e->send_write(0, 3);
+  world.run_for(1ms);
+  if (GetParam() % 3 == 2) restart_host(0);
+  world.run_for(kPatience);
+  cluster.store().lost_reply_rate = 0;
+  const int kept = disks_of(source, 0, *sources_e);
+  EXPECT_THAT(kept, testing::AnyOf(0, 2));
+  EXPECT_EQ(disks_of(moved, 1, *moveds_e), 2 - kept);
+  EXPECT_FALSE(kept == 0 && sources_e->has_succeeded(resumed));
+}
+
 // The clone "c" of d@s, whose first block is 1, resets when its VM stops. That has written a 3.
 class OnStop : public VmOrders {
  protected:
@@ -769,6 +888,11 @@ class OnStop : public VmOrders {
   pb::VmOrder about_this_run(pb::VmOrder order) const {
     *order.mutable_resumes() = meta::to_record(running.process->name());
     return order;
+  }
+  void vouch_for_save(const pb::Process& stamp) {
+    pb::VmOrder voucher = order_for(0, "c");
+    *voucher.mutable_stamp() = stamp;
+    ASSERT_TRUE(tell(record("c").owner() == host(1).name() ? 1 : 0, control::kVouchForVm, voucher));
   }
   pb::VmOrder word_of_stop(size_t index) const {
     pb::VmOrder word = order_for(index, "c");
@@ -793,13 +917,14 @@ TEST_P(OnStop, OnlyAStopResets) {
   pb::VmOrder moving = about_this_run(order_for(1, "c"));
   moving.set_migrating(true);
   Vm source = std::exchange(running, launch(1, moving));
-  ASSERT_TRUE(tell(1, control::kConfirmVm, moving));
   source = {};
+  ASSERT_TRUE(tell(1, control::kConfirmVm, moving));
   running.disk->write(1, 4);
 
   const pb::VmOrder resuming = about_this_run(order_for(2, "c"));
   running = {};
   ASSERT_TRUE(tell(1, control::kReleaseVm, moving));
+  vouch_for_save(resuming.resumes());
   world.run_for(1min);
   running = launch(2, resuming);
   EXPECT_EQ(running.disk->read(0), 3);
@@ -833,12 +958,23 @@ TEST_P(OnStop, LateWordOfAStopSparesALaterSave) {
   running.disk->write(0, 5);
   const pb::VmOrder resuming = about_this_run(order_for(1, "c"));
   running = {};
+  vouch_for_save(resuming.resumes());
   EXPECT_TRUE(tell(0, control::kEndVm, to_host));
   world.run(stage.process, stage.network.peer(cluster.manager_addresses()[0])
                                .call(admin::kVmStopped, to_manager, kPatience));
   running = launch(1, resuming);
   ASSERT_TRUE(running.disk) << refusal;
   EXPECT_EQ(running.disk->read(0), 5);
+}
+
+TEST_P(OnStop, ASaveThatWasVouchedForIsSparedUntilTheNextBoot) {
+  const pb::VmOrder word = word_of_stop(0);
+  running = {};
+  vouch_for_save(word.running());
+  const uint64_t saved = record("c").layer();
+  ASSERT_TRUE(tell(0, control::kEndVm, word)) << refusal;
+  EXPECT_EQ(record("c").layer(), saved);
+  EXPECT_EQ(launch(0, booting(0)).disk->read(0), 1);
 }
 
 TEST_P(OnStop, TheNextImageIsTakenOnceAndOneThatIsGoneStopsNoBoot) {
