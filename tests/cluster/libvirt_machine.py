@@ -14,6 +14,7 @@ from cluster import MILLPOND, Cluster, run, wait_until
 
 HERE = Path(__file__).parent
 SOCKET = "/run/millpond/nbd.sock"
+POLICIES = "error_policy='stop' rerror_policy='stop'"
 QEMU_SETTINGS = """
 user = "root"
 group = "root"
@@ -200,8 +201,7 @@ def made_to_pause(disks: str) -> str:
     """What `device_xml` gives under a libvirt before 9.2."""
     if not qemu_waits_for_hosts():
         return disks
-    policies = "error_policy='stop' rerror_policy='stop'"
-    return disks.replace("<reconnect delay='300'/>", "").replace("<driver", f"<driver {policies}")
+    return re.sub("<reconnect [^>]*>", "", disks).replace("<driver", f"<driver {POLICIES}")
 
 
 def domain_xml(disks: str, firmware: str = "") -> str:

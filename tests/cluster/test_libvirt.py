@@ -14,7 +14,7 @@ import pytest
 from cluster import MILLPOND, PATIENCE, Cluster, run, wait_until
 from conftest import SMALL
 from libvirt_machine import (
-    SOCKET, Machine, create_guest, device_xml, domain_xml, export_of, made_to_pause,
+    POLICIES, SOCKET, Machine, create_guest, device_xml, domain_xml, export_of, made_to_pause,
 )
 from recovery import back_up, go_back_to
 
@@ -22,6 +22,7 @@ Machines = tuple[Machine, Machine]
 # The end of the guest's loop, and what makes it idle.
 HALT_AND_REPEAT, HALT_FOR_EVER = b"\xf4\xeb", b"\xf4\xeb\xfd"
 SOURCE = f"<source protocol='nbd' name='{{}}'><host transport='unix' socket='{SOCKET}'/></source>"
+DRIVER = f"<driver {POLICIES}/>"
 LENIENT_HOOK = """
 [ "$2" != start ] || sed "s|</source>|<reconnect delay='1'/>&|" | millpond libvirt hook start
 """
@@ -29,7 +30,12 @@ LENIENT_HOOK = """
 
 def plain_device(name: str, target: str) -> str:
     ending = f"<target dev='{target}' bus='virtio'/>" + ("<readonly/>" if "@" in name else "")
-    return f"<disk type='network'>{SOURCE.format(name)}{ending}</disk>"
+    return f"<disk type='network'>{DRIVER}{SOURCE.format(name)}{ending}</disk>"
+
+
+def medium_device(name: str) -> str:
+    source = SOURCE.format(name)
+    return f"<disk type='network' device='cdrom'>{DRIVER}{source}<target dev='hdc'/></disk>"
 
 
 def flash(source: str) -> str:
@@ -306,11 +312,12 @@ def test_every_kind_of_disk_follows_its_vm(
         shared_cluster.create(f"{vm}-variables", "128K")
         firmware = flash(SOURCE.format(f"{vm}-variables"))
     elif place == "read-only":
-        disk = f"<disk type='network'>{SOURCE.format(f'{vm}-idle')}<readonly/>"
+        disk = f"<disk type='network'>{DRIVER}{SOURCE.format(f'{vm}-idle')}<readonly/>"
     else:
         base = f"nbd+unix:///{vm}@new?socket={SOCKET}"
         run("qemu-img", "create", "-f", "qcow2", "-u", "-b", base, "-F", "raw", overlay, "4M")
-        disk = f"<disk type='file'><driver type='qcow2'/><source file='{overlay}'/><readonly/>"
+        disk = f"<disk type='file'><driver type='qcow2' {POLICIES}/>"
+        disk += f"<source file='{overlay}'/><readonly/>"
     if place == "backing":
         disk += f"<backingStore type='network'><format type='raw'/>{SOURCE.format(f'{vm}-idle')}"
         disk += "<backingStore/></backingStore>"
@@ -320,14 +327,21 @@ def test_every_kind_of_disk_follows_its_vm(
     if firmware:
         (tmp_path / "new.xml").write_text(xml)
         assert "would lose UEFI variables" in a.virsh("create", tmp_path / "new.xml", status=1)
-    # One that 0.8.0 has booted goes on.
+
+    def accept_the_risk() -> None:
+        """For one that 0.8.0 has booted."""
+        if firmware:
+            b.millpond("libvirt", "allow-resume", "vm")
+
     with a.replaced_hook(LENIENT_HOOK) if firmware else contextlib.nullcontext():
         boot(machines, xml, tmp_path)
+    accept_the_risk()
     a.migrate(b)
     b.wait_for_work()
     # QEMU writes all the firmware's variables as it resumes, before libvirt ends the migration.
     assert "Could not update" not in (b.root / "var/log/libvirt/qemu/vm.log").read_text()
     b.virsh("managedsave", "vm")
+    accept_the_risk()
     b.virsh("start", "vm")
     b.wait_for_work()
 

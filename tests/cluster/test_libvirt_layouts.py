@@ -14,7 +14,7 @@ import test_libvirt
 import test_libvirt_memory
 from cluster import Cluster, wait_until
 from libvirt_machine import Machine, device_xml, domain_xml, export_of
-from test_libvirt import SOURCE, Machines, boot, plain_device
+from test_libvirt import Machines, boot, medium_device, plain_device
 from test_libvirt_memory import PROXY
 
 shared_site, shared_cluster = test_libvirt.shared_site, test_libvirt.shared_cluster
@@ -69,8 +69,7 @@ def next_medium(shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: 
     drives = []
     for name in (f"{vm}@one", f"{vm}@two"):
         shared_cluster.cli("snapshot", "create", name)
-        source = SOURCE.format(shared_cluster.attach(name))
-        drives.append(f"<disk type='network' device='cdrom'>{source}<target dev='hdc'/></disk>")
+        drives.append(medium_device(shared_cluster.attach(name)))
     boot(machines, domain_xml(device_xml(shared_cluster, vm) + drives[0]), tmp_path)
     (tmp_path / "drive.xml").write_text(drives[1])
     return tmp_path / "drive.xml"
@@ -226,8 +225,7 @@ def test_a_disk_that_leaves_its_vm_after_a_restart_is_free(
     shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     medium = f"{vm}-idle"
-    drive = f"<disk type='network' device='cdrom'>{SOURCE.format(medium)}<target dev='hdc'/></disk>"
-    boot(machines, domain_xml(device_xml(shared_cluster, vm) + drive), tmp_path)
+    boot(machines, domain_xml(device_xml(shared_cluster, vm) + medium_device(medium)), tmp_path)
     shared_cluster.restart_host()
     machines[0].wait_for_work()
     assert "in use" in shared_cluster.refused("disk", "rm", medium)

@@ -15,7 +15,7 @@ import pytest
 import test_libvirt
 from cluster import PATIENCE, Cluster, run, wait_until
 from libvirt_machine import SOCKET, Machine, device_xml, domain_xml, export_of
-from test_libvirt import SOURCE, Machines, boot, change_disk, expect_image_refused
+from test_libvirt import DRIVER, SOURCE, Machines, boot, change_disk, expect_image_refused
 
 PROXY = "/run/proxy"
 # A site of this file's own, so that it runs beside that one.
@@ -199,7 +199,8 @@ def test_a_revert_to_libvirts_own_snapshot_is_checked(
     run("qemu-img", "convert", "-f", "raw", "-O", "qcow2", tmp_path / "guest", system)
     shared_cluster.cli("snapshot", "create", f"{vm}-idle@s")
     disks = f"<disk type='file'><driver type='qcow2'/><source file='{system}'/>"
-    disks += f"<target dev='vda' bus='virtio'/></disk><disk type='network'>{SOURCE.format(name)}"
+    disks += f"<target dev='vda' bus='virtio'/></disk><disk type='network'>{DRIVER}"
+    disks += SOURCE.format(name)
     boot(machines, domain_xml(f"{disks}<target dev='vdb'/><readonly/></disk>"), tmp_path)
     a.virsh("snapshot-create-as", "vm", vm)
     if "@" in name:

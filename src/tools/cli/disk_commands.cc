@@ -121,6 +121,7 @@ struct AttachArguments {
   bool qemu = false;
   bool libvirt = false;
   std::string vm;
+  bool is_new_drive = false;
 };
 
 // How to reach each disk.
@@ -163,9 +164,10 @@ void attach(Context& context, AttachArguments& arguments) {
       call_for_each(context, admin::kAttach, request, arguments.names, "Attaching");
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (arguments.vm.empty() || outcome.code() != 0) continue;
-    libvirt::attach_to_running(
-        config, arguments.vm,
-        {.name = context.scope.full(outcome.name()), .socket = outcome.socket()});
+    libvirt::attach_to_running(config, arguments.vm,
+                               {.name = context.scope.full(outcome.name()),
+                                .socket = outcome.socket(),
+                                .outlasts_restart = arguments.is_new_drive || libvirt_can_wait()});
   }
   print_directions(context, outcomes, arguments.qemu, arguments.libvirt, Start::kNew);
 }
@@ -196,26 +198,16 @@ void add_attach(CLI::App& family, Context& context) {
           "--multi-conn", [&arguments] { arguments.request.set_many_connections(true); },
           "For a tool that makes several connections at once, and is behind no proxy")
       ->excludes(token, qemu, libvirt);
-  command.add_option("--vm", arguments.vm, "The running VM, on this machine, that is to plug them")
-      ->type_name("VM")
-      ->needs(libvirt)
-      ->excludes(token);
+  CLI::Option* vm =
+      command
+          .add_option("--vm", arguments.vm, "The running VM, on this machine, that is to plug them")
+          ->type_name("VM")
+          ->needs(libvirt)
+          ->excludes(token);
+  command.add_flag("--new-drive", arguments.is_new_drive, "It is not for `virsh blockcopy`")
+      ->needs(vm);
   add_json(command, context);
   command.callback([&] { attach(context, arguments); });
-}
-
-// A manager of 0.6.0 gives them only in answer to an attach, which leaves a migrating disk alone.
-pb::Outcomes with_directions(Context& context, const pb::MigrateRequest& migration,
-                             const pb::Outcomes& outcomes) {
-  Names names;
-  for (const pb::Outcome& outcome : outcomes.outcomes()) {
-    if (outcome.code() == 0 && outcome.uri().empty()) names.push_back(outcome.name());
-  }
-  if (names.empty()) return outcomes;
-  pb::AttachRequest request;
-  request.set_host(migration.host());
-  request.set_token(migration.token());
-  return call_for_each(context, admin::kAttach, request, names, "Attaching");
 }
 
 void add_migrate(CLI::App& family, Context& context) {
@@ -245,8 +237,7 @@ void add_migrate(CLI::App& family, Context& context) {
     const pb::Outcomes outcomes =
         call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
     if (cancel) return print_outcomes(outcomes, context.json);
-    print_directions(context, with_directions(context, request, outcomes), qemu, false,
-                     Start::kIncoming);
+    print_directions(context, outcomes, qemu, false, Start::kIncoming);
   });
 }
 

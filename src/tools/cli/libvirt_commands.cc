@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "runtime/os/files.h"
+#include "tools/cli/vm_arguments.h"
 #include "tools/libvirt/hook.h"
 #include "tools/libvirt/watcher.h"
 
@@ -45,7 +46,15 @@ void add_libvirt_commands(CLI::App& app, Context& context) {
   add_operand(plug, "VM", vm, "Its name in libvirt");
   add_operand(plug, "NAME", disk.name, "The disk, as its XML names it");
   add_operand(plug, "SOCKET", disk.socket, "The host's socket, likewise");
-  plug.callback([&] { libvirt::attach_to_running(context.config(), vm, disk); });
+  plug.add_flag("--new-drive", disk.outlasts_restart, "It is not for `virsh blockcopy`");
+  plug.callback([&] {
+    disk.outlasts_restart = disk.outlasts_restart || libvirt_can_wait();
+    libvirt::attach_to_running(context.config(), vm, disk);
+  });
+
+  add_command(family, "check", "Name the VMs here that a restart of the host would harm",
+              {"libvirt check"})
+      .callback([&] { libvirt::check_running_vms(context.config()); });
 
   auto& operation = context.make<std::string>();
   CLI::App& hook = add_command(

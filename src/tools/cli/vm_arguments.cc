@@ -24,7 +24,8 @@ std::string drive_letters(size_t index) {
   return (index < 26 ? "" : drive_letters(index / 26 - 1)) + static_cast<char>('a' + index % 26);
 }
 
-// Whether this machine has a libvirt that knows <reconnect>.
+}  // namespace
+
 bool libvirt_can_wait() {
   std::istringstream text;
   try {
@@ -36,8 +37,6 @@ bool libvirt_can_wait() {
   char dot = 0;
   return text >> version.first >> dot >> version.second && version >= std::pair(9, 2);
 }
-
-}  // namespace
 
 std::string qemu_arguments(const Attachment& disk, size_t index, Start start) {
   const std::string node = fmt::format("millpond{}", index);

@@ -17,6 +17,9 @@ struct Attachment {
 // that the guest has accepted.
 enum class Start : uint8_t { kNew, kIncoming };
 
+// Whether this machine has a libvirt that knows <reconnect>.
+bool libvirt_can_wait();
+
 // `index` tells a VM's disks apart, from zero.
 std::string qemu_arguments(const Attachment& disk, size_t index, Start start);
 // Unless this machine's libvirt can have QEMU wait, the VM pauses, for `libvirt resume` to find.

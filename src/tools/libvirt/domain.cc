@@ -23,15 +23,25 @@ void add_sources(pugi::xml_node layer, NbdDisk disk, std::vector<NbdDisk>& disks
   const pugi::xml_node source = layer.child("source");
   const pugi::xml_node host = source.find_child_by_attribute("host", "transport", "unix");
   if (std::string_view(source.attribute("protocol").value()) == "nbd") {
-    disk.name = source.attribute("name").value();
-    disk.socket = host.attribute("socket").value();
-    disk.reconnects = source.child("reconnect").attribute("delay").as_uint() > 0;
-    disks.push_back(disk);
+    NbdDisk& added = disks.emplace_back(disk);
+    added.name = source.attribute("name").value();
+    added.socket = host.attribute("socket").value();
+    added.outlasts_restart |= source.child("reconnect").attribute("delay").as_uint() > 0;
   }
   add_sources(source.child("dataStore"), disk, disks);
   disk.is_backing = disk.is_backing || !disk.read_only;
   disk.read_only = true;
   add_sources(layer.child("backingStore"), disk, disks);
+}
+
+// By default QEMU pauses only for want of space. The policy for writes is the default for reads.
+bool has_error_policies(pugi::xml_node driver, bool read_only) {
+  const auto is_chosen = [](std::string_view policy) {
+    return policy == "stop" || policy == "report";
+  };
+  const char* writes = driver.attribute("error_policy").value();
+  return is_chosen(driver.attribute("rerror_policy").as_string(writes)) &&
+         (read_only || is_chosen(writes));
 }
 
 std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
@@ -47,6 +57,9 @@ std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
     stamp.process.set_started(element.attribute("started").as_ullong());
     stamp.process.set_serial(element.attribute("serial").as_uint());
     stamp.process.set_memory(element.attribute("memory").as_ullong());
+    stamp.process.set_written_from(element.attribute("written-from").as_llong());
+    stamp.process.set_written_until(element.attribute("written-until").as_llong());
+    stamp.pid_file = element.attribute("pid-file").value();
     stamp.changes = element.attribute("changes").as_uint();
     stamp.host = element.attribute("host").value();
     const std::string drives = element.attribute("drives").value();
@@ -68,10 +81,14 @@ Domain read_domain(pugi::xml_node root) {
                 .disks = {},
                 .stamp = read_stamp(root.child("metadata"))};
   for (const pugi::xml_node disk : root.child("devices").children("disk")) {
-    add_sources(disk,
-                {.target = disk.child("target").attribute("dev").value(),
-                 .read_only = !disk.child("readonly").empty()},
-                domain.disks);
+    const std::string_view device = disk.attribute("device").value();
+    NbdDisk drive{.target = disk.child("target").attribute("dev").value(),
+                  .read_only = !disk.child("readonly").empty(),
+                  .is_medium = device == "cdrom" || device == "floppy"};
+    drive.outlasts_restart = has_error_policies(disk.child("driver"), drive.read_only);
+    if (!drive.outlasts_restart && !drive.read_only)
+      domain.impatient_drives.push_back(drive.target);
+    add_sources(disk, drive, domain.disks);
   }
   add_sources(root.child("os").child("nvram"), {}, domain.disks);
   return domain;
@@ -115,6 +132,11 @@ std::filesystem::path real_path(std::filesystem::path path) {
   return std::filesystem::weakly_canonical(path, unreadable);
 }
 
+std::string escaped(const std::string& text) {
+  return absl::StrReplaceAll(
+      text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}, {"\"", "&quot;"}});
+}
+
 std::filesystem::path run_file(const std::string& name, const char* extension) {
   return std::filesystem::weakly_canonical(kRunDirectory) / (name + extension);
 }
@@ -148,6 +170,11 @@ std::string Stamp::xml() const {
       "<process boot='{}' pid='{}' started='{}' serial='{}' memory='{}' changes='{}' drives='{}'",
       process.boot(), process.pid(), process.started(), process.serial(), process.memory(), changes,
       absl::StrJoin(drives, " ", absl::PairFormatter("=")));
+  if (process.written_until() != 0) {
+    text += fmt::format(" written-from='{}' written-until='{}'", process.written_from(),
+                        process.written_until());
+  }
+  if (!pid_file.empty()) text += fmt::format(" pid-file='{}'", escaped(pid_file));
   text += host.empty() ? ">" : fmt::format(" host='{}'>", host);
   for (const auto& [name, layer] : snapshots) {
     text += fmt::format("<snapshot name='{}' layer='{}'/>", name, layer);
@@ -222,9 +249,7 @@ std::filesystem::path status_file_of(const std::string& name) { return run_file(
 
 // libvirt escapes this file's name as it would XML, though not its neighbours'.
 std::filesystem::path pid_file_of(const std::string& name) {
-  const std::string escaped = absl::StrReplaceAll(
-      name, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"'", "&apos;"}, {"\"", "&quot;"}});
-  return run_file(escaped, ".pid");
+  return run_file(escaped(name), ".pid");
 }
 
 }  // namespace millpond::libvirt

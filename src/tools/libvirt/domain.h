@@ -24,7 +24,9 @@ struct NbdDisk {
   std::string socket;  // empty if it is reached by TCP
   bool read_only = false;
   bool is_backing = false;  // it is read-only just because it lies under an overlay
-  bool reconnects = false;  // QEMU keeps its requests while the server is away
+  bool is_medium = false;   // its drive is removable
+  // QEMU waits or pauses while the server is away, unless the XML asks for the guest's errors.
+  bool outlasts_restart = false;
 
   // Whether it is the name of an attachment, as `disk attach` prints it.
   bool has_printed_name() const;
@@ -39,11 +41,12 @@ using Drives = std::set<std::pair<std::string, std::string>>;
 
 // Names one run of a VM, in its live XML. A save and a migration carry it along with the memory.
 struct Stamp {
-  pb::Process process;    // whose serial rises after each copy of its memory
-  Snapshots snapshots{};  // that it was given. A disk keeps its own list of processes
-  Drives drives{};        // which may be a moment behind a plug
-  uint32_t changes = 0;   // of those, in this run
-  std::string host{};     // that serves them, if one of its machine does
+  pb::Process process;     // whose serial rises after each copy of its memory
+  Snapshots snapshots{};   // that it was given. A disk keeps its own list of processes
+  Drives drives{};         // which may be a moment behind a plug
+  uint32_t changes = 0;    // of those, in this run
+  std::string host{};      // that serves them, if one of its machine does
+  std::string pid_file{};  // on that machine
 
   // The element of kStampNamespace that parse_domain() reads.
   std::string xml() const;
@@ -54,6 +57,8 @@ struct Domain {
   std::string uuid;
   std::vector<NbdDisk> disks;  // with those that back another
   std::optional<Stamp> stamp;
+  // The targets of writable drives, of any kind, with no error policies.
+  std::vector<std::string> impatient_drives{};
 
   // From which parse_domain() gets the name, the stamp, and each disk's name and socket.
   std::string xml() const;

@@ -1,6 +1,7 @@
 #include "tools/libvirt/hook.h"
 
-#include <fstream>
+#include <unistd.h>
+
 #include <thread>
 
 #include "protocol/meta/migration.h"
@@ -28,7 +29,6 @@ struct Verdict {
 
 Note way_note(const std::string& vm) { return {"way", vm, 10min}; }
 Note verdict_note(const std::string& vm) { return {"verdict", vm}; }
-Note saved_drives_note(const std::string& vm) { return {"drives", vm}; }
 Note allowance_note(const std::string& vm) { return {"allowed", vm, 10min}; }
 
 // With the stamp in it, few notes that are left over match a later start.
@@ -56,6 +56,19 @@ void require_service() {
   }
 }
 
+// `note` is of its way.
+void check_outlasts_restart(const VmDisks& disks, const Domain& domain,
+                            const std::optional<std::string>& note) try {
+  disks.check_outlasts_restart();
+} catch (const Error& error) {
+  if (note != way_text(kMigrate, domain) && note != way_text(kRestore, domain)) throw;
+  throw Error(
+      error.code(),
+      "{}. A migration or a restore takes such XML with --xml. To go on with this risk, run "
+      "`millpond libvirt allow-resume {}` on {}, and try again",
+      error.what(), domain.name, config::machine_name());
+}
+
 // Returns Attached::in_use.
 std::string attach(const VmDisks& disks, const Domain& domain, const Memory& memory = {}) {
   const Attached attached = disks.attach(memory);
@@ -63,33 +76,49 @@ std::string attach(const VmDisks& disks, const Domain& domain, const Memory& mem
   return attached.in_use;
 }
 
-// Returns Process::memory.
-uint64_t check_xml_is_the_saves(const config::Config& config, const VmDisks& disks,
-                                const Domain& domain) {
+// Returns what tells that save from others, as the fields of a stamp.
+pb::Process check_xml_is_the_saves(const config::Config& config, const VmDisks& disks,
+                                   const Domain& domain) {
   const std::vector<Save> saves = read_open_saves(domain.uuid);
-  for (const auto& [saved, memory] : saves) {
-    if (way_text(kRestore, saved) != way_text(kRestore, domain) || memory != saves[0].memory) {
+  for (const auto& [saved, memory, written] : saves) {
+    if (way_text(kRestore, saved) != way_text(kRestore, domain) || memory != saves[0].memory ||
+        written != saves[0].written) {
       throw Error(Code::kExists,
                   "this XML has another stamp than its save: begin with what `virsh "
                   "save-image-dumpxml` prints");
     }
     disks.check_drives(VmDisks(config, saved).drives());
   }
-  return saves.empty() ? 0 : saves[0].memory;
+  pb::Process file = domain.stamp.value_or(Stamp()).process;
+  file.set_memory(saves[0].memory);
+  file.set_written_from(saves[0].written);
+  file.set_written_until(saves[0].written);
+  return file;
+}
+
+// For a VM that has only snapshots. Returns the stamp that it had as it was saved.
+Stamp check_was_saved_here(const VmDisks& disks, const Domain& domain, const pb::Process& file) {
+  const std::optional<Stamp> kept = find_kept_stamp(domain.uuid, file);
+  disks.check_drives(kept.value_or(domain.stamp.value_or(Stamp())).drives);
+  if (kept) return *kept;
+  throw Error(Code::kExists,
+              "this VM has only snapshots, so only the machine that saved it can check its save. "
+              "This one was made elsewhere or under an earlier release, or has been edited or "
+              "copied");
 }
 
 Verdict attach_for_restore(const config::Config& config, const VmDisks& disks,
                            const Domain& domain) try {
-  const uint64_t memory = check_xml_is_the_saves(config, disks, domain);
+  const pb::Process file = check_xml_is_the_saves(config, disks, domain);
   if (!domain.stamp) {
     throw Error(Code::kExists,
                 "this save has no stamp to check against its disks: it was made under an earlier "
                 "release, or while millpond-libvirt was not running");
   }
-  if (disks.are_all_snapshots()) disks.check_drives(domain.stamp->drives);  // they have no voucher
   await_vouchers(*domain.stamp, kRestorePatience);
   Stamp stamp = *domain.stamp;
-  stamp.process.set_memory(memory);
+  stamp.process = file;
+  if (disks.are_all_snapshots()) stamp = check_was_saved_here(disks, domain, file);
   attach(disks, domain, {.resumes = stamp});
   return {{kRestore, kBoot}, "a restore of this VM was begun meanwhile: try again"};
 } catch (const Error& error) {
@@ -129,11 +158,11 @@ Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, cons
   const std::optional<std::string> note = way_note(domain.name).take();
   const bool checks = !allowance_note(domain.name).take();
   const bool migrating = note == way_text(kMigrate, domain);
+  if (checks) check_outlasts_restart(disks, domain, note);
   if (migrating || domain.stamp) require_service();
   if (migrating) return attach_for_migration(disks, domain, checks);
   if (checks && note == way_text(kRestore, domain))
     return attach_for_restore(config, disks, domain);
-  if (checks) disks.check_firmware();
   attach(disks, domain, {.boots = checks});
   if (!checks) return {{kBoot, kRestore, kMigrate}};
   // No hook announces `virsh snapshot-revert`. Only snapshots can fit memory that is no save.
@@ -157,13 +186,6 @@ void start(const config::Config& config, const VmDisks& disks, const Domain& dom
   verdict_note(domain.name).leave(text + "\n" + verdict.refusal);
 }
 
-// In a file that the host may read.
-void show_pid(const std::string& file, const pb::Process& process) {
-  std::ofstream(file) << process.pid();
-  std::error_code ignored;
-  std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
-}
-
 void check_started(const VmDisks& disks, const Domain& domain) {
   const std::optional<std::string> verdict = verdict_note(domain.name).take();
   const std::optional<Status> vm = find_running(domain.name);
@@ -176,48 +198,51 @@ void check_started(const VmDisks& disks, const Domain& domain) {
       vm->job != Job::kStart) {
     way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
   } else {
-    disks.check_firmware();
+    disks.check_outlasts_restart();
   }
-  if (vm->leaves_disks_alone) show_pid(meta::no_copy_file(pid_file_of(domain.name)), vm->process);
+  if (vm->leaves_disks_alone)
+    show_number(meta::no_copy_file(pid_file_of(domain.name)), vm->process.pid());
   const size_t end = verdict->find('\n');
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
 }
 
-void note_stopped(const VmDisks& disks, Domain domain) {
+void note_saved(const VmDisks& disks, Domain domain, const Status& last) {
+  if (disks.are_all_snapshots()) domain.stamp = Stamp{last.process, noted_snapshots(domain.name)};
+  if (!domain.stamp) return;
+  describe_save(last, domain.stamp->process);
+  domain.stamp->drives = disks.drives();
+  if (disks.are_all_snapshots()) return keep_stamp_of_save(domain);
+  if (last.serial()) Voucher{Voucher::Kind::kRequested, domain}.store();
+}
+
+void note_stopped(const VmDisks& disks, const Domain& domain) {
   const std::optional<Status> last = read_status(status_file_of(domain.name));
-  if (!domain.stamp || !last || !last->serial()) return;
-  if (last->job == Job::kSave) {
-    domain.stamp->process.set_memory(memory_of_save(*last));
-    domain.stamp->drives = disks.drives();
-    Voucher{Voucher::Kind::kRequested, domain}.store();
-  }
+  if (last && last->job == Job::kSave) note_saved(disks, domain, *last);
+  if (disks.empty() || !domain.stamp || !last || !last->serial()) return;
   if (last->has_handed_over) disks.leave(domain.stamp->process);
   // The service may have missed the failure of a migration, and a host that is down must not take
   // the exit for its end.
   if (!last->may_leave() && !disks.keep_stopped(domain.stamp->process)) {
-    show_pid(meta::stay_file(pid_file_of(domain.name)), domain.stamp->process);
+    show_number(meta::stay_file(pid_file_of(domain.name)), domain.stamp->process.pid());
   }
   if (last->job == Job::kNone && !last->may_leave()) disks.end(domain.stamp->process);
   if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
 }
 
-std::string drives_text(const VmDisks& disks, const Stamp& stamp) {
-  return Stamp{stamp.process, {}, disks.drives()}.xml();
-}
-
-// Earlier releases gave such a VM no stamp.
 void start_without_orders(const config::Config& config, const VmDisks& disks,
                           const Domain& domain) try {
   const std::optional<std::string> note = way_note(domain.name).take();
   const bool migrating = note == way_text(kMigrate, domain);
-  if (!migrating && note != way_text(kRestore, domain)) return;
+  if (!migrating && note != way_text(kRestore, domain)) return disks.check_outlasts_restart();
   if (allowance_note(domain.name).take()) return;
-  if (!migrating) check_xml_is_the_saves(config, disks, domain);
-  if (!domain.stamp || saved_drives_note(domain.name).read() == drives_text(disks, *domain.stamp))
+  check_outlasts_restart(disks, domain, note);
+  if (!migrating) {
+    check_was_saved_here(disks, domain, check_xml_is_the_saves(config, disks, domain));
     return;
+  }
   // One with no host may be left from a disk that the VM once had: no service kept it current.
-  if (!domain.stamp->host.empty()) disks.check_drives(domain.stamp->drives);
-  if (migrating) disks.check_source_reads_the_same();
+  if (domain.stamp && !domain.stamp->host.empty()) disks.check_drives(domain.stamp->drives);
+  disks.check_source_reads_the_same();
 } catch (const Error& error) {
   if (error.code() != Code::kExists) throw;
   throw Error(Code::kExists, "{}", with_advice(error.what(), "Or start the VM afresh", domain));
@@ -230,12 +255,22 @@ void run_without_orders(const config::Config& config, const std::string& operati
     way_note(domain.name).leave(way_text(operation, domain));
   } else if (operation == "start") {
     start_without_orders(config, disks, domain);
-  } else if (operation == "stopped" && domain.stamp && domain.stamp->drives != disks.drives()) {
-    const std::optional<Status> last = read_status(status_file_of(domain.name));
-    if (last && last->job == Job::kSave) {
-      saved_drives_note(domain.name).leave(drives_text(disks, *domain.stamp));
-    }
+  } else if (operation == "stopped") {
+    note_stopped(disks, domain);
+  } else if (operation == "release") {
+    forget_snapshots(domain.name);
   }
+}
+
+// `virsh blockcopy` keeps a drive's own error policies, whatever its XML has.
+void check_no_drive_is_impatient(const Domain& vm, const NbdDisk& disk) {
+  if (disk.outlasts_restart || vm.impatient_drives.empty()) return;
+  throw Error(Code::kInvalid,
+              "the drive {0} of {1} has no error policies, and would keep none if `virsh "
+              "blockcopy` moved it to {2}: a restart of the host would give the guest I/O errors. "
+              "Add error_policy='stop' rerror_policy='stop' to its <driver>, and start the VM "
+              "afresh or migrate it with that XML. If {2} is for a new drive, say --new-drive",
+              vm.impatient_drives.front(), vm.name, disk.name);
 }
 
 }  // namespace
@@ -264,6 +299,24 @@ void run_hook(const config::Config& config, const std::string& operation, const 
 
 void allow_resume(const std::string& vm) { allowance_note(vm).leave(""); }
 
+void check_running_vms(const config::Config& config) {
+  if (geteuid() != 0) throw Error(Code::kDenied, "only root can read libvirt's statuses");
+  std::string risks;
+  std::error_code absent;
+  for (const auto& file : std::filesystem::directory_iterator(kRunDirectory, absent)) {
+    if (file.path().extension() != ".xml") continue;
+    const std::optional<Status> vm = find_running(file.path().stem());
+    try {
+      if (vm) VmDisks(config, vm->domain).check_outlasts_restart();
+    } catch (const Error& error) {
+      risks += fmt::format("\n{}: {}", file.path().stem().native(), error.what());
+    }
+  }
+  if (!risks.empty())
+    throw Error(Code::kInvalid, "before this machine's host restarts, mend or stop these VMs:{}",
+                risks);
+}
+
 Status require_running(const std::string& vm) {
   if (std::optional<Status> running = find_running(vm)) return *std::move(running);
   throw Error(Code::kNotFound,
@@ -279,6 +332,7 @@ void attach_to_running(const config::Config& config, const std::string& vm, cons
   const bool is_plugged = std::ranges::any_of(running.domain.disks, [&](const NbdDisk& each) {
     return each.name == disk.name && each.is_served_at(disk.socket);
   });
+  if (!is_plugged) check_no_drive_is_impatient(running.domain, disk);
   try {
     disks.attach_to_running(running.process, is_plugged);
   } catch (const Error& error) {

@@ -20,9 +20,13 @@ void run_hook(const config::Config& config, const std::string& operation, const 
 // The next start of `vm` on this machine, within ten minutes, takes its memory to fit its disks.
 void allow_resume(const std::string& vm);
 
+// Throws kInvalid, naming them, if a restart of the host would harm VMs that run on this machine.
+void check_running_vms(const config::Config& config);
+
 // Throws kNotFound unless `vm` runs on this machine.
 Status require_running(const std::string& vm);
-// For a disk that is about to be plugged into such a VM.
+// For a disk that is about to be plugged into such a VM. Unless it is known to outlast a restart
+// by its own XML, every drive that it could be copied into must.
 void attach_to_running(const config::Config& config, const std::string& vm, const NbdDisk& disk);
 
 }  // namespace millpond::libvirt

@@ -62,6 +62,12 @@ Snapshots noted_snapshots(const std::string& vm) {
 
 void forget_snapshots(const std::string& vm) { snapshots_note(vm).take(); }
 
+void show_number(const std::string& file, uint32_t number) {
+  std::ofstream(file) << number;
+  std::error_code ignored;
+  std::filesystem::permissions(file, static_cast<std::filesystem::perms>(0644), ignored);
+}
+
 os::Descriptor take_service_lock() {
   os::create_private_directories(kNotesDirectory);
   return process::lock_directory(kNotesDirectory);

@@ -32,6 +32,9 @@ void note_snapshots(const std::string& vm, const Snapshots& snapshots);
 Snapshots noted_snapshots(const std::string& vm);
 void forget_snapshots(const std::string& vm);
 
+// Leaves it in a file that the host may read.
+void show_number(const std::string& file, uint32_t number);
+
 // The service holds this for as long as it runs. A second one waits here.
 [[nodiscard]] os::Descriptor take_service_lock();
 bool is_service_running();

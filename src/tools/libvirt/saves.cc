@@ -24,6 +24,7 @@ constexpr std::string_view kSaveMagic = "LibvirtQemudSave";
 constexpr size_t kSaveHeaderBytes = 92;     // the XML follows, up to a zero
 constexpr size_t kSaveRoomAt = 20;          // in the header: how many bytes are kept for the XML
 constexpr size_t kSaveEndBytes = 4 * kMiB;  // which hold the registers and the clocks
+constexpr Duration kFileClockLag = 10ms;    // the kernel dates files by its last tick
 
 // The page that `offset` is in, from there on. The file may be open for direct I/O, and its
 // position is libvirt's.
@@ -72,15 +73,18 @@ std::optional<Save> read_save(int file) {
   fstat(file, &status);
   const size_t size = status.st_size;
   const auto room = load<uint32_t>(Bytes::copy(head.substr(kSaveRoomAt, sizeof(uint32_t))));
+  Save save{.domain = parse_domain(&head.at(kSaveHeaderBytes)),
+            .written = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000};
   uint32_t sum = 0;
   for (size_t at = std::max(kSaveHeaderBytes + room, size - std::min(size, kSaveEndBytes));
        at < size;) {
     const std::string page = read_page_from(file, at);
-    if (page.empty()) return Save{parse_domain(&head.at(kSaveHeaderBytes))};
+    if (page.empty()) return save;
     sum = checksum(Bytes::copy(page), sum);
     at += page.size();
   }
-  return Save{parse_domain(&head.at(kSaveHeaderBytes)), sum};
+  save.memory = sum;
+  return save;
 }
 
 // Where root may not, as on NFS, its owner may.
@@ -123,6 +127,19 @@ bool add_saves(pid_t pid, std::vector<Save>& saves) {
   return is_complete;
 }
 
+uint64_t memory_of_save(const Status& vm) {
+  std::istringstream files(files_note(vm).take().value_or(""));
+  std::string name;
+  if (!std::getline(files, name, '\0') || name != name_of_job(vm)) return 0;
+  for (std::error_code absent; std::getline(files, name, '\0');) {
+    if (!std::filesystem::is_regular_file(name, absent)) continue;
+    const os::Descriptor file = open_save(name);
+    const std::optional<Save> save = read_save(file.get());
+    if (save && save->domain.uuid == vm.domain.uuid) return save->memory;
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::vector<Save> read_open_saves(const std::string& uuid) {
@@ -135,8 +152,9 @@ std::vector<Save> read_open_saves(const std::string& uuid) {
     for (const pid_t helper : helpers_of(daemon)) is_complete &= add_saves(helper, saves);
   }
   std::erase_if(saves, [&](const Save& save) { return save.domain.uuid != uuid; });
-  if (saves.empty() && !is_complete) {
-    throw Error(Code::kExists, "root cannot read this save, to check it against its XML");
+  if (saves.empty()) {
+    throw Error(Code::kExists, "root cannot {} this save, to check it against its XML",
+                is_complete ? "find" : "read");
   }
   return saves;
 }
@@ -157,17 +175,11 @@ void follow_save(const Status& vm, int daemon) {
   }
 }
 
-uint64_t memory_of_save(const Status& vm) {
-  std::istringstream files(files_note(vm).take().value_or(""));
-  std::string name;
-  if (!std::getline(files, name, '\0') || name != name_of_job(vm)) return 0;
-  for (std::error_code absent; std::getline(files, name, '\0');) {
-    if (!std::filesystem::is_regular_file(name, absent)) continue;
-    const os::Descriptor file = open_save(name);
-    const std::optional<Save> save = read_save(file.get());
-    if (save && save->domain.uuid == vm.domain.uuid) return save->memory;
-  }
-  return 0;
+void describe_save(const Status& vm, pb::Process& stamp) {
+  stamp.set_memory(memory_of_save(vm));
+  if (vm.job_began == 0) return;
+  stamp.set_written_from(static_cast<int64_t>(vm.job_began) - kFileClockLag / 1ms);
+  stamp.set_written_until(std::chrono::system_clock::now().time_since_epoch() / 1ms);
 }
 
 }  // namespace millpond::libvirt

@@ -1,6 +1,8 @@
 #include "tools/libvirt/vm_disks.h"
 
 #include <algorithm>
+#include <ranges>
+#include <thread>
 
 #include "protocol/admin/client.h"
 #include "protocol/control/host_methods.h"
@@ -11,7 +13,7 @@
 #include "runtime/io/backoff.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
-#include "runtime/rpc/not_served.h"
+#include "runtime/os/processes.h"
 #include "tools/setup/machine.h"
 
 namespace millpond::libvirt {
@@ -54,18 +56,6 @@ Task<pb::ClusterStatus> list_hosts(rpc::Network& network, const host::Options& h
   co_return co_await client.call(admin::kStatus, request);
 }
 
-Task<> find_open_snapshots(rpc::Network& network, const host::Options& any, Stamp vm,
-                           std::set<uint64_t>& open) {
-  const pb::ClusterStatus status = co_await list_hosts(network, any);
-  const auto host = std::ranges::find(status.hosts(), vm.host, &pb::HostStatus::name);
-  if (host == status.hosts().end() || !host->up()) co_return;
-  pb::ClientsQuery query;
-  *query.mutable_reader() = vm.process;
-  const pb::Whereabouts found =
-      co_await network.peer(host->address()).call(control::kFindClients, query, kQuestionWait);
-  open.insert(found.snapshots().begin(), found.snapshots().end());
-}
-
 Task<std::string> address_for_orders(rpc::Network& network, const host::Options& host) {
   if (!host.address.empty()) co_return host.address;
   const pb::ClusterStatus status = co_await list_hosts(network, host);
@@ -74,11 +64,23 @@ Task<std::string> address_for_orders(rpc::Network& network, const host::Options&
   co_return up->address();
 }
 
-// Nothing from a host of an earlier release, which does not know the order.
+Task<> ask_source(rpc::Network& network, const host::Options& near, pb::ClientsQuery query,
+                  pb::Whereabouts& found) {
+  const std::string address = co_await address_for_orders(network, near);
+  found = co_await network.peer(address).call(control::kFindClients, query, kQuestionWait);
+}
+
+// This process and its parent, which for a hook is libvirt.
+meta::Processes askers() {
+  meta::Processes processes;
+  for (const ProcessName& each : os::lineage() | std::views::take(2))
+    *processes.Add() = meta::to_record(each);
+  return processes;
+}
+
 template <class Reply>
-Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Options& host,
-                                          rpc::Method<pb::VmOrder, Reply> method,
-                                          pb::VmOrder order) {
+Task<Reply> send_patiently(rpc::Network& network, const host::Options& host,
+                           rpc::Method<pb::VmOrder, Reply> method, pb::VmOrder order) {
   Env& env = network.env();
   const Time deadline = env.now() + kRestartWait;
   for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(env)) {
@@ -91,7 +93,6 @@ Task<std::optional<Reply>> send_patiently(rpc::Network& network, const host::Opt
         co_await attempt(network.peer(address).call(method, order, kOrderTimeout));
     if (reply) co_return *reply;
     const Error& error = reply.error();
-    if (std::string_view(error.what()).ends_with(rpc::kNotServed)) co_return std::nullopt;
     if (error.code() != Code::kUnavailable) throw Error(error);
     if (env.now() > deadline) {
       throw Error(error.code(), "{} is not available on the host {}: {}. See `millpond status`",
@@ -106,15 +107,10 @@ Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder 
     co_return;
   const auto reply = co_await send_patiently(
       network, host, order.id().empty() ? control::kAttachVm : control::kExpectVm, order);
-  // Such a host opens a disk to any VM that boots.
-  if (!reply && (order.migrating() || order.has_resumes())) {
-    throw Error(Code::kInvalid, "the host {} still runs an earlier release: restart it", host.name);
+  if (reply.is_next()) {
+    attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply.source());
   }
-  if (!reply) co_return;
-  if (reply->is_next()) {
-    attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply->source());
-  }
-  if (reply->snapshot_id() != 0) attached.snapshots[order.name()] = reply->snapshot_id();
+  if (reply.snapshot_id() != 0) attached.snapshots[order.name()] = reply.snapshot_id();
 }
 
 template <class T>
@@ -126,12 +122,12 @@ Task<> without_reply(Task<T> call) {
 Task<> keep_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
                 std::string vm) {
   const auto pending = co_await send_patiently(network, host, control::kKeepVm, order);
-  if (!pending || pending->id() == 0) co_return;
+  if (pending.id() == 0) co_return;
   const std::optional<Status> status = read_status(status_file_of(vm));
   if (!status || status->process.pid() != order.running().pid() || status->may_leave()) {
     throw Error(Code::kStale, "it may be migrating again");
   }
-  order.set_migration(pending->id());
+  order.set_migration(pending.id());
   co_await send_patiently(network, host, control::kKeepVm, order);
 }
 
@@ -151,6 +147,13 @@ Task<> leave_one(rpc::Network& network, const host::Options& host, const host::O
   *order.mutable_running() = process;
   co_await attempt(with_timeout(network.env(), kRestartWait,
                                 send_patiently(network, another, control::kReleaseVm, order)));
+}
+
+Error stale_xml(const std::string& given) {
+  return {Code::kExists,
+          "this XML is from before this VM was given {}: begin with what `virsh dumpxml "
+          "--migratable` prints now",
+          given};
 }
 
 pb::VmDrives summary_of(const Drives& drives, uint32_t changes) {
@@ -186,7 +189,8 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
     : config_(config),
       vm_(domain.name),
       stamp_(domain.stamp),
-      elsewhere_(std::make_shared<host::Options>()) {
+      elsewhere_(std::make_shared<host::Options>()),
+      near_host_(config.hosts.empty() ? elsewhere_.get() : any_host(config)) {
   elsewhere_->name = "that the managers named";
   elsewhere_->managers = config.manager_addresses;
   for (const NbdDisk& disk : domain.disks) {
@@ -194,11 +198,13 @@ VmDisks::VmDisks(const config::Config& config, const Domain& domain)
     const std::string id = disk.has_printed_name() ? meta::parse_export_name(disk.name).id : "";
     const std::string name = id.empty() ? disk.name : disk.name.substr(0, disk.name.find('~'));
     if (host == nullptr && !id.empty()) remote_ = name;
-    if (host != nullptr) host_ = host->name;
-    if (printed_snapshot(name) != 0) drives_.emplace(disk.target, name);
-    if ((host == nullptr && id.empty()) || name.contains('~')) continue;
+    if (host != nullptr) host_ = (near_host_ = host)->name;
+    const bool needs_order = (host != nullptr || !id.empty()) && !name.contains('~');
+    if (!needs_order && printed_snapshot(name) == 0) continue;
     drives_.emplace(disk.target, name);
-    if (disk.target.empty() && !disk.reconnects) impatient_firmware_ = name;
+    if (disk.is_medium) media_.emplace(disk.target, name);
+    if (!disk.outlasts_restart) impatient_.emplace(disk).name = name.substr(0, name.find('~'));
+    if (!needs_order) continue;
     const bool is_remote = host == nullptr;
     if (is_remote) host = any_host(config);
     if (host == nullptr) host = elsewhere_.get();
@@ -243,41 +249,80 @@ void VmDisks::check_drives(const Drives& before) const {
 }
 
 // One that is not open proves nothing alone: an idle drive has no connection after a restart. Nor
-// does silence, since a VM must be able to leave a host that is down.
+// does silence, since a VM with no medium must be able to leave a host that is down.
 void VmDisks::check_source_reads_the_same() const {
-  if (!stamp_ || stamp_->host.empty()) return;
-  std::map<uint64_t, std::string> named;
+  const Stamp stamp = stamp_.value_or(Stamp());
+  pb::ClientsQuery query;
+  *query.mutable_reader() = stamp.process;
+  query.set_pid_file(stamp.pid_file);
+  query.set_host(stamp.host);
+  std::map<std::string, uint64_t> ids;
   for (const auto& [target, name] : drives_) {
-    if (const uint64_t id = printed_snapshot(name); id != 0) named[id] = name;
-    if (stamp_->snapshots.contains(name)) named[stamp_->snapshots.at(name)] = name;
+    const uint64_t id =
+        stamp.snapshots.contains(name) ? stamp.snapshots.at(name) : printed_snapshot(name);
+    if (id != 0 && ids.emplace(name, id).second) query.add_snapshots(id);
   }
-  if (named.empty()) return;
-  std::set<uint64_t> open;
-  const tls::Handshake handshake = config::handshake(config_);
-  const std::function ask = [&](rpc::Network& network) {
-    std::vector<Task<Result<>>> question;
-    question.push_back(attempt(with_timeout(
-        network.env(), kQuestionWait, find_open_snapshots(network, *elsewhere_, *stamp_, open))));
-    return question;
-  };
-  os::run([&](Env& env) { return without_reply(attempt(with_network(env, handshake, ask))); });
-  std::erase_if(named, [&](const auto& each) { return open.erase(each.first) != 0; });
-  if (named.empty() || open.empty()) return;
-  throw Error(Code::kExists,
-              "this XML is from before this VM was given another snapshot in place of {}: begin "
-              "with what `virsh dumpxml --migratable` prints now",
-              named.begin()->second);
+  if (ids.empty() && media_.empty()) return;
+
+  // The source's service may be a moment behind the status in which the migration begins.
+  const auto deadline = std::chrono::steady_clock::now() + kQuestionWait;
+  for (;; std::this_thread::sleep_for(50ms)) {
+    const pb::Whereabouts found = stamp.host.empty() ? pb::Whereabouts() : ask(query);
+    const auto is_open = [&](const std::string& name) {
+      return ids.contains(name) && std::ranges::count(found.snapshots(), ids.at(name)) != 0;
+    };
+    const bool reads_others = std::ranges::any_of(found.snapshots(), [&](uint64_t id) {
+      return std::ranges::count(query.snapshots(), id) == 0;
+    });
+    for (const std::string& name : ids | std::views::keys) {
+      if (reads_others && !is_open(name)) throw stale_xml("another snapshot in place of " + name);
+    }
+    if (found.drives() != 0 && !media_.empty()) {
+      if (found.drives() != checksum_of_media()) throw stale_xml("other media");
+      return;
+    }
+    if (std::ranges::all_of(media_ | std::views::values, is_open)) return;
+    if (stamp.host.empty() || std::chrono::steady_clock::now() > deadline) {
+      throw Error(Code::kExists,
+                  "the VM's machine does not show that it still has {} in {}: use current XML, and "
+                  "see that the host and millpond-libvirt run there, or eject the medium",
+                  media_.begin()->second.substr(0, media_.begin()->second.find('~')),
+                  media_.begin()->first);
+    }
+  }
 }
 
-// QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.
-void VmDisks::check_firmware() const {
-  if (impatient_firmware_.empty()) return;
-  throw Error(
-      Code::kInvalid,
-      "a restart of the host would lose UEFI variables on disk {0}, since QEMU would not "
-      "wait for it. Add <reconnect delay='31536000'/> to the <source> of <nvram>. Before libvirt "
-      "9.2, use a file instead, which `millpond disk export {0} FILE` makes",
-      impatient_firmware_);
+pb::Whereabouts VmDisks::ask(const pb::ClientsQuery& query) const {
+  pb::Whereabouts found;
+  const tls::Handshake handshake = config::handshake(config_);
+  const std::function make = [&](rpc::Network& network) {
+    std::vector<Task<Result<>>> question;
+    question.push_back(attempt(with_timeout(network.env(), kQuestionWait,
+                                            ask_source(network, *near_host_, query, found))));
+    return question;
+  };
+  os::run([&](Env& env) { return without_reply(attempt(with_network(env, handshake, make))); });
+  return found;
+}
+
+uint32_t VmDisks::checksum_of_media() const { return summary_of(media_, 0).checksum(); }
+
+void VmDisks::check_outlasts_restart() const {
+  if (!impatient_) return;
+  // QEMU's flash has no error policy, and tells the guest that a failed write has succeeded.
+  if (impatient_->target.empty()) {
+    throw Error(
+        Code::kInvalid,
+        "a restart of the host would lose UEFI variables on disk {0}, since QEMU would not "
+        "wait for it. Add <reconnect delay='31536000'/> to the <source> of <nvram>. Before libvirt "
+        "9.2, use a file instead, which `millpond disk export {0} FILE` makes",
+        impatient_->name);
+  }
+  throw Error(Code::kInvalid,
+              "a restart of the host would give the guest I/O errors on {}, which reads {}. Add "
+              "error_policy='stop' rerror_policy='stop' to that drive's <driver>, or 'report' if "
+              "it is to get them",
+              impatient_->target, impatient_->name);
 }
 
 Attached VmDisks::attach(const Memory& memory) const {
@@ -290,6 +335,13 @@ Attached VmDisks::attach(const Memory& memory) const {
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
     disk.order.set_boots(memory.boots);
+    *disk.order.mutable_askers() = askers();
+    for (const Disk& other : disks_) {
+      if (other.order.name() != disk.order.name() && other.order.id().empty() &&
+          !other.order.read_only()) {
+        disk.order.add_with(other.order.name());
+      }
+    }
     disk.order.set_migrating(memory.migrating);
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
@@ -301,16 +353,14 @@ Attached VmDisks::attach(const Memory& memory) const {
     if (stamp_) *disk.order.mutable_drives() = summary_of(drives_, stamp_->changes);
     return attach_one(network, *disk.host, disk.order, attached);
   });
-  // If a disk has let in a VM with no stamp, that is of 0.6.0, which noted no snapshots.
-  if (memory.resumes && (stamp_ || are_all_snapshots())) {
-    check_snapshots(attached.snapshots, *memory.resumes);
-  }
+  if (memory.resumes) check_snapshots(attached.snapshots, *memory.resumes);
   return attached;
 }
 
 void VmDisks::attach_to_running(const pb::Process& process, bool is_plugged) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
+    *disk.order.add_askers() = askers().at(0);
     if (is_plugged) (*disk.order.mutable_resumes() = process).set_serial(meta::kNoSerial);
     return without_reply(send_patiently(network, *disk.host, control::kAttachVm, disk.order));
   });
@@ -362,7 +412,6 @@ void VmDisks::end(const pb::Process& process) const {
   });
 }
 
-// A host of 0.8.0 needs no voucher.
 void VmDisks::vouch(const Voucher& voucher) const {
   Stamp stamp = stamp_.value_or(Stamp());
   stamp.process.set_drives(summary_of(stamp.drives, 0).checksum());
@@ -377,13 +426,6 @@ void VmDisks::unplug(const pb::Process& process) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
     return without_reply(send_patiently(network, *disk.host, control::kUnplugFromVm, disk.order));
-  });
-}
-
-void VmDisks::void_stamps_before(const pb::Process& fresh) const {
-  for_each([&](rpc::Network& network, Disk disk) {
-    *disk.order.mutable_resumes() = fresh;
-    return without_reply(send_patiently(network, *disk.host, control::kVoidStamps, disk.order));
   });
 }
 

@@ -43,12 +43,14 @@ class VmDisks {
   std::string find_moved_drive(const Drives& before) const;
   void check_drives(const Drives& before) const;
   // For a migration, whose XML and stamp may both be from before a change of medium. Throws kExists
-  // if the source's host sees the VM read another snapshot in place of one of these.
+  // if the source's host sees the VM read another snapshot in place of one of these, or cannot show
+  // that it has these media.
   void check_source_reads_the_same() const;
-  // Throws kInvalid if a restart of the host would lose writes to the firmware's variables.
-  void check_firmware() const;
+  uint32_t checksum_of_media() const;  // zero if it has none
+  // Throws kInvalid if a restart of the host would fail a drive's requests.
+  void check_outlasts_restart() const;
 
-  // These eight wait a little for a host that is restarting. The first throws as control::kAttachVm
+  // These seven wait a little for a host that is restarting. The first throws as control::kAttachVm
   // does, also for a snapshot that has been replaced, or a disk that cannot be checked.
   Attached attach(const Memory& memory) const;
   // `is_plugged`: the VM has a drive for it already, and so knows its contents.
@@ -59,7 +61,6 @@ class VmDisks {
   void note_drives(const Stamp& fresh) const;
   void vouch(const Voucher& voucher) const;
   void unplug(const pb::Process& process) const;
-  void void_stamps_before(const pb::Process& fresh) const;
   // As keep, for a VM that has stopped. False if its host is away.
   bool keep_stopped(const pb::Process& process) const;
   // For a VM that has migrated away. If its host is down, another lets the destination go on.
@@ -77,6 +78,8 @@ class VmDisks {
         false;  // by TCP or through a proxy, so `host` may not be the one that serves it
   };
 
+  // Empty if there is no answer.
+  pb::Whereabouts ask(const pb::ClientsQuery& query) const;
   // For all the disks at once. Each is tried, and then the first failure is thrown.
   void for_each(const std::function<Task<>(rpc::Network&, Disk)>& order) const;
 
@@ -87,8 +90,10 @@ class VmDisks {
   std::vector<Disk> disks_;
   Drives drives_;
   std::string host_;
-  std::string remote_;  // the name of such a disk
-  std::string impatient_firmware_;
+  const host::Options* near_host_;  // that passes questions on
+  std::string remote_;              // the name of such a disk
+  Drives media_;
+  std::optional<NbdDisk> impatient_;
 };
 
 }  // namespace millpond::libvirt

@@ -5,6 +5,7 @@
 #include <array>
 #include <thread>
 
+#include "protocol/meta/stopped_vms.h"
 #include "runtime/base/error.h"
 #include "runtime/os/files.h"
 
@@ -20,6 +21,25 @@ std::string stem_of(const Stamp& stamp) {
                      vm.pid(), vm.started());
 }
 
+std::filesystem::path kept_stamps_directory(const std::string& uuid) {
+  return std::filesystem::path(kVouchersDirectory) / "saves" / uuid;
+}
+
+// Oldest first.
+std::set<std::filesystem::path> kept_stamps(const std::string& uuid) {
+  std::error_code absent;
+  const std::filesystem::directory_iterator files(kept_stamps_directory(uuid), absent);
+  return {begin(files), end(files)};
+}
+
+// Nothing if it has just been removed, or is damaged and so vouches for nothing.
+std::optional<Domain> read_voucher(const std::filesystem::path& file) try {
+  Domain domain = parse_domain(os::read_file(file));
+  return domain.stamp ? std::optional(std::move(domain)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Voucher> Voucher::list(Kind kind) {
@@ -27,12 +47,7 @@ std::vector<Voucher> Voucher::list(Kind kind) {
   std::error_code absent;
   for (const auto& file : std::filesystem::directory_iterator(kVouchersDirectory, absent)) {
     if (file.path().extension() != kExtensions.at(std::to_underlying(kind))) continue;
-    try {
-      Domain domain = parse_domain(os::read_file(file.path()));
-      if (domain.stamp) vouchers.push_back({kind, std::move(domain)});
-    } catch (const Error&) {
-      continue;  // it has just been delivered, or is damaged and so vouches for nothing
-    }
+    if (auto domain = read_voucher(file.path())) vouchers.push_back({kind, *std::move(domain)});
   }
   return vouchers;
 }
@@ -47,6 +62,25 @@ void Voucher::store() const {
 }
 
 void Voucher::remove() const { unlink(path().c_str()); }
+
+void keep_stamp_of_save(const Domain& domain) {
+  constexpr size_t kMostKept = 64;
+  const std::filesystem::path directory = kept_stamps_directory(domain.uuid);
+  os::create_private_directories(kVouchersDirectory);
+  os::create_private_directories(directory);
+  const int64_t ended = domain.stamp.value_or(Stamp()).process.written_until();
+  os::write_private_file(directory / std::to_string(ended), domain.xml());
+  for (auto kept = kept_stamps(domain.uuid); kept.size() > kMostKept; kept.erase(kept.begin()))
+    unlink(kept.begin()->c_str());
+}
+
+std::optional<Stamp> find_kept_stamp(const std::string& uuid, const pb::Process& file) {
+  for (const std::filesystem::path& path : kept_stamps(uuid)) {
+    std::optional<Stamp> stamp = read_voucher(path).value_or(Domain()).stamp;
+    if (stamp && meta::is_same_save(file, stamp->process)) return stamp;
+  }
+  return std::nullopt;
+}
 
 void await_vouchers(const Stamp& stamp, Duration patience) {
   const auto deadline = std::chrono::steady_clock::now() + patience;

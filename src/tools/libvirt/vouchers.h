@@ -27,6 +27,12 @@ struct Voucher {
   Domain domain;  // with a stamp of its own
 };
 
+// A VM that has only snapshots has no disk to list its saves. So its machine keeps their stamps,
+// the latest few of each VM.
+void keep_stamp_of_save(const Domain& domain);
+// The one for that file, if there is one: see meta::is_same_save.
+std::optional<Stamp> find_kept_stamp(const std::string& uuid, const pb::Process& file);
+
 // Returns once the VM of `stamp` has no voucher left on this machine, or after `patience`.
 void await_vouchers(const Stamp& stamp, Duration patience);
 

@@ -1,5 +1,6 @@
 #include "tools/libvirt/watcher.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -108,6 +109,26 @@ void show_handover(const std::string& name) {
   unlink(draft.c_str());
 }
 
+void hide_media(const std::string& name) {
+  unlink(meta::media_link(pid_file_of(name)).c_str());
+  unlink(meta::media_file(pid_file_of(name)).c_str());
+}
+
+// See meta::media_file. A link to the status of a handover would make that one's last too long.
+void show_media(const config::Config& config, const std::string& name) {
+  const os::Descriptor file(open(status_file_of(name).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string path = fmt::format("/proc/self/fd/{}", file.get());
+  const std::optional<Status> status = read_status(path);
+  hide_media(name);
+  if (!status || status->has_handed_over) return;
+  const uint32_t media = VmDisks(config, status->domain).checksum_of_media();
+  if (media == 0) return;
+  show_number(meta::media_file(pid_file_of(name)), media);
+  // This fails if the status has been replaced, and then the next is due.
+  linkat(AT_FDCWD, path.c_str(), AT_FDCWD, meta::media_link(pid_file_of(name)).c_str(),
+         AT_SYMLINK_FOLLOW);
+}
+
 class Watcher {
  public:
   explicit Watcher(const config::Config& config) : config_(config) {}
@@ -147,14 +168,13 @@ class Watcher {
     Duty confirm;
     Duty keep;
     Duty stamp;
-    Duty voiding;
     Duty unplug;
     Duty drives;
     Duty save;
 
     bool is_busy() const {
-      return std::ranges::any_of(
-          std::array{&confirm, &keep, &stamp, &voiding, &unplug, &drives, &save}, &Duty::is_busy);
+      return std::ranges::any_of(std::array{&confirm, &keep, &stamp, &unplug, &drives, &save},
+                                 &Duty::is_busy);
     }
   };
 
@@ -214,14 +234,17 @@ class Watcher {
     const bool unplugged = !vm || run == runs_.end() || unplug(duties.unplug, *vm, run->second);
     if (!vm || VmDisks(config_, vm->domain).drives().empty()) {
       unlink(meta::handover_file(pid_file_of(name)).c_str());
+      hide_media(name);
       if (!unplugged || duties.is_busy()) return false;
       duties_.erase(name);
       return true;
     }
     if (vm->has_handed_over) show_handover(name);
+    show_media(config_, name);
     if (run == runs_.end()) return false;
     const VmDisks disks(config_, vm->domain);
-    Stamp fresh{vm->process, noted_snapshots(name), disks.drives(), 0, disks.host()};
+    Stamp fresh{vm->process, noted_snapshots(name), disks.drives(),
+                0,           disks.host(),          pid_file_of(name)};
     fresh.process.set_serial(run->second.copies.fresh_serial());
     if (vm->domain.stamp && vm->serial()) {
       fresh.changes =
@@ -234,8 +257,7 @@ class Watcher {
     const bool noted = note_drives(duties.drives, *vm, fresh);
     const bool confirmed = confirm(duties.confirm, *vm);
     const bool kept = keep(duties.keep, *vm, fresh);
-    const bool voided = void_stamps(duties.voiding, *vm, fresh);
-    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && voided && unplugged && noted;
+    return stamp(duties.stamp, *vm, fresh) && confirmed && kept && unplugged && noted;
   }
 
   // The hook kills a QEMU that boots under a migration's attachment, but only after it has run.
@@ -280,19 +302,6 @@ class Watcher {
     if (duty.is_done_for(goal)) return true;
     duty.start("release the disks of", vm.domain.name, goal,
                [disks = VmDisks(config_, gone), at = vm.process] { disks.unplug(at); });
-    return false;
-  }
-
-  // For a host that has not been restarted since the upgrade from 0.8.0.
-  bool void_stamps(Duty& duty, const Status& vm, const Stamp& fresh) const {
-    if (fresh.process.serial() == 0 || vm.job == Job::kSave || vm.may_leave() ||
-        duty.is_done_for(fresh.xml())) {
-      return true;
-    }
-    duty.start("void the stamps of", vm.domain.name, fresh.xml(),
-               [disks = VmDisks(config_, vm.domain), at = fresh.process] {
-                 disks.void_stamps_before(at);
-               });
     return false;
   }
 
