@@ -53,8 +53,6 @@ def site(
     cluster.program = program
     try:
         cluster.up(**SMALL, **flags, **({"open_by_name": "false"} if program == MILLPOND else {}))
-        for host in ("host0", "host1") if program == MILLPOND else ():
-            cluster.cli("host", "allow", host, "*")
         a, b = (Machine(cluster, host, folder / host) for host in ("host0", "host1"))
         with a.running(), b.running():
             yield cluster, (a, b)
