@@ -88,7 +88,9 @@ def test_etcd_starts_without_a_member_only_when_told_to(
     cluster.wait_for_health("ok")
 
 
-def test_one_command_starts_the_site_without_a_machine(make_cluster: Callable[..., Cluster]) -> None:
+def test_one_command_starts_the_site_without_a_machine(
+    make_cluster: Callable[..., Cluster]
+) -> None:
     cluster = make_cluster(etcd=3, hosts=1, log_size="8M")
     cluster.create("d", "1M")
     data = os.urandom(4096)

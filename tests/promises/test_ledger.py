@@ -146,6 +146,17 @@ def test_refused_command_detaches_the_disk_later(planted: bool, line: str) -> No
 
 
 @both
+def test_host_detaches_a_disk_too_soon_after_its_client(planted: bool) -> None:
+    story = Story()
+    link = story.open("a")
+    link.end = story.now()
+    story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
+    seen = story.command("disk info a --json", output=json.dumps(disk()))
+    seen.end = link.end + (59 if planted else 61)
+    story.expect(Promise.IDLE, planted)
+
+
+@both
 def test_refused_opening_detaches_the_disk_later(planted: bool) -> None:
     story = Story()
     link = story.open("a", "host1")

@@ -11,6 +11,7 @@ from .record import AWAY, DONE, ENDING, Command, Fault, Nap
 
 SILENCE_LINGERS = 5.0  # After a fault, for so long a host may still count as silent.
 NOTED_LATE = 1.0  # A fault may have begun so long before it is known to hold.
+UNUSED_STAY = 60.0  # For so long after its last client, a host keeps a disk.
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
@@ -36,11 +37,15 @@ def may_be_silent(host: str, start: float, end: float, faults: list[Fault]) -> b
 
 
 def check_idle_disks(history: History, findings: Findings) -> None:
-    """A disk loses its owner only while a command or an opening can still take effect on it."""
+    """A disk loses its owner only while a command or an opening can still take effect on it,
+    or once its clients have all been gone for a minute."""
     causes: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    uses: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for link in history.connections.values():
         causes[link.export].append(
             (link.start, link.opened or (link.end if link.refused else math.inf)))
+        if link.opened:
+            uses[link.export].append((link.start, link.end or math.inf))
     for command in history.commands:
         names_snapshot = command.words[1:2] == ["attach"] and "@" in command.words[2]
         if command.words[1:2] not in (["info"], ["ls"], ["disconnect"]) and not names_snapshot:
@@ -53,7 +58,10 @@ def check_idle_disks(history: History, findings: Findings) -> None:
             continue
         has_owner = bool(json.loads(command.output)["owner"])
         if (before := owned.get(disk)) and before.end < command.start:
-            if not any(start < command.end and before.start < end for start, end in causes[disk]):
+            ends = [end for start, end in uses[disk] if start < command.end]
+            is_unused = max(ends, default=math.inf) + UNUSED_STAY <= command.end
+            if not is_unused and not any(start < command.end and before.start < end
+                                         for start, end in causes[disk]):
                 findings.check(Promise.IDLE, has_owner, disk, "lost its owner between", before,
                                "and", command)
         if has_owner:
