@@ -148,7 +148,7 @@ def test_refused_command_detaches_the_disk_later(planted: bool, line: str) -> No
 @both
 def test_host_detaches_a_disk_too_soon_after_its_client(planted: bool) -> None:
     story = Story()
-    link = story.open("a")
+    link = story.vm
     link.end = story.now()
     story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
     seen = story.command("disk info a --json", output=json.dumps(disk()))

@@ -1,1 +1,1 @@
-millpond_library(protocol_meta runtime_io absl::strings absl::time)
+millpond_library(protocol_meta protocol_packing runtime_io absl::strings absl::time)
