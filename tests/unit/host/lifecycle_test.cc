@@ -34,7 +34,7 @@ class Lifecycle : public ClientsSite {
   int trashed() { return command(admin::kListTrash, {}).disks_size(); }
   size_t disk_records() { return cluster.store().records(meta::disks()).size(); }
 
-  // With the image acme:golden@v1, which all may clone. Gives its entry's start, as pools store it.
+  // With the image acme:golden@v1, which all may clone. Gives its key's entry, as pools store it.
   std::string add_acme() {
     pb::TenantRequest request;
     request.set_name("acme");
@@ -48,9 +48,14 @@ class Lifecycle : public ClientsSite {
     offer.set_snapshot("acme:golden@v1");
     offer.set_all(true);
     command(admin::kOffer, offer);
-    const keys::TableEntry entry{record("acme:golden").tenant(), 0,
-                                 keys::fingerprint_of(sim::true_master_key())};
-    return std::string(Bytes::copy(bytes_of(entry).first(16)).text());
+    const keys::TableEntry entry{record("acme:golden").tenant()};
+    const Bytes start = Bytes::copy(bytes_of(entry).first(offsetof(keys::TableEntry, wrapper)));
+    const sim::Drive::Image pool = first->pool().save();
+    for (const auto& [place, block] : pool.blocks) {
+      const size_t at = block.text().find(start.text());
+      if (at != std::string_view::npos) return std::string(block.text().substr(at, sizeof entry));
+    }
+    throw Error(Code::kNotFound, "no pool has the tenant's key");
   }
   ptrdiff_t pools_with(const std::string& bytes) {
     return std::ranges::count_if(nodes(), [&](const sim::Member* node) {
