@@ -196,6 +196,22 @@ def test_an_image_is_imported_once_and_a_volume_becomes_one(cloud: Cloud) -> Non
     assert_same(cloud.read(signed), contents)
 
 
+def test_a_rebuild_leaves_nothing_of_the_old_contents(cloud: Cloud) -> None:
+    volume = cloud.create(imageRef=cloud.add_image(os.urandom(8 * MIB)))
+    cloud.cluster.write(disk_of(volume), GIB - MIB, os.urandom(MIB))
+    contents = os.urandom(MIB) + bytes(2 * MIB) + os.urandom(MIB)
+    cloud.act(volume, "os-reimage", image_id=cloud.add_image(contents))
+    assert_same(cloud.read(volume, 8 * MIB), contents + bytes(4 * MIB))
+    assert_same(cloud.cluster.read(disk_of(volume), GIB - MIB, MIB), bytes(MIB))
+
+
+def test_a_volume_with_an_operators_snapshot_stays_usable(cloud: Cloud) -> None:
+    volume = cloud.create()
+    cloud.cluster.cli("snapshot", "create", f"{disk_of(volume)}@mine")
+    cloud.ask("DELETE", f"volumes/{volume}")
+    cloud.wait_for(f"volumes/{volume}")
+
+
 def test_an_image_that_names_a_file_or_is_too_large_leaves_nothing(cloud: Cloud) -> None:
     before = cloud.disks()
     for flags in (["-b", cloud.folder / "cinder.conf", "-F", "raw"], ["-o", "size=2G"]):

@@ -136,6 +136,17 @@ def test_a_template_has_linked_clones_on_every_node(site: Site) -> None:
     assert [each for each in a("list_images") if int(each["vmid"]) < 200] == []
 
 
+def test_a_template_that_was_restored_without_its_snapshot_is_read_and_cloned(site: Site) -> None:
+    a, bases = site.task(), []
+    for vmid in (600, 601):
+        disk = a.alloc(vmid)
+        a.tool("write -P 1", disk)
+        bases.append(a("create_base", disk))
+        site.cluster.cli("snapshot", "rm", f"{TENANT}:{bases[-1]}@pve.base")
+    a.tool("read -P 1", bases[0])
+    a.tool("read -P 1", a("clone_image", bases[1], 602))
+
+
 def test_a_running_vm_is_snapshotted_grown_and_migrated(site: Site) -> None:
     a, volume = site.task(), site.task().alloc(200)
     source = a.start(200, volume)
@@ -145,7 +156,8 @@ def test_a_running_vm_is_snapshotted_grown_and_migrated(site: Site) -> None:
     for attempt in (lambda: site.task("host1").start(200, volume), lambda: a("free_image", volume)):
         with pytest.raises(Refused, match="in use on host0"):
             attempt()
-    assert site.task()("qemu_blockdev_options", volume, "10.0", {})["driver"] == "nbd"
+    options = site.task()("qemu_blockdev_options", volume, "10.0", {})
+    assert (options["driver"], options["reconnect-delay"]) == ("nbd", 365 * 24 * 3600)
 
     a("volume_resize", volume, 8 * MIB, True)
     source.command("block_resize", node_name="top", size=8 * MIB)

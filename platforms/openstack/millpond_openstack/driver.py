@@ -93,7 +93,12 @@ class MillpondDriver(driver.VolumeDriver):
         self._api.post("disks", volume.name, "disconnect")
 
     def delete_volume(self, volume: Any) -> None:
-        self._remove(volume.name, with_snapshots=TEMPORARY)
+        try:
+            self._remove(volume.name, with_snapshots=TEMPORARY)
+        except ApiError as error:
+            if error.code != "busy":
+                raise
+            raise exception.VolumeIsBusy(volume_name=f"{volume.name} ({error})") from error
 
     def manage_existing_get_size(self, volume: Any, existing_ref: dict[str, str]) -> int:
         with ignoring("not_found"), contextlib.suppress(KeyError):
@@ -169,6 +174,9 @@ class MillpondDriver(driver.VolumeDriver):
         self, context: Any, volume: Any, image_service: Any, image_id: str, **kwargs: Any
     ) -> None:
         with self._fetched(context, volume, image_service, image_id) as file:
+            # A rebuild gives a volume that has been used, and nothing of that may stay.
+            size = self._api.get("disks", volume.name)["size"]
+            os.truncate(file, max(os.path.getsize(file), size))
             self._fill(volume.name, file)
 
     def copy_volume_to_image(
@@ -196,7 +204,7 @@ class MillpondDriver(driver.VolumeDriver):
         try:
             with self._fetched(context, volume, image_service, image["id"]) as file:
                 self._api.post("disks", name=partial, size=os.path.getsize(file))
-                self._fill(partial, file)
+                self._fill(partial, file, "--target-is-zero")
             self._api.post("disks", partial, "snapshots", name=IMAGE_SNAPSHOT)
             # An operator may have removed an earlier one's snapshot, and left the disk.
             with ignoring("not_found"), ignoring("busy"):
@@ -217,10 +225,10 @@ class MillpondDriver(driver.VolumeDriver):
             )
             yield file
 
-    def _fill(self, new_disk: str, file: str) -> None:
-        flags = ["-f", "raw", "-O", "raw", "-n", "--target-is-zero", "-W"]
-        processutils.execute("qemu-img", "convert", *flags, file, self._open("disks", new_disk))
-        self._api.post("disks", new_disk, "detach", force=True)
+    def _fill(self, disk: str, file: str, *more_flags: str) -> None:
+        flags = ["-f", "raw", "-O", "raw", "-n", "-W", *more_flags]
+        processutils.execute("qemu-img", "convert", *flags, file, self._open("disks", disk))
+        self._api.post("disks", disk, "detach", force=True)
 
     def _open(self, *path: str) -> str:
         return str(self._api.post(*path, "attach", host=self._local_host(), kind="tool")["uri"])

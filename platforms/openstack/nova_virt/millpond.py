@@ -17,7 +17,7 @@ from nova.virt.libvirt.volume import volume
 from oslo_concurrency import processutils
 
 LIBVIRT_THAT_RECONNECTS = (9, 2, 0)
-RECONNECT_SECONDS = 300
+RECONNECT_SECONDS = 365 * 24 * 3600  # after that, the guest would get I/O errors
 GROW_SECONDS = 60
 
 LibvirtDriver = driver.LibvirtDriver

@@ -78,7 +78,7 @@ class Cinder:
         self.api = fault.FaultWrapper(auth.NoAuthMiddleware(router.APIRouter()))
 
     def request(self, method, path, body):
-        headers = {"X-Auth-Token": "user:0a", "OpenStack-API-Version": "volume 3.60"}
+        headers = {"X-Auth-Token": "user:0a", "OpenStack-API-Version": "volume 3.68"}
         request = webob.Request.blank(f"/0a/{path}", base_url="http://localhost/v3")
         request.headers.update(headers)
         request.method = method

@@ -22,7 +22,7 @@ use PVE::Tools;
 my $SECRETS = '/etc/pve/priv/storage';
 my $BASE_SNAPSHOT = 'pve.base'; # no snapshot of Proxmox's has a dot in its name
 my $BASE_LABEL = 'pve/base'; # it outlasts `disk flatten`, so a volume's id never changes
-my $RECONNECT_SECONDS = 300;
+my $RECONNECT_SECONDS = 365 * 24 * 3600; # after that, the guest would get I/O errors
 my $PATIENCE_SECONDS = 30; # Proxmox breaks a store's lock after 60
 my $STATUS_SECONDS = 6;
 
@@ -205,6 +205,7 @@ sub clone_image ($class, $scfg, $storeid, $volname, $vmid, $snap = undef, @) {
     my $snapshot = _snapshot($volname, $snap) // die "$volname is no template's, nor a snapshot\n";
     my $base = $snap ? undef : _disk($volname);
     my $name = $class->_new_name($storeid, $scfg, $vmid);
+    _give_base_snapshot($storeid, $scfg, $volname, $snap);
     _client($storeid, $scfg)->post(
         'clones',
         snapshot => _disk($volname) . "\@$snapshot",
@@ -237,6 +238,7 @@ sub volume_snapshot_delete ($class, $scfg, $storeid, $volname, $snap, @) {
 
 sub activate_volume ($class, $storeid, $scfg, $volname, $snap = undef, @) {
     my $route = _route($volname, _snapshot($volname, $snap));
+    _give_base_snapshot($storeid, $scfg, $volname, $snap);
     # Proxmox says in no other way that it is starting a migration's destination.
     if ($ENV{PVE_MIGRATED_FROM} && !defined _snapshot($volname, $snap)) {
         $incoming{"$storeid:$route"} //=
@@ -354,6 +356,14 @@ sub _disk ($volname) {
 # A template's volume is read by its snapshot, so on any number of nodes at once.
 sub _snapshot ($volname, $snap) {
     return $snap || (_disk($volname) =~ /\Abase-/ ? $BASE_SNAPSHOT : undef);
+}
+
+# A template that comes back from Millpond's backups lacks it. Its disk has not changed since.
+sub _give_base_snapshot ($storeid, $scfg, $volname, $snap) {
+    return if $snap || !defined _snapshot($volname, $snap);
+    _client($storeid, $scfg)->ignoring('exists')
+        ->post(_route($volname) . '/snapshots', name => $BASE_SNAPSHOT);
+    return;
 }
 
 # The API's path for a disk or a snapshot.
