@@ -164,6 +164,7 @@ class Bench {
     *point.mutable_name() = name_of(disk, identity);
     if (base) *point.mutable_base() = *base;
     point.set_size(size);
+    point.set_disk_id(std::hash<std::string>()(disk));
     const auto fill = [&](std::span<const Range> /*ranges*/, std::span<uint8_t> to) {
       std::memcpy(to.data(), sample_.data(), to.size());
     };

@@ -118,7 +118,7 @@ class Bucket:
 @pytest.fixture(scope="session")
 def s3_server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Server]:
     if not MINIO:
-        pytest.skip("MinIO is not installed")
+        pytest.fail("MinIO is not installed: run `scripts/install-packages test`")
     server = Server(tmp_path_factory.mktemp("s3"))
     try:
         server.start()

@@ -1,6 +1,8 @@
 """A way to the tests' S3 server that fails, throttles, cuts replies and shortens listings."""
 
+import base64
 import contextlib
+import hashlib
 import http.client
 import http.server
 import ssl
@@ -25,6 +27,7 @@ class S3Relay(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.s3 = s3
         self.faults = faults
+        self.denials: dict[str, str] = {}  # by method, the code with which it is always refused
         self.address = f"127.0.0.1:{self.server_port}"
         self.requests: Counter[str] = Counter()
         self.connections: set[object] = set()
@@ -48,7 +51,13 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.fault_for(self)
-        if fault in REFUSALS:
+        digest = base64.b64encode(hashlib.md5(body).digest()).decode()
+        if self.command == "PUT" and self.headers["Content-MD5"] != digest:
+            # As a bucket with Object Lock does.
+            status, reply = 400, b"<Error><Code>InvalidRequest</Code></Error>"
+        elif code := self.server.denials.get(self.command):
+            status, reply = 403, f"<Error><Code>{code}</Code></Error>".encode()
+        elif fault in REFUSALS:
             status, code = REFUSALS[fault]
             reply = f"<Error><Code>{code}</Code></Error>".encode()
         else:

@@ -98,6 +98,13 @@ def test_commands_outlast_a_fault_in_every_request(operator: Operator, fault: st
         assert "4 restore points, and found 0 faults" in operator.backup("verify").stdout
 
 
+def test_a_bucket_that_is_over_its_quota_is_named(operator: Operator) -> None:
+    with relay_to(operator.bucket.server) as relay:
+        operator.configure(endpoint=f"http://{relay.address}")
+        relay.denials["PUT"] = "QuotaExceeded"
+        assert "raise the bucket's quota" in operator.backup("prune", status=1).stderr
+
+
 def test_a_wrong_setting_is_named(operator: Operator) -> None:
     def complaint(**settings: str) -> str:
         operator.configure(**settings)
@@ -136,23 +143,6 @@ def test_tls_checks_the_server_and_keeps_connections(operator: Operator, tmp_pat
         assert operator.points("rm", POINTS[0]) == POINTS[:1]
         assert len(relay.connections) < relay.requests.total() / 3
         operator.backup("verify")
-
-
-def test_a_rotation_ends_only_once_the_bucket_has_it(operator: Operator, cluster: Cluster) -> None:
-    # A rotation to the stored bucket's key makes it this cluster's.
-    master = cluster.dir / "master.key"
-    master.write_text(f"{operator.key.read_text()}\n{master.read_text()}")
-    cluster.cli("key", "rotate")
-    without = cluster.config.read_text()
-    operator.bucket.configure(cluster.config, prefix="site/a", access_key="nobody")
-    new_key = cluster.cli("key", "rotate", status=3).stdout
-    cluster.config.write_text(without)
-    operator.bucket.configure(cluster.config, prefix="site/a")
-    assert cluster.cli("key", "rotate").stdout == new_key
-    assert "opens nothing" in operator.backup("ls", status=1).stderr
-    operator.key.write_text(new_key)
-    operator.backup("verify")
-    assert "golden@s1" in cluster.cli("backup", "ls").stdout
 
 
 def test_a_backup_outlasts_every_fault(operator: Operator, cluster: Cluster) -> None:

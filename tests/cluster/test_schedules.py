@@ -6,6 +6,7 @@ from typing import Any, Callable
 
 from cluster import KIB, Cluster, run, wait_until
 from s3 import Bucket
+from s3_relay import relay_to
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
 
@@ -67,3 +68,26 @@ def test_its_restore_points_expire_and_no_others(
     wait_until(lambda: points()[:-1] == ["by-hand"], "expiry")
     cluster.cli("backup", "verify")
     wait_until(lambda: cluster.status()["backup"]["disks"] == 1, "the disk's lag")
+
+
+def test_status_says_if_their_room_cannot_be_freed(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    def warnings() -> list[str]:
+        return [each["why"] for each in cluster.status()["problems"] if "freed" in each["what"]]
+
+    cluster = make_cluster(hosts=1)
+    with relay_to(bucket.server) as relay:
+        relay.denials["DELETE"] = "AccessDenied"
+        bucket.configure(cluster.config, endpoint=f"http://{relay.address}")
+        restart_ahead(cluster, "manager0", 0)
+        cluster.create("d")
+        cluster.cli("schedule", "create", "s", "--every=1m", "--keep-last=1", "--backup")
+        for minutes in (1, 2):
+            before = bucket.objects("points/")
+            restart_ahead(cluster, "manager0", minutes)
+            wait_until(lambda: bucket.objects("points/").keys() > before.keys(), "a backup")
+        assert "AccessDenied" in wait_until(warnings, "a warning")[0]
+        relay.denials.clear()
+        restart_ahead(cluster, "manager0", 2)
+        wait_until(lambda: len(bucket.objects("layers/")) == 1 and not warnings(), "its end")

@@ -16,7 +16,7 @@ from typing import Any
 
 import nbd
 import pytest
-from cluster import MIB, Cluster, assert_same, run, wait_until
+from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 from conftest import SMALL
 from s3 import Server
 
@@ -70,7 +70,9 @@ class Valve:
 
 
 class Sites:
-    def __init__(self, folder: Path, server: Server) -> None:
+    def __init__(self, folder: Path, server: Server, hosts_work: bool = True) -> None:
+        """Hosts do the work only if they have the cluster's key. Else managers do."""
+        self.hosts_work = hosts_work
         self.bucket = server.new_bucket()
         self.valve = Valve(server)
         self.folder = folder
@@ -79,13 +81,14 @@ class Sites:
         self.content: dict[str, bytearray] = {}  # at the site that is in use
         self.sent: dict[str, bytes] = {}  # in each disk's newest point
 
-    def start(self, name: str, **settings: str) -> Cluster:
-        cluster = Cluster(self.folder / name)
+    def start(self, name: str, lifetime: float = 5 * PATIENCE, **settings: str) -> Cluster:
+        cluster = Cluster(self.folder / name, lifetime)
         self.clusters.append(cluster)
         cluster.up(**SMALL)
         cluster.down()
-        # Only a host with the cluster's key follows.
-        cluster.config.write_text(re.sub(r"credential_file = .*\n", "", cluster.config.read_text()))
+        if self.hosts_work:
+            text = cluster.config.read_text()
+            cluster.config.write_text(re.sub(r"credential_file = .*\n", "", text))
         self.bucket.configure(cluster.config, **settings)
         cluster.up()
         cluster.wait_for_health()

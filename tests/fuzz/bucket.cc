@@ -1,6 +1,7 @@
 // What comes from a bucket: the server's replies, the objects, and what is in them once they are
 // opened. Reading may throw an Error, and must do nothing worse.
 #include "input.h"
+#include "protocol/keys/secret.h"
 #include "tools/bucket/layer.h"
 #include "tools/bucket/rounds.h"
 #include "tools/bucket/s3_reply.h"
@@ -39,21 +40,23 @@ void reply(Input& input) {
 
 void names(Input& input) {
   OneName store;
-  store.name = input.mangle(bytes_in(input.PickValueInArray({"a/b/1-2", "a/1-2-3-4", "1"}))).text();
+  store.name = input.mangle(bytes_in(input.PickValueInArray({"a/b/1-2-3-4-5", "a/1-2-3/1-2-3-4", "a/1-2", "1"}))).text();
   store.content = input.bytes(40);
   list_records(store);
   list_uploads(store);
   list_layers(store);
   list_packs(store);
   list_keys(store);
+  list_notices(store);
   latest_round(store);
 }
 
 void sealed(Input& input) {
   OneName store;
   Keyring keys(store);
-  keys.add(packing::Key());
-  const DiskKey key = DiskKey::from({});
+  keys.add({"default"});
+  const DiskKey key =
+      DiskKey::from({{}, load<packing::Secret>(bytes_in(millpond::keys::derive_key({}, {}).secret()))});
   pb::PointName given;
   given.set_disk(std::string(1 + input.up_to(100), 'd'));
   if (input.ConsumeBool()) {

@@ -2,6 +2,7 @@
 
 #include "manager/commands/bulk_snapshots.h"
 #include "manager/commands/lookup.h"
+#include "protocol/admin/backups.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
@@ -24,8 +25,13 @@ Task<std::vector<std::string>> snapshots_in_the_way(Context& context, meta::Read
   std::vector<std::string> names;
   if (disk.trashed()) co_return names;  // no command could name one
   const Time began = context.env().now();
+  const auto last = co_await reader.get(meta::last_backups() / disk.id());
   for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk.id()))) {
-    if (is_scheduled(snapshot)) {
+    const bool is_backups =
+        last && last->record.owns_snapshot() && last->record.layer() == snapshot.layer();
+    const bool is_standbys =
+        disk.standby().was_received() && disk.standby().snapshot() == snapshot.name();
+    if (is_scheduled(snapshot) || is_backups || is_standbys) {
       const LayerId layer = snapshot.layer();
       const auto keepers = co_await reader.get_entries(
           {(meta::protections() / layer).text, (meta::offers() / layer).text});

@@ -13,8 +13,9 @@ namespace millpond::manager {
 uint64_t scheduled_intent(std::string_view snapshot);
 bool is_scheduled(const pb::Snapshot& snapshot);
 
-// The names of those of the disk's snapshots that must be removed before it: all that no schedule
-// took, and those that are protected, offered or cloned.
+// The names of those of the disk's snapshots that must be removed before it: those that are
+// protected, offered or cloned, and all others but a schedule's, the one that its last backup took,
+// and the one that a standby has received.
 Task<std::vector<std::string>> snapshots_in_the_way(Context& context, meta::Reader& reader,
                                                     const pb::Disk& disk);
 // Of a disk that has none in the way. Returns whether it had any; some may be left.

@@ -31,6 +31,9 @@ bool makes_backups(const meta::Versioned<pb::Schedule>& schedule) {
 
 Task<> Lags::update(meta::Reader& reader, const Schedules& schedules) {
   auto followings = co_await reader.list(meta::followings());
+  std::erase_if(followings, [](const auto& each) { return each.record.has_ended(); });
+  const auto trouble = co_await reader.get(meta::expiry_trouble_key());
+  expiry_trouble_ = trouble ? trouble->record.what() : "";
   if (followings.empty() && std::ranges::none_of(schedules, makes_backups)) {
     disks_.clear();
     backups_.clear();
@@ -146,9 +149,13 @@ void Lags::describe(pb::ClusterStatus& status) const {
   warn(status.standby(), "the standby", "check that managers and hosts reach the bucket");
   for (const auto& [tenant, following] : followings_) {
     if (following.trouble().empty()) continue;
-    add(status, pb::Problem::WARNING, fmt::format("tenant {} cannot follow the bucket", tenant),
-        following.trouble(), "mend that; it is tried again by itself");
+    const std::string who = tenant == meta::kLaterTenants ? "new tenants" : "tenant " + tenant;
+    add(status, pb::Problem::WARNING, who + " cannot follow the bucket", following.trouble(),
+        "mend that; it is tried again by itself");
   }
+  if (expiry_trouble_.empty()) return;
+  add(status, pb::Problem::WARNING, "the room of expired restore points is not freed",
+      expiry_trouble_, "mend that; it is tried again every hour");
 }
 
 }  // namespace millpond::manager

@@ -40,6 +40,7 @@ class Lags {
   absl::flat_hash_map<std::string, pb::Disk> disks_;
   absl::flat_hash_map<std::string, int64_t> backups_;
   std::map<std::string, pb::Following, std::less<>> followings_;
+  std::string expiry_trouble_;
   std::vector<Mark> sources_;
   std::vector<Mark> standbys_;
 };

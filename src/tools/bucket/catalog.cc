@@ -20,9 +20,7 @@ Chain View::chain_of(const PointObject& record) const {
   Chain chain;
   for (Id id = record.id; id != 0; id = chain.back().base) {
     const auto found = layers.find(id);
-    if (found == layers.end()) {
-      throw missing_object(fmt::format("layers/{}*", layer_stem("*", id)));
-    }
+    if (found == layers.end()) throw missing_layer(id);
     if (chain.size() == layers.size()) throw damaged_object(found->second.name);
     chain.push_back(found->second);
   }
@@ -36,15 +34,24 @@ std::vector<PointObject> Catalog::records(const Selection& selection) {
     stem = folder_of(selection.disk);
   }
   std::vector<PointObject> all = list_records(store, stem);
+  if (selection.takes) {
+    std::erase_if(all, [&](const PointObject& each) {
+      return !each.is_whole() || !selection.takes(each.series);
+    });
+  }
   keys.expect_new_keys();
   return all;
 }
 
 std::optional<PointObject> Catalog::find(const pb::PointName& point) {
-  const std::vector<PointObject> all = list_records(store, stem_of(point));
+  std::vector<PointObject> all = list_records(store, stem_of(point));
   keys.expect_new_keys();
-  const auto whole = std::ranges::find_if(all, &PointObject::is_whole);
-  return whole == all.end() ? std::nullopt : std::optional(*whole);
+  std::erase_if(all, std::not_fn(&PointObject::is_whole));
+  if (all.empty()) return std::nullopt;
+  const auto sound = std::ranges::find_if(all, [&](const PointObject& each) {
+    return all.size() == 1 || !fault_in([&] { require_whole(each); });
+  });
+  return sound == all.end() ? all.front() : *sound;
 }
 
 PointObject Catalog::require(const pb::PointName& point) {
@@ -128,6 +135,15 @@ void Catalog::with_view(const std::function<void(const View&)>& work) {
       if (is_repeat && view->round == round) throw;
     }
   }
+}
+
+void require_conditions(Store& store, const std::string& name, ByteSpan content) {
+  for (int tries = 0; tries < 2; ++tries) {
+    if (!store.create(name, content)) return;
+  }
+  throw Error(Code::kInvalid,
+              "the bucket's server ignores If-None-Match on a put, without which two commands at "
+              "once can destroy backups. Some do so only in a bucket with versioning");
 }
 
 std::optional<std::string> fault_in(const std::function<void()>& work) {

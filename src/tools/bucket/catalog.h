@@ -29,7 +29,7 @@ class Catalog {
 
   // Tombstones too.
   std::vector<PointObject> records(const Selection& selection);
-  // The record of a whole point.
+  // The record of a point. Of two, one that `require_whole` passes.
   std::optional<PointObject> find(const pb::PointName& point);
   // Throws kNotFound.
   PointObject require(const pb::PointName& point);
@@ -37,6 +37,10 @@ class Catalog {
   std::shared_ptr<const pb::RestorePoint> open(const PointObject& record);
   SharedLayer open(const LayerObject& object);
   std::vector<SharedLayer> open(std::span<const LayerObject> objects);
+
+  // Looks for all that the point needs in the bucket as it is now, and reads no data. Returns what
+  // its `needs` could be. Throws kDamaged or kNoKey.
+  std::vector<pb::NeededSeries> require_whole(const PointObject& record);
 
   // One that was listed after this call began.
   std::shared_ptr<const View> fresh_view();
@@ -59,6 +63,9 @@ class Catalog {
   std::map<std::string, std::shared_ptr<const void>> opened_;
   size_t opened_bytes_ = 0;
 };
+
+// Throws kInvalid if the server lets `Store::create` replace an object. It may make that one.
+void require_conditions(Store& store, const std::string& name, ByteSpan content);
 
 // What is wrong with an object or its key, if `work` throws for that. Passes on other errors.
 std::optional<std::string> fault_in(const std::function<void()>& work);

@@ -4,18 +4,23 @@
 #include <set>
 
 #include "protocol/meta/retention.h"
+#include "protocol/meta/standby.h"
 #include "tools/bucket/names.h"
 
 namespace millpond::bucket {
 
 std::vector<pb::PointName> expired_points(const Points& points, const pb::Retention& keep) {
-  struct Series {
+  struct OneDisk {
+    const pb::RestorePoint* newest = nullptr;
     std::vector<pb::PointName> names;
     std::vector<int64_t> times;
   };
-  std::map<std::pair<std::string, uint64_t>, Series> all;
+  std::map<std::pair<uint64_t, uint64_t>, OneDisk> all;
   for (const pb::RestorePoint& point : points) {
-    Series& series = all[{point.name().disk(), point.position().site()}];
+    OneDisk& series = all[{point.disk_id(), point.position().site()}];
+    if (series.newest == nullptr || !meta::is_before(point.position(), series.newest->position())) {
+      series.newest = &point;
+    }
     series.names.push_back(point.name());
     series.times.push_back(point.created());
   }
@@ -23,7 +28,8 @@ std::vector<pb::PointName> expired_points(const Points& points, const pb::Retent
   for (const auto& [disk, series] : all) {
     const std::vector<bool> stays = meta::retained(series.times, keep);
     for (size_t index = 0; index < stays.size(); ++index) {
-      if (!stays[index]) expired.push_back(series.names[index]);
+      const bool is_newest = series.names[index].identity() == series.newest->name().identity();
+      if (!stays[index] && !is_newest) expired.push_back(series.names[index]);
     }
   }
   return expired;

@@ -8,9 +8,16 @@
 namespace millpond::bucket {
 namespace {
 
-std::string object_for(const TenantKey& key, const packing::Secret& master) {
-  return key_name(key.tenant, key.number, keys::fingerprint_of(key.secret),
-                  keys::fingerprint_of(master));
+std::string object_for(const TenantKey& key) {
+  return key_name(key.tenant, key.number, keys::fingerprint_of(key.secret), key.master);
+}
+
+// Nothing unless `id` comes from that tenant's key.
+std::optional<DiskKey> derive_disk_key(const packing::Secret& tenant_key, const KeyId& id) {
+  const packing::KeyName name{id.owner, static_cast<uint32_t>(id.tenant)};
+  const pb::DerivedKey derived = keys::derive_key(tenant_key, keys::stored(name));
+  const DiskKey key = DiskKey::from({name, load<packing::Secret>(bytes_in(derived.secret()))});
+  return key.id == id ? std::optional(key) : std::nullopt;
 }
 
 }  // namespace
@@ -19,14 +26,13 @@ DiskKey DiskKey::from(const packing::Key& key) {
   return {{key.name.owner, key.name.tenant, keys::fingerprint_of(key.secret)}, key.secret};
 }
 
-void Keyring::add(const packing::Key& key) {
-  const std::lock_guard lock(mutex_);
-  disks_[DiskKey::from(key).id] = key.secret;
+void Keyring::hold(const TenantKey& key) {
+  tenants_[key.number][key.secret].insert(object_for(key));
 }
 
 void Keyring::add(const TenantKey& key) {
   const std::lock_guard lock(mutex_);
-  tenants_[key.number].insert(key.secret);
+  hold(key);
 }
 
 bool Keyring::load_keys() {
@@ -41,8 +47,8 @@ bool Keyring::load_keys() {
     } else if (const std::optional<Bytes> wrapped = store_.get(object.name, {})) {
       const packing::Secret& master = masters_.at(object.master);
       const auto secret = keys::unwrap_key(master, object.number, *wrapped);
-      const TenantKey key{object.tenant, object.number, secret.value_or(packing::Secret())};
-      if (secret && object_for(key, master) == object.name) found[index] = key;
+      const TenantKey key{object.tenant, object.number, secret.value_or(packing::Secret()), object.master};
+      if (secret && object_for(key) == object.name) found[index] = key;
     }
   });
   opened_.clear();
@@ -50,7 +56,7 @@ bool Keyring::load_keys() {
   for (size_t index = 0; index < objects.size(); ++index) {
     if (found[index]) {
       opened_[objects[index].name] = *found[index];
-      tenants_[found[index]->number].insert(found[index]->secret);
+      hold(*found[index]);
     } else {
       damaged_[objects[index].name] = objects[index].number;
     }
@@ -58,14 +64,20 @@ bool Keyring::load_keys() {
   return has_any;
 }
 
+std::vector<TenantKey> Keyring::opened_by(const packing::Secret& master) const {
+  const uint64_t fingerprint = keys::fingerprint_of(master);
+  std::vector<TenantKey> opened;
+  for (const auto& [name, key] : opened_) {
+    if (key.master == fingerprint) opened.push_back(key);
+  }
+  return opened;
+}
+
 std::vector<TenantKey> Keyring::unlock(const packing::Secret& master) {
   const std::lock_guard lock(mutex_);
   masters_[keys::fingerprint_of(master)] = master;
   const bool has_any = load_keys();
-  std::vector<TenantKey> opened;
-  for (const auto& [name, key] : opened_) {
-    if (object_for(key, master) == name) opened.push_back(key);
-  }
+  std::vector<TenantKey> opened = opened_by(master);
   if (!has_any || !opened.empty()) return opened;
   if (!damaged_.empty()) throw damaged_object(damaged_.begin()->first);
   throw Error(Code::kNoKey,
@@ -74,43 +86,31 @@ std::vector<TenantKey> Keyring::unlock(const packing::Secret& master) {
               keys::fingerprint_of(master));
 }
 
-void Keyring::store(const packing::Secret& master, const std::vector<TenantKey>& keys) {
+std::vector<TenantKey> Keyring::store(const packing::Secret& master,
+                                      const std::vector<TenantKey>& keys) {
+  const uint64_t fingerprint = keys::fingerprint_of(master);
+  std::vector<TenantKey> wanted = keys;
   const std::lock_guard lock(mutex_);
-  masters_[keys::fingerprint_of(master)] = master;
-  load_keys();
-  in_parallel(keys.size(), kSmallRequestThreads, [&](size_t index) {
-    const TenantKey& key = keys[index];
-    const std::string name = object_for(key, master);
-    if (!opened_.contains(name)) store_.put(name, keys::wrap_key(master, key.number, key.secret));
-  });
-  for (const TenantKey& key : keys) tenants_[key.number].insert(key.secret);
-}
-
-void Keyring::rotate(const packing::Secret& former, const packing::Secret& master) {
-  if (former == master) return;
-  const std::lock_guard lock(mutex_);
-  for (const packing::Secret& each : {former, master}) masters_[keys::fingerprint_of(each)] = each;
-  load_keys();
-  std::vector<TenantKey> moved;
-  for (const auto& [name, key] : opened_) {
-    if (object_for(key, former) == name) moved.push_back(key);
+  masters_[fingerprint] = master;
+  for (TenantKey& key : wanted) {
+    key.master = fingerprint;
+    opened_.erase(object_for(key));
   }
-  in_parallel(moved.size(), kSmallRequestThreads, [&](size_t index) {
-    const TenantKey& key = moved[index];
-    store_.put(object_for(key, master), keys::wrap_key(master, key.number, key.secret));
-    store_.remove(object_for(key, former));
+  load_keys();
+  std::erase_if(wanted, [&](const TenantKey& key) { return opened_.contains(object_for(key)); });
+  in_parallel(wanted.size(), kSmallRequestThreads, [&](size_t index) {
+    const TenantKey& key = wanted[index];
+    store_.put(object_for(key), keys::wrap_key(master, key.number, key.secret));
   });
+  for (const TenantKey& key : wanted) hold(opened_[object_for(key)] = key);
+  return opened_by(master);
 }
 
 std::optional<DiskKey> Keyring::find_held(const KeyId& id) const {
-  if (const auto given = disks_.find(id); given != disks_.end()) return DiskKey{id, given->second};
   const auto candidates = tenants_.find(id.tenant);
   if (candidates == tenants_.end()) return std::nullopt;
-  const packing::KeyName name{id.owner, static_cast<uint32_t>(id.tenant)};
-  for (const packing::Secret& tenant_key : candidates->second) {
-    const pb::DerivedKey derived = keys::derive_key(tenant_key, keys::stored(name));
-    const DiskKey key = DiskKey::from({name, load<packing::Secret>(bytes_in(derived.secret()))});
-    if (key.id == id) return key;
+  for (const auto& [tenant_key, objects] : candidates->second) {
+    if (const std::optional<DiskKey> key = derive_disk_key(tenant_key, id)) return key;
   }
   return std::nullopt;
 }
@@ -133,12 +133,16 @@ DiskKey Keyring::find(const KeyId& id, const std::string& object) {
       object);
 }
 
-void Keyring::require_stored(const std::string& tenant, uint32_t number) {
-  const std::lock_guard lock(mutex_);
-  if (stored_.contains({tenant, number})) return;
-  for (const KeyObject& each : list_keys(store_, tenant + "/"))
-    stored_.emplace(tenant, each.number);
-  if (stored_.contains({tenant, number})) return;
+Keyring::Stored Keyring::require_stored(const KeyId& id, const std::string& tenant) {
+  std::unique_lock lock(mutex_);
+  const auto candidates = tenants_[id.tenant];
+  lock.unlock();
+  for (const auto& [tenant_key, objects] : candidates) {
+    if (!derive_disk_key(tenant_key, id)) continue;
+    for (const std::string& name : objects) {
+      if (std::optional<Bytes> content = store_.get(name, {})) return {name, std::move(*content)};
+    }
+  }
   throw Error(Code::kNoKey, "the bucket lacks the key of tenant {}, so no backup would open",
               tenant);
 }

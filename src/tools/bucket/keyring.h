@@ -31,33 +31,37 @@ class Keyring {
  public:
   explicit Keyring(Store& store) : store_(store) {}
 
-  void add(const packing::Key& key);
   void add(const TenantKey& key);
   std::vector<TenantKey> unlock(const packing::Secret& master);
-  void store(const packing::Secret& master, const std::vector<TenantKey>& keys);
-  void rotate(const packing::Secret& former, const packing::Secret& master);
+  std::vector<TenantKey> store(const packing::Secret& master, const std::vector<TenantKey>& keys);
 
   // Throws kNoKey, which names `object`, or kDamaged.
   DiskKey find(const KeyId& id, const std::string& object);
   // The next key that it lacks is looked for in the bucket.
   void expect_new_keys() { may_have_new_keys_ = true; }
-  // Throws kNoKey.
-  void require_stored(const std::string& tenant, uint32_t number);
+  // The object with the tenant's key from which that one comes, as the bucket has it now.
+  struct Stored {
+    std::string name;
+    Bytes content;
+  };
+  // Throws kNoKey, which names `tenant`.
+  Stored require_stored(const KeyId& id, const std::string& tenant);
 
  private:
   // Returns whether the bucket has any keys.
   bool load_keys();
+  void hold(const TenantKey& key);
+  std::vector<TenantKey> opened_by(const packing::Secret& master) const;
   std::optional<DiskKey> find_held(const KeyId& id) const;
 
   Store& store_;
   std::atomic<bool> may_have_new_keys_ = false;
   std::mutex mutex_;
   std::map<uint64_t, packing::Secret> masters_;  // by fingerprint
-  std::map<KeyId, packing::Secret> disks_;
-  std::map<uint64_t, std::set<packing::Secret>> tenants_;  // by number
+  // By number, each with the objects in which it has been seen.
+  std::map<uint64_t, std::map<packing::Secret, std::set<std::string>>> tenants_;
   std::map<std::string, TenantKey> opened_;                // these two by object
   std::map<std::string, uint32_t> damaged_;
-  std::set<std::pair<std::string, uint32_t>> stored_;
 };
 
 }  // namespace millpond::bucket

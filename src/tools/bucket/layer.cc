@@ -63,7 +63,7 @@ SharedLayer decode(const pb::BucketLayer& stored, const LayerObject& object, con
   layer->packs.push_back({.bytes = stored.data().size(), .data = Bytes::copy(stored.data())});
   for (const pb::BucketPack& each : stored.packs()) {
     require(each.bytes() != 0 && each.bytes() <= kPackBytes && each.key().size() == sizeof(KeyId));
-    layer->packs.push_back({pack_name(object.tenant, each.id(), each.round(), each.number()),
+    layer->packs.push_back({pack_name(object.series, each.id(), each.round(), each.number()),
                             each.id(), each.round(), each.number(), each.bytes(),
                             load<KeyId>(bytes_in(each.key()))});
   }

@@ -28,11 +28,12 @@ LayerObject merge_layers(Catalog& catalog, const Chain& run, uint64_t round, siz
   }
   const Extents extents = intersect(overlay(std::move(lists)), {{0, merged.size}});
 
-  // A pack stays where it is while three quarters of it are in use.
+  // A pack stays where it is while three quarters of it are in use, if that is the layer's folder.
+  const std::string folder = "packs/" + folder_of(merged.object.series);
   absl::flat_hash_map<const Pack*, uint64_t> used;
   for (const Extent& each : extents) used[each.pack] += each.length;
   const auto stays = [&](const Pack* pack) {
-    return pack == nullptr || (!pack->name.empty() && 4 * used[pack] >= 3 * pack->bytes);
+    return pack == nullptr || (pack->name.starts_with(folder) && 4 * used[pack] >= 3 * pack->bytes);
   };
   Downloader downloader(catalog.store, catalog.keys);
   Upload moved{.threads = threads};

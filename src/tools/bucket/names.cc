@@ -15,6 +15,18 @@ struct Parsed {
   std::vector<uint64_t> numbers{};
 };
 
+// Adds them to `numbers`. False unless the text is so many, with dashes between.
+bool parse_numbers(const std::string& text, size_t count, std::vector<uint64_t>& numbers) {
+  const std::vector<absl::string_view> parts = absl::StrSplit(text, '-');
+  return parts.size() == count && std::ranges::all_of(parts, [&](absl::string_view part) {
+           return absl::SimpleHexAtoi(part, &numbers.emplace_back());
+         });
+}
+
+std::string numbers_of(const Series& series) {
+  return fmt::format("{:016x}-{:016x}-{:x}", series.site, series.disk, series.key);
+}
+
 // The objects that are named KIND/FOLDER/.../NUMBER-...-NUMBER, with so many of each.
 std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t folders,
                               size_t numbers) {
@@ -23,21 +35,31 @@ std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t fo
     const std::vector<std::string> path = absl::StrSplit(listed.name, '/');
     if (path.size() != folders + 2) continue;
     Parsed parsed{listed, {path.begin() + 1, path.end() - 1}};
-    bool is_ours = true;
-    for (const absl::string_view text : absl::StrSplit(path.back(), '-')) {
-      is_ours &= absl::SimpleHexAtoi(text, &parsed.numbers.emplace_back());
-    }
-    if (is_ours && parsed.numbers.size() == numbers) all.push_back(std::move(parsed));
+    if (parse_numbers(path.back(), numbers, parsed.numbers)) all.push_back(std::move(parsed));
   }
   return all;
 }
 
+// Their names have `count` numbers after their series'.
 std::vector<PointObject> list_of_points(Store& store, const std::string& prefix, size_t count) {
   std::vector<PointObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, prefix, 2, count)) {
+  for (const auto& [listed, folders, numbers] : list_kind(store, prefix, 2, 5 + count)) {
     const bool is_default = folders[0] == meta::kDefaultTenantName;
-    all.push_back(
-        {listed, is_default ? folders[1] : folders[0] + ":" + folders[1], numbers[0], numbers[1]});
+    all.push_back({listed, is_default ? folders[1] : folders[0] + ":" + folders[1], numbers[0],
+                   numbers[1], {folders[0], numbers[2], numbers[3], numbers[4]}});
+  }
+  return all;
+}
+
+// Those in the folder of a series.
+std::vector<std::pair<Series, Parsed>> list_by_series(Store& store, const std::string& prefix,
+                                                      size_t count) {
+  std::vector<std::pair<Series, Parsed>> all;
+  for (Parsed& each : list_kind(store, prefix, 2, count)) {
+    std::vector<uint64_t> numbers;
+    if (!parse_numbers(each.folders[1], 3, numbers)) continue;
+    Series series{each.folders[0], numbers[0], numbers[1], numbers[2]};
+    all.emplace_back(std::move(series), std::move(each));
   }
   return all;
 }
@@ -66,57 +88,66 @@ std::string stem_of(const pb::PointName& point) {
   return fmt::format("{}{:016x}-", folder_of(point.disk()), point.identity());
 }
 
-std::string record_name(const pb::PointName& point, Id id) {
-  return fmt::format("points/{}{:016x}", stem_of(point), id);
+std::string folder_of(const Series& series) {
+  return fmt::format("{}/{}/", series.tenant, numbers_of(series));
 }
 
-std::string upload_name(const pb::PointName& point, Id id, uint64_t plan) {
-  return fmt::format("uploads/{}{:016x}-{:016x}", stem_of(point), id, plan);
+std::string record_name(const pb::PointName& point, const Series& series, Id id) {
+  return fmt::format("points/{}{:016x}-{}", stem_of(point), id, numbers_of(series));
+}
+
+std::string upload_name(const pb::PointName& point, const Series& series, Id id, uint64_t plan) {
+  return fmt::format("uploads/{}{:016x}-{}-{:016x}", stem_of(point), id, numbers_of(series), plan);
 }
 
 std::string resumption_name(std::string_view tenant, Id id) {
   return fmt::format("resumed/{}/{:016x}", tenant, id);
 }
 
-std::string layer_stem(std::string_view tenant, Id id) {
-  return fmt::format("{}/{:016x}-", tenant, id);
+std::string layer_stem(const Series& series, Id id) {
+  return fmt::format("{}{:016x}-", folder_of(series), id);
 }
 
 std::string layer_name(const LayerObject& layer) {
-  return fmt::format("layers/{}{:016x}-{:x}-{:x}", layer_stem(layer.tenant, layer.id), layer.base,
+  return fmt::format("layers/{}{:016x}-{:x}-{:x}", layer_stem(layer.series, layer.id), layer.base,
                      layer.round, layer.packs);
 }
 
-std::string pack_name(std::string_view tenant, Id id, uint64_t round, uint64_t number) {
-  return fmt::format("packs/{}{:x}-{:x}", layer_stem(tenant, id), round, number);
+std::string pack_name(const Series& series, Id id, uint64_t round, uint64_t number) {
+  return fmt::format("packs/{}{:x}-{:x}", layer_stem(series, id), round, number);
 }
 
 std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uint64_t master) {
   return fmt::format("keys/{}/{:x}-{:016x}-{:016x}", tenant, number, key, master);
 }
 
+std::string notice_name(const Series& series) {
+  return fmt::format("removed/{}/{:016x}-{:016x}", series.tenant, series.site, series.disk);
+}
+
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
 
 std::vector<PointObject> list_records(Store& store, const std::string& stem) {
-  return list_of_points(store, "points/" + stem, 2);
+  return list_of_points(store, "points/" + stem, 0);
 }
 
 std::vector<PointObject> list_uploads(Store& store, const std::string& stem) {
-  return list_of_points(store, "uploads/" + stem, 3);
+  return list_of_points(store, "uploads/" + stem, 1);
 }
 
 std::vector<LayerObject> list_layers(Store& store, const std::string& stem) {
   std::vector<LayerObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, "layers/" + stem, 1, 4)) {
-    all.push_back({listed, folders[0], numbers[0], numbers[1], numbers[2], numbers[3]});
+  for (const auto& [series, each] : list_by_series(store, "layers/" + stem, 4)) {
+    const std::vector<uint64_t>& numbers = each.numbers;
+    all.push_back({each.listed, series, numbers[0], numbers[1], numbers[2], numbers[3]});
   }
   return all;
 }
 
 std::vector<PackObject> list_packs(Store& store, const std::string& stem) {
   std::vector<PackObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, "packs/" + stem, 1, 3)) {
-    all.push_back({listed, folders[0], numbers[0], numbers[1]});
+  for (const auto& [series, each] : list_by_series(store, "packs/" + stem, 3)) {
+    all.push_back({each.listed, series, each.numbers[0], each.numbers[1]});
   }
   return all;
 }
@@ -125,6 +156,14 @@ std::vector<KeyObject> list_keys(Store& store, const std::string& stem) {
   std::vector<KeyObject> all;
   for (const auto& [listed, folders, numbers] : list_kind(store, "keys/" + stem, 1, 3)) {
     all.push_back({listed, folders[0], static_cast<uint32_t>(numbers[0]), numbers[2]});
+  }
+  return all;
+}
+
+std::vector<NoticeObject> list_notices(Store& store, const std::string& stem) {
+  std::vector<NoticeObject> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, "removed/" + stem, 1, 2)) {
+    all.push_back({listed, {folders[0], numbers[0], numbers[1]}});
   }
   return all;
 }
@@ -146,6 +185,8 @@ std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store) {
 std::string describe(const pb::PointName& point) {
   return fmt::format("restore point {:016x} of {}", point.identity(), point.disk());
 }
+
+Error missing_layer(Id id) { return missing_object(fmt::format("layers/*/{:016x}-*", id)); }
 
 Error damaged_object(std::string_view name) {
   return {Code::kDamaged, "the bucket's object {} is damaged", name};

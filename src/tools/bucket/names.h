@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tools/bucket/point.pb.h"
+#include "tools/bucket/series.h"
 #include "tools/bucket/store.h"
 
 namespace millpond::bucket {
@@ -27,13 +28,14 @@ struct PointObject : Listed {
   std::string disk;
   uint64_t identity = 0;
   Id id = 0;
+  Series series{};
 
   pb::PointName point() const;
   bool is_whole() const { return size != kRemoved.size() && size != kAbandoned.size(); }
 };
 
 struct LayerObject : Listed {
-  std::string tenant;
+  Series series;
   Id id = 0;
   Id base = 0;
   uint64_t round = 0;  // of pruning that wrote it; zero for a backup's own
@@ -41,7 +43,7 @@ struct LayerObject : Listed {
 };
 
 struct PackObject : Listed {
-  std::string tenant;
+  Series series;
   Id id = 0;
   uint64_t round = 0;
 };
@@ -52,19 +54,30 @@ struct KeyObject : Listed {
   uint64_t master = 0;  // a fingerprint
 };
 
+// Says whether the series' site still has its disk. Its key is left out.
+struct NoticeObject : Listed {
+  Series series;
+
+  bool says_removed() const { return size == kRemoved.size(); }
+};
+
 // "acme/web/", which follows a kind's folder. `disk` has its tenant.
 std::string folder_of(const std::string& disk);
 // With this begin the names of all its records and markers, after their folders.
 std::string stem_of(const pb::PointName& point);
 
-std::string record_name(const pb::PointName& point, Id id);
-std::string upload_name(const pb::PointName& point, Id id, uint64_t plan);
+// "acme/SITE-DISK-KEY/", which follows the folder of layers or of packs.
+std::string folder_of(const Series& series);
+
+std::string record_name(const pb::PointName& point, const Series& series, Id id);
+std::string upload_name(const pb::PointName& point, const Series& series, Id id, uint64_t plan);
 // Says that a point may have had two writers. Its tombstone stays, to stop one that was paused.
 std::string resumption_name(std::string_view tenant, Id id);
-std::string layer_stem(std::string_view tenant, Id id);
+std::string layer_stem(const Series& series, Id id);
 std::string layer_name(const LayerObject& layer);
-std::string pack_name(std::string_view tenant, Id id, uint64_t round, uint64_t number);
+std::string pack_name(const Series& series, Id id, uint64_t round, uint64_t number);
 std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uint64_t master);
+std::string notice_name(const Series& series);
 std::string round_name(uint64_t number);
 
 // Those of one kind whose names go on with `stem`. Objects with other names are left out.
@@ -73,11 +86,13 @@ std::vector<PointObject> list_uploads(Store& store, const std::string& stem = {}
 std::vector<LayerObject> list_layers(Store& store, const std::string& stem = {});
 std::vector<PackObject> list_packs(Store& store, const std::string& stem = {});
 std::vector<KeyObject> list_keys(Store& store, const std::string& stem = {});
+std::vector<NoticeObject> list_notices(Store& store, const std::string& stem = {});
 std::set<Id> list_resumptions(Store& store);
 // Ascending.
 std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store);
 
 std::string describe(const pb::PointName& point);
+Error missing_layer(Id id);
 Error damaged_object(std::string_view name);
 Error missing_object(std::string_view name);
 // Throws missing_object.

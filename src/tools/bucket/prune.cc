@@ -16,6 +16,7 @@ class Pruner {
       : catalog_(catalog),
         store_(catalog.store),
         round_(begin_round(store_)),
+        notices_(list_notices(store_)),
         records_(catalog.records({})),
         packs_(list_packs(store_)),
         uploads_(list_uploads(store_)),
@@ -71,17 +72,16 @@ class Pruner {
     note(layers_);
     for (const auto& [id, last_sign] : last_signs) {
       if (round_.began - last_sign < kAbandonedAfterSeconds) continue;
-      std::optional<pb::PointName> point;
+      std::string name;
       if (const auto upload = std::ranges::find(uploads_, id, &PointObject::id);
           upload != uploads_.end()) {
-        point = upload->point();
+        name = record_name(upload->point(), upload->series, id);
       } else if (view_.layers.contains(id)) {
-        attempt([&] { point = catalog_.open(view_.layers.at(id))->point; });
+        const LayerObject& layer = view_.layers.at(id);
+        attempt([&] { name = record_name(catalog_.open(layer)->point, layer.series, id); });
       }
       // Either this or its writer's record gets that name.
-      if (point && store_.create(record_name(*point, id), bytes_in(kAbandoned))) {
-        removed_.insert(id);
-      }
+      if (!name.empty() && store_.create(name, bytes_in(kAbandoned))) removed_.insert(id);
     }
   }
 
@@ -115,7 +115,7 @@ class Pruner {
     if (!removed_.contains(id) || !needed_.contains(id)) return false;
     const std::vector<Id>& children = children_.at(id);
     return children.size() == 1 && recorded_.contains(children[0]) &&
-           needed_.at(children[0]).tenant == needed_.at(id).tenant;
+           needed_.at(children[0]).series.tenant == needed_.at(id).series.tenant;
   }
 
   void merge_removed_layers() {
@@ -152,7 +152,7 @@ class Pruner {
       attempt([&] { layer = catalog_.open(*merged[index]); });
       const std::lock_guard lock(mutex_);
       if (!layer) {
-        unsure_tenants_.insert(merged[index]->tenant);
+        unsure_tenants_.insert(merged[index]->series.tenant);
         return;
       }
       for (const Pack& pack : layer->packs) merged_packs_.insert(pack.name);
@@ -177,8 +177,12 @@ class Pruner {
     });
     delete_unless(packs_, [&](const PackObject& pack) {
       return (pack.round == 0 && with_own_packs_.contains(pack.id)) ||
-             merged_packs_.contains(pack.name) || unsure_tenants_.contains(pack.tenant);
+             merged_packs_.contains(pack.name) || unsure_tenants_.contains(pack.series.tenant);
     });
+    std::set<Series> with_records;
+    for (const PointObject& record : records_) with_records.insert(record.series.without_key());
+    delete_unless(notices_,
+                  [&](const NoticeObject& each) { return with_records.contains(each.series); });
     const std::set<Id> resumed = list_resumptions(store_);
     delete_unless(records_, [&](const PointObject& record) {
       return record.size != kRemoved.size() || resumed.contains(record.id) ||
@@ -190,6 +194,7 @@ class Pruner {
   Store& store_;
   const Round round_;
   // Listed in this order, against that in which a backup writes them.
+  const std::vector<NoticeObject> notices_;
   const std::vector<PointObject> records_;
   const std::vector<PackObject> packs_;
   const std::vector<PointObject> uploads_;
@@ -211,6 +216,9 @@ class Pruner {
 
 }  // namespace
 
-Pruned prune_bucket(Catalog& catalog) { return Pruner(catalog).prune(); }
+Pruned prune_bucket(Catalog& catalog) {
+  require_conditions(catalog.store, "probe", {});
+  return Pruner(catalog).prune();
+}
 
 }  // namespace millpond::bucket

@@ -7,19 +7,18 @@
 namespace millpond::bucket {
 namespace {
 
-// Two writers at once may each have made a record for one point.
-std::vector<PointObject> one_for_each_point(std::vector<PointObject> records) {
+std::vector<PointObject> whole_ones(std::vector<PointObject> records) {
   std::erase_if(records, std::not_fn(&PointObject::is_whole));
-  const auto point = [](const PointObject& each) { return std::tie(each.disk, each.identity); };
-  records.erase(std::ranges::unique(records, {}, point).begin(), records.end());
   return records;
 }
+
+std::string tenant_stem(const std::string& tenant) { return tenant.empty() ? "" : tenant + "/"; }
 
 void put_tombstone(Store& store, const PointObject& record) {
   if (record.is_whole()) store.put(record.name, bytes_in(kRemoved));
 }
 
-void require_needed_by_no_other(Catalog& catalog, const std::string& tenant) {
+void require_needed_by_no_other(Catalog& catalog, const std::function<bool(const Series&)>& goes) {
   const std::vector<PointObject> records = catalog.records({});
   std::set<Id> removed;
   for (const PointObject& record : records) {
@@ -28,13 +27,14 @@ void require_needed_by_no_other(Catalog& catalog, const std::string& tenant) {
   const std::shared_ptr<const View> view = catalog.fresh_view();
   std::set<Id> seen;
   for (const auto& [top, layer] : view->layers) {
-    if (layer.tenant == tenant || removed.contains(top)) continue;
+    if (goes(layer.series) || removed.contains(top)) continue;
     for (Id id = top; view->layers.contains(id) && seen.insert(id).second;
          id = view->layers.at(id).base) {
-      if (view->layers.at(id).tenant != tenant) continue;
+      const Series& below = view->layers.at(id).series;
+      if (!goes(below)) continue;
       const auto record = std::ranges::find(records, top, &PointObject::id);
       throw Error(Code::kBusy, "a backup of {} needs an image of tenant {}: remove it first",
-                  record == records.end() ? "tenant " + layer.tenant : record->disk, tenant);
+                  record == records.end() ? "tenant " + layer.series.tenant : record->disk, below.tenant);
     }
   }
 }
@@ -53,39 +53,20 @@ Repository::Repository(std::shared_ptr<Store> store)
 
 Repository::~Repository() = default;
 
-void Repository::store_keys(const packing::Secret& master, const std::vector<TenantKey>& keys) {
-  parts_->keys.store(master, keys);
+std::vector<TenantKey> Repository::store_keys(const packing::Secret& master,
+                                              const std::vector<TenantKey>& keys) {
+  return parts_->keys.store(master, keys);
 }
 
 std::vector<TenantKey> Repository::unlock(const packing::Secret& master) {
   return parts_->keys.unlock(master);
 }
 
-void Repository::rotate(const packing::Secret& former, const packing::Secret& master) {
-  parts_->keys.rotate(former, master);
+std::unique_ptr<Repository> Repository::with_keys(const std::vector<TenantKey>& keys) const {
+  auto other = std::make_unique<Repository>(parts_->store);
+  for (const TenantKey& key : keys) other->add_key(key);
+  return other;
 }
-
-std::vector<packing::Key> Repository::keys_for(const pb::PointName& point) {
-  Catalog& catalog = parts_->catalog;
-  std::map<KeyId, std::string> users;
-  catalog.with_view([&](const View& view) {
-    for (const SharedLayer& layer : catalog.open(view.chain_of(catalog.require(point)))) {
-      users.try_emplace(layer->key.id, layer->object.name);
-      for (const Pack& pack : layer->packs) {
-        if (!pack.name.empty()) users.try_emplace(pack.key, pack.name);
-      }
-    }
-  });
-  std::vector<packing::Key> keys;
-  keys.reserve(users.size());
-  for (const auto& [id, object] : users) {
-    keys.push_back(
-        {{id.owner, static_cast<uint32_t>(id.tenant)}, parts_->keys.find(id, object).secret});
-  }
-  return keys;
-}
-
-void Repository::add_key(const packing::Key& key) { parts_->keys.add(key); }
 
 void Repository::add_key(const TenantKey& key) { parts_->keys.add(key); }
 
@@ -94,12 +75,49 @@ pb::RestorePoint Repository::write(pb::RestorePoint point, const packing::Key& k
   return write_point(parts_->catalog, std::move(point), key, source);
 }
 
+bool Repository::is_whole(const pb::PointName& point) {
+  const std::optional<PointObject> record = parts_->catalog.find(point);
+  return record && !fault_in([&] { parts_->catalog.require_whole(*record); });
+}
+
+std::vector<SeriesState> Repository::series(const std::string& tenant) {
+  std::map<Series, bool> have_points;
+  for (const PointObject& record : parts_->catalog.records({.tenant = tenant})) {
+    have_points[record.series] |= record.is_whole();
+  }
+  const Removals removed = removals(tenant);
+  std::vector<SeriesState> all;
+  all.reserve(have_points.size());
+  for (const auto& [each, has_points] : have_points) {
+    all.push_back({each, has_points, removed.contains(each.without_key())});
+  }
+  return all;
+}
+
+Removals Repository::removals(const std::string& tenant) {
+  Removals removed;
+  for (const NoticeObject& notice : list_notices(*parts_->store, tenant_stem(tenant))) {
+    if (notice.says_removed()) removed.insert(notice.series);
+  }
+  return removed;
+}
+
+// A notice is taken back by a put, since a bucket may refuse deletions.
+void Repository::note_removals(const std::vector<SeriesState>& changes) {
+  in_parallel(changes.size(), kSmallRequestThreads, [&](size_t index) {
+    const SeriesState& each = changes[index];
+    parts_->store->put(notice_name(each.series), bytes_in(each.is_removed ? kRemoved : ""));
+  });
+}
+
 bool Repository::has(const pb::PointName& point) { return parts_->catalog.find(point).has_value(); }
 
 std::vector<pb::PointName> Repository::names(const Selection& selection) {
+  std::vector<PointObject> records = whole_ones(parts_->catalog.records(selection));
+  const auto point = [](const PointObject& each) { return std::tie(each.disk, each.identity); };
+  records.erase(std::ranges::unique(records, {}, point).begin(), records.end());
   std::vector<pb::PointName> names;
-  std::ranges::transform(one_for_each_point(parts_->catalog.records(selection)),
-                         std::back_inserter(names), &PointObject::point);
+  std::ranges::transform(records, std::back_inserter(names), &PointObject::point);
   return names;
 }
 
@@ -111,20 +129,31 @@ std::optional<pb::RestorePoint> Repository::find(const pb::PointName& point) {
 
 std::vector<pb::RestorePoint> Repository::list(const Selection& selection,
                                                std::vector<Verified::Fault>* faults) {
-  const std::vector<PointObject> records = one_for_each_point(parts_->catalog.records(selection));
+  // Two writers may each have made a record for one point. One that opens is enough.
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, std::vector<PointObject>> by_point;
+  for (const PointObject& record : whole_ones(parts_->catalog.records(selection))) {
+    by_point[{record.disk, record.identity, record.series.disk}].push_back(record);
+  }
+  std::vector<std::vector<PointObject>> twins;
+  twins.reserve(by_point.size());
+  for (auto& [point, records] : by_point) twins.push_back(std::move(records));
   std::vector<pb::RestorePoint> points;
   std::mutex mutex;
-  in_parallel(records.size(), kSmallRequestThreads, [&](size_t index) {
-    const auto open = [&] {
-      const auto point = parts_->catalog.open(records[index]);
-      const std::lock_guard lock(mutex);
-      if (point) points.push_back(*point);
-    };
-    if (faults == nullptr) return open();
-    if (const std::optional<std::string> fault = fault_in(open)) {
-      const std::lock_guard lock(mutex);
-      faults->push_back({*fault, {records[index].point()}});
+  in_parallel(twins.size(), kSmallRequestThreads, [&](size_t index) {
+    std::shared_ptr<const pb::RestorePoint> point;
+    std::optional<Verified::Fault> fault;
+    for (const PointObject& record : twins[index]) {
+      const auto open = [&] { point = parts_->catalog.open(record); };
+      if (faults == nullptr && &record == &twins[index].back()) {
+        open();
+      } else if (const std::optional<std::string> what = fault_in(open)) {
+        fault = {*what, {record.point()}, record.series};
+      }
+      if (point) break;
     }
+    const std::lock_guard lock(mutex);
+    if (point) points.push_back(*point);
+    if (!point && fault && faults != nullptr) faults->push_back(*fault);
   });
   std::ranges::sort(points, {}, [](const pb::RestorePoint& each) {
     return std::tuple(std::string_view(each.name().disk()), each.created(),
@@ -156,20 +185,31 @@ Pruned Repository::prune() {
   return prune_bucket(parts_->catalog);
 }
 
-void Repository::erase_tenant(const std::string& tenant) {
+void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>& numbers) {
   Store& store = *parts_->store;
   meta::check_tenant_name(tenant);
-  require_needed_by_no_other(parts_->catalog, tenant);
-  const std::vector<PointObject> records = parts_->catalog.records({tenant});
+  const auto goes = [&](const Series& series) {
+    return series.tenant == tenant && numbers.contains(series.key);
+  };
+  require_needed_by_no_other(parts_->catalog, goes);
+  const std::vector<PointObject> records = parts_->catalog.records({.tenant = tenant, .takes = goes});
   in_parallel(records.size(), kSmallRequestThreads,
               [&](size_t index) { put_tombstone(store, records[index]); });
   // Only now can no more be written on them.
-  require_needed_by_no_other(parts_->catalog, tenant);
-  for (const char* kind : {"keys", "uploads", "layers", "packs", "points", "resumed"}) {
-    const std::vector<Listed> objects = store.list(fmt::format("{}/{}/", kind, tenant));
+  require_needed_by_no_other(parts_->catalog, goes);
+  const auto remove_all = [&](auto objects, const auto& is_chosen) {
+    std::erase_if(objects, std::not_fn(is_chosen));
     in_parallel(objects.size(), kSmallRequestThreads,
                 [&](size_t index) { store.remove(objects[index].name); });
-  }
+  };
+  const auto is_of_series = [&](const auto& object) { return goes(object.series); };
+  const std::string stem = tenant_stem(tenant);
+  remove_all(list_keys(store, stem),
+             [&](const KeyObject& key) { return numbers.contains(key.number); });
+  remove_all(list_uploads(store, stem), is_of_series);
+  remove_all(list_layers(store, stem), is_of_series);
+  remove_all(list_packs(store, stem), is_of_series);
+  remove_all(list_records(store, stem), is_of_series);
 }
 
 }  // namespace millpond::bucket

@@ -8,9 +8,11 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "protocol/packing/key.h"
 #include "tools/bucket/point.pb.h"
+#include "tools/bucket/series.h"
 #include "tools/bucket/store.h"
 
 namespace millpond::bucket {
@@ -46,18 +48,32 @@ struct Sink {
 struct Selection {
   std::string tenant{};  // "default" too is a name
   std::string disk{};    // with its tenant, as in a PointName
+  // It is asked about each record in turn, before that is opened.
+  std::function<bool(const Series&)> takes{};
 };
 
 struct TenantKey {
   std::string tenant;
   uint32_t number = 0;  // in the cluster that has the tenant
   packing::Secret secret{};
+  uint64_t master = 0;  // the fingerprint of one that wraps it in the bucket
+};
+
+// The disks that their sites no longer have, as series without keys.
+using Removals = std::set<Series>;
+
+// What a listing tells of a series that has a record.
+struct SeriesState {
+  Series series;
+  bool has_points = false;  // whole ones
+  bool is_removed = false;
 };
 
 struct Verified {
   struct Fault {
     std::string what;                   // names the object
     std::vector<pb::PointName> points;  // that need it
+    Series series{};                    // of the one point, if `list` has found it
   };
   uint64_t points = 0;
   uint64_t objects = 0;
@@ -81,22 +97,30 @@ class Repository {
   // A point is encrypted with its disk's key, which comes from its tenant's. The bucket has the
   // tenants' keys, wrapped by the master key of each cluster that has stored them.
 
-  // Makes `master` open these keys. Repeating it costs one listing.
-  void store_keys(const packing::Secret& master, const std::vector<TenantKey>& keys);
+  // Makes `master` open these keys. Returns all that it opens in the bucket now.
+  std::vector<TenantKey> store_keys(const packing::Secret& master,
+                                    const std::vector<TenantKey>& keys);
   // Takes and returns the keys that `master` opens, and will look for later ones when it needs
   // them. It may be given several. Throws kNoKey if the bucket has keys, and it opens none.
   std::vector<TenantKey> unlock(const packing::Secret& master);
-  // What `former` opened, only `master` opens afterwards. Repeating it is harmless.
-  void rotate(const packing::Secret& former, const packing::Secret& master);
-  // The disks' keys with which one that has no master key can `find` and `read` that point.
-  std::vector<packing::Key> keys_for(const pb::PointName& point);
-  void add_key(const packing::Key& key);
+  // The same bucket, with these keys and no others, and with nothing remembered.
+  std::unique_ptr<Repository> with_keys(const std::vector<TenantKey>& keys) const;
   void add_key(const TenantKey& key);
 
-  // Returns the point once it is whole. It needs no other key than its disk's, and throws kNoKey
-  // unless its tenant's has been stored. It goes on from where the same call was interrupted, on
-  // any machine, and writes nothing if the point is there. Throws kStale if its base is not.
+  // Returns the point once it is whole: the bucket has just been seen to hold every object that it
+  // needs, and every key. Throws kStale if that is not so of its base, and kNoKey if the bucket
+  // lacks its tenant's key. It goes on from where the same call was interrupted, on any machine.
+  // If the point is there, it writes only what has been lost of it.
   pb::RestorePoint write(pb::RestorePoint point, const packing::Key& key, const Source& source);
+
+  // As `write` judges a base.
+  bool is_whole(const pb::PointName& point);
+
+  // These three need no key. A removed disk keeps its points, but a site's restore leaves it out.
+  std::vector<SeriesState> series(const std::string& tenant = {});
+  Removals removals(const std::string& tenant = {});
+  // Says whether the disk of each is removed.
+  void note_removals(const std::vector<SeriesState>& changes);
 
   // Whole points only. These two need no key, and cost one listing.
   bool has(const pb::PointName& point);
@@ -117,11 +141,12 @@ class Repository {
   // Other points lose nothing. It needs no key, and frees no room. They need not exist.
   void remove(const std::vector<pb::PointName>& points);
   // Frees the room of removed points, and of backups that were interrupted a week ago. It lists the
-  // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over.
+  // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over,
+  // and kInvalid if the server could not keep two calls apart.
   Pruned prune();
-  // Removes its points and destroys its keys, and needs none. Throws kBusy, and changes nothing, if
-  // another tenant's point needs one of them.
-  void erase_tenant(const std::string& tenant);
+  // Destroys the tenant's keys that have those numbers, and all that they open. It needs no key.
+  // Throws kBusy, and changes nothing, if a point with another key needs some of that.
+  void erase_keys(const std::string& tenant, const std::set<uint64_t>& numbers);
 
  private:
   struct Parts;

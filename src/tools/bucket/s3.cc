@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <curl/curl.h>
+#include <openssl/evp.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -47,6 +48,16 @@ std::string percent_encoded(std::string_view text, std::string_view spared) {
 }
 
 std::string query_value(std::string_view text) { return percent_encoded(text, "-_.~"); }
+
+// Servers ask for it in a bucket whose objects are locked. Empty where MD5 is forbidden.
+std::string md5_header(ByteSpan body) {
+  std::array<uint8_t, 16> digest{};
+  if (EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) != 1) {
+    return "";
+  }
+  return "Content-MD5: " +
+         absl::Base64Escape({reinterpret_cast<const char*>(digest.data()), digest.size()});
+}
 
 void set(CURL* easy, CURLoption option, auto value) {
   CHECK(curl_easy_setopt(easy, option, value) == CURLE_OK);
@@ -168,7 +179,9 @@ class S3 final : public Store {
     }
     curl_slist* list = curl_slist_append(nullptr, ("x-amz-content-sha256: " + hash).c_str());
     if (request.body) list = curl_slist_append(list, "Content-Type: application/octet-stream");
-    if (!request.header.empty()) list = curl_slist_append(list, request.header.c_str());
+    for (const std::string& more : {request.body ? md5_header(*request.body) : "", request.header}) {
+      if (!more.empty()) list = curl_slist_append(list, more.c_str());
+    }
     return {list, curl_slist_free_all};
   }
 

@@ -26,6 +26,9 @@ std::string remedy_for(const Reply& reply, const Options& options) {
     return fmt::format("let {} list the bucket, and get, put and delete its objects",
                        options.access_key);
   }
+  if (reply.status == 507 || reply.code.contains("QuotaExceeded")) {
+    return "raise the bucket's quota for a while: even to free room, some is needed first";
+  }
   if (reply.code == "NotImplemented") return "backups need a server that takes If-None-Match";
   if (reply.status / 100 == 3 || reply.code == "AuthorizationHeaderMalformed") {
     return "check `endpoint` and `region` in [backup]";
@@ -40,7 +43,7 @@ bool Reply::may_pass() const {
   return status == 0 || status == 408 || status == 429 || (status >= 500 && !is_lasting) ||
          code == "ConditionalRequestConflict" || code == "OperationAborted" ||
          code == "RequestTimeout" || code == "IncompleteBody" ||
-         code == "XAmzContentSHA256Mismatch";
+         code == "XAmzContentSHA256Mismatch" || code == "BadDigest";
 }
 
 void read_complaint(Reply& reply) {

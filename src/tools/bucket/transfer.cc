@@ -23,7 +23,7 @@ Pack& add_pack(Layer& layer, const Extents& extents, bool is_inline) {
   pack.round = layer.object.round;
   // A backup that is begun again must come to the same names.
   pack.number = pack.round == 0 ? layer.packs.size() : random_id();
-  pack.name = pack_name(layer.object.tenant, pack.id, pack.round, pack.number);
+  pack.name = pack_name(layer.object.series, pack.id, pack.round, pack.number);
   pack.key = layer.key.id;
   return pack;
 }

@@ -122,17 +122,17 @@ class Verifier {
       recorded.insert(each.id);
     }
     std::map<std::string, Id> names;
-    const auto add = [&](const pb::PointName& point, Id id) {
+    const auto add = [&](const pb::PointName& point, const Series& series, Id id) {
       const bool is_chosen = selection_.disk.empty() || selection_.disk == point.disk();
-      if (is_chosen && !recorded.contains(id)) names[record_name(point, id)] = id;
+      if (is_chosen && !recorded.contains(id)) names[record_name(point, series, id)] = id;
     };
     for (const PointObject& each :
          list_uploads(catalog_.store, tenant.empty() ? "" : tenant + "/")) {
-      add(each.point(), each.id);
+      add(each.point(), each.series, each.id);
     }
     for (const auto& [id, layer] : view.layers) {
-      if (recorded.contains(id) || (!tenant.empty() && layer.tenant != tenant)) continue;
-      fault_in([&] { add(catalog_.open(layer)->point, id); });
+      if (recorded.contains(id) || (!tenant.empty() && layer.series.tenant != tenant)) continue;
+      fault_in([&] { add(catalog_.open(layer)->point, layer.series, id); });
     }
     return names;
   }

@@ -13,9 +13,10 @@ class PointWriter {
   PointWriter(Catalog& catalog, pb::RestorePoint point, const packing::Key& key,
               const Source& source)
       : catalog_(catalog), store_(catalog.store), point_(std::move(point)), source_(source) {
-    layer_.object.tenant = meta::tenant_of(point_.name().disk());
-    meta::check_name(layer_.object.tenant);
-    meta::check_name(meta::local_name(layer_.object.tenant, point_.name().disk()));
+    layer_.object.series = {std::string(meta::tenant_of(point_.name().disk())),
+                            point_.position().site(), point_.disk_id(), key.name.tenant};
+    meta::check_name(series_.tenant);
+    meta::check_name(meta::local_name(series_.tenant, point_.name().disk()));
     layer_.object.id = random_id();
     layer_.key = DiskKey::from(key);
     layer_.point = point_.name();
@@ -28,27 +29,50 @@ class PointWriter {
 
   pb::RestorePoint write() {
     const std::vector<PointObject> records = list_records(store_, stem_of(point_.name()));
+    std::vector<PointObject> broken;
     for (const PointObject& record : records) {
-      if (!record.is_whole()) continue;
-      try {
+      if (!record.is_whole() || record.series.disk != series_.disk) continue;
+      if (!fault_in([&] { catalog_.require_whole(record); })) {
         if (const auto whole = catalog_.open(record)) return *whole;
-      } catch (const Error& error) {
-        if (error.code() != Code::kNoKey) throw;
-        return point_;  // another site wrote it
+      } else if (record.series.site == series_.site) {
+        broken.push_back(record);
       }
     }
-    if (point_.has_base()) {
-      base_ = catalog_.find(point_.base());
-      if (!base_) throw Error(Code::kStale, "the bucket has no {}", describe(point_.base()));
-      layer_.object.base = base_->id;
-    }
+    take_base();
     point_.set_changed_bytes(data_bytes(upload_.extents));
-    if (needs_packs(point_.changed_bytes())) begin_or_resume(records);
+    point_.set_plan(plan());
+    if (!mend(broken) && needs_packs(point_.changed_bytes())) begin_or_resume(records);
     point_.set_stored_bytes(store_layer(store_, layer_, upload_));
-    return finish();
+    finish();
+    for (const PointObject& record : broken) {
+      if (record.id != layer_.object.id) store_.put(record.name, bytes_in(kRemoved));
+    }
+    return point_;
   }
 
  private:
+  void take_base() {
+    std::vector<pb::NeededSeries> needs;
+    if (point_.has_base()) {
+      base_ = catalog_.find(point_.base());
+      if (!base_) throw Error(Code::kStale, "the bucket has no {}", describe(point_.base()));
+      if (const auto fault = fault_in([&] { needs = catalog_.require_whole(*base_); })) {
+        throw Error(Code::kStale, "{} is not whole: {}", describe(point_.base()), *fault);
+      }
+      layer_.object.base = base_->id;
+    }
+    pb::NeededSeries own;
+    own.set_tenant(series_.tenant);
+    own.set_site(series_.site);
+    own.set_disk(series_.disk);
+    own.set_key(&layer_.key.id, sizeof layer_.key.id);
+    std::erase_if(needs, [&](const pb::NeededSeries& each) {
+      return each.SerializeAsString() == own.SerializeAsString();
+    });
+    point_.mutable_needs()->Assign(needs.begin(), needs.end());
+    *point_.add_needs() = own;
+  }
+
   void take_changes() {
     static const Pack kUnstored;
     uint64_t end = 0;
@@ -88,21 +112,34 @@ class PointWriter {
     return hash;
   }
 
+  void resume(Id id) {
+    layer_.object.id = id;
+    store_.put(resumption_name(series_.tenant, id), {});
+    for (const PackObject& pack : list_packs(store_, layer_stem(series_, id))) {
+      upload_.present[pack.name] = pack.size;
+    }
+  }
+
+  // With the same plan, it puts back just what is lost. That mends the points on it too.
+  bool mend(const std::vector<PointObject>& broken) {
+    for (const PointObject& record : broken) {
+      std::shared_ptr<const pb::RestorePoint> former;
+      fault_in([&] { former = catalog_.open(record); });
+      if (!former || former->plan() != point_.plan()) continue;
+      resume(record.id);
+      return true;
+    }
+    return false;
+  }
+
   void begin_or_resume(const std::vector<PointObject>& records) {
-    const uint64_t own_plan = plan();
     for (const PointObject& begun : list_uploads(store_, stem_of(point_.name()))) {
-      if (begun.name != upload_name(point_.name(), begun.id, own_plan)) continue;
+      if (begun.name != upload_name(point_.name(), series_, begun.id, point_.plan())) continue;
       if (std::ranges::count(records, begun.id, &PointObject::id) != 0) continue;
       marker_ = begun.name;
-      layer_.object.id = begun.id;
-      store_.put(resumption_name(layer_.object.tenant, begun.id), {});
-      for (const PackObject& pack :
-           list_packs(store_, layer_stem(layer_.object.tenant, begun.id))) {
-        upload_.present[pack.name] = pack.size;
-      }
-      return;
+      return resume(begun.id);
     }
-    marker_ = upload_name(point_.name(), layer_.object.id, own_plan);
+    marker_ = upload_name(point_.name(), series_, layer_.object.id, point_.plan());
     store_.put(marker_, {});
   }
 
@@ -115,8 +152,10 @@ class PointWriter {
     return record && !is_tombstone(*record);
   }
 
-  pb::RestorePoint finish() {
-    const std::string name = record_name(point_.name(), layer_.object.id);
+  void finish() {
+    const Keyring::Stored key = catalog_.keys.require_stored(layer_.key.id, series_.tenant);
+    require_conditions(store_, key.name, key.content);
+    const std::string name = record_name(point_.name(), series_, layer_.object.id);
     std::optional<Bytes> record =
         has_all_it_needs() ? seal_message(layer_.key, name, point_) : Bytes::copy(kAbandoned);
     if (!store_.create(name, *record)) record = store_.get(name, {});
@@ -126,7 +165,6 @@ class PointWriter {
     }
     if (!marker_.empty()) store_.remove(marker_);
     open_message(catalog_.keys, name, *record, point_);
-    return point_;
   }
 
   Catalog& catalog_;
@@ -135,6 +173,7 @@ class PointWriter {
   const Source& source_;
   std::optional<PointObject> base_;
   Layer layer_;
+  const Series& series_ = layer_.object.series;
   Upload upload_;
   std::string marker_;  // which keeps its packs from being pruned; empty if it needs none
 };
@@ -143,12 +182,7 @@ class PointWriter {
 
 pb::RestorePoint write_point(Catalog& catalog, pb::RestorePoint point, const packing::Key& key,
                              const Source& source) {
-  // With a ring of its own, the key is not kept beyond this call.
-  Keyring only(catalog.store);
-  only.add(key);
-  catalog.keys.require_stored(std::string(meta::tenant_of(point.name().disk())), key.name.tenant);
-  Catalog own(catalog.store, only);
-  return PointWriter(own, std::move(point), key, source).write();
+  return PointWriter(catalog, std::move(point), key, source).write();
 }
 
 }  // namespace millpond::bucket

@@ -4,12 +4,14 @@
 #include <unistd.h>
 
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/tenants.h"
 #include "runtime/os/files.h"
 #include "tools/bucket/expiry.h"
 #include "tools/bucket/s3.h"
 #include "tools/cli/backup_job_commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/retention_options.h"
+#include "tools/restore/one_point.h"
 
 namespace millpond::cli {
 namespace {
@@ -21,6 +23,7 @@ struct BucketArguments {
   std::string disk;
   std::vector<std::string> names;
   bool all = false;
+  bool removed = false;
   bool dry_run = false;
   RetentionOptions keep;
 };
@@ -36,13 +39,19 @@ bucket::Selection chosen_points(const Context& context, const BucketArguments& g
   return {.disk = path.disk};
 }
 
-std::string point_identity(const pb::PointName& name) {
-  return fmt::format("{:016x}", name.identity());
+// The first ids of the disks that have been removed.
+std::set<uint64_t> removed_disks(const restore::Listing& listing) {
+  std::set<uint64_t> ids;
+  for (const auto& [id, disk] : restore::disks_in(listing, {})) {
+    if (disk.is_removed) ids.insert(id);
+  }
+  return ids;
 }
 
-void print_points(const Context& context, const bucket::Points& points) {
+void print_points(const Context& context, const bucket::Points& points,
+                  const std::set<uint64_t>& removed) {
   Json list = Json::array();
-  Table table({"NAME", "CREATED", ">SIZE", ">CHANGED", ">STORED", "IDENTITY", "IMAGE"});
+  Table table({"NAME", "CREATED", ">SIZE", ">CHANGED", ">STORED", "IDENTITY", "IMAGE", "REMOVED"});
   for (const pb::RestorePoint& point : points) {
     const std::string disk = context.scope.local(point.name().disk());
     std::string image;
@@ -51,15 +60,18 @@ void print_points(const Context& context, const bucket::Points& points) {
     }
     table.add({disk + "@" + point.snapshot(), date_text(point.created()), human_size(point.size()),
                human_size(point.changed_bytes()), human_size(point.stored_bytes()),
-               point_identity(point.name()), or_dash(image)});
+               restore::identity_text(point.name()), or_dash(image),
+               removed.contains(point.disk_id()) ? "yes" : "-"});
     list.push_back({{"disk", disk},
                     {"snapshot", point.snapshot()},
                     {"created", point.created()},
                     {"size", point.size()},
                     {"changed_bytes", point.changed_bytes()},
                     {"stored_bytes", point.stored_bytes()},
-                    {"identity", point_identity(point.name())},
-                    {"image", or_null(image)}});
+                    {"identity", restore::identity_text(point.name())},
+                    {"image", or_null(image)},
+                    {"disk_id", fmt::format("{:016x}", point.disk_id())},
+                    {"disk_removed", removed.contains(point.disk_id())}});
   }
   context.json ? print_json(list) : table.print();
 }
@@ -73,11 +85,11 @@ void fail_for_bucket(Context& context, const std::string& what) {
 Json report_bucket_faults(Context& context, const BucketFaults& faults) {
   constexpr size_t kMostNamed = 5;
   Json list = Json::array();
-  for (const auto& [what, points] : faults) {
+  for (const auto& [what, points, series] : faults) {
     std::vector<std::string> names;
     names.reserve(points.size());
     for (const pb::PointName& each : points) {
-      names.push_back(context.scope.local(each.disk()) + "@" + point_identity(each));
+      names.push_back(context.scope.local(each.disk()) + "@" + restore::identity_text(each));
     }
     list.push_back({{"error", what}, {"points", names}});
     if (names.size() > kMostNamed) {
@@ -93,9 +105,9 @@ Json report_bucket_faults(Context& context, const BucketFaults& faults) {
 
 void list_points(Context& context, const BucketArguments& given) {
   const bucket::Selection selection = chosen_points(context, given);
-  BucketFaults faults;
-  print_points(context, open_bucket(context, given.key_files)->list(selection, &faults));
-  report_bucket_faults(context, faults);
+  const auto listing = restore::Listing::read(*open_bucket(context, given.key_files), selection);
+  print_points(context, listing.points, removed_disks(listing));
+  report_bucket_faults(context, listing.faults);
 }
 
 void verify_bucket(Context& context, const BucketArguments& given) {
@@ -131,15 +143,17 @@ void free_bucket_room(Context& context, bucket::Repository& repository) {
 
 void remove_and_prune(Context& context, const BucketArguments& given,
                       bucket::Repository& repository, const std::vector<pb::PointName>& going,
-                      bucket::Points all) {
+                      const restore::Listing& listing) {
+  bucket::Points all = listing.points;
+  const std::set<uint64_t> removed = removed_disks(listing);
   std::set<std::string> names;
   for (const pb::PointName& name : going) names.insert(name.SerializeAsString());
   std::erase_if(all,
                 [&](const auto& each) { return !names.contains(each.name().SerializeAsString()); });
-  if (given.dry_run) return print_points(context, all);
+  if (given.dry_run) return print_points(context, all, removed);
   if (!going.empty()) context.note_effect();
   repository.remove(going);
-  print_points(context, all);
+  print_points(context, all, removed);
   free_bucket_room(context, repository);
 }
 
@@ -147,8 +161,19 @@ void remove_and_prune(Context& context, const BucketArguments& given,
 std::vector<pb::PointName> points_named(bucket::Repository& repository, const meta::Path& path) {
   std::vector<pb::PointName> found = repository.names({.disk = path.disk});
   if (found.empty()) throw Error(Code::kNotFound, "the bucket has no backup of {}", path.disk);
-  if (path.snapshot.empty()) return found;
-  std::erase_if(found, [&](const auto& each) { return point_identity(each) != path.snapshot; });
+  if (path.snapshot.empty()) {
+    std::set<uint64_t> disks;
+    repository.names({.disk = path.disk, .takes = [&](const bucket::Series& each) {
+                        return disks.insert(each.disk).second;
+                      }});
+    if (disks.size() == 1) return found;
+    throw Error(
+        Code::kInvalid,
+        "{} disks have had the name {}. Give --removed in place of --all, or name the points",
+        disks.size(), path.disk);
+  }
+  std::erase_if(found,
+                [&](const auto& each) { return restore::identity_text(each) != path.snapshot; });
   if (!found.empty()) return found;
   BucketFaults unopened;
   for (const pb::RestorePoint& point : repository.list({.disk = path.disk}, &unopened)) {
@@ -162,21 +187,46 @@ std::vector<pb::PointName> points_named(bucket::Repository& repository, const me
               path.disk, path.snapshot);
 }
 
+void remove_points_of_removed(Context& context, const BucketArguments& given) {
+  std::set<std::string> names;
+  for (const std::string& name : given.names) names.insert(point_path(context, name).disk);
+  const auto repository = open_bucket(context, given.key_files);
+  const auto listing = restore::Listing::read(*repository, {});
+  const std::set<uint64_t> removed = removed_disks(listing);
+  // A point is removed by its name, which a disk that stays may share.
+  std::set<std::string> staying;
+  for (const pb::RestorePoint& point : listing.points) {
+    if (!removed.contains(point.disk_id())) staying.insert(point.name().SerializeAsString());
+  }
+  std::vector<pb::PointName> going;
+  for (const pb::RestorePoint& point : listing.points) {
+    const std::string& disk = point.name().disk();
+    const std::string& tenant = context.scope.tenant;
+    const bool is_meant =
+        names.empty() ? tenant.empty() || tenant == meta::tenant_of(disk) : names.contains(disk);
+    if (is_meant && !staying.contains(point.name().SerializeAsString()))
+      going.push_back(point.name());
+  }
+  bucket::spare_images(going, listing.points);
+  remove_and_prune(context, given, *repository, going, listing);
+}
+
 void remove_points(Context& context, const BucketArguments& given) {
   for (const std::string& name : given.names) {
-    if (point_path(context, name).snapshot.empty() != given.all) {
-      throw CLI::ValidationError(name, "expected NAME@SNAP, or NAME with --all");
+    if (point_path(context, name).snapshot.empty() != (given.all || given.removed)) {
+      throw CLI::ValidationError(name, "expected NAME@SNAP, or NAME with --all or --removed");
     }
   }
+  if (given.removed) return remove_points_of_removed(context, given);
+  if (given.names.empty()) throw CLI::RequiredError("NAME@SNAP");
   const auto repository = open_bucket(context, given.key_files);
   std::vector<pb::PointName> going;
   for (const std::string& name : given.names) {
     std::ranges::copy(points_named(*repository, point_path(context, name)),
                       std::back_inserter(going));
   }
-  BucketFaults unopened;
-  const bucket::Points all = repository->list({}, &unopened);
-  if (const bucket::Points clones = bucket::spare_images(going, all); !clones.empty()) {
+  const auto all = restore::Listing::read(*repository, {});
+  if (const bucket::Points clones = bucket::spare_images(going, all.points); !clones.empty()) {
     const pb::RestorePoint& clone = clones.front();
     throw Error(Code::kBusy, "{}@{} is the image of {}@{}: remove its clones' backups first",
                 clone.image().disk(), clone.image_snapshot(), clone.name().disk(),
@@ -193,14 +243,59 @@ void expire_points(Context& context, const BucketArguments& given) {
   const bucket::Selection selection = chosen_points(context, given);
   const auto repository = open_bucket(context, given.key_files);
   std::vector<pb::PointName> going = bucket::expired_points(repository->list(selection), keep);
-  BucketFaults unopened;
-  const bucket::Points all = repository->list({}, &unopened);
-  bucket::spare_images(going, all);
+  const auto all = restore::Listing::read(*repository, {});
+  bucket::spare_images(going, all.points);
   remove_and_prune(context, given, *repository, going, all);
 }
 
 void prune_points(Context& context, const BucketArguments& given) {
   free_bucket_room(context, *open_bucket(context, given.key_files));
+}
+
+// The numbers of the keys of those tenants of that name whose disks have all been removed.
+std::set<uint64_t> keys_to_erase(bucket::Repository& repository, const std::string& tenant) {
+  const std::vector<bucket::SeriesState> all = repository.series(tenant);
+  const restore::BucketDisks disks =
+      restore::disks_in(restore::Listing::read(repository, {.tenant = tenant}), {});
+  std::set<uint64_t> living;
+  for (const auto& [id, disk] : disks) {
+    for (const pb::RestorePoint& point : disk.points) {
+      if (!disk.is_removed) living.insert(meta::first_id_of(point.tenant()));
+    }
+  }
+  const auto stays = [&](const restore::BucketDisk& disk) {
+    return !disk.is_removed || std::ranges::any_of(disk.points, [&](const auto& point) {
+      return living.contains(meta::first_id_of(point.tenant()));
+    });
+  };
+  std::set<uint64_t> numbers;
+  for (const bucket::SeriesState& each : all) numbers.insert(each.series.key);
+  for (const bucket::SeriesState& each : all) {
+    const auto disk = disks.find(each.series.disk);
+    if (disk != disks.end() && stays(disk->second)) numbers.erase(each.series.key);
+  }
+  return numbers;
+}
+
+void erase_from_bucket(Context& context, const BucketArguments& given) {
+  const std::string& tenant = given.disk;
+  meta::check_tenant_name(tenant);
+  if (tenant == meta::kDefaultTenantName) {
+    throw Error(Code::kInvalid, "the tenant {} cannot be erased", tenant);
+  }
+  const auto repository = open_bucket(context, given.key_files);
+  const std::set<uint64_t> numbers = keys_to_erase(*repository, tenant);
+  if (numbers.empty()) {
+    throw Error(
+        Code::kNotFound,
+        "the bucket has no tenant {0} whose disks have all been removed; `millpond --tenant "
+        "{0} backup ls` lists its points",
+        tenant);
+  }
+  context.note_effect();
+  repository->erase_keys(tenant, numbers);
+  fmt::print(stderr, "Erased {} of tenant {} from the bucket, with all backups under {}.\n",
+             count_text(numbers.size(), "key"), tenant, numbers.size() == 1 ? "it" : "them");
 }
 
 void add_commands_without_cluster(CLI::App& family, Context& context) {
@@ -216,16 +311,25 @@ void add_commands_without_cluster(CLI::App& family, Context& context) {
   CLI::App* verify = add("verify", verify_bucket, "Read restore points, and name what is damaged",
                          {"backup verify", "backup verify alice"});
   CLI::App* rm = add("rm", remove_points, "Remove restore points; the others lose nothing",
-                     {"backup rm alice@mon", "backup rm alice --all"});
+                     {"backup rm alice@mon", "backup rm alice --all", "backup rm --removed"});
   CLI::App* expire =
       add("expire", expire_points, "Remove the restore points that are not to be kept",
           {"backup expire --all --keep-daily 7 --keep-weekly 4"});
   add("prune", prune_points, "Free the room of removed restore points", {"backup prune"});
+  add("erase", erase_from_bucket, "Destroy a removed tenant's key and backups",
+      {"backup erase acme"})
+      ->add_option("TENANT", given.disk, "A later one of that name loses nothing")
+      ->type_name("")
+      ->required();
   for (CLI::App* each : {ls->alias("list"), verify, expire}) {
     each->add_option("NAME", given.disk, "Only this disk's")->type_name("");
   }
-  add_operands(*rm->alias("remove"), "NAME@SNAP", given.names, "SNAP may also be an identity");
+  rm->alias("remove")
+      ->add_option("NAME@SNAP", given.names, "SNAP may also be an identity")
+      ->type_name("");
   rm->add_flag("--all", given.all, "All those of each disk NAME");
+  rm->add_flag("--removed", given.removed, "Those of the disks that were removed, or of each NAME")
+      ->excludes("--all");
   expire->add_flag("--all", given.all, "Every disk's, or with --tenant that tenant's");
   given.keep.add_to(*expire, "--keep-", "restore point", INT32_MAX);
   for (CLI::App* each : {rm, expire}) {

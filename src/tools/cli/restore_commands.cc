@@ -14,6 +14,7 @@
 #include "tools/cli/progress.h"
 #include "tools/cli/staging.h"
 #include "tools/restore/following.h"
+#include "tools/restore/one_point.h"
 #include "tools/restore/tenant.h"
 
 namespace millpond::cli {
@@ -33,11 +34,13 @@ struct RestoreArguments {
   bool all = false;
   bool demote = false;
   bool as_is = false;
+  bool with_removed = false;
 };
 
 struct OpenBucket {
   std::shared_ptr<bucket::Repository> repository;
-  std::vector<bucket::TenantKey> keys;  // that the given recovery keys open
+  std::vector<bucket::TenantKey> keys;     // that the given recovery keys open
+  std::vector<packing::Secret> masters{};  // those themselves
 };
 
 // This site's own points may be among the other's.
@@ -47,8 +50,9 @@ OpenBucket open_for_restore(Context& context, const std::vector<std::string>& ke
   bucket.repository =
       std::make_shared<bucket::Repository>(bucket::open_s3(*context.config().backup));
   for (const std::string& file : key_files) {
-    std::ranges::copy(bucket.repository->unlock(read_recovery_key(file)),
-                      std::back_inserter(bucket.keys));
+    std::ranges::copy(
+        bucket.repository->unlock(bucket.masters.emplace_back(read_recovery_key(file))),
+        std::back_inserter(bucket.keys));
   }
   try {
     bucket.repository->unlock(config::load_master_key(context.config().master_key).secret);
@@ -96,6 +100,26 @@ Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<s
   co_return std::ranges::count(outcomes.outcomes(), 0U, &pb::Outcome::code);
 }
 
+// The choices that have been made for one tenant, as in a Following.
+struct TenantSource {
+  uint64_t site = 0;
+  uint64_t id = 0;
+};
+
+Task<> forget_following(std::string tenant, admin::Client& admin) {
+  pb::FollowRequest request;
+  request.set_tenant(tenant);
+  co_await admin.call(restore::kForgetFollowing, request);
+}
+
+void report_removed(const std::string& tenant, const std::vector<std::string>& names) {
+  if (names.empty()) return;
+  fmt::print(stderr,
+             "Tenant {}: {} left out, having been removed, such as {}. `backup restore --all "
+             "--with-removed` takes them too.\n",
+             tenant, count_text(names.size(), "disk"), names.front());
+}
+
 // One command's use of the bucket. All its names are full ones.
 class Restoration {
  public:
@@ -103,13 +127,18 @@ class Restoration {
               const std::vector<bucket::TenantKey>& keys)
       : context_(context), arguments_(arguments), means_(means), keys_(keys) {}
 
-  Task<> restore_one(restore::Wanted wanted) {
+  Task<> restore_one(restore::PointMeant meant) {
+    const restore::Wanted& wanted = meant.wanted;
     Receiver receiver(means_, Receiver::Purpose::kOneDisk);
     const std::set names{wanted.disk};
     co_await receiver.look_at(names);
     const pb::HeldDisk* held = receiver.held(wanted.disk);
     if (held != nullptr && (!held->has_standby() || !held->standby().snapshot().empty())) {
       throw meta::disk_exists(wanted.disk);
+    }
+    if (meant.tenant.is_adopted) {
+      co_await restore::prepare_tenant(admin_, std::string(meta::tenant_of(wanted.disk)),
+                                       meant.tenant);
     }
     const std::vector all{wanted};
     for (const auto& [disk, error] : co_await receiver.receive(all)) throw Error(error);
@@ -118,9 +147,12 @@ class Restoration {
                whole_.elapsed_seconds());
   }
 
-  Task<> restore_tenant(std::string tenant, uint64_t site) {
+  Task<> restore_tenant(std::string tenant, TenantSource source) {
     TenantDisks disks(means_, Receiver::Purpose::kRestore);
-    co_await prepare(disks, tenant, site);
+    if (!co_await prepare(disks, tenant, source)) {
+      report_removed(tenant, (co_await disks.receive()).removed);
+      co_return co_await end_promotion(tenant);
+    }
     if (const Result<> joined = co_await attempt(join_bucket(disks, tenant)); !joined) {
       complain(fmt::format(
           "warning: this cluster's recovery key will not open the backups of tenant {} without "
@@ -131,7 +163,10 @@ class Restoration {
     if (!summary.received.empty()) context_.note_effect();
     for (const auto& [disk, error] : summary.failures) context_.report_failure(disk, error.what());
     std::vector<std::string> standbys = co_await list_standbys(admin_, tenant);
-    std::erase_if(standbys, [&](const auto& name) { return summary.failures.contains(name); });
+    const std::set removed(summary.removed.begin(), summary.removed.end());
+    std::erase_if(standbys, [&](const std::string& name) {
+      return summary.failures.contains(name) || removed.contains(name);
+    });
     std::set<std::string> ready(standbys.begin(), standbys.end());
     ready.insert(summary.received.begin(), summary.received.end());
     const size_t refused = standbys.size() - co_await promote_disks(context_, admin_, standbys);
@@ -140,11 +175,13 @@ class Restoration {
                tenant, count_text(ready.size() - refused, "disk"), summary.present.size(),
                summary.failures.size() + refused, human_size(*means_.bytes),
                whole_.elapsed_seconds());
+    report_removed(tenant, summary.removed);
+    if (summary.failures.empty() && refused == 0) co_await end_promotion(tenant);
   }
 
-  Task<> follow(std::string tenant, uint64_t site) {
+  Task<> follow(std::string tenant, TenantSource source) {
     TenantDisks disks(means_, Receiver::Purpose::kFollow);
-    co_await prepare(disks, tenant, site);
+    if (!co_await prepare(disks, tenant, source)) co_return;
     pb::DemoteRequest demotion = disks.demotion();
     if (!demotion.names().empty() && !arguments_.demote) {
       throw Error(Code::kExists,
@@ -159,32 +196,39 @@ class Restoration {
     context_.report_failures(co_await admin_.call(admin::kDemote, demotion));
     pb::FollowRequest request;
     request.set_tenant(tenant);
-    request.set_site(site);
+    request.set_site(source.site);
+    request.set_tenant_id(disks.choice().id);
     co_await admin_.call(restore::kFollow, request);
     context_.note_effect();
     fmt::print(stderr, "Tenant {} follows the bucket. `millpond status` shows its lag.\n", tenant);
   }
 
  private:
-  // The quota comes last, since a tenant may have more than it allows.
-  Task<> prepare(TenantDisks& disks, std::string tenant, uint64_t site) {
-    co_await disks.read(tenant, site);
+  // False for a tenant that is not here, and has only removed disks, unless it was named. Its quota
+  // comes last, since it may have more than that allows.
+  Task<bool> prepare(TenantDisks& disks, std::string tenant, TenantSource source) {
+    co_await disks.read(tenant, source.site, source.id);
     if (disks.is_empty()) {
       throw Error(Code::kNotFound, "the bucket has no restore point of tenant {}", tenant);
     }
-    pb::TenantRequest request;
-    request.set_name(tenant);
-    const auto made = co_await attempt(admin_.call(admin::kCreateTenant, request));
-    if (!made && made.error().code() != Code::kExists) throw Error(made.error());
+    if (arguments_.with_removed) disks.take_removed();
+    if (disks.has_only_removed() && !disks.is_here() && context_.scope.tenant.empty())
+      co_return false;
+    co_await restore::prepare_tenant(admin_, tenant, disks.choice());
+    co_return true;
+  }
+
+  Task<> end_promotion(std::string tenant) {
+    if (!arguments_.all) co_await forget_following(std::move(tenant), admin_);
   }
 
   pb::JoinBucketRequest joining(const TenantDisks& disks, const std::string& tenant) const {
     pb::JoinBucketRequest request;
     request.set_tenant(tenant);
     const std::set<std::string> needed = disks.tenants();
-    for (const bucket::TenantKey& key : keys_) {
-      if (needed.contains(key.tenant)) *request.add_keys() = restore::to_message(key);
-    }
+    std::vector<bucket::TenantKey> keys = keys_;
+    std::erase_if(keys, [&](const bucket::TenantKey& key) { return !needed.contains(key.tenant); });
+    *request.mutable_keys() = offsite::to_messages(keys);
     return request;
   }
 
@@ -214,14 +258,14 @@ class Restoration {
   const Progress whole_;
 };
 
-using TenantSites = std::map<std::string, uint64_t>;  // the site that is chosen for each, or zero
-using TenantStep = Task<> (Restoration::*)(std::string, uint64_t);
+using TenantSites = std::map<std::string, TenantSource>;
+using TenantStep = Task<> (Restoration::*)(std::string, TenantSource);
 
 // One tenant's failure does not stop the others.
 Task<> on_each_tenant(Context& context, TenantSites tenants, TenantStep step,
                       Restoration& restoration) {
-  for (const auto& [tenant, site] : tenants) {
-    const Result<> done = co_await attempt((restoration.*step)(tenant, site));
+  for (const auto& [tenant, source] : tenants) {
+    const Result<> done = co_await attempt((restoration.*step)(tenant, source));
     if (!done) context.report_failure(tenant, done.error().what());
   }
 }
@@ -256,32 +300,13 @@ void run_restoration(Context& context, const RestoreArguments& arguments, const 
 
 // That of `--tenant`, or else all that have points.
 TenantSites tenants_meant(const Context& context, const OpenBucket& bucket, uint64_t site) {
-  if (!context.scope.tenant.empty()) return {{context.scope.tenant, site}};
+  if (!context.scope.tenant.empty()) return {{context.scope.tenant, {site}}};
   TenantSites tenants;
   for (const pb::PointName& name : bucket.repository->names()) {
-    tenants.emplace(meta::tenant_of(name.disk()), site);
+    tenants.emplace(meta::tenant_of(name.disk()), TenantSource{site});
   }
   if (tenants.empty()) throw Error(Code::kNotFound, "the bucket has no restore point");
   return tenants;
-}
-
-pb::RestorePoint point_meant(bucket::Repository& repository, const meta::Path& path,
-                             restore::Sites sites) {
-  std::vector<bucket::Verified::Fault> faults;
-  restore::Points points = repository.list({.disk = path.disk}, &faults);
-  std::erase_if(points, [&](const pb::RestorePoint& point) {
-    return !path.snapshot.empty() && point.snapshot() != path.snapshot;
-  });
-  // It may be the one that is meant.
-  if (!faults.empty() && (path.snapshot.empty() || points.empty())) {
-    throw Error(Code::kDamaged, "{}", faults.front().what);
-  }
-  if (points.empty()) {
-    throw Error(Code::kNotFound,
-                "the bucket has no restore point {}; `millpond backup ls` lists them",
-                path.snapshot.empty() ? "of " + path.disk : path.disk + "@" + path.snapshot);
-  }
-  return restore::newest_of(points, sites);
 }
 
 void run_restore(Context& context, const RestoreArguments& arguments) {
@@ -295,14 +320,15 @@ void run_restore(Context& context, const RestoreArguments& arguments) {
                                            &Restoration::restore_tenant));
   }
   const meta::Path path = meta::parse_path(context.scope.full(arguments.point));
-  const restore::Sites sites{.own = context.call(admin::kHeldDisks, {}).site(),
-                             .chosen = arguments.site};
-  const restore::Wanted wanted{arguments.name.empty()
-                                   ? path.disk
-                                   : meta::parse_full_name(context.scope.full(arguments.name)),
-                               point_meant(*bucket.repository, path, sites)};
+  const std::string name = arguments.name.empty()
+                               ? path.disk
+                               : meta::parse_full_name(context.scope.full(arguments.name));
+  pb::HeldDisksRequest question;
+  question.set_tenant(std::string(meta::tenant_of(path.disk)));
+  const restore::PointMeant meant = restore::point_meant(
+      *bucket.repository, path, name, context.call(admin::kHeldDisks, question), arguments.site);
   run_restoration(context, arguments, bucket, host,
-                  [&](Restoration& restoration) { return restoration.restore_one(wanted); });
+                  [&](Restoration& restoration) { return restoration.restore_one(meant); });
 }
 
 void run_follow(Context& context, const RestoreArguments& arguments) {
@@ -311,6 +337,12 @@ void run_follow(Context& context, const RestoreArguments& arguments) {
       context, arguments, bucket, "",
       std::bind_front(on_each_tenant, std::ref(context),
                       tenants_meant(context, bucket, arguments.site), &Restoration::follow));
+  if (!context.scope.tenant.empty()) return;
+  pb::LaterTenantsRequest later;
+  later.set_site(arguments.site);
+  for (const packing::Secret& master : bucket.masters)
+    later.add_masters(master.data(), master.size());
+  context.call(restore::kFollowLaterTenants, later);
 }
 
 // Finds the tenants that were followed, and those whose promotion has been cut short.
@@ -318,16 +350,19 @@ Task<> stop_following(std::string tenant, TenantSites& tenants, admin::Client& a
   pb::FollowRequest request;
   request.set_tenant(tenant);
   const pb::FollowedTenants stopped = co_await admin.call(restore::kStopFollowing, request);
-  for (const pb::Following& each : stopped.tenants()) tenants[each.tenant()] = each.site();
+  for (const pb::Following& each : stopped.tenants())
+    tenants[each.tenant()] = {each.site(), each.tenant_id()};
   for (const std::string& disk : co_await list_standbys(admin, tenant)) {
-    tenants.emplace(meta::tenant_of(disk), 0);
+    tenants.try_emplace(std::string(meta::tenant_of(disk)));
   }
 }
 
 Task<> promote_as_they_are(Context& context, std::vector<std::string> names, admin::Client& admin) {
   for (std::string& name : names) name = context.scope.full(name);
-  if (names.empty()) names = co_await list_standbys(admin, context.scope.tenant);
-  const size_t promoted = co_await promote_disks(context, admin, std::move(names));
+  const bool is_all = names.empty();
+  if (is_all) names = co_await list_standbys(admin, context.scope.tenant);
+  const size_t promoted = co_await promote_disks(context, admin, names);
+  if (is_all && promoted == names.size()) co_await forget_following(context.scope.tenant, admin);
   fmt::print(stderr, "Promoted {}.\n", count_text(promoted, "disk"));
 }
 
@@ -337,13 +372,16 @@ void run_promote(Context& context, const RestoreArguments& arguments) {
   const std::string host = catches_up ? local_host(context) : "";
   const OpenBucket bucket =
       catches_up ? open_for_restore(context, arguments.key_files) : OpenBucket();
+  if (catches_up && context.scope.tenant.empty()) context.call(restore::kFindLaterTenants, {});
   TenantSites tenants;
   if (arguments.names.empty()) {
     context.ask("Promoting",
                 std::bind_front(stop_following, context.scope.tenant, std::ref(tenants)));
     if (tenants.empty()) return fmt::print(stderr, "Nothing follows the bucket.\n");
     context.note_effect();
-    for (auto& [tenant, site] : tenants) site = arguments.site != 0 ? arguments.site : site;
+    for (auto& [tenant, source] : tenants) {
+      if (arguments.site != 0) source.site = arguments.site;
+    }
   }
   if (!catches_up) {
     return context.ask("Promoting",
@@ -370,11 +408,13 @@ void add_restore_commands(CLI::App& family, Context& context) {
   CLI::App& restore = add_command(
       family, "restore", "Make a disk from a restore point, or all disks from their newest",
       {"backup restore alice@mon alice-mon", "backup restore --all --recovery-key first-site.key"});
-  CLI::Option* point =
-      restore.add_option("DISK", arguments.point, "DISK@SNAP, or DISK for its newest point");
+  CLI::Option* point = restore.add_option("DISK", arguments.point,
+                                          "DISK@SNAP, DISK@IDENTITY, or DISK for its newest point");
   restore.add_option("NAME", arguments.name, "The new disk; by default DISK");
   restore.add_flag("--all", arguments.all, "Every tenant, or with --tenant that one")
       ->excludes(point);
+  restore.add_flag("--with-removed", arguments.with_removed, "Also the disks that were removed")
+      ->needs("--all");
   add_source_options(restore, arguments);
   restore.callback([&] { run_restore(context, arguments); });
 

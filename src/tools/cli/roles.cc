@@ -205,7 +205,10 @@ void run_manager(Context& context, const std::string& name) {
   if (config.backup) {
     options.services.emplace_back(std::bind_front(offsite::keep_expiring, *config.backup));
   }
-  options.services.emplace_back(std::bind_front(restore::lead_following, config.backup));
+  std::vector<std::string> hosts;
+  std::ranges::transform(config.hosts, std::back_inserter(hosts), &host::Options::name);
+  options.services.emplace_back(
+      std::bind_front(restore::lead_following, config.backup, hosts, config.manager_addresses));
   run_monitored(context, monitored, [&](rpc::Network& network) {
     return either(network.env(), serve_manager(network, config.etcd, options),
                   serve_api(network, config, manager.api));

@@ -23,6 +23,39 @@ std::shared_ptr<bucket::Repository> BucketClient::open(const pb::BucketAccess& a
   return repository_;
 }
 
+SiteKeys to_messages(const std::vector<bucket::TenantKey>& keys) {
+  SiteKeys messages;
+  for (const bucket::TenantKey& key : keys) {
+    pb::SiteKey& message = *messages.Add();
+    message.set_tenant(key.tenant);
+    message.set_number(key.number);
+    message.set_secret(key.secret.data(), key.secret.size());
+    message.set_master(key.master);
+  }
+  return messages;
+}
+
+std::vector<bucket::TenantKey> from_messages(const SiteKeys& messages) {
+  std::vector<bucket::TenantKey> keys;
+  for (const pb::SiteKey& each : messages) {
+    if (each.secret().size() != sizeof(packing::Secret)) throw Error(Code::kInvalid, "that is no key");
+    keys.push_back({each.tenant(), each.number(), load<packing::Secret>(bytes_in(each.secret())),
+                    each.master()});
+  }
+  return keys;
+}
+
+Task<OwnKeys> own_keys(manager::KeyService& service, std::string tenant, uint32_t number) {
+  OwnKeys own;
+  const std::set numbers{packing::customer_of(number), number};
+  for (const uint32_t each : numbers) {
+    const manager::KeyService::Secrets secrets = co_await service.secrets_of(each);
+    own.master = secrets.master;
+    own.keys.push_back({tenant, each, secrets.tenant});
+  }
+  co_return own;
+}
+
 pb::BucketAccess access_to(const std::optional<bucket::Options>& options) {
   if (!options) {
     throw Error(Code::kInvalid,

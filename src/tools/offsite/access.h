@@ -35,6 +35,19 @@ class BucketClient {
   BlockingCalls blocking_;
 };
 
+using SiteKeys = google::protobuf::RepeatedPtrField<pb::SiteKey>;
+SiteKeys to_messages(const std::vector<bucket::TenantKey>& keys);
+// Throws kInvalid.
+std::vector<bucket::TenantKey> from_messages(const SiteKeys& messages);
+
+// A master key, and those of one tenant: `default` has two once the master key has been replaced.
+struct OwnKeys {
+  packing::Secret master{};
+  std::vector<bucket::TenantKey> keys;
+};
+// `number` is that of the tenant's key for what is written now.
+Task<OwnKeys> own_keys(manager::KeyService& service, std::string tenant, uint32_t number);
+
 // Reads the secret's file. Throws kInvalid if there are no options.
 pb::BucketAccess access_to(const std::optional<bucket::Options>& options);
 

@@ -8,6 +8,7 @@
 #include "tools/offsite/job_records.h"
 #include "tools/offsite/order_secrets.h"
 #include "tools/offsite/pace.h"
+#include "tools/offsite/removal_notes.h"
 
 namespace millpond::offsite {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kBetweenLooksWithNoBucket = 10s;
 constexpr Duration kBetweenProgressNotes = 2s;
 constexpr Duration kPatienceWithHosts = 10s;
 constexpr Duration kLongestRest = 1min;
+// A job goes on where it failed, so it loses little by telling of a failure soon.
+constexpr Duration kMostPatience = 5s;
 // After this many in a row the bucket is likely at fault, and one job a second is enough to try it.
 constexpr int kFailuresToSlowDown = 16;
 
@@ -28,13 +31,16 @@ class BackupDispatcher {
         context_(manager.commands.context),
         env_(context_.env()),
         has_bucket_(options.has_value()),
-        secrets_(env_, manager.keys, std::move(options)) {
+        secrets_(env_, manager.keys, options),
+ removals_(context_, std::move(options)) {
     manager.commands.router.on(kBackupJobsChanged,
                                std::bind_front(&BackupDispatcher::hear_of_jobs, this));
     if (has_bucket_) context_.announce_backups = std::bind_front(&BackupDispatcher::announce, this);
   }
 
   Task<> run() {
+    TaskGroup beside(env_);
+    if (has_bucket_) beside.spawn(removals_.keep_up([this] { return manager_.leads(kBackupWork); }));
     for (;;) {
       std::erase_if(running_, [](const auto& each) { return each.second.task.empty(); });
       if (env_.now() >= next_look_) {
@@ -89,7 +95,7 @@ class BackupDispatcher {
   Task<> look() {
     if (!manager_.leads(kBackupWork)) {
       running_.clear();
-      queue_ = {};
+      queue_ = JobQueue(env_);
       co_return;
     }
     pace_.observe();
@@ -149,8 +155,9 @@ class BackupDispatcher {
   Env& env_;
   const bool has_bucket_;
   OrderSecrets secrets_;
+  RemovalNotes removals_;
   Pace pace_{context_};
-  JobQueue queue_;
+  JobQueue queue_{env_};
   Time next_look_{};
   Condition wake_;
   int failures_in_a_row_ = 0;
@@ -200,11 +207,11 @@ Task<> BackupDispatcher::run_job(pb::BackupJob job, Running& running) {
 }
 
 Task<> BackupDispatcher::note_failure(Running& running, std::string why) {
-  secrets_.forget();
   ++failures_in_a_row_;
   JobQueue::Job* job = queue_.find(running.layer);
   if (job == nullptr) co_return;
   job->failed_on = running.host;
+  job->asked = env_.now();
   // One failure may be that host's, or that moment's.
   if (job->failures++ == 0) co_return;
   if (why != job->record.trouble()) {
@@ -229,8 +236,11 @@ Task<> BackupDispatcher::carry_out(const pb::BackupJob& job, Running& running) {
   if (plan && plan->image_job && queue_.find(plan->image_job->layer()) != nullptr) {
     report.set_state(pb::BackupReport::LACKS_IMAGE);
   } else if (plan) {
-    co_await secrets_.add_to(plan->order);
+    const JobQueue::Job* queued = queue_.find(job.layer());
+    const Time asked = queued == nullptr ? env_.now() : queued->asked;
+    co_await secrets_.add_to(plan->order, asked);
     report = co_await have_written(plan->order, running);
+    if (report.state() == pb::BackupReport::WHOLE) co_await removals_.cover(asked);
     // What its removal has caused is no trouble.
     if (report.state() == pb::BackupReport::FAILED) plan = co_await plan_job(context_, job);
   }
@@ -243,7 +253,10 @@ Task<> BackupDispatcher::carry_out(const pb::BackupJob& job, Running& running) {
       co_await add_job(context_, image);
       queue_.add(image);
     }
-    if (JobQueue::Job* waiting = queue_.find(job.layer())) waiting->awaited_image = image.layer();
+    if (JobQueue::Job* waiting = queue_.find(job.layer())) {
+      waiting->awaited_image = image.layer();
+      waiting->asked = env_.now();
+    }
     co_return;
   }
   running.is_ending = true;
@@ -292,6 +305,7 @@ Task<pb::BackupReport> BackupDispatcher::have_written(pb::BackupOrder& order, Ru
 }  // namespace
 
 Task<> dispatch_backups(std::optional<bucket::Options> options, manager::ServiceParts& manager) {
+  if (options) options->patience = std::min(options->patience, kMostPatience);
   BackupDispatcher dispatcher(std::move(options), manager);
   manager::Context& context = manager.commands.context;
   TaskGroup worker(context.env());

@@ -27,6 +27,7 @@ class Expiry {
     for (auto& each : co_await reader.list(meta::all_schedules())) {
       if (each.record.settings().has_keep_backups()) schedules.push_back(std::move(each.record));
     }
+    has_removed_ |= (co_await reader.get(meta::expiry_trouble_key())).has_value();
     if (schedules.empty() && !has_removed_) co_return;
     // Restored metadata may have a shorter retention than was last asked for.
     const auto cluster = co_await reader.get(meta::cluster_key());
@@ -36,10 +37,27 @@ class Expiry {
     if (!finished || !finished->empty())
       co_await remove(std::move(schedules), cluster->record.id());
     passed_at_ = here;
-    if (has_removed_ && env_.now() >= next_pruning_) co_await prune();
+    if (!has_removed_ || env_.now() < next_pruning_) co_return;
+    const Result<> pruned = co_await attempt(prune());
+    // Another command that has taken over does the work.
+    co_await publish(pruned || pruned.error().code() == Code::kBusy ? "" : pruned.error().what());
+    unwrap(pruned);
   }
 
  private:
+  Task<> publish(std::string what) {
+    meta::Reader reader(parts_.commands.context.meta);
+    const auto stored = co_await reader.get(meta::expiry_trouble_key());
+    if ((stored ? stored->record.what() : "") == what) co_return;
+    pb::ExpiryTrouble trouble;
+    trouble.set_what(what);
+    meta::Transaction transaction(parts_.commands.context.meta);
+    transaction.expect(meta::expiry_trouble_key(), stored ? stored->revision : 0);
+    what.empty() ? transaction.erase(meta::expiry_trouble_key())
+                 : transaction.put(meta::expiry_trouble_key(), trouble);
+    co_await transaction.commit();
+  }
+
   Task<> remove(std::vector<pb::Schedule> schedules, uint64_t site) {
     const auto secrets = co_await parts_.keys.secrets_of(0);
     const auto work = [=, now = env_.unix_seconds()](bucket::Repository& repository,
@@ -84,11 +102,11 @@ std::vector<pb::PointName> expired_by_schedules(const bucket::Points& points,
                                                 uint64_t site, int64_t now) {
   std::map<std::string, const pb::Schedule*> by_name;
   for (const pb::Schedule& each : schedules) by_name[meta::full_name_of(each.settings())] = &each;
-  std::map<std::tuple<std::string, std::string, uint32_t>, std::vector<const pb::RestorePoint*>>
+  std::map<std::tuple<std::string, uint64_t, uint32_t>, std::vector<const pb::RestorePoint*>>
       series;
   for (const pb::RestorePoint& point : points) {
     if (point.position().site() != site || !by_name.contains(point.schedule())) continue;
-    series[{point.schedule(), point.name().disk(), point.tenant().number()}].push_back(&point);
+    series[{point.schedule(), point.disk_id(), point.tenant().number()}].push_back(&point);
   }
   std::vector<pb::PointName> going;
   for (const auto& [key, own] : series) {

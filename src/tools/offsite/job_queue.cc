@@ -11,12 +11,13 @@ JobQueue::Rank JobQueue::rank_of(const Job& job) {
 }
 
 void JobQueue::put(const pb::BackupJob& record, Revision revision) {
-  Job& job = jobs_.try_emplace(record.layer(), Job{record, revision}).first->second;
+  Job& job = jobs_.try_emplace(record.layer(), Job{record, revision, env_->now()}).first->second;
   order_.erase(rank_of(job));
   // It has moved on, or an operator has asked for it again.
   if (record.trouble().empty() && !job.record.trouble().empty()) {
     job.not_before = {};
     job.failures = 0;
+    job.asked = env_->now();
   }
   job.record = record;
   order_.insert(rank_of(job));

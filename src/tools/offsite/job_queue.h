@@ -13,11 +13,14 @@ class JobQueue {
   struct Job {
     pb::BackupJob record;
     Revision first_seen = 0;
+    Time asked{};  // when it was first seen, or had its last attempt
     LayerId awaited_image = 0;  // it is not due while that has a job
     Time not_before{};
     int failures = 0;
     std::string failed_on{};  // a host
   };
+
+  explicit JobQueue(const Env& env) : env_(&env) {}
 
   Task<> refresh(meta::Client meta);
   // These two are for a change that the caller has just committed.
@@ -36,6 +39,7 @@ class JobQueue {
   static Rank rank_of(const Job& job);
   void put(const pb::BackupJob& record, Revision revision);
 
+  const Env* env_;
   meta::Bookmark read_at_;
   std::map<LayerId, Job> jobs_;
   std::set<Rank> order_;

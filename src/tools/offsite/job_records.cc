@@ -3,7 +3,10 @@
 #include "manager/commands/audited_store.h"
 #include "manager/commands/commands.h"
 #include "protocol/meta/lifecycle.h"
+#include "protocol/meta/lineage.h"
+#include "protocol/meta/standby.h"
 #include "protocol/meta/tenants.h"
+#include "runtime/base/mix.h"
 
 namespace millpond::offsite {
 namespace {
@@ -33,6 +36,14 @@ pb::PointName point_named(const std::string& disk, uint64_t identity) {
   return name;
 }
 
+// A removed image has only its layer's id, which metadata that goes back gives to other contents.
+Task<uint64_t> identity_of_removed(meta::Reader& reader, LayerId layer) {
+  const auto lineage = co_await reader.get(meta::lineage_key());
+  co_return lineage && lineage->record.leap() != 0
+      ? mix(mix(layer, lineage->record.leap()), lineage->record.origin())
+      : layer;
+}
+
 // A point keeps the name that its disk had.
 pb::BackupBase base_of(const pb::Snapshot& snapshot, const pb::Disk& disk) {
   pb::BackupBase base;
@@ -45,12 +56,14 @@ pb::BackupBase base_of(const pb::Snapshot& snapshot, const pb::Disk& disk) {
   return base;
 }
 
-// One that came from a backup has an identity, and may have a point.
-void add_own_bases(pb::BackupOrder& order, Snapshots snapshots, const pb::Disk& disk) {
+void add_own_bases(pb::BackupOrder& order, Snapshots snapshots, const pb::Disk& disk,
+                   const pb::DiskBackup& last) {
   std::ranges::sort(snapshots, std::greater(), [](const auto& each) {
-    return std::pair(each.record.created(), each.revision);
+    return std::pair(each.record.number(), each.record.created());
   });
-  for (const auto& [snapshot, revision] : snapshots) {
+  for (auto& [snapshot, revision] : snapshots) {
+    if (snapshot.layer() == last.layer()) snapshot.set_backed_up_as(last.name());
+    // One that came from a backup has an identity, and may have a point.
     if (snapshot.backed_up_as().empty() && snapshot.identity() == 0) continue;
     pb::BackupBase base = base_of(snapshot, disk);
     if (snapshot.layer() == order.snapshot().layer() && base.point().disk() == disk.name())
@@ -72,7 +85,7 @@ Task<> add_removed_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb
     *point.mutable_image() = point_named(last.image_name(), last.image_identity());
     *(*plan.order.add_bases() = base).mutable_point() = point.image();
   }
-  *base.mutable_point() = point_named(disk_name, origin.layer());
+  *base.mutable_point() = point_named(disk_name, co_await identity_of_removed(reader, origin.layer()));
   const auto layer = co_await reader.get(meta::layers() / origin.layer());
   const auto tenant =
       co_await attempt(meta::find_tenant(reader, std::string(meta::tenant_of(disk_name))));
@@ -118,13 +131,13 @@ void describe_point(pb::BackupOrder& order, const pb::BackupJob& job, const pb::
   *point.mutable_labels() = disk.labels();
   *point.mutable_limits() = disk.limits();
   point.mutable_position()->set_created(job.created());
+  point.mutable_position()->set_number(snapshot.number());
   point.set_resets_on_stop(disk.on_stop().reset());
   point.set_is_protected(disk.is_protected());
   *point.mutable_ancestry() = snapshot.ancestry();
-  point.set_disk_id(job.disk());
+  point.set_disk_id(meta::first_id_of(disk));
   point.set_schedule(job.schedule());
-  order.mutable_key()->set_owner(job.disk());
-  order.mutable_key()->set_tenant(disk.tenant());
+  point.set_owns_snapshot(job.owns_snapshot() || !job.schedule().empty());
 }
 
 // Sets the order's snapshot, and gives its disk. Of a removed image, only the layer is left.
@@ -135,7 +148,10 @@ Task<std::optional<pb::Disk>> find_subject(meta::Reader& reader, const pb::Backu
     if (!layer || layer->record.whole_size() == 0) co_return std::nullopt;
     order.mutable_snapshot()->set_layer(job.layer());
     order.mutable_snapshot()->set_size(layer->record.whole_size());
+    order.mutable_snapshot()->set_identity(co_await identity_of_removed(reader, job.layer()));
+    const auto holder = co_await reader.get(meta::disks() / job.disk());
     pb::Disk former;
+    former.set_id(holder ? meta::first_id_of(holder->record) : job.disk());
     former.set_name(job.removed_from());
     former.set_tenant(layer->record.tenant());
     co_return former;
@@ -145,7 +161,6 @@ Task<std::optional<pb::Disk>> find_subject(meta::Reader& reader, const pb::Backu
   for (const auto& [snapshot, revision] : snapshots) {
     if (snapshot.layer() != job.layer()) continue;
     *order.mutable_snapshot() = snapshot;
-    order.mutable_point()->mutable_position()->set_number(snapshot.number());
     co_return disk->record;
   }
   co_return std::nullopt;
@@ -194,6 +209,13 @@ Task<> remove_owned_snapshot(manager::Context& shared, meta::Reader& reader,
   if (outcome.code() != 0) throw Error(Code::kUnavailable, "{}", outcome.error());
 }
 
+pb::SitePosition position_of(const pb::DiskBackup& backup) {
+  pb::SitePosition position;
+  position.set_number(backup.number());
+  position.set_created(backup.created());
+  return position;
+}
+
 Task<bool> try_finish(manager::Context& context, pb::DiskBackup made) {
   const auto job_key = meta::backup_jobs() / made.layer();
   const auto snapshot_key = meta::snapshots(made.disk()) / made.snapshot();
@@ -214,13 +236,14 @@ Task<bool> try_finish(manager::Context& context, pb::DiskBackup made) {
     transaction.put(snapshot_key, snapshot->record);
     const auto [last, revision] =
         (co_await reader.get(last_key)).value_or(meta::Versioned<pb::DiskBackup>());
+    const bool is_newest = revision == 0 || !meta::is_before(position_of(made), position_of(last));
     if (last.layer() == made.layer()) {
       made.set_owns_snapshot(last.owns_snapshot());
-    } else if (last.owns_snapshot() && made.created() >= last.created()) {
+    } else if (last.owns_snapshot() && is_newest) {
       co_await remove_owned_snapshot(context, reader, last);
     }
     transaction.expect(last_key, revision);
-    if (made.created() >= last.created()) transaction.put(last_key, made);
+    if (is_newest) transaction.put(last_key, made);
   }
   co_return (co_await transaction.commit()).has_value();
 }
@@ -240,14 +263,20 @@ Task<std::optional<JobPlan>> plan_job(manager::Context& context, pb::BackupJob j
   const std::string image = origin.path().substr(origin.path().find('@') + 1);
   meta::Reader reader = co_await read_together(
       context.meta, first.revision(),
-      {(meta::tenants() / tenant).text, (meta::last_backups() / job.disk()).text,
+      {meta::cluster_key().text, (meta::tenants() / tenant).text, (meta::last_backups() / job.disk()).text,
        (meta::disks() / origin.disk()).text, (meta::snapshots(origin.disk()) / image).text});
-  order.mutable_point()->mutable_position()->set_site(context.roster.records().cluster.id());
+  const pb::Cluster cluster = (co_await reader.get(meta::cluster_key())).value().record;
+  order.mutable_key()->set_owner(job.disk());
+  order.mutable_key()->set_tenant(
+      packing::current_key_tenant(disk->tenant(), cluster.keystore().tenant()));
+  order.mutable_point()->mutable_position()->set_site(cluster.id());
+  order.mutable_point()->set_named_revision(reader.revision());
+  order.mutable_point()->set_named_at(context.env().unix_seconds());
   *order.mutable_point()->mutable_tenant() = (co_await meta::find_tenant(reader, tenant)).record;
 
   const auto found = co_await reader.get(meta::last_backups() / job.disk());
   const pb::DiskBackup last = found ? found->record : pb::DiskBackup();
-  add_own_bases(order, snapshots, *disk);
+  add_own_bases(order, snapshots, *disk, last);
   co_await add_image(reader, context.env(), plan, last);
   const auto is_last = [&](const auto& each) { return each.record.layer() == last.layer(); };
   if (found && std::ranges::none_of(snapshots, is_last)) {
@@ -283,6 +312,7 @@ Task<> finish_job(manager::Context& context, pb::BackupJob job, pb::BackupOrder 
   made.set_snapshot(job.snapshot());
   made.set_layer(job.layer());
   made.set_identity(order.point().name().identity());
+  made.set_number(order.snapshot().number());
   made.set_created(job.created());
   made.set_finished(context.env().unix_seconds());
   made.set_owns_snapshot(job.owns_snapshot());

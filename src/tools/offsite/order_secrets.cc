@@ -1,51 +1,26 @@
 #include "tools/offsite/order_secrets.h"
 
-#include "protocol/keys/names.h"
+#include "protocol/keys/keystore.h"
 
 namespace millpond::offsite {
-namespace {
-
-// A job goes on where it failed, so it loses little by telling of a failure soon.
-constexpr Duration kMostPatience = 5s;
-
-}  // namespace
-
 OrderSecrets::OrderSecrets(Env& env, manager::KeyService& keys,
                            std::optional<bucket::Options> options)
-    : keys_(keys), options_(std::move(options)), bucket_(env), storing_(env) {
-  if (options_) options_->patience = std::min(options_->patience, kMostPatience);
-}
+    : keys_(keys), options_(std::move(options)), bucket_(env), look_(env) {}
 
-Task<> OrderSecrets::add_to(pb::BackupOrder& order) {
+Task<> OrderSecrets::add_to(pb::BackupOrder& order, Time asked) {
   *order.mutable_access() = access_to(options_);
-  const uint32_t number = order.key().tenant();
-  const manager::KeyService::Secrets secrets = co_await keys_.secrets_of(number);
-  const auto [place, is_new] = stored_.try_emplace({keys::fingerprint_of(secrets.master), number});
-  if (is_new) {
-    const bucket::TenantKey key{order.point().tenant().name(), number, secrets.tenant};
-    const auto store = [secrets, key](bucket::Repository& repository, const std::stop_token&) {
-      repository.store_keys(secrets.master, {key});
-    };
-    storing_.spawn(relay(bucket_.run(order.access(), store), place->second));
-  }
-  co_await place->second.get();
-  if (order.has_last()) co_await add_keys_of_last(order, secrets.master);
-}
-
-Task<> OrderSecrets::add_keys_of_last(pb::BackupOrder& order, packing::Secret master) {
-  const auto find = [master, last = order.last()](bucket::Repository& repository,
-                                                  const std::stop_token&) {
-    repository.unlock(master);
-    return repository.keys_for(last);
+  const OwnKeys own = co_await own_keys(keys_, order.point().tenant().name(), order.key().tenant());
+  const auto store = [own](bucket::Repository& repository, const std::stop_token&) {
+    return repository.store_keys(own.master, own.keys);
   };
-  const auto found = co_await attempt(bucket_.run(order.access(), find));
-  if (!found && found.error().code() == Code::kUnavailable) throw Error(found.error());
-  if (!found) co_return order.clear_last();
-  for (const packing::Key& key : *found) {
-    pb::GivenKey& given = *order.add_keys_of_last();
-    *given.mutable_name() = keys::stored(key.name);
-    given.set_secret(key.secret.data(), key.secret.size());
-  }
+  const auto look = [&] -> Task<> { opened_ = co_await bucket_.run(order.access(), store); };
+  const auto has_own = [&] {
+    return std::ranges::any_of(opened_, [&](const bucket::TenantKey& key) {
+      return key.secret == own.keys.back().secret && key.master == keys::fingerprint_of(own.master);
+    });
+  };
+  co_await look_.since(asked, look, has_own);
+  *order.mutable_keys() = to_messages(opened_);
 }
 
 }  // namespace millpond::offsite

@@ -1,9 +1,9 @@
 // The secrets that go with a manager's backup orders. The master key is never among them.
 #pragma once
 
-#include "runtime/io/sync.h"
 #include "tools/offsite/access.h"
 #include "tools/offsite/backup_order.h"
+#include "tools/offsite/shared_look.h"
 
 namespace millpond::offsite {
 
@@ -11,19 +11,16 @@ class OrderSecrets {
  public:
   OrderSecrets(Env& env, manager::KeyService& keys, std::optional<bucket::Options> options);
 
-  // It first sees to it that the recovery key opens what the host will write.
-  Task<> add_to(pb::BackupOrder& order);
-  // After a failure: the bucket may have been emptied.
-  void forget() { stored_.clear(); }
+  // It first sees to it that the recovery key opens what the host will write. It has looked at the
+  // bucket's keys since `asked`. The host looks again for those that it uses.
+  Task<> add_to(pb::BackupOrder& order, Time asked);
 
  private:
-  Task<> add_keys_of_last(pb::BackupOrder& order, packing::Secret master);
-
   manager::KeyService& keys_;
   std::optional<bucket::Options> options_;
   BucketClient bucket_;
-  std::map<std::pair<uint64_t, uint32_t>, Promise<>> stored_;  // by master key and tenant
-  TaskGroup storing_;
+  SharedLook look_;
+  std::vector<bucket::TenantKey> opened_;
 };
 
 }  // namespace millpond::offsite

@@ -13,10 +13,6 @@ constexpr uint64_t kLeastBytesToCompare = kMiB;
 constexpr uint64_t kBytesForAThread = 8 * kMiB;
 constexpr uint64_t kMostBytesOfShortWork = 512 * kMiB;
 
-packing::Key key_from(const pb::GivenKey& given) {
-  return {keys::name_of(given.name()), load<packing::Secret>(bytes_in(given.secret()))};
-}
-
 }  // namespace
 
 PointWriter::PointWriter(WriterTools& tools, pb::BackupOrder order, pb::BackupReport& report)
@@ -93,15 +89,16 @@ Task<> PointWriter::prefer_last(pb::RestorePoint& point, std::vector<bucket::Cha
   const Semaphore::Permit threads = co_await tools_.threads_of_long.acquire(bucket::kUsualThreads);
   const auto base = point.has_base() ? std::optional(point.base()) : std::nullopt;
   const auto compare = [order = order_, remote = remote_, base, changes](
-                           bucket::Repository& repository, const std::stop_token& stop) {
-    for (const pb::GivenKey& key : order.keys_of_last()) repository.add_key(key_from(key));
-    const std::optional<pb::RestorePoint> last = repository.find(order.last());
+                           const bucket::Repository& shared, const std::stop_token& stop) {
+    const auto repository = shared.with_keys(from_messages(order.keys()));
+    if (!repository->is_whole(order.last())) return changes;
+    const std::optional<pb::RestorePoint> last = repository->find(order.last());
     // Past the last point's end, the base may have data that it lacks.
     if (!last || last->size() > order.point().size() ||
         (base && last->size() < order.point().size())) {
       return changes;
     }
-    return changes_since_point(repository, order.last(), base,
+    return changes_since_point(*repository, order.last(), base,
                                source_for(remote, stop, changes, bucket::kUsualThreads));
   };
   auto fewer = co_await attempt(tools_.bucket.run(order_.access(), compare));
@@ -131,9 +128,9 @@ Task<bool> PointWriter::write_on(pb::BackupBase base) {
   Semaphore& share = report_.total_bytes() > kMostBytesOfShortWork ? tools_.threads_of_long
                                                                    : tools_.threads_of_short;
   const Semaphore::Permit permit = co_await share.acquire(threads);
-  auto write = [remote = remote_, point, key, threads, changes = std::move(changes)](
-                   bucket::Repository& repository, const std::stop_token& stop) mutable {
-    return repository.write(point, key, source_for(remote, stop, std::move(changes), threads));
+  auto write = [remote = remote_, point, key, threads, changes = std::move(changes), keys = from_messages(order_.keys())](
+                   const bucket::Repository& shared, const std::stop_token& stop) mutable {
+    return shared.with_keys(keys)->write(point, key, source_for(remote, stop, std::move(changes), threads));
   };
   const auto written = co_await attempt(tools_.bucket.run(order_.access(), std::move(write)));
   if (!written && written.error().code() != Code::kStale) throw Error(written.error());

@@ -32,7 +32,7 @@ class PointWriter {
 
  private:
   Task<std::vector<pb::BackupBase>> rank_bases();
-  // False if the base's point is not there.
+  // False if the base's point is not there, or not whole.
   Task<bool> write_on(pb::BackupBase base);
   Task<> prefer_last(pb::RestorePoint& point, std::vector<bucket::Change>& changes);
   Task<PackedRanges> fetch(std::vector<bucket::Range> ranges);

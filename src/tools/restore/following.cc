@@ -5,10 +5,13 @@
 #include <algorithm>
 
 #include "manager/commands/level.h"
+#include "protocol/admin/tenants.h"
+#include "protocol/keys/keystore.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/wording.h"
+#include "tools/restore/following_records.h"
 #include "tools/restore/tenant.h"
 
 namespace millpond::restore {
@@ -24,77 +27,120 @@ constexpr Duration kLongestRest = 1min;
 constexpr int kRestPerPass = 4;
 constexpr Duration kLongestPass = 24h;
 constexpr int64_t kCheckedSeconds = 60;
+// Another site's master key is wrapped as the key of a tenant that there cannot be.
+constexpr uint32_t kNumberOfMasters = UINT32_MAX;
 
-bucket::TenantKey from_message(const pb::SiteKey& message) {
-  bucket::TenantKey key{.tenant = message.tenant(), .number = message.number()};
-  if (message.secret().size() != key.secret.size()) throw Error(Code::kInvalid, "that is no key");
-  std::ranges::copy(message.secret(), key.secret.begin());
-  return key;
-}
-
-Task<bool> try_follow(manager::Context& context, const pb::FollowRequest& request) {
-  meta::Reader reader(context.meta);
-  co_await meta::find_tenant(reader, request.tenant());
-  const meta::Key<pb::Following> key = meta::followings() / request.tenant();
-  const auto present = co_await reader.get(key);
-  if (present && present->record.site() == request.site()) co_return true;
-  pb::Following following;
-  following.set_tenant(request.tenant());
-  following.set_site(request.site());
-  meta::Transaction transaction(context.meta);
-  transaction.expect(key, present ? present->revision : 0);
-  transaction.put(key, following);
-  co_return (co_await transaction.commit()).has_value();
-}
-
-Task<pb::AdminDone> follow(manager::Context& context, pb::FollowRequest request) {
-  manager::require_tenants_level(context, "standby disks");
-  co_await manager::converge(context, [&] { return try_follow(context, request); });
-  co_return {};
-}
-
-Task<> erase_following(meta::Client meta, meta::Versioned<pb::Following> following) {
-  meta::Transaction transaction(meta);
-  transaction.expect(meta::followings() / following.record.tenant(), following.revision);
-  transaction.erase(meta::followings() / following.record.tenant());
-  co_await transaction.commit();
-}
-
-Task<bool> try_stop_following(meta::Client meta, std::string tenant, pb::FollowedTenants& found) {
-  meta::Reader reader(meta);
-  bool is_done = true;
-  for (const auto& following : co_await reader.list(meta::followings())) {
-    if (!tenant.empty() && following.record.tenant() != tenant) continue;
-    is_done = false;
-    *found.add_tenants() = following.record;
-    co_await erase_following(meta, following);
+// Makes `own` open all the keys that the others do. Gives the tenants of which other sites than
+// `site` have disks.
+std::set<std::string> look_for_tenants(bucket::Repository& repository, const packing::Secret& own,
+                                       const pb::Following& later, uint64_t site) {
+  std::vector<bucket::TenantKey> keys;
+  for (const std::string& wrapped : later.masters()) {
+    const auto master = keys::unwrap_key(own, kNumberOfMasters, bytes_in(wrapped));
+    if (!master) {
+      throw Error(Code::kNoKey,
+                  "the master key has been replaced: run `millpond backup follow` again");
+    }
+    std::ranges::copy(repository.store_keys(*master, {}), std::back_inserter(keys));
   }
-  co_return is_done;
+  repository.store_keys(own, keys);
+  std::set<std::string> tenants;
+  for (const auto& [series, has_points, is_removed] : repository.series()) {
+    if (series.site != site && has_points && !is_removed) tenants.insert(series.tenant);
+  }
+  return tenants;
 }
 
-Task<pb::FollowedTenants> stop_following(manager::Context& context, pb::FollowRequest request) {
-  pb::FollowedTenants found;
-  co_await manager::converge(
-      context, [&] { return try_stop_following(context.meta, request.tenant(), found); });
-  co_return found;
-}
+class Follower {
+ public:
+  Follower(std::vector<std::string> managers, rpc::Network& network)
+      : admin_(network, std::move(managers)), blocking_(network.env()), bucket_(network.env()) {
+    admin_.can_wait = true;
+  }
+
+  // One at a time, which bounds its memory and threads.
+  Task<pb::FollowReport> pass(std::string host, pb::FollowOrder order) {
+    const Semaphore::Permit turn = co_await turns_.acquire();
+    const Means means{admin_, blocking_, bucket_.open(order.access()), host, kFollowerThreads};
+    for (const auto& key : offsite::from_messages(order.keys())) means.repository->add_key(key);
+    TenantDisks disks(means, Receiver::Purpose::kFollow);
+    co_await disks.read(order.tenant(), order.site(), order.tenant_id());
+    if (order.tenant_id() == 0 && disks.choice().id != 0) {
+      co_await prepare_tenant(admin_, order.tenant(), disks.choice());
+    }
+    const Receiver::Failures failures = (co_await disks.receive()).failures;
+    pb::FollowReport report;
+    report.set_tenant_id(disks.choice().id);
+    if (failures.empty()) co_return report;
+    const auto& [disk, error] = *failures.begin();
+    report.set_trouble(fmt::format("{} cannot follow, such as {}: {}",
+                                   count_text(failures.size(), "disk"), disk, error.what()));
+    co_return report;
+  }
+
+ private:
+  admin::Client admin_;
+  Semaphore turns_;
+  BlockingCalls blocking_;
+  offsite::BucketClient bucket_;  // goes first, which ends the requests that those threads wait for
+};
 
 class FollowingLeader {
  public:
-  FollowingLeader(std::optional<bucket::Options> options, manager::ServiceParts& parts)
-      : options_(std::move(options)), parts_(parts), context_(parts.commands.context) {}
+  FollowingLeader(std::optional<bucket::Options> options, std::vector<std::string> hosts,
+                  std::vector<std::string> managers, manager::ServiceParts& parts)
+      : options_(std::move(options)),
+        own_hosts_(std::move(hosts)),
+        parts_(parts),
+        context_(parts.commands.context),
+        follower_(std::move(managers), context_.network) {}
 
   Task<pb::AdminDone> join(pb::JoinBucketRequest request) {
     meta::Reader reader(context_.meta);
     const uint32_t number = (co_await meta::find_tenant(reader, request.tenant())).record.number();
-    const auto secrets = co_await parts_.keys.secrets_of(number);
-    std::vector<bucket::TenantKey> keys{{request.tenant(), number, secrets.tenant}};
-    for (const pb::SiteKey& key : request.keys()) keys.push_back(from_message(key));
-    const auto store = [secrets, keys](bucket::Repository& repository, const std::stop_token&) {
-      repository.store_keys(secrets.master, keys);
+    offsite::OwnKeys own = co_await offsite::own_keys(parts_.keys, request.tenant(), number);
+    std::ranges::copy(offsite::from_messages(request.keys()), std::back_inserter(own.keys));
+    const auto store = [own](bucket::Repository& repository, const std::stop_token&) {
+      repository.store_keys(own.master, own.keys);
     };
     co_await bucket_.run(offsite::access_to(options_), store);
     co_return {};
+  }
+
+  Task<pb::AdminDone> follow_later_tenants(pb::LaterTenantsRequest request) {
+    manager::require_tenants_level(context_, "standby disks");
+    const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
+    std::set<std::string> masters;
+    for (const std::string& master : request.masters()) {
+      if (master.size() != own.size()) throw Error(Code::kInvalid, "that is no key");
+      const auto wrapped =
+          keys::wrap_key(own, kNumberOfMasters, load<packing::Secret>(bytes_in(master)));
+      masters.emplace(wrapped.begin(), wrapped.end());
+    }
+    const std::string name(meta::kLaterTenants);
+    co_await edit_following(context_, name, [&](const std::optional<pb::Following>& present) {
+      pb::Following later;
+      later.set_tenant(name);
+      later.set_site(request.site());
+      later.mutable_masters()->Assign(masters.begin(), masters.end());
+      if (present && masters.empty()) *later.mutable_masters() = present->masters();
+      return later;
+    });
+    co_return {};
+  }
+
+  Task<pb::AdminDone> find_later_tenants(pb::AdminDone done) {
+    meta::Reader reader(context_.meta);
+    const auto later = co_await reader.get(meta::followings() / meta::kLaterTenants);
+    if (!later) co_return done;
+    const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
+    const auto look = [own, later = later->record, site = context_.roster.records().cluster.id()](
+                          bucket::Repository& repository, const std::stop_token&) {
+      return look_for_tenants(repository, own, later, site);
+    };
+    std::set<std::string> tenants = co_await bucket_.run(offsite::access_to(options_), look);
+    co_await take_up_tenants(context_, std::move(tenants));
+    co_return done;
   }
 
   Task<> run() {
@@ -108,7 +154,9 @@ class FollowingLeader {
       const auto records = co_await attempt(reader.list(meta::followings()));
       if (!records) continue;
       std::set<std::string> names;
-      for (const auto& each : *records) names.insert(each.record.tenant());
+      for (const auto& each : *records) {
+        if (!each.record.has_ended()) names.insert(each.record.tenant());
+      }
       std::erase_if(tenants, [&](const auto& each) { return !names.contains(each.first); });
       for (const std::string& name : names) {
         const auto [entry, is_new] = tenants.try_emplace(name, env_);
@@ -128,31 +176,48 @@ class FollowingLeader {
     }
   }
 
+  std::string own_host() const {
+    for (const pb::Host* host : context_.hosts.serving()) {
+      if (std::ranges::count(own_hosts_, host->name()) != 0) return host->name();
+    }
+    throw Error(Code::kUnavailable, "no host is up on the machine of manager {}: run one there",
+                parts_.peers.self().address);
+  }
+
   Task<pb::FollowReport> pass(std::string tenant) {
+    if (tenant == meta::kLaterTenants) {
+      co_await find_later_tenants({});
+      co_return {};
+    }
     meta::Reader reader(context_.meta);
     const auto following = co_await reader.get(meta::followings() / tenant);
     if (!following) co_return {};
     const auto record = co_await attempt(meta::find_tenant(reader, tenant));
-    if (!record && record.error().code() == Code::kNotFound) {
-      co_await erase_following(context_.meta, *following);
+    if (!record && record.error().code() == Code::kNotFound && !following->record.makes_tenant()) {
+      co_await edit_following(context_, tenant, [](const auto&) { return std::nullopt; });
+      co_return {};
     }
-    const auto secrets = co_await parts_.keys.secrets_of(unwrap(record).record.number());
+    const auto secrets = co_await parts_.keys.secrets_of(0);
     pb::FollowOrder order;
     *order.mutable_access() = offsite::access_to(options_);
     order.set_tenant(tenant);
     order.set_site(following->record.site());
+    order.set_tenant_id(following->record.tenant_id());
     const auto unlock = [secrets](bucket::Repository& repository, const std::stop_token&) {
       return repository.unlock(secrets.master);
     };
-    for (const bucket::TenantKey& key : co_await bucket_.run(order.access(), unlock)) {
-      *order.add_keys() = to_message(key);
+    *order.mutable_keys() = offsite::to_messages(co_await bucket_.run(order.access(), unlock));
+    std::vector<std::string> hosts;
+    try {
+      hosts = offsite::hosts_for_bucket(context_);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this manager stands in
     }
+    if (hosts.empty()) co_return co_await follower_.pass(own_host(), std::move(order));
     // Every manager chooses the same host, which remembers the points that it has read.
     const auto rank = [&](const std::string& host) {
       return mix(std::hash<std::string>()(host), std::hash<std::string>()(tenant));
     };
-    const pb::Host host =
-        *context_.roster.host(std::ranges::max(offsite::hosts_for_bucket(context_), {}, rank));
+    const pb::Host host = *context_.roster.host(std::ranges::max(hosts, {}, rank));
     const Promise<pb::FollowReport> report;
     TaskGroup call(env_);
     call.spawn(relay(context_.network.peer(host.address()).call(kFollowOnce, order, kLongestPass),
@@ -167,87 +232,67 @@ class FollowingLeader {
   }
 
   Task<> record(std::string tenant, Result<pb::FollowReport> report) {
-    const meta::Key<pb::Following> key = meta::followings() / tenant;
-    meta::Reader reader(context_.meta);
-    auto present = co_await reader.get(key);
-    if (!present) co_return;
-    pb::Following& following = present->record;
     const std::string trouble = report ? report->trouble() : report.error().what();
-    const bool is_due = report && env_.unix_seconds() >= following.checked() + kCheckedSeconds;
-    if (trouble == following.trouble() && !is_due) co_return;
-    if (!trouble.empty()) spdlog::warn("following tenant {}: {}", tenant, trouble);
-    following.set_trouble(trouble);
-    if (report) following.set_checked(env_.unix_seconds());
-    meta::Transaction transaction(context_.meta);
-    transaction.expect(key, present->revision);
-    transaction.put(key, following);
-    co_await transaction.commit();
+    co_await edit_following(context_, tenant, [&](std::optional<pb::Following> following) {
+      if (!following) return following;
+      const bool is_news = trouble != following->trouble();
+      if (is_news && !trouble.empty()) spdlog::warn("following tenant {}: {}", tenant, trouble);
+      following->set_trouble(trouble);
+      if (!report) return following;
+      if (is_news || env_.unix_seconds() >= following->checked() + kCheckedSeconds) {
+        following->set_checked(env_.unix_seconds());
+      }
+      if (following->makes_tenant() && report->tenant_id() != 0) {
+        following->set_tenant_id(report->tenant_id());
+        following->clear_makes_tenant();
+      }
+      return following;
+    });
   }
 
   const std::optional<bucket::Options> options_;
+  const std::vector<std::string> own_hosts_;
   manager::ServiceParts& parts_;
   manager::Context& context_;
   Env& env_ = context_.env();
   offsite::BucketClient bucket_{env_};
-};
-
-class Follower {
- public:
-  Follower(std::string host, std::vector<std::string> managers, rpc::Network& network)
-      : host_(std::move(host)),
-        admin_(network, std::move(managers)),
-        blocking_(network.env()),
-        bucket_(network.env()) {
-    admin_.can_wait = true;
-  }
-
-  // One at a time, which bounds the host's memory and threads.
-  Task<pb::FollowReport> pass(pb::FollowOrder order) {
-    const Semaphore::Permit turn = co_await turns_.acquire();
-    const Means means{admin_, blocking_, bucket_.open(order.access()), host_, kFollowerThreads};
-    for (const pb::SiteKey& key : order.keys()) means.repository->add_key(from_message(key));
-    TenantDisks disks(means, Receiver::Purpose::kFollow);
-    co_await disks.read(order.tenant(), order.site());
-    const Receiver::Failures failures = (co_await disks.receive()).failures;
-    pb::FollowReport report;
-    if (failures.empty()) co_return report;
-    const auto& [disk, error] = *failures.begin();
-    report.set_trouble(fmt::format("{} cannot follow, such as {}: {}",
-                                   count_text(failures.size(), "disk"), disk, error.what()));
-    co_return report;
-  }
-
- private:
-  const std::string host_;
-  admin::Client admin_;
-  Semaphore turns_;
-  BlockingCalls blocking_;
-  offsite::BucketClient bucket_;  // goes first, which ends the requests that those threads wait for
+  Follower follower_;
 };
 
 }  // namespace
 
-pb::SiteKey to_message(const bucket::TenantKey& key) {
-  pb::SiteKey message;
-  message.set_tenant(key.tenant);
-  message.set_number(key.number);
-  message.set_secret(key.secret.data(), key.secret.size());
-  return message;
+Task<> prepare_tenant(admin::Client& admin, std::string tenant, TenantChoice choice) {
+  pb::TenantRequest creation;
+  creation.set_name(tenant);
+  const auto made = co_await attempt(admin.call(admin::kCreateTenant, creation));
+  if (!made && made.error().code() != Code::kExists) throw Error(made.error());
+  if (!choice.is_adopted) co_return;
+  pb::FollowRequest request;
+  request.set_tenant(tenant);
+  request.set_tenant_id(choice.id);
+  co_await admin.call(kAdoptTenant, request);
 }
 
-Task<> lead_following(std::optional<bucket::Options> options, manager::ServiceParts& parts) {
-  const auto leader = std::make_shared<FollowingLeader>(std::move(options), parts);
+Task<> lead_following(std::optional<bucket::Options> options, std::vector<std::string> hosts,
+                      std::vector<std::string> managers, manager::ServiceParts& parts) {
+  const auto leader = std::make_shared<FollowingLeader>(std::move(options), std::move(hosts),
+                                                        std::move(managers), parts);
   parts.commands.router.on(kJoinBucket, std::bind_front(&FollowingLeader::join, leader));
   parts.commands.on(kFollow, follow);
   parts.commands.on(kStopFollowing, stop_following);
+  parts.commands.on(kForgetFollowing, forget_following);
+  parts.commands.on(kAdoptTenant, adopt_tenant);
+  parts.commands.router.on(kFollowLaterTenants,
+                           std::bind_front(&FollowingLeader::follow_later_tenants, leader));
+  parts.commands.router.on(kFindLaterTenants,
+                           std::bind_front(&FollowingLeader::find_later_tenants, leader));
   co_await leader->run();
 }
 
 Task<> serve_following(std::string host, std::vector<std::string> managers,
                        cluster::Workplace place, rpc::Router& router) {
-  const auto follower =
-      std::make_shared<Follower>(std::move(host), std::move(managers), place.network);
-  router.on(kFollowOnce, std::bind_front(&Follower::pass, follower));
+  const auto follower = std::make_shared<Follower>(std::move(managers), place.network);
+  router.on(kFollowOnce, std::bind_front(&Follower::pass, follower, std::move(host)));
   co_await place.network.env().sleep_until(kNever);
 }
 

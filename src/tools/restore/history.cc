@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+
+#include "protocol/meta/tenants.h"
 
 namespace millpond::restore {
 namespace {
@@ -41,6 +44,78 @@ Error forked(const std::vector<const pb::RestorePoint*>& heads, uint64_t own) {
           "disk {} was written at more than one site, and its histories end with {}. Choose one "
           "with --site",
           heads.front()->name().disk(), fmt::join(texts, " and ")};
+}
+
+// The last to be named of those that `takes`. Null if there is none.
+const pb::RestorePoint* last_named(const Points& points,
+                                   const std::function<bool(const pb::RestorePoint&)>& takes) {
+  const pb::RestorePoint* last = nullptr;
+  for (const pb::RestorePoint& point : points) {
+    if (takes(point) && (last == nullptr || is_named_before(*last, point))) last = &point;
+  }
+  return last;
+}
+
+bool is_removed_at_its_site(const Listing& listing, const pb::RestorePoint& point) {
+  return listing.removals.contains(
+      {std::string(meta::tenant_of(point.name().disk())), site_of(&point), point.disk_id()});
+}
+
+// Returns the point that has its name.
+const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sites sites) {
+  try {
+    disk.newest = newest_of(disk.points, sites);
+  } catch (const Error& error) {
+    disk.newest = std::unexpected(error);
+  }
+  const auto counts = [&](const pb::RestorePoint& point) {
+    return !disk.newest || site_of(&point) == site_of(&*disk.newest);
+  };
+  disk.is_removed = std::ranges::all_of(disk.points, [&](const pb::RestorePoint& point) {
+    return !counts(point) || is_removed_at_its_site(listing, point);
+  });
+  const pb::RestorePoint& named = *last_named(disk.points, counts);
+  disk.name = named.name().disk();
+  return named;
+}
+
+void add_doubts(BucketDisks& disks, const Listing& listing, Sites sites) {
+  std::set<uint64_t> opened;
+  for (const pb::RestorePoint& point : listing.points) opened.insert(site_of(&point));
+  for (const bucket::Verified::Fault& fault : listing.faults) {
+    const uint64_t site = fault.series.site;
+    const bool is_stranger = !opened.empty() && !opened.contains(site);
+    if (is_stranger && sites.chosen != 0 && sites.chosen != site) continue;
+    const bool is_removed = listing.removals.contains(fault.series.without_key());
+    const auto [place, is_new] = disks.try_emplace(fault.series.disk);
+    BucketDisk& disk = place->second;
+    disk.is_removed = is_removed && (is_new || disk.is_removed);
+    disk.doubt = Error(Code::kDamaged, "{}", fault.what);
+    if (is_stranger) {
+      disk.doubt = Error(Code::kNoKey,
+                         "site {:016x} has backed it up. Give that site's recovery key, or leave "
+                         "its points out with --site {:016x}",
+                         site, disk.points.empty() ? *opened.begin() : site_of(&disk.points[0]));
+    }
+    if (!is_new) continue;
+    disk.name = fault.points.front().disk();
+    disk.newest = std::unexpected(*disk.doubt);
+  }
+}
+
+// The tenants whose name their site has since given to another.
+std::set<uint64_t> former_tenants(const Points& points) {
+  std::map<uint64_t, const pb::RestorePoint*> lasts;
+  for (const pb::RestorePoint& point : points) {
+    const pb::RestorePoint*& last = lasts[site_of(&point)];
+    if (last == nullptr || is_named_before(*last, point)) last = &point;
+  }
+  std::set<uint64_t> former;
+  for (const pb::RestorePoint& point : points) {
+    const uint64_t id = meta::first_id_of(point.tenant());
+    if (id != meta::first_id_of(lasts.at(site_of(&point))->tenant())) former.insert(id);
+  }
+  return former;
 }
 
 }  // namespace
@@ -93,28 +168,96 @@ const pb::RestorePoint& newest_of(const Points& points, Sites sites) {
   throw forked(heads.empty() ? lasts : heads, sites.own);
 }
 
-std::map<std::string, Result<pb::RestorePoint>> newest_of_each(
-    const std::map<std::string, Points>& disks, Sites sites) {
-  const auto key_of = [](const pb::RestorePoint& point) {
-    return std::pair(site_of(&point), point.disk_id());
+bool is_named_before(const pb::RestorePoint& point, const pb::RestorePoint& other) {
+  return site_of(&point) == site_of(&other) ? point.named_revision() < other.named_revision()
+                                            : point.named_at() < other.named_at();
+}
+
+std::string spare_name(const std::string& name, uint64_t id) {
+  return fmt::format("{}-{:08x}", name.substr(0, name.find(':') + 1 + 90), id >> 32);
+}
+
+Listing Listing::read(bucket::Repository& repository, const bucket::Selection& selection) {
+  Listing listing;
+  listing.points = repository.list(selection, &listing.faults);
+  listing.removals = repository.removals(
+      selection.disk.empty() ? selection.tenant : std::string(meta::tenant_of(selection.disk)));
+  return listing;
+}
+
+BucketDisks disks_in(const Listing& listing, Sites sites) {
+  BucketDisks disks;
+  for (const pb::RestorePoint& point : listing.points)
+    disks[point.disk_id()].points.push_back(point);
+  std::map<std::string, const pb::RestorePoint*> holders;
+  for (auto& [id, disk] : disks) {
+    const pb::RestorePoint& named = judge_disk(disk, listing, sites);
+    const pb::RestorePoint*& holder = holders.try_emplace(disk.name, &named).first->second;
+    const bool is_holder_removed = disks.at(holder->disk_id()).is_removed;
+    if (is_holder_removed == disk.is_removed ? is_named_before(*holder, named)
+                                             : is_holder_removed) {
+      holder = &named;
+    }
+  }
+  for (auto& [id, disk] : disks) {
+    if (holders.at(disk.name)->disk_id() != id) disk.name = spare_name(disk.name, id);
+  }
+  add_doubts(disks, listing, sites);
+  return disks;
+}
+
+TenantChoice choose_tenant(const Points& points, const pb::Tenant& here, Sites sites,
+                           uint64_t pinned) {
+  if (points.empty()) return {pinned};
+  const std::string_view name = meta::tenant_of(points.front().name().disk());
+  if (name == meta::kDefaultTenantName) return {};
+  const auto id_of = [](const pb::RestorePoint& point) {
+    return meta::first_id_of(point.tenant());
   };
-  std::map<std::pair<uint64_t, uint64_t>, const pb::RestorePoint*> last_of_disk;
-  for (const auto& [name, points] : disks) {
-    for (const pb::RestorePoint& point : points) {
-      const pb::RestorePoint*& last = last_of_disk[key_of(point)];
-      if (last == nullptr || covers(point, *last)) last = &point;
-    }
+  const std::set<uint64_t> former = former_tenants(points);
+  const auto is_current = [&](const auto& point) { return !former.contains(id_of(point)); };
+  const pb::RestorePoint* chosen =
+      last_named(points, [&](const auto& point) { return site_of(&point) == sites.chosen; });
+  const pb::RestorePoint* meant = chosen != nullptr ? chosen : last_named(points, is_current);
+  if (meant == nullptr) meant = &points.front();
+  const auto refusal = [&](std::string_view why) {
+    return Error(Code::kInvalid,
+                 "{}. To take the disks of site {:016x}'s tenant {}, add --site {:016x}", why,
+                 site_of(meant), name, site_of(meant));
+  };
+  const bool is_in_bucket = std::ranges::count(points, meta::first_id_of(here), id_of) != 0;
+  const bool is_adopted = !is_in_bucket && here.first_id() == 0;
+  if (pinned != 0 && (former.contains(pinned) || std::ranges::count(points, pinned, id_of) == 0)) {
+    throw Error(Code::kInvalid,
+                "tenant {} has been removed at the other site, and another has its name. Remove it "
+                "here too, and follow the new one",
+                name);
   }
-  std::map<std::string, Result<pb::RestorePoint>> newest;
-  for (const auto& [name, points] : disks) {
-    try {
-      const pb::RestorePoint& point = newest_of(points, sites);
-      if (covers(point, *last_of_disk.at(key_of(point)))) newest.emplace(name, point);
-    } catch (const Error& error) {
-      newest.emplace(name, std::unexpected(error));
-    }
+  if (chosen != nullptr) return {pinned != 0 ? pinned : id_of(*chosen), is_adopted};
+  const auto is_rival = [&](const auto& point) {
+    return is_current(point) && id_of(point) != id_of(*meant);
+  };
+  if (const pb::RestorePoint* rival = last_named(points, is_rival)) {
+    throw refusal(fmt::format("site {:016x} has another tenant of that name", site_of(rival)));
   }
-  return newest;
+  if (pinned != 0) return {pinned, is_adopted};
+  const auto was_here = [&](const auto& point) {
+    return site_of(&point) == sites.own && id_of(point) == id_of(*meant);
+  };
+  if (!here.name().empty() && meta::first_id_of(here) != id_of(*meant) &&
+      (!is_adopted || std::ranges::any_of(points, was_here))) {
+    throw refusal(fmt::format("this cluster's tenant {} is not the one in the bucket", name));
+  }
+  return {id_of(*meant), is_adopted};
+}
+
+void keep_tenant(BucketDisks& disks, uint64_t id) {
+  std::erase_if(disks, [&](const auto& each) {
+    const Points& points = each.second.points;
+    return !points.empty() && std::ranges::none_of(points, [&](const pb::RestorePoint& point) {
+      return meta::first_id_of(point.tenant()) == id;
+    });
+  });
 }
 
 }  // namespace millpond::restore

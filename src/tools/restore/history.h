@@ -1,4 +1,5 @@
-// Which of a disk's restore points is its newest, when several sites have written some.
+// What a tenant's restore points say: which disks it has, and which point of each is its newest.
+// Disks and tenants go by their first ids. Their names may have been others' too.
 //
 // Clocks of different sites are never compared. A point *covers* the earlier ones of its own site,
 // and those that its ancestry reaches. If two points are covered by no other, the history has
@@ -10,7 +11,7 @@
 
 #include "protocol/meta/standby.h"
 #include "runtime/base/error.h"
-#include "tools/bucket/point.pb.h"
+#include "tools/bucket/repository.h"
 
 namespace millpond::restore {
 
@@ -29,8 +30,40 @@ meta::Ancestry ancestry_after(const pb::RestorePoint& point);
 // `points` are one disk's, and at least one. Throws kInvalid if an operator must choose.
 const pb::RestorePoint& newest_of(const Points& points, Sites sites);
 
-// For each disk. It leaves out the names that disks have had before they were renamed.
-std::map<std::string, Result<pb::RestorePoint>> newest_of_each(
-    const std::map<std::string, Points>& disks, Sites sites);
+// Whether the names in `point` were read before those in `other`. That decides only who gets one.
+bool is_named_before(const pb::RestorePoint& point, const pb::RestorePoint& other);
+
+// For a disk that cannot have `name`.
+std::string spare_name(const std::string& name, uint64_t id);
+
+struct BucketDisk {
+  Points points{};
+  std::string name{};  // its last, or a spare one if another disk has had that since
+  Result<pb::RestorePoint> newest{};
+  std::optional<Error> doubt{};  // a point that cannot be opened may be newer
+  bool is_removed = false;       // at the site of its newest point
+};
+using BucketDisks = std::map<uint64_t, BucketDisk>;  // by first id
+
+struct Listing {
+  static Listing read(bucket::Repository& repository, const bucket::Selection& selection);
+
+  Points points{};
+  std::vector<bucket::Verified::Fault> faults{};
+  bucket::Removals removals{};
+};
+BucketDisks disks_in(const Listing& listing, Sites sites);
+
+// Which of the tenants that have had one name is meant.
+struct TenantChoice {
+  uint64_t id = 0;
+  bool is_adopted = false;  // this cluster's tenant of that name is to take the id
+};
+// `points` have one or more of each key of each site. `here` is this cluster's tenant, or an empty
+// record. `pinned` is an earlier choice, or zero. Throws kInvalid if an operator must choose.
+TenantChoice choose_tenant(const Points& points, const pb::Tenant& here, Sites sites,
+                           uint64_t pinned = 0);
+// Keeps the disks that have a point of that tenant, or none that opens.
+void keep_tenant(BucketDisks& disks, uint64_t id);
 
 }  // namespace millpond::restore

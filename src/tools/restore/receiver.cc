@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/meta/tenants.h"
 #include "runtime/io/task_group.h"
 #include "tools/restore/disk_writer.h"
 #include "tools/restore/history.h"
@@ -16,12 +17,6 @@ constexpr size_t kMostOwnBases = 4;
 constexpr uint64_t kLeastBetweenNotes = 32 * kMiB;
 constexpr uint64_t kMostBetweenNotes = 8 * kGiB;
 
-// For an image whose own name is that of an ordinary disk without it.
-std::string spare_name(const pb::PointName& image) {
-  const size_t tenant = image.disk().find(':') + 1;
-  return fmt::format("{}-{:08x}", image.disk().substr(0, tenant + 90), image.identity() >> 32);
-}
-
 // Nobody waits for it: one that is lost costs only time, and only after an interruption.
 Task<> note_progress(admin::Client& admin, pb::ReceivingProgressRequest progress) {
   co_await admin.call(admin::kReceivingProgress, std::move(progress));
@@ -35,10 +30,20 @@ Receiver::Receiver(const Means& means, Purpose purpose)
       slots_(means.threads),
       home_(remote_, means.admin.env(), means.admin) {}
 
-Task<uint64_t> Receiver::look_at(std::set<std::string> disks) {
+Task<const pb::HeldDisks*> Receiver::look_at_tenant(std::string tenant) {
+  if (!tenants_.contains(tenant)) {
+    pb::HeldDisksRequest request;
+    request.set_tenant(tenant);
+    pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
+    for (const pb::HeldDisk& disk : reply.disks()) names_[disk.first_id()] = disk.name();
+    tenants_[tenant] = std::move(reply);
+  }
+  co_return &tenants_.at(tenant);
+}
+
+Task<> Receiver::look_at(std::set<std::string> disks) {
   std::erase_if(disks, [this](const std::string& name) { return held_.contains(name); });
-  uint64_t site = 0;
-  do {
+  while (!disks.empty()) {
     pb::HeldDisksRequest request;
     while (!disks.empty() && request.names_size() < kNamesPerCall) {
       request.add_names(disks.extract(disks.begin()).value());
@@ -46,9 +51,18 @@ Task<uint64_t> Receiver::look_at(std::set<std::string> disks) {
     const pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
     for (const std::string& name : request.names()) held_[name];
     for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
-    site = reply.site();
-  } while (!disks.empty());
-  co_return site;
+  }
+}
+
+void Receiver::forget() {
+  held_.clear();
+  tenants_.clear();
+  names_.clear();
+}
+
+std::optional<std::string> Receiver::name_of(uint64_t disk) const {
+  const auto found = names_.find(disk);
+  return found == names_.end() ? std::nullopt : std::optional(found->second);
 }
 
 const pb::HeldDisk* Receiver::held(const std::string& disk) const {
@@ -57,36 +71,60 @@ const pb::HeldDisk* Receiver::held(const std::string& disk) const {
 }
 
 std::optional<Receiver::Base> Receiver::find_image(const pb::PointName& image) const {
-  for (const std::string& name : {image.disk(), spare_name(image)}) {
-    const pb::HeldDisk* disk = held(name);
-    if (disk == nullptr) continue;
-    const auto found =
-        std::ranges::find(disk->snapshots(), image.identity(), &pb::Snapshot::identity);
-    if (found != disk->snapshots().end()) return Base{name, *found, image};
+  const auto place = image_disks_.find(image.identity());
+  const pb::HeldDisk* disk = held(place == image_disks_.end() ? image.disk() : place->second);
+  if (disk == nullptr) return std::nullopt;
+  const auto found = std::ranges::find(disk->snapshots(), image.identity(), &pb::Snapshot::identity);
+  if (found == disk->snapshots().end()) return std::nullopt;
+  return Base{disk->name(), *found, image};
+}
+
+// It goes to its own disk, whatever that is called here. An ordinary disk is never changed.
+Task<Wanted> Receiver::place_image(pb::RestorePoint image, const std::vector<Wanted>& wanted) {
+  const pb::PointName& name = image.name();
+  co_await look_at_tenant(std::string(meta::tenant_of(name.disk())));
+  std::optional<std::string> own = name_of(image.disk_id());
+  bool is_name_wanted = false;
+  for (const Wanted& each : wanted) {
+    if (!each.is_copy && each.point.disk_id() == image.disk_id()) own = each.disk;
+    is_name_wanted |= each.disk == name.disk();
   }
-  return std::nullopt;
+  const std::set names{own.value_or(name.disk())};
+  co_await look_at(names);
+  Wanted place{*names.begin(), image, true};
+  image_disks_[name.identity()] = place.disk;
+  if (find_image(name)) co_return place;
+  const pb::HeldDisk* disk = held(place.disk);
+  if (own ? disk != nullptr && !disk->has_standby() : disk != nullptr || is_name_wanted) {
+    place.is_copy = own.has_value();
+    place.disk = spare_name(name.disk(), place.is_copy ? name.identity() : image.disk_id());
+    image_disks_[name.identity()] = place.disk;
+    const std::set spare{place.disk};
+    co_await look_at(spare);
+  }
+  co_return place;
 }
 
 // An image may itself be a clone. One that the bucket does not have is done without.
 Task<> Receiver::add_images(std::vector<Wanted>& wanted) {
   std::set<uint64_t> seen;
+  for (const Wanted& each : wanted) image_disks_[each.point.name().identity()] = each.disk;
   for (size_t i = 0; i < wanted.size(); ++i) {
     const pb::PointName image = wanted[i].point.image();
     if (image.identity() == 0 || !seen.insert(image.identity()).second) continue;
     images_.insert(image.identity());
-    const std::set names{image.disk(), spare_name(image)};
+    const std::set names{image.disk()};
     co_await look_at(names);
-    if (purpose_ == Purpose::kOneDisk || arrivals_.contains(image.identity()) || find_image(image))
-      continue;
+    if (arrivals_.contains(image.identity()) || find_image(image)) continue;
     const auto find = [repository = means_.repository, image](const std::stop_token&) {
       return repository->find(image);
     };
     const auto point = co_await attempt(means_.blocking.run(find));
-    if (!point) arrivals_[image.identity()].fail(point.error());
+    if (!point && purpose_ != Purpose::kOneDisk) arrivals_[image.identity()].fail(point.error());
     if (!point || !*point) continue;
-    const pb::HeldDisk* disk = held(image.disk());
-    const bool is_taken = disk != nullptr && !disk->has_standby();
-    wanted.push_back({is_taken ? spare_name(image) : image.disk(), **point, true});
+    Wanted place = co_await place_image(**point, wanted);
+    if (purpose_ == Purpose::kOneDisk || find_image(image)) continue;
+    wanted.push_back(std::move(place));
     arrivals_[image.identity()];
   }
 }
@@ -131,8 +169,8 @@ Task<Receiver::Failures> Receiver::receive(std::vector<Wanted> wanted, std::set<
   }
   co_await look_at(std::move(names));
   co_await add_images(wanted);
-  std::ranges::stable_sort(wanted, meta::is_before,
-                           [](const Wanted& each) { return each.point.position(); });
+  std::ranges::stable_sort(wanted, {},
+                           [](const Wanted& each) { return each.point.position().number(); });
   Failures failures;
   std::vector<Task<>> tasks;
   for (const Wanted& each : wanted) {
@@ -146,8 +184,9 @@ Task<Receiver::Failures> Receiver::receive(std::vector<Wanted> wanted, std::set<
 Task<> Receiver::settle(const Wanted& wanted, Failures& failures) {
   const Result<> received = co_await attempt(receive_one(wanted));
   const Promise<>& arrival = arrivals_.at(wanted.point.name().identity());
-  if (received) co_return arrival.set();
-  arrival.fail(received.error());
+  // Two disks may have one point.
+  if (!arrival.is_ready()) received ? arrival.set() : arrival.fail(received.error());
+  if (received) co_return;
   failures.emplace(wanted.disk, received.error());
   // Thousands of disks must not each wait out the same outage.
   if (received.error().code() == Code::kUnavailable && ++timeouts_ > means_.threads) {
@@ -178,6 +217,7 @@ Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
   request.set_identity(wanted.point.name().identity());
   request.set_size(wanted.point.size());
   request.set_host(means_.host);
+  if (!wanted.is_copy) request.set_first_id(wanted.point.disk_id());
   request.set_follows(purpose_ == Purpose::kFollow && !wanted.only_snapshot);
   if (const pb::HeldDisk* disk = held(wanted.disk)) request.set_at(disk->standby().identity());
   std::optional<pb::PointName> from;
@@ -243,8 +283,10 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   *request.mutable_labels() = point.labels();
   *request.mutable_limits() = point.limits();
   request.set_promotes(purpose_ != Purpose::kFollow && points_left_[wanted.disk] == 1);
-  if (wanted.disk == point.name().disk()) {
+  if (!wanted.is_copy) {
     request.set_backed_up_as(point.name().disk());
+    request.set_last_number(std::max(wanted.last_number, point.position().number()));
+    request.set_is_owned(point.owns_snapshot());
     request.set_is_protected(point.is_protected());
     request.set_resets_on_stop(point.resets_on_stop());
     *request.mutable_ancestry() = ancestry_after(point);

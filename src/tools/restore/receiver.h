@@ -29,6 +29,8 @@ struct Wanted {
   std::string disk;
   pb::RestorePoint point;
   bool only_snapshot = false;  // as in FinishReceivingRequest
+  bool is_copy = false;        // the disk is to be another than the point's
+  uint64_t last_number = 0;    // as in FinishReceivingRequest
 };
 
 class Receiver {
@@ -42,8 +44,13 @@ class Receiver {
 
   Receiver(const Means& means, Purpose purpose);
 
-  // Asks the managers about those that it has not asked about. Gives this cluster's id.
-  Task<uint64_t> look_at(std::set<std::string> disks);
+  // These two ask the managers about what it has not asked about.
+  Task<const pb::HeldDisks*> look_at_tenant(std::string tenant);
+  Task<> look_at(std::set<std::string> disks);
+  // After disks have been renamed or removed.
+  void forget();
+  // The name here of the disk with that first id, or nothing. It has looked at its tenant.
+  std::optional<std::string> name_of(uint64_t disk) const;
   // Nothing if there was no such disk.
   const pb::HeldDisk* held(const std::string& disk) const;
 
@@ -58,6 +65,7 @@ class Receiver {
   };
 
   Task<> add_images(std::vector<Wanted>& wanted);
+  Task<Wanted> place_image(pb::RestorePoint image, const std::vector<Wanted>& wanted);
   std::optional<Base> find_image(const pb::PointName& image) const;
   std::vector<std::optional<Base>> bases_for(const Wanted& wanted) const;
   Task<> settle(const Wanted& wanted, Failures& failures);
@@ -70,6 +78,9 @@ class Receiver {
   const Means& means_;
   const Purpose purpose_;
   std::map<std::string, std::optional<pb::HeldDisk>> held_;
+  std::map<std::string, pb::HeldDisks> tenants_;
+  std::map<uint64_t, std::string> names_;        // by first id
+  std::map<uint64_t, std::string> image_disks_;  // by identity
   std::set<uint64_t> images_;
   std::map<uint64_t, Promise<>> arrivals_;  // by identity
   std::map<std::string, Semaphore> turns_;  // by disk

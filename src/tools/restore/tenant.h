@@ -6,37 +6,58 @@
 
 namespace millpond::restore {
 
+// The highest of their snapshots' numbers.
+uint64_t last_number_in(const Points& points);
+
 class TenantDisks {
  public:
   struct Summary {
     std::vector<std::string> received;
     std::vector<std::string> present;  // ordinary disks that have, or have had, their newest point
+    std::vector<std::string> removed;  // at their site. Each has its name here, if it has one
     Receiver::Failures failures;
   };
 
   TenantDisks(const Means& means, Receiver::Purpose purpose)
-      : means_(means), receiver_(means, purpose) {}
+      : means_(means), purpose_(purpose), receiver_(means, purpose) {}
 
-  // Call it first. `site` is the operator's choice, or zero.
-  Task<> read(std::string tenant, uint64_t site);
+  // Call it first. `site` is the operator's choice, and `pinned` an earlier `choice().id`, or zero.
+  Task<> read(std::string tenant, uint64_t site, uint64_t pinned = 0);
+  // Has it take the removed disks for present ones.
+  void take_removed();
 
-  bool is_empty() const { return newest_.empty(); }
+  const TenantChoice& choice() const { return choice_; }
+  bool is_empty() const { return disks_.empty(); }
+  bool has_only_removed() const;
+  bool is_here() const { return is_here_; }
   // As of its last point.
   pb::Tenant settings() const;
-  // Whose keys its points need: its own, and its images'.
+  // Whose keys its points need: its own, and those of the layers below them.
   std::set<std::string> tenants() const;
   // Names the disks of the bucket that are ordinary disks here.
   pb::DemoteRequest demotion() const;
 
-  // Brings each disk that is absent or a standby to its newest point, and changes no other.
+  // Brings each disk that is absent or a standby to its newest point and its last name, and
+  // removes the standbys of removed disks. It changes no other.
   Task<Summary> receive();
 
  private:
+  Task<> look_here();
+  const pb::HeldDisk* held(uint64_t id) const;
+  Task<bool> remove_standbys();
+  Task<bool> rename_standbys();
+  Task<bool> rename(const pb::HeldDisk& disk, std::string from, std::string to);
+  void plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>& wanted,
+            Summary& summary) const;
+
   const Means& means_;
+  const Receiver::Purpose purpose_;
   Receiver receiver_;
+  std::string tenant_;
+  bool is_here_ = false;
   Sites sites_;
-  std::map<std::string, Points> points_;
-  std::map<std::string, Result<pb::RestorePoint>> newest_;
+  TenantChoice choice_;
+  BucketDisks disks_;
 };
 
 }  // namespace millpond::restore

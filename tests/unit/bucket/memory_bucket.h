@@ -7,6 +7,7 @@
 #include <mutex>
 #include <random>
 
+#include "protocol/keys/keystore.h"
 #include "protocol/keys/names.h"
 #include "protocol/keys/secret.h"
 #include "protocol/meta/tenants.h"
@@ -37,6 +38,7 @@ struct Objects {
   std::map<std::string, Object> all;
   int64_t now = 0;
   size_t page = 1000;
+  bool ignores_conditions = false;
   uint64_t requests = 0;
   uint64_t moved_bytes = 0;
 };
@@ -60,6 +62,11 @@ class MemoryStore final : public Store {
     run(true, [name, is_new, copy = Bytes::copy(content)](Objects& objects) {
       *is_new = objects.all.insert({name, {copy, objects.now}}).second;
       objects.moved_bytes += copy.size();
+      if (objects.ignores_conditions) {
+        objects.all[name] = {copy, objects.now};
+        *is_new = true;
+        return;
+      }
       // As if the answer was lost, and the request repeated.
       if (objects.requests % 7 == 0) *is_new = false;
     });
@@ -143,6 +150,7 @@ struct Snapshot {
     point.set_snapshot(fmt::format("s{}", identity));
     point.set_created(static_cast<int64_t>(identity));
     point.set_size(size);
+    point.set_disk_id(std::hash<std::string>()(disk));
     if (base != nullptr) {
       *point.mutable_base() = base->name();
       content = base->content;
@@ -182,7 +190,8 @@ struct Snapshot {
 inline constexpr packing::Secret kMaster{1};
 
 inline std::vector<TenantKey> tenant_keys(uint8_t site = 1) {
-  return {{"default", 0, {site, 1}}, {"acme", 1, {site, 2}}};
+  const uint64_t master = keys::fingerprint_of(kMaster);
+  return {{"default", 0, {site, 1}, master}, {"acme", 1, {site, 2}, master}};
 }
 
 inline packing::Key key_of(const std::string& disk, uint8_t site = 1) {

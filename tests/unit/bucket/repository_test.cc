@@ -69,7 +69,7 @@ class BucketTest : public testing::Test, public MemoryBucket {
 TEST_F(BucketTest, AnImageIsStoredOnceAndACloneCostsItsChange) {
   const Snapshot& image = add("golden", nullptr, {0, 9 * kMiB}, 10 * kMiB);
   const Cost written = cost_of([&] { add("acme:desk", &image, {kMiB, 20 * kKiB}, 10 * kMiB); });
-  EXPECT_LE(written.requests, 6);
+  EXPECT_LE(written.requests, 11);
   EXPECT_LT(written.bytes, 21 * kKiB);
   const Snapshot& clone = snapshots.back();
   EXPECT_LT(cost_of([&] { EXPECT_TRUE(restores(*open(), clone, &image)); }).bytes, 21 * kKiB);
@@ -82,7 +82,7 @@ TEST_F(BucketTest, ADiskOfATebibyteCostsItsChange) {
   const Source source{{{0, kTiB / 2, true}, {kTiB - kMiB, kMiB}},
                       [](auto /*ranges*/, std::span<uint8_t> to) { std::ranges::fill(to, 'x'); }};
   const Cost cost = cost_of([&] { repository->write(large.point, key_of("large"), source); });
-  EXPECT_LE(cost.requests, 9);
+  EXPECT_LE(cost.requests, 10);
   EXPECT_LT(cost.bytes, 2 * kKiB);
   std::map<uint64_t, std::string> given;
   open()->read(large.name(), {}, {[&](uint64_t at, Bytes data) { given[at] = data.text(); }});
@@ -106,14 +106,14 @@ TEST_F(BucketTest, AnInterruptedBackupIsNotListedAndGoesOn) {
   size_t most_packs = 0;
   for (int requests = 0;; ++requests) {
     objects.all = before;
-    if (outcome_of([&] { back_up(*without_keys(crash_after(requests)), snapshot); })) break;
+    if (outcome_of([&] { back_up(*open(crash_after(requests)), snapshot); })) break;
     if (!objects.names("points/").empty()) continue;
     EXPECT_THAT(open()->list(), IsEmpty());
     most_packs = std::max(most_packs, objects.names("packs/").size());
     const uint64_t stored = round_down(objects.bytes(), kMiB);
     open()->prune();
     std::atomic<uint64_t> read = 0;
-    without_keys()->write(snapshot.point, key_of("d"), snapshot.source(&read));
+    open()->write(snapshot.point, key_of("d"), snapshot.source(&read));
     EXPECT_EQ(read, 17 * kMiB - stored);
     EXPECT_TRUE(restores(*open(), snapshot));
   }
@@ -203,6 +203,18 @@ TEST(BucketExpiry, CountsEachDiskAndSiteApartAndSparesImages) {
   EXPECT_THAT(spare_images(going, all), SizeIs(2));
   ASSERT_THAT(going, SizeIs(1));
   EXPECT_EQ(going[0].identity(), 6);
+}
+
+TEST(BucketExpiry, CountsByTheDiskAndNotByItsNameOrTheClock) {
+  Points all;
+  for (const auto& [id, number] : {std::pair(1, 1), std::pair(2, 2), std::pair(2, 1)}) {
+    pb::RestorePoint& point = all.emplace_back(Snapshot("db", all.size() + 1, 0).point);
+    point.set_disk_id(id);
+    point.mutable_position()->set_number(number);
+  }
+  pb::Retention keep;
+  keep.set_last(1);
+  EXPECT_THAT(expired_points(all, keep), IsEmpty());
 }
 
 TEST_F(BucketTest, ARemovedImageStaysStoredOnceForItsClones) {
@@ -409,17 +421,87 @@ TEST_F(BucketTest, PruningMakesNoDamageWorse) {
   }
 }
 
-TEST_F(BucketTest, AfterARotationOnlyTheNewRecoveryKeyOpensIt) {
-  const Snapshot& snapshot = add("acme:d", nullptr, {0, kMiB});
-  const packing::Secret next{2};
-  EXPECT_TRUE(fails(Code::kNoKey, "opens nothing", [&] { without_keys()->unlock(next); }));
-  int requests = 0;
-  while (!outcome_of([&] { without_keys(crash_after(requests))->rotate(kMaster, next); }))
-    ++requests;
-  EXPECT_TRUE(fails(Code::kNoKey, "opens nothing", [&] { open(); }));
-  const auto later = without_keys();
-  EXPECT_THAT(later->unlock(next), SizeIs(2));
-  EXPECT_TRUE(restores(*later, snapshot));
+TEST_F(BucketTest, NoPointIsRecordedWithoutItsKey) {
+  add("acme:d", nullptr, {0, kKiB});
+  objects.all.clear();
+  // Another site's key of the same tenant and number is no help.
+  without_keys()->store_keys({2}, tenant_keys(2));
+  EXPECT_TRUE(fails(Code::kNoKey, "lacks the key", [&] { add("acme:d", nullptr, {0, kKiB}); }));
+  EXPECT_THAT(objects.names("points/"), IsEmpty());
+  repository->store_keys(kMaster, tenant_keys());
+  const Snapshot& later = add("acme:d", nullptr, {0, kKiB});
+  EXPECT_TRUE(restores(*open(), later));
+}
+
+TEST_F(BucketTest, NoPointIsWrittenOnOneThatLacksAnObject) {
+  const Snapshot& old = add("golden", nullptr, {0, kMiB});
+  const Snapshot& image = add("golden", &old, {0, 200 * kKiB});
+  repository->remove({old.name()});
+  repository->prune();
+  const Snapshot& first = add("acme:d", &image, {100 * kKiB, 200 * kKiB});
+  Snapshot second("acme:d", 9, kMiB, &first);
+  second.change(0, kKiB);
+  const auto sound = objects.all;
+  for (const auto& [name, object] : sound) {
+    objects.all = sound;
+    objects.all.erase(name);
+    const bool is_needed = !outcome_of([&] { restores(*open(), first); });
+    EXPECT_EQ(static_cast<bool>(fails(Code::kStale, "", [&] { back_up(*repository, second); })),
+              is_needed)
+        << name;
+  }
+}
+
+TEST_F(BucketTest, BackingUpAgainPutsBackWhatIsLostAndMendsTheClones) {
+  const Snapshot& image = add("golden", nullptr, {0, 17 * kMiB}, 17 * kMiB);
+  const std::vector lost{objects.names("packs/")[2], objects.names("layers/")[0]};
+  const Snapshot& clone = add("acme:d", &image, {0, kKiB}, 17 * kMiB);
+  for (const std::string& name : lost) {
+    objects.all.erase(name);
+    EXPECT_LT(cost_of([&] { back_up(*repository, image); }).bytes, 2 * kMiB);
+    EXPECT_TRUE(restores(*open(), clone));
+  }
+}
+
+TEST_F(BucketTest, APointThatCannotBeMendedIsReplaced) {
+  const Snapshot& first = add("d", nullptr, {0, kMiB});
+  const std::string pack = objects.names("packs/")[0];
+  Snapshot second = add("d", &first, {0, kKiB});
+  objects.all.erase(pack);
+  EXPECT_TRUE(fails(Code::kStale, pack, [&] { back_up(*repository, second); }));
+  second.point.clear_base();
+  second.changes = {{0, kMiB}};
+  back_up(*repository, second);
+  EXPECT_TRUE(restores(*open(), second));
+  repository->remove({first.name()});
+  EXPECT_THAT(repository->verify().faults, IsEmpty());
+}
+
+TEST_F(BucketTest, AServerThatIgnoresConditionsIsRefused) {
+  const Snapshot& first = add("d", nullptr, {0, kMiB});
+  const Snapshot& second = add("d", &first, {0, kKiB});
+  repository->remove({first.name()});
+  objects.ignores_conditions = true;
+  EXPECT_TRUE(fails(Code::kInvalid, "If-None-Match", [&] { repository->prune(); }));
+  EXPECT_THAT(objects.names("rounds/"), IsEmpty());
+  EXPECT_TRUE(fails(Code::kInvalid, "If-None-Match", [&] { add("d", &second, {0, kKiB}); }));
+  EXPECT_THAT(repository->names(), SizeIs(1));
+}
+
+TEST_F(BucketTest, ANoticeOfRemovalLastsAsLongAsTheDisksRecords) {
+  const Snapshot& snapshot = add("acme:d", nullptr, {0, kKiB});
+  const Series series = repository->series().at(0).series;
+  for (const bool is_removed : {true, false, true}) {
+    without_keys()->note_removals({{series, true, is_removed}});
+    repository->prune();
+    EXPECT_EQ(repository->series("acme").at(0).is_removed, is_removed);
+  }
+  repository->remove({snapshot.name()});
+  for (int week = 0; week < 2; ++week) {
+    objects.now += kEightDays;
+    repository->prune();
+  }
+  EXPECT_THAT(objects.names("removed/"), IsEmpty());
 }
 
 TEST_F(BucketTest, ASecondSiteGoesOnWithKeysOfItsOwn) {
@@ -444,10 +526,10 @@ TEST_F(BucketTest, AnErasureLeavesNothingOfTheTenantAndSparesOthers) {
   const Snapshot& image = add("acme:golden", nullptr, {0, kMiB});
   const Snapshot& clone = add("clone", &image, {0, kKiB});
   const Snapshot& other = add("other", nullptr, {0, kMiB});
-  EXPECT_TRUE(fails(Code::kBusy, "of clone", [&] { without_keys()->erase_tenant("acme"); }));
+  EXPECT_TRUE(fails(Code::kBusy, "of clone", [&] { without_keys()->erase_keys("acme", {1}); }));
   EXPECT_TRUE(restores(*open(), image));
   repository->remove({clone.name()});
-  without_keys()->erase_tenant("acme");
+  without_keys()->erase_keys("acme", {1});
   EXPECT_THAT(objects.names(), testing::Each(testing::Not(HasSubstr("acme"))));
   EXPECT_THAT(open()->prune().faults, IsEmpty());
   EXPECT_TRUE(restores(*open(), other));

@@ -15,6 +15,8 @@ pb::RestorePoint point(uint64_t site, int64_t created, const meta::Ancestry& anc
   made.set_snapshot(fmt::format("{}{}", static_cast<char>('a' + site - kA), created));
   made.mutable_position()->set_site(site);
   made.mutable_position()->set_created(created);
+  made.set_named_revision(created);
+  made.set_named_at(created);
   *made.mutable_ancestry() = ancestry;
   return made;
 }
@@ -53,12 +55,70 @@ TEST(History, NeverReturnsToWhatWasWrittenAfterATakeover) {
   EXPECT_EQ(newest(points, {kA, kB}), "a8");
 }
 
+pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk, uint64_t tenant = 0) {
+  point.mutable_name()->set_disk(name);
+  point.set_disk_id(disk << 32);
+  point.mutable_tenant()->set_intent(tenant);
+  return point;
+}
+
+std::vector<std::string> present_names(const Listing& listing) {
+  std::vector<std::string> names;
+  for (const auto& [id, disk] : disks_in(listing, {kC})) {
+    if (!disk.is_removed) names.push_back(disk.name);
+  }
+  return names;
+}
+
+TEST(History, GoesByTheSnapshotsNumbersIfAClockHasGoneBack) {
+  Points points{point(kA, 9), point(kA, 5)};
+  points[0].mutable_position()->set_number(1);
+  points[1].mutable_position()->set_number(2);
+  EXPECT_EQ(newest(points, {kB}), "a5");
+}
+
 TEST(History, LeavesOutFormerNames) {
-  std::map<std::string, Points> disks{
-      {"old", {point(kA, 1)}}, {"new", {point(kA, 2)}}, {"other", {point(kA, 1)}}};
-  disks["other"][0].set_disk_id(9);
-  EXPECT_THAT(newest_of_each(disks, {kB}),
-              testing::ElementsAre(testing::Key("new"), testing::Key("other")));
+  EXPECT_THAT(present_names({{named(point(kA, 1), "old", 1), named(point(kA, 2), "new", 1),
+                              named(point(kA, 1), "other", 2)}}),
+              testing::ElementsAre("new", "other"));
+}
+
+TEST(History, GivesANameToTheLastDiskThatHadItAndIsStillThere) {
+  Listing listing{{named(point(kA, 1), "db", 1), named(point(kA, 2), "db", 2)}};
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db-00000001", "db"));
+  listing.removals = {{"default", kA, 2ULL << 32}};
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
+}
+
+TEST(History, HeedsARemovalOnlyAtTheSiteOfTheNewestPoint) {
+  Listing listing{{named(point(kA, 5), "db", 1),
+                   named(point(kB, 6, ancestry_after(point(kA, 5))), "db", 1)}};
+  listing.removals = {{"default", kA, 1ULL << 32}};
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
+  listing.removals = {{"default", kB, 1ULL << 32}};
+  EXPECT_THAT(present_names(listing), testing::IsEmpty());
+}
+
+TEST(History, NeverMixesTenantsOfOneNameUnasked) {
+  const auto chosen = [](const Points& points, uint64_t here, Sites sites, uint64_t pinned = 0) {
+    pb::Tenant tenant;
+    if (here != 0) tenant.set_name("acme");
+    tenant.set_first_id(here);
+    try {
+      return choose_tenant(points, tenant, sites, pinned).id;
+    } catch (const Error&) {
+      return uint64_t{0};
+    }
+  };
+  // Tenant 1 moved from A to B, which removed it and gave its name to tenant 2.
+  const Points moved{named(point(kA, 9), "acme:x", 1, 1), named(point(kB, 1), "acme:y", 2, 1),
+                     named(point(kB, 2), "acme:z", 3, 2)};
+  EXPECT_EQ(chosen(moved, 0, {kC}), 2);
+  EXPECT_EQ(chosen(moved, 1, {kC}), 0);
+  EXPECT_EQ(chosen(moved, 1, {kC, kB}, 1), 0);
+  const Points unrelated{moved[0], moved[2]};
+  EXPECT_EQ(chosen(unrelated, 0, {kC}), 0);
+  EXPECT_EQ(chosen(unrelated, 0, {kC, kA}), 1);
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+// Which restore point an operator means by a name, which several disks and tenants may have had.
+#pragma once
+
+#include "protocol/meta/catalog.h"
+#include "tools/restore/history.h"
+#include "tools/restore/receiver.h"
+
+namespace millpond::restore {
+
+// As `backup ls` shows it. It may stand for a snapshot's name.
+std::string identity_text(const pb::PointName& name);
+
+struct PointMeant {
+  Wanted wanted;
+  TenantChoice tenant{};
+};
+
+// For a new disk `name`. `here` is the answer to a question about the tenant in `path`. Without a
+// snapshot, that means the newest point of the last disk to have had the name. It blocks.
+PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
+                       const std::string& name, const pb::HeldDisks& here, uint64_t site);
+
+}  // namespace millpond::restore
