@@ -6,6 +6,7 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/key_replacement.h"
+#include "unit/host/going_back.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -200,8 +201,9 @@ TEST_P(ReplacedKey, WritesUnderTheNewOneOutlastMetadataFromBeforeIt) {
   cycle_power([&] {
     keeper.former_master_key.reset();
     keeper.master_key = sim::true_master_key();
-    cluster.store().put_back(std::move(old));
+    cluster.store().wipe();
   });
+  go_back_to(stage, std::move(old), Hosts::kRestart);
   world.run_for(5s);
   command(admin::kResumeDeletion, {});
   world.run_for(20s);
