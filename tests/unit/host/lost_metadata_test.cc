@@ -83,6 +83,22 @@ TEST_P(LostMetadata, InterruptsNoRunningGuestHoweverOften) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+// Site::delay_destage spares the copy. This does not.
+TEST_P(LostMetadata, HasACopyThatHoldsUpOpeningsButNoGuestWhileEveryPoolStalls) {
+  create("other");
+  for (sim::Member* node : nodes()) delay_writes(node->pool(), 1min);
+  const Duration began = world.now();
+  for (uint8_t value = 1; value <= 20; ++value) client->write(value, value);
+  EXPECT_LT(world.now() - began, 100ms);
+  EXPECT_EQ(try_open(1, "other"), nullptr);
+  client->write(0, 7);
+  EXPECT_EQ(client->read(20), 20);
+
+  for (sim::Member* node : nodes()) delay_writes(node->pool(), 1ms);
+  world.run_for(2min);
+  open(1, "other")->write(0, 1);
+}
+
 TEST_P(LostMetadata, IsNotRecoveredOverMetadataThatIsInUse) {
   EXPECT_THAT(refusal_to_recover(), HasSubstr("in use"));
   create("still");
