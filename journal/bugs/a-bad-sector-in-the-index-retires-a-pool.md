@@ -20,3 +20,6 @@ Marking the node as heard was rejected: it would then drop segments that only it
 **Still so.** The pool stays as it is while a group of its own has no other copy.
 
 **Tests.** `RecoveringDrives.OneThatStartsWithALastingBadSectorInItsIndexIsUsedAgain`, `SoIsOneWhoseGroupsHaveNowhereToBeRebuilt`, `ItKeepsThatSectorIfThePartnersCopyOfWhatItHidesIsBad` and `ItWritesNothingOverThatSectorWhileAPartnerIsDown`.
+
+**With the nodes' copy of the metadata,** `SoIsOneWhoseGroupsHaveNowhereToBeRebuilt` failed on one seed of three. A drive's reads wait until that copy has what they rest on, and a listing, or an absent key,
+rests on the latest revision. With one node dead, the copy waited for this very pool. The pool now asks for the cluster's record and each group's by key, which were copied long ago. Twelve seeds pass.

@@ -60,6 +60,27 @@ Task<bool> may_delete(meta::Reader& reader, NodeId self, uint32_t& leap) {
   co_return compared.has_value() && compared->record.leap() == leap;
 }
 
+// All groups, or none unless may_delete(). The copy of the metadata may be waiting for this very
+// pool, so this asks for single records that exist: those rest only on their own last changes.
+Task<std::vector<pb::Group>> read_groups_to_delete(meta::Client meta, const pb::ClusterView& view,
+                                                   NodeId self) {
+  // A leap stops deletion, and so changes the cluster's record.
+  const Revision unleapt_at = view.leap() == 0 ? view.revision() : 0;
+  meta::Reader reader = meta::Reader::certain(meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || cluster->record.deletion_stopped()) co_return {};
+  uint32_t leap = 0;
+  if (cluster->revision > unleapt_at && !co_await may_delete(reader, self, leap)) co_return {};
+  std::vector<meta::Key<pb::Group>> keys;
+  for (GroupId id = 1; id <= cluster->record.last_group(); ++id)
+    keys.push_back(meta::groups() / id);
+  std::vector<pb::Group> groups;
+  for (auto& group : co_await reader.get_all(std::move(keys))) {
+    if (group) groups.push_back(std::move(group->record));
+  }
+  co_return groups;
+}
+
 // Throws unless the partner gives all of each segment that this pool lacks.
 Task<> read_what_is_lacking(Store& store, pool::Peers& peers, meta::Client meta, GroupId group,
                             NodeId partner) {
@@ -107,16 +128,14 @@ Task<> erase_bad_sectors_if_unneeded(Store& store, pool::Peers& peers, meta::Cli
   };
   if (std::ranges::any_of(peers.directory().view().groups(), is_needed, &pb::GroupView::group))
     co_return;
-  meta::Reader reader = meta::Reader::certain(meta);
-  uint32_t leap = 0;
-  if (!co_await may_delete(reader, store.id(), leap)) co_return;
-  const auto groups = co_await reader.list(meta::groups());
-  if (std::ranges::any_of(groups, is_needed, &meta::Versioned<pb::Group>::record)) co_return;
-  if (std::ranges::any_of(groups, was_left_out, &meta::Versioned<pb::Group>::record)) {
+  const std::vector<pb::Group> groups =
+      co_await read_groups_to_delete(meta, peers.directory().view(), store.id());
+  if (groups.empty() || std::ranges::any_of(groups, is_needed)) co_return;
+  if (std::ranges::any_of(groups, was_left_out)) {
     if (!await_unneeded) co_return;
     co_await await_unneeded(store.id());
   }
-  for (const auto& [group, revision] : groups) {
+  for (const pb::Group& group : groups) {
     if (!stays_in(group)) continue;
     const NodeId partner = whole_partner(group);
     if (partner == 0) co_return;

@@ -91,6 +91,8 @@ TEST_F(ThreeFullRacks, OneThatIsRemovedIsRebuiltWhole) {
     command(admin::kRemoveNode, request);
   }
   EXPECT_TRUE(becomes_whole()) << problems();
+  // Groups with no data move last.
+  EXPECT_TRUE(eventually([&] { return !problems().contains("wiped or removed"); })) << problems();
   expect_contents();
 }
 

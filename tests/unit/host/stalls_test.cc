@@ -47,6 +47,7 @@ TEST_P(Stalls, DoNotProlongADoubtAboutLostData) {
 TEST_P(Stalls, ADoubtDoesNotWaitForTheRestAfterTheLast) {
   for (int i = 0; i < 2; ++i) {
     doubt();
+    command(admin::kStatus, {});  // The manager reads the record for it.
     ASSERT_TRUE(eventually([&] { return !is_doubted(); }, 2s)) << i;
   }
 }
