@@ -176,13 +176,13 @@ class LibraryTest : public CacheFileTest {
 
 TEST_F(LibraryTest, UsesNothingFromAnotherStoreALaterRevisionOrAnUnknownImage) {
   const Provenance now = present();
-  store(0, now);
-  store(1, {now.store + 1, now.revision, now.image});
-  store(2, {now.store, now.revision + 1, now.image});
-  store(3, {now.store, now.revision, now.image + 1});
+  store(kPacked, now);
+  store(kPacked + 1, {now.store + 1, now.revision, now.image});
+  store(kPacked + 2, {now.store, now.revision + 1, now.image});
+  store(kPacked + 3, {now.store, now.revision, now.image + 1});
   start();
-  EXPECT_TRUE(library.file->holds(place(0)));
-  for (const uint32_t segment : {1, 2, 3}) EXPECT_FALSE(library.file->holds(place(segment)));
+  EXPECT_TRUE(library.file->holds(place(kPacked)));
+  for (const uint32_t later : {1, 2, 3}) EXPECT_FALSE(library.file->holds(place(kPacked + later)));
 }
 
 TEST_F(LibraryTest, PlainBlocksLeaveTheFile) {
@@ -196,9 +196,10 @@ TEST_F(LibraryTest, PlainBlocksLeaveTheFile) {
 }
 
 TEST_F(LibraryTest, EmptiesMemoryAndTheFileWhenTheStoreIsReplaced) {
-  store(0, present());
+  store(kPacked, present());
   client.cache().insert(place(0), piece(0, 0, 8).blocks);
   start();
+  ASSERT_GT(library.file->held_bytes(), 0);
   ASSERT_GT(client.cache().held_bytes(), 0);
   put_cluster(8);
   world.run_for(15s);
