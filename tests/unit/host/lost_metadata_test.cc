@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "manager/membership/rebased_store.h"
 #include "protocol/admin/credentials.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/going_back.h"
@@ -201,6 +202,23 @@ TEST_P(LostMetadata, IsOnTwoNodesAgainOnceItIsRecovered) {
   lose_etcd_and({second});
   unwrap(try_recover(true));
   EXPECT_NE(record("last").id(), 0);
+}
+
+// Nothing else is amiss in this store, and no node refutes it.
+TEST_P(LostMetadata, AwaitsARecoveryThatWasCutShortBeforeItErasedAnything) {
+  client->write(0, 1);
+  pb::Recovery begun;
+  begun.set_leap(12);
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key(manager::recovery_key().text);
+  put.set_value(meta::encode_value(1, begun));
+  cluster.store().commit_now(commit);
+  world.run_for(5s);
+  ASSERT_TRUE(admin::awaits_recovery(command(admin::kStatus, admin::health_request())));
+  recover();
+  snapshot("d@s");
+  EXPECT_EQ(open(1, "d@s")->read(0), 1);
 }
 
 TEST_P(LostMetadata, IsNotServedFromARecoveryThatWasCutShort) {
