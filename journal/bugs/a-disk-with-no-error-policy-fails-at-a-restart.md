@@ -12,4 +12,6 @@ Open.
 
 Refusing such XML in the hook. That refused a VM with a plain read-only disk, which boots today. The manual also has users leave the policies out, so that a guest sees a damaged block.
 
-**Test.** `test_a_backing_disk_gives_no_error_after_a_restart` is expected to fail.
+**Test.** `test_a_backing_disk_gives_no_error_after_a_restart` was expected to fail.
+
+**Since.** The hook refuses this: see [libvirt-refusals.md](../libvirt-refusals.md).

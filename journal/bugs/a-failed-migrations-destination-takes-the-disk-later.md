@@ -22,6 +22,6 @@ And if the host is down as a resumed source stops, the hook leaves it a file tha
 Now one function says whether the source has left. An exit counts only in this boot of its machine, once libvirt has removed the pid file, which it does after the hook.
 A word of consent from the hook, in place of its objection, was rejected: after a rollback of the package, every migration would have cut its VM off.
 
-**What remains.** Each disk is decided by itself, so a source that is resumed within those milliseconds can keep only some.
+**With several disks.** Each was decided by itself, so a source that was resumed within those milliseconds could keep only some: see [a-vms-disks-move-together.md](../a-vms-disks-move-together.md).
 
 **Tests.** `test_the_destination_of_a_failed_migration_takes_no_disk_later`; `VmOrders.ADestinationTakesNoDiskFromASourceThatMayRun` and those after it.

@@ -13,4 +13,6 @@ Open.
 **Tried.** A hook that adds `<reconnect>` to the XML of a restore. For a disk, libvirt 11.3 then gave QEMU the delay. 9.0 dropped the element, and it is only before 9.2 that such a VM cannot have one already.
 There QEMU fails the write by itself, so no host can help.
 
-**Test.** `test_no_vm_is_restored_with_uefi_variables_that_a_restart_would_lose` is expected to fail.
+**Test.** `test_no_vm_is_restored_with_uefi_variables_that_a_restart_would_lose` was expected to fail.
+
+**Since.** The hook refuses this: see [libvirt-refusals.md](../libvirt-refusals.md).

@@ -15,8 +15,10 @@ refusing those would refuse good saves whenever the service is slow. The test is
 **A save that root cannot open,** as on NFS, was judged by the XML alone. The hook now borrows libvirt's own descriptor, with `pidfd_getfd`, and refuses the restore if that fails too. The test takes root's capabilities away; NFS itself was not tried.
 
 **What remains.** Of a save with no checksum, nothing but its XML was ever seen. Copied, or with another title, it must restore; an older one with that XML written into it differs only in its memory.
-That holds for all saves of earlier releases. `test_a_save_that_the_service_missed_lends_no_older_one_its_stamp` is expected to fail. No cure was tried for sparse saves, which have no helper to follow.
+That holds for all saves of earlier releases. `test_a_save_that_the_service_missed_lends_no_older_one_its_stamp` was expected to fail. No cure was tried for sparse saves, which have no helper to follow.
 
 With `--bypass-cache`, a save of under 1 MiB fits in a pipe, and libvirt has closed it before the hook runs. Only the tests' boot sector makes one so small.
 
 **Test.** `test_an_old_save_does_not_pass_with_a_later_runs_xml` and `test_a_save_that_root_cannot_open_is_checked_against_its_xml`.
+
+**Since.** The hook refuses this: see [libvirt-refusals.md](../libvirt-refusals.md).

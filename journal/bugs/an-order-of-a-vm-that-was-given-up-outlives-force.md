@@ -12,6 +12,8 @@
 
 **Not taken.** Letting any later order void an earlier one. A host that wakes may read a stale order last, and would refuse a sound start.
 
-**What is left.** The same race, if the release never reaches the host.
+**If the release is lost,** the same race remained. Now an order names its hook's process and that one's libvirt, and is void once either has exited. Both run on the host's machine, which
+asks its kernel just before the commit. A counter in the disk's record, raised by force, was the first plan. It costs every start a round trip, every path of force must remember it, and a hook
+that has outlived its libvirt could read it anew. `VmOrders.NorDoesOneThatComesAfterItsHookHasExitedUndoForce` was seen to fail without the check.
 
 **Test.** `VmOrders.NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess`, seen to fail without the fix. Its first staging passed without it: with etcd evenly slow, the release did not overtake the order. The seed passes at ae211bd6 with this fix alone.

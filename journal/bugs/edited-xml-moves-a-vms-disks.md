@@ -28,4 +28,6 @@ It has no voucher, so if its stamp is behind at a save, the hook notes its true 
 The destination then hears the same from a plain migration of a VM whose drive is idle and unchanged. Refusing both would keep VMs from leaving a failed host.
 
 **Tests.** `test_no_xml_gives_a_vms_drives_other_contents`, `test_no_xml_restores_a_vm_of_printed_snapshots_on_another`, and `test_no_stale_xml_migrates_a_vm_onto_an_earlier_medium` with the three after it.
-`test_no_stale_xml_migrates_a_vm_whose_service_and_host_are_down` is expected to fail.
+`test_no_stale_xml_migrates_a_vm_whose_service_and_host_are_down` was expected to fail.
+
+**Since.** The hook refuses this: see [libvirt-refusals.md](../libvirt-refusals.md).

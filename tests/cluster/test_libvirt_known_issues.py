@@ -4,9 +4,9 @@ from pathlib import Path
 from typing import Iterator
 
 import pytest
-from cluster import Cluster, run, wait_until
-from libvirt_machine import Machine, create_guest, device_xml, domain_xml, made_to_pause
-from test_libvirt import Machines, boot, plain_device, site
+from cluster import Cluster, wait_until
+from libvirt_machine import create_guest, device_xml, domain_xml, made_to_pause
+from test_libvirt import Machines, boot, site
 from test_restore import OpenBug, require
 
 pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
@@ -18,43 +18,6 @@ def own_site(tmp_path: Path) -> Iterator[Site]:
     with site(tmp_path) as made:
         create_guest(made[0], "d", tmp_path)
         yield made
-
-
-def refusal(machine: Machine, *words: object) -> str:
-    result = run("virsh", *words, env=machine.env, status=None)
-    return result.stderr if result.returncode else ""
-
-
-def test_blockcommit_works_after_a_restart_on_an_overlay(own_site: Site, tmp_path: Path) -> None:
-    cluster, (a, b) = own_site
-    boot((a, b), domain_xml(device_xml(cluster, "d")), tmp_path)
-    a.virsh("snapshot-create-as", "vm", "--disk-only", "--no-metadata",
-            "--diskspec", f"vda,file={tmp_path}/overlay")
-    a.virsh("destroy", "vm")
-    a.virsh("start", "vm")
-    a.wait_for_work(stamp=False)
-    said = refusal(a, "blockcommit", "vm", "vda", "--active", "--pivot")
-    assert not said or "read-only" in said
-    require(not said, said)
-
-
-def test_two_vms_that_share_a_read_only_disk_both_migrate(own_site: Site, tmp_path: Path) -> None:
-    cluster, (a, b) = own_site
-    cluster.create("shared", "4M")
-    shared = plain_device("shared", "vdz").replace("</disk>", "<readonly/></disk>")
-    boot((a, b), domain_xml(device_xml(cluster, "d") + shared), tmp_path)
-    other = domain_xml(shared).replace(">vm<", ">other<").replace("1</uuid>", "2</uuid>")
-    (tmp_path / "other.xml").write_text(other)
-    a.virsh("create", tmp_path / "other.xml")
-    try:
-        a.migrate(b)
-        b.wait_for_work()
-        said = refusal(a, *("other" if word == "vm" else word for word in a.migration(b)))
-    finally:
-        for machine in (a, b):
-            machine.virsh("destroy", "other", status=None)
-    assert not said or "shared" in said
-    require(not said, said)
 
 
 def test_a_vm_that_waits_for_its_host_stays_paused_after_a_migration_with_suspend(
