@@ -241,6 +241,15 @@ TEST_P(Checking, ItMendsABadRecordThatCannotBeDestaged) {
   EXPECT_EQ(open(1, attach(1, /*force=*/true))->read_bytes(0).text(), noise(1).text());
 }
 
+TEST_P(Checking, ItMendsARecordThatCannotBeReadOrDestaged) {
+  log_noise();
+  first->log().bad_byte = find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100;
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  const ProbeCount mended("log.record_mended");
+  EXPECT_THAT(faults(), IsEmpty());
+  EXPECT_GT(mended(), 0);
+}
+
 TEST_P(Checking, ItFailsWhileABadRecordCanBeNeitherDestagedNorMended) {
   log_noise();
   first->log().flip_bit(find(first->log(), 4 * kMiB, as_stored(0, noise(1))) + 100);

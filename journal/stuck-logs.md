@@ -1,0 +1,39 @@
+# Two copies for writes that cannot be destaged
+
+[Recopying](bugs/logged-writes-stay-on-one-copy.md) left two cases on one copy: a record that rots in a log which keeps running, and logs that are full.
+Every figure is from the simulator.
+
+## Rot
+
+| Option | Result |
+|---|---|
+| The owner recopies when a log asks | Not built. It needs an open disk, and a disk that lacks its key or its host is not open. The copy goes into the open epoch, so the bad entry stays, and its log remains a useless witness for the disk |
+| **The log fetches the record itself** | Kept. It needs no owner, key, metadata or new message |
+
+The plan was the first. But a lost entry keeps its checksum, so the log can tell a good copy from any other log, in any epoch, and store it as the compactor stores
+one that it copies forward. It waits 3 s first, since destage is cheaper. It asks the other logs eight at a time, because without the metadata it cannot know which are the epoch's.
+
+`Checking.ItFailsWhileABadRecordCannotBeDestaged` demanded the old failure. It now has the log cut off from the others, and another test shows the mending.
+
+## Room
+
+Of three equally full logs, each survivor must take half as much again as it holds. The test fills logs of 20 MiB with etcd down, kills one node, and later wipes two logs.
+
+| Option | Result |
+|---|---|
+| No reserve | Acknowledged writes are lost |
+| The takeovers' reserve | Not built. It is a sixteenth of a log, and a third is needed |
+| Never promise the last third of the chunks | 2 of 78 records found no room. Three eighths failed too |
+| Stop a host that says that it hears no manager | Not run. That signal is about managers and pools, and may miss an etcd that is down |
+| **Stop at half, once a log has had no release for 10 s** | Kept. No write is lost |
+
+The fixed reserve was the first choice, since it has no state. It failed for two reasons. A host needs promises from any two logs, but sends a record to its usual ones
+first, so one log passes its line; the limit must also refuse. And it shrinks a healthy log: owners were asked to destage 303 to 315 times where 180 to 240 are
+allowed (`LargerLogTest.OwnersAreAskedEvenlyAndForLargeBatches`).
+
+The line is at a half, not two thirds, because the compactor leaves chunks that are three quarters full.
+
+**Cost.** Guests write about half as much during an outage of etcd before they wait.
+
+**What remains.** A log cannot tell a burst from a stall until time has passed. One that passes half within those 10 s, or was overloaded before, may lack room for some copies.
+Without the metadata only an epoch's own members can take copies, so among more than three logs one spare can still fill. Only a fixed reserve of half of every log would end both.
