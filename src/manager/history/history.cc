@@ -74,8 +74,9 @@ Task<bool> History::await(pb::Sight sight, bool needs_copy) {
 }
 
 Task<bool> History::insist(pb::Sight sight) {
-  if (!is_awaited_ || !is_in_leap(sight)) co_return co_await parts_.notaries.insist(sight);
-  want(sight.revision());
+  // Nodes that have seen a later leap would say yes, though it may lack that state.
+  if (!is_awaited_) co_return co_await parts_.notaries.insist(sight);
+  if (is_in_leap(sight)) want(sight.revision());
   const Time deadline = env_.now() + kLongestWaitForCopy;
   while (!has(sight) && co_await changed_.wait_until(deadline)) {
   }

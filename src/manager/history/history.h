@@ -38,6 +38,8 @@ class History {
   // Waits some seconds for that, whoever is up, and returns whether it has come about.
   Task<bool> insist(pb::Sight sight);
 
+  uint32_t leap() const { return parts_.store.leap(); }
+
   // Adds a problem while the copy lacks a domain.
   void describe(pb::ClusterStatus& status) const;
 

@@ -16,9 +16,9 @@ namespace millpond::manager {
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent);
 
-// Only nodes could tell if etcd came back without the change.
+// Only nodes could tell if etcd came back without the change. The command began in that `leap`.
 template <class Reply>
-Task<> require_noted(meta::Client meta, History& history, Reply& reply) {
+Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& reply) {
   const auto is_done = [](const pb::Outcome& outcome) { return outcome.code() == 0; };
   if constexpr (std::same_as<Reply, pb::Outcomes>) {
     if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
@@ -26,6 +26,10 @@ Task<> require_noted(meta::Client meta, History& history, Reply& reply) {
   // A host may have made the commit, through another manager.
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   const meta::Standing now = co_await meta::read_standing(reader);
+  // What is noted now may lack it. Its asker repeats it, under the same intent.
+  if (now.lineage.record.leap() != leap) {
+    throw Error(Code::kUnavailable, "the metadata was recovered while the command ran");
+  }
   if (now.lineage.revision == 0 || co_await history.insist(now.sight())) co_return;
   const Error unnoted =
       left_open(Error(Code::kUndecided,
@@ -58,10 +62,11 @@ Task<Reply> carry_out(Context& shared, Askers& askers, History& history, uint16_
     context.attempt.asker = &asker;
     context.attempt.audit = &audited;
     const bool must_be_noted = request.intent().must_be_noted();
+    const uint32_t leap = history.leap();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) asker.outlast_attempt();
     if (reply && must_be_noted) {
-      co_await require_noted({shared.env(), below, shared.meta.patience}, history, *reply);
+      co_await require_noted({shared.env(), below, shared.meta.patience}, history, leap, *reply);
     }
     co_return unwrap(std::move(reply));
   } else {

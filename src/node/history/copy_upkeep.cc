@@ -34,7 +34,10 @@ Task<> Copy::tend() {
 
 // It differs between nodes, so that they do not all make their checkpoints at once.
 uint64_t Copy::most_change_blocks() const {
-  return std::max(checkpoint_blocks_, 2 * frames_.extent_blocks()) * (64 - pool_.id() % 16) / 64;
+  // A large pool can spare the room, and so writes a small checkpoint less often.
+  const uint64_t spared = std::min(pool_.drive().size() / 2048, 4 * kMiB) / kBlockBytes;
+  return std::max({checkpoint_blocks_, 2 * frames_.extent_blocks(), spared}) *
+         (64 - pool_.id() % 16) / 64;
 }
 
 bool Copy::needs_checkpoint() const {
