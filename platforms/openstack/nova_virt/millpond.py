@@ -26,7 +26,7 @@ driver.VOLUME_DRIVERS["millpond"] = f"{__name__}.VolumeDriver"
 
 @nova.privsep.sys_admin_pctxt.entrypoint
 def plug(vm: str, disk: str, socket: str) -> None:
-    processutils.execute("millpond", "libvirt", "plug", "--", vm, disk, socket)
+    processutils.execute("millpond", "libvirt", "plug", "--new-drive", "--", vm, disk, socket)
 
 
 def add_unix_sockets(disk_class: Any) -> None:

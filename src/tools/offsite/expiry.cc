@@ -6,6 +6,7 @@
 #include "protocol/admin/schedules.h"
 #include "protocol/meta/retention.h"
 #include "runtime/base/wording.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::offsite {
 namespace {
@@ -130,12 +131,13 @@ Task<> keep_expiring(bucket::Options options, manager::ServiceParts& parts) {
   Env& env = parts.commands.context.env();
   Expiry expiry(std::move(options), parts);
   std::string last_trouble;
+  UsualTime usual;
   for (Duration rest{};;) {
     co_await env.sleep(std::clamp(std::exchange(rest, {}), kExpiryLookInterval, kPruningInterval));
     if (!parts.leads(kExpiryWork)) continue;
     const Time began = env.now();
     const Result<> done = co_await attempt(expiry.look());
-    rest = kRestPerExpiry * (env.now() - began);
+    rest = kRestPerExpiry * usual.after(env.now() - began);
     const std::string trouble = done ? "" : done.error().what();
     if (std::exchange(last_trouble, trouble) != trouble && !done) {
       spdlog::warn("restore points cannot be expired: {}", trouble);

@@ -6,6 +6,7 @@
 #include "protocol/admin/backups.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/standby.h"
+#include "runtime/io/usual_time.h"
 
 namespace millpond::offsite {
 namespace {
@@ -64,13 +65,14 @@ Task<> RemovalNotes::compare(bool after_backups) {
 Task<> RemovalNotes::keep_up(std::function<bool()> leads) {
   Env& env = context_.env();
   std::string last_trouble;
+  UsualTime usual;
   for (Duration rest{};;) {
     co_await env.sleep(
         std::clamp(std::exchange(rest, {}), kLeastBetweenComparisons, kMostBetweenComparisons));
     if (!leads()) continue;
     const Time began = env.now();
     const Result<> done = co_await attempt(look_.since(began, [this] { return compare(true); }));
-    rest = (done ? kRestPerComparison : 1) * (env.now() - began);
+    rest = (done ? kRestPerComparison : 1) * usual.after(env.now() - began);
     const std::string trouble = done ? "" : done.error().what();
     if (std::exchange(last_trouble, trouble) != trouble && !done) {
       spdlog::warn("the bucket cannot be told of removed disks: {}", trouble);

@@ -11,6 +11,7 @@
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/wording.h"
+#include "runtime/io/usual_time.h"
 #include "tools/restore/following_records.h"
 #include "tools/restore/tenant.h"
 
@@ -167,12 +168,12 @@ class FollowingLeader {
 
  private:
   Task<> keep_following(std::string tenant) {
-    for (;;) {
+    for (UsualTime usual;;) {
       const Time began = env_.now();
       const Result<pb::FollowReport> report = co_await attempt(pass(tenant));
       co_await attempt(record(tenant, report));
-      co_await env_.sleep(
-          std::clamp<Duration>(kRestPerPass * (env_.now() - began), kShortestRest, kLongestRest));
+      co_await env_.sleep(std::clamp<Duration>(kRestPerPass * usual.after(env_.now() - began),
+                                               kShortestRest, kLongestRest));
     }
   }
 
