@@ -34,7 +34,7 @@ def test_the_new_key_encrypts_later_points_and_opens_earlier_ones(
     earlier = site.cli("backup", "create", "d").stdout.strip()
     (new := tmp_path / "recovery.key").write_text(os.urandom(32).hex() + "\n")
     site.cli("key", "replace", new)
-    wait_until(lambda: site.cli("key", "show").stdout == new.read_text(), "the new key")
+    wait_until(lambda: site.cli("key", "show", status=None).stdout == new.read_text(), "the key")
     site.cli("backup", "create", "d")
     assert sorted(name[-1] for name in bucket.objects("points/")) == ["0", "1"]
     site.cli("backup", "restore", earlier, "copy", "--recovery-key", new)
