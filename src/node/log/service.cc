@@ -185,13 +185,13 @@ bool Service::State::has_had_its_part(SessionId session, uint64_t bytes) const {
 
 // Records that cannot be destaged get their copies again in other logs, if one is lost. Of three
 // logs, each survivor must then take half as much again as it holds, in chunks that may be only
-// three quarters full. So a log that gets no releases stops when its records take half of it. A
-// tiny one, which a few writes fill, can spare nothing.
+// three quarters full. So a log that gets no releases stops when its records take just over half of
+// it. A tiny one, which a few writes fill, can spare nothing.
 uint64_t Service::State::room_while_stuck(uint64_t slack) const {
   const Space& space = storage_->space;
   if (space.capacity_bytes() < 16 * kMiB || env_.now() < flowing_at_ + kStuckAfter)
     return UINT64_MAX;
-  const uint64_t most = space.whole_bytes() / 2 + slack;
+  const uint64_t most = space.whole_bytes() * 8 / 15 + slack;
   return most - std::min(most, space.live_bytes());
 }
 
