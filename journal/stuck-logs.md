@@ -31,7 +31,8 @@ The fixed reserve was the first choice, since it has no state. It failed for two
 first, so one log passes its line; the limit must also refuse. And it shrinks a healthy log: owners were asked to destage 303 to 315 times where 180 to 240 are
 allowed (`LargerLogTest.OwnersAreAskedEvenlyAndForLargeBatches`).
 
-The line is at a half, not two thirds, because the compactor leaves chunks that are three quarters full.
+The line is at eight fifteenths, not two thirds, because the compactor leaves chunks that are three quarters full. At exactly half,
+`KnownRoomFaults.HostsThatTakeTheRoomInTurnWithoutAManagerTakeNoMoreThanThereIs` wrote 30.1 MB of the 30.7 that it needs.
 
 **Cost.** Guests write about half as much during an outage of etcd before they wait.
 

@@ -247,7 +247,9 @@ void Governor::update(Time now, const LogState& log) {
   fraction_ *= std::exp(std::clamp(change * elapsed, -1.0, 0.5));
   fraction_ = std::clamp(fraction_, least, most);
 
-  const double sharing = std::max(weight - static_cast<double>(log.spare_weight), weight / 2);
+  // Somebody fills this log. If no host has said that it does, any of them may.
+  const uint64_t spare = log.spare_weight < log.weight ? log.spare_weight : 0;
+  const double sharing = std::max(weight - static_cast<double>(spare), weight / 2);
   grant_ = grant_of(fraction_ * target, kLightPart * usual_release_ / sharing);
 }
 
