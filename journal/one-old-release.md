@@ -32,3 +32,17 @@ the wait of encryption for a keystore. Readers and converters stay.
 
 The simulator can no longer make plain blocks, so its upgrades go from level 6 to 7, and the conversion is no longer run under its faults.
 The cleaner's and nodes' unit tests and the stored clusters still cover it.
+
+## Tried against real programs of 0.6.0 and 0.8.0
+
+On one machine, with two managers, three nodes and two hosts of each release in turn. One process was stopped and started as the new program.
+
+| New program | Exits 1 with the step, after |
+|---|---|
+| A host | 0.1 s |
+| A node | 5 s |
+| A manager beside an old one | 0.1 s |
+| A manager with only old nodes and hosts | 0.3 s |
+
+The old program then took its place again, and health was `ok`. Stopped whole and started with the new program, both clusters read every byte right.
+No test repeats this, since only 0.8.4 is built for the tests: stand-ins play the older programs.
