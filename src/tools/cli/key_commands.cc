@@ -28,21 +28,35 @@ manager::MasterKey own_master_key(const config::Config& config) {
   }
 }
 
-// Until every manager has a new master key, that is the former one.
-tls::Key key_in_use(Context& context, const manager::MasterKey& own) {
-  try {
-    if (own.former) check_master_key(context, {own.secret});
-  } catch (const Error& error) {
-    if (error.code() != Code::kNoKey) throw;
-    return {own.former.value()};
+struct KeyInUse {
+  tls::Key key;
+  pb::MasterKeyCheck found;
+};
+
+// Until every manager has a new master key, that is the former one. The cluster may change to the
+// new one between two questions.
+KeyInUse key_in_use(Context& context, const manager::MasterKey& own,
+                    pb::MasterKeyCheck question = {}) {
+  const auto ask_about = [&](const keys::Secret& key) {
+    question.set_master(keys::fingerprint_of(key));
+    return KeyInUse{{key}, context.call(keys::kCheckMasterKey, question)};
+  };
+  if (own.former) {
+    for (const keys::Secret& key : {own.secret, *own.former}) {
+      try {
+        return ask_about(key);
+      } catch (const Error& error) {
+        if (error.code() != Code::kNoKey) throw;
+      }
+    }
   }
-  return {own.secret};
+  return ask_about(own.secret);
 }
 
 void show_key(Context& context) {
   const manager::MasterKey own = own_master_key(context.config());
-  const tls::Key key = key_in_use(context, own);
-  const bool is_in_use = check_master_key(context, key).master() != 0;
+  const auto [key, found] = key_in_use(context, own);
+  const bool is_in_use = found.master() != 0;
   if (!is_in_use && own.is_on_every_machine) {
     throw Error(Code::kNoKey,
                 "the cluster has no recovery key yet: make one with `openssl rand -hex 32`, and "
@@ -52,7 +66,7 @@ void show_key(Context& context) {
   flush_output();
   // Terminals and pipes have nothing to sync.
   if (fsync(STDOUT_FILENO) != 0 && errno != EINVAL) os::must(-1, "sync", "the recovery key");
-  if (is_in_use) check_master_key(context, key, true);
+  if (is_in_use && key.bytes == own.secret) check_master_key(context, key, true);
 }
 
 void restore_key(Context& context, const std::string& file) {
@@ -73,14 +87,12 @@ void replace_key(Context& context, const std::string& file) {
                 "{} is not a file: the new recovery key must be in one, for you to keep", file);
   }
   const auto key = tls::Key::from_hex(os::read_file(file));
-  const tls::Key present = key_in_use(context, own_master_key(config));
   pb::MasterKeyCheck question;
-  question.set_master(keys::fingerprint_of(present.bytes));
   question.set_asks_for_tenants(true);
-  const pb::MasterKeyCheck found = context.call(keys::kCheckMasterKey, question);
+  const auto [present, found] = key_in_use(context, own_master_key(config), question);
   if (found.master() == 0) {
     throw Error(Code::kInvalid,
-                "finish the upgrade first: `millpond status` says what it waits for");
+                "the cluster has no keys yet: `millpond status` says what it waits for");
   }
   if (found.is_second() != (key.bytes == present.bytes)) {
     throw Error(Code::kInvalid, "{}",
