@@ -1,5 +1,6 @@
 // When a write may be acknowledged, also while its disk changes epochs.
 #include "runtime/base/probe.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -179,6 +180,7 @@ TEST_P(Epochs, RepliesOfTheOldOneDoNotCount) {
 }
 
 TEST_P(Epochs, RepliesThatArriveAfterTheOldOnesEndAcknowledgeNothing) {
+  spare_metadata_copies(nodes());
   delay_destage(2s);
   client->write(1, 1);
   cluster.store().latency = {50ms, 50ms};

@@ -4,6 +4,7 @@
 #include "protocol/admin/check.h"
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -78,6 +79,7 @@ class Checking : public Site {
   // Leaves the loss of d's log on record, while only its clone "desk" needs it.
   std::string lose_the_log_of_a_removed_image() {
     client->write(0, 1);
+    spare_metadata_copies(nodes());
     delay_destage(1h);
     snapshot("d@s");
     make_clone("d@s", "desk");

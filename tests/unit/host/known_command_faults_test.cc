@@ -1,6 +1,7 @@
 // Open bugs in what commands do and say. The last line of each test states what should hold.
 #include "runtime/base/outcome.h"
 #include "unit/host/clients_site.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/known_bug.h"
 
 namespace millpond::host {
@@ -51,6 +52,7 @@ TEST_P(KnownCommandFaults, ACloneIsResetThoughTheClonesOfAnOlderRemovedImageHave
 
 TEST_P(KnownCommandFaults, ARefusalToAcceptALossIsPlain) {
   ASSERT_TRUE(eventually([&] { return record().cuts().empty(); }));
+  spare_metadata_copies(nodes());
   delay_destage(1h);
   client->write(1, 3);
   snapshot("d@lost");

@@ -5,6 +5,7 @@
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/era.h"
 #include "protocol/meta/keys.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -222,6 +223,7 @@ TEST_P(LateOrders, AnAttachSucceedsIfOnlyTheOwnersAnswerIsLost) {
 }
 
 TEST_P(LateOrders, ADetachThatIsStillDestagingIsCalledOff) {
+  spare_metadata_copies(nodes());
   delay_destage(15s);
   open(0)->write(0, 2);
   const pb::Disk before = record();
@@ -297,6 +299,7 @@ TEST_P(LateOrders, NorDoesOneWhoseHostFreezesAfterReadingTheOrder) {
 }
 
 TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
+  spare_metadata_copies(nodes());
   delay_destage(15s);
   client = open(0);
   client->write(0, 2);

@@ -84,7 +84,6 @@ TEST_P(LostMetadata, InterruptsNoRunningGuestHoweverOften) {
   EXPECT_TRUE(becomes_healthy());
 }
 
-// Site::delay_destage spares the copy. This does not.
 TEST_P(LostMetadata, HasACopyThatHoldsUpOpeningsButNoGuestWhileEveryPoolStalls) {
   create("other");
   for (sim::Member* node : nodes()) delay_writes(node->pool(), 1min);

@@ -4,6 +4,7 @@
 #include "runtime/base/mix.h"
 #include "runtime/base/outcome.h"
 #include "sim/cluster/audit.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -18,6 +19,7 @@ class LostSnapshots : public Site {
     client->write(0, 1);
     snapshot("d@sound");
     EXPECT_TRUE(eventually([&] { return record().cuts().empty(); }));
+    spare_metadata_copies(nodes());
     delay_destage(1h);
   }
 

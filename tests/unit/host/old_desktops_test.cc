@@ -4,6 +4,7 @@
 #include "protocol/cluster/figures.h"
 #include "sim/cluster/audit.h"
 #include "storage/map/boot_list.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -145,6 +146,7 @@ TEST_P(OldDesktops, ADamagedBootListHarmsNothingAndIsLearntAgain) {
 
 TEST_P(OldDesktops, APoolThatTakesNoBootListHoldsUpNoDetach) {
   damage_every_boot_list();
+  spare_metadata_copies(nodes());
   delay_destage(1h);
   const ProbeCount given_up("disk.boot_list_not_stored");
   boot("desk", true);

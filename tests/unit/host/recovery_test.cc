@@ -1,6 +1,7 @@
 // What the recovery of many disks costs, and in which order it goes.
 #include "host/disk/recovery_turns.h"
 #include "protocol/cluster/figures.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -28,6 +29,7 @@ TEST_P(Recovery, AFailoverNeedsNoReadForEachDisk) {
   constexpr int kDisks = 60;
   add_disks(kDisks);
   host(0).cut_power();
+  spare_metadata_copies(nodes());
   delay_destage(5s);
   world.run_for(1200ms);
   const uint64_t reads = cluster.store().reads;
@@ -69,6 +71,7 @@ TEST_P(Recovery, ATakeoverTimesItsPhases) {
 }
 
 TEST_P(Recovery, ADiskThatIsSlowToDestageIsHandedOverWithItsTail) {
+  spare_metadata_copies(nodes());
   delay_destage(15s);
   client->write(0, 1);
   client->say_goodbye();
@@ -80,6 +83,7 @@ TEST_P(Recovery, ADiskThatIsSlowToDestageIsHandedOverWithItsTail) {
 }
 
 TEST_P(Recovery, ATailThatOnlyItsHostHasIsDestagedBeforeAHandover) {
+  spare_metadata_copies(nodes());
   delay_destage(2500ms);
   client->write(0, 1);
   client->say_goodbye();

@@ -1,6 +1,5 @@
 #include "unit/host/site.h"
 
-#include "node/pool/format.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "protocol/packing/piece.h"
@@ -250,10 +249,7 @@ void Site::wipe_and_give_up(sim::Member& node) {
 }
 
 void Site::delay_destage(Duration delay) {
-  for (const sim::Member* node : nodes()) {
-    delay_writes(node->pool(), delay);
-    node->pool().prompt_from = poolstore::kFirstIndexBlock * kBlockBytes;
-  }
+  for (const sim::Member* node : nodes()) delay_writes(node->pool(), delay);
 }
 
 }  // namespace millpond::host

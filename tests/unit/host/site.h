@@ -122,7 +122,7 @@ class Site : public testing::TestWithParam<int> {
   static void delay_writes(sim::Drive& drive, Duration delay) {
     drive.write_latency = {delay, delay};
   }
-  // Destage would hide what is wrong in the logs. Only the copy of the metadata is not delayed.
+  // Destage would hide what is wrong in the logs. See also metadata_copies.h.
   void delay_destage(Duration delay);
 
   sim::World world;

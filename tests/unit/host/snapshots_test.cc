@@ -1,5 +1,6 @@
 // Where a snapshot cuts its disk's writes, and what its removal does to those who use it.
 #include "protocol/meta/keys.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -112,6 +113,7 @@ TEST_P(Snapshots, OfAGroupHoldNoWriteWithoutThoseBeforeItThoughOneHostIsLate) {
 }
 
 TEST_P(Snapshots, OfAGroupLeaveAParentUnlockedWhileItsCloneWaitsForIt) {
+  spare_metadata_copies(nodes());
   delay_destage(5s);
   client->write(0, 1);
   snapshot("d@image");

@@ -1,6 +1,7 @@
 // Which writes a new owner finds, and when it must wait or stay down.
 #include "protocol/log/record.h"
 #include "protocol/meta/client.h"
+#include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -42,6 +43,7 @@ class Takeover : public Site {
 INSTANTIATE_TEST_SUITE_P(Seeds, Takeover, kSeeds);
 
 TEST_P(Takeover, GivesASecondCopyToAWriteThatItKeeps) {
+  spare_metadata_copies(nodes());
   delay_destage(5s);
   die_mid_append();
   // With only one other answer, the takeover must hear from `first`.

@@ -4,6 +4,7 @@
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "unit/host/clients_site.h"
+#include "unit/host/metadata_copies.h"
 
 namespace millpond::host {
 namespace {
@@ -735,6 +736,7 @@ TEST_P(VmOrders, SoDoesOneDuringTheCheck) {
 
 TEST_P(VmOrders, NoSaveFitsADiskWhoseLossWasAccepted) {
   detach();
+  spare_metadata_copies(nodes());
   delay_destage(1h);
   Vm running = boot(0);
   running.disk->write(0, 3);
@@ -785,7 +787,8 @@ TEST_P(VmOrders, ASaveWithNoChecksumFitsOnlyIfNothingHasWrittenItsFileSince) {
   EXPECT_TRUE(resume(1, file_of(150)).disk) << refusal;
 }
 
-// A VM with the disks d and e has migrated from host 0 to host 1, and libvirt has paused its source.
+// A VM with the disks d and e has migrated from host 0 to host 1, and libvirt has paused its
+// source.
 class TwoDisks : public VmOrders {
  protected:
   void SetUp() override {
