@@ -20,13 +20,11 @@ constexpr std::string_view kRestoreRemedy =
 }  // namespace
 
 KeyService::KeyService(rpc::Network& network, meta::Client meta, Roster& roster,
-                       const Liveness& liveness, Peers& peers, Overview& overview,
-                       MasterKeySource source)
+                       const Liveness& liveness, Peers& peers, MasterKeySource source)
     : network_(network),
       meta_{meta.env, meta.store, kLongestWait},
       roster_(roster),
       peers_(peers),
-      overview_(overview),
       copies_(network, roster, liveness, wake_),
       table_(network, roster, liveness, wake_),
       source_(std::move(source)),

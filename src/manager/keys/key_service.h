@@ -19,7 +19,7 @@ namespace millpond::manager {
 class KeyService {
  public:
   KeyService(rpc::Network& network, meta::Client meta, Roster& roster, const Liveness& liveness,
-             Peers& peers, Overview& overview, MasterKeySource source);
+             Peers& peers, MasterKeySource source);
 
   void route(rpc::Router& router);
   // If this manager cannot open the keystore, it asks the others.
@@ -100,7 +100,6 @@ class KeyService {
   meta::Client meta_;
   Roster& roster_;
   Peers& peers_;
-  Overview& overview_;
   Condition wake_;
   Condition stepped_;
   KeystoreCopies copies_;

@@ -171,7 +171,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       overview_(env_, roster_, liveness_, store_, peers_),
       history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
       level_keeper_(env_, store_, roster_, overview_),
-      keys_(network, meta_, roster_, liveness_, peers_, overview_, options.master_key),
+      keys_(network, meta_, roster_, liveness_, peers_, options.master_key),
       hosts_(network, roster_, liveness_, store_),
       outreach_(network, options.address, roster_, liveness_, hosts_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
