@@ -7,19 +7,6 @@ from test_tenants import Tenant
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
-def test_a_cancel_that_comes_too_late_fails(shared_cluster: Cluster) -> None:
-    cluster = shared_cluster
-    cluster.create("vm")
-    source = cluster.open("vm")
-    source.pwrite(b"s" * 512, 0)
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    destination = cluster.open("vm", "host1")
-    destination.pwrite(b"d" * 512, 0)
-    cancel = cluster.cli("disk", "migrate", "vm", "--cancel", status=None)
-    assert cluster.owner("vm") == "host1"
-    require(cancel.returncode == 1, "it called nothing off, and succeeded")
-
-
 def test_a_tenants_audit_log_names_no_other_tenant(shared_cluster: Cluster) -> None:
     vendor, customer = Tenant(shared_cluster, "vendor"), Tenant(shared_cluster, "customer")
     vendor.make("golden", b"g" * 512)

@@ -170,10 +170,9 @@ def test_a_cancel_that_comes_too_late_says_so(cluster: Cluster) -> None:
     cluster.create("vm", SIZE)
     source = cluster.open("vm")
     source.pwrite(os.urandom(BLOCK), 0)
-    cluster.cli("disk", "migrate", "vm", "--to", "host1")
-    visitor = cluster.open("vm", "host1")
+    visitor = cluster.open(name_on_host1(cluster, "vm"), "host1")
     visitor.pwrite(data := os.urandom(BLOCK), 0)
-    assert "has already moved to host1\n" in cluster.cli("disk", "migrate", "vm", "--cancel").stderr
+    assert "already moved to host1" in cluster.refused("disk", "migrate", "vm", "--cancel")
     assert visitor.pread(BLOCK, 0) == data
 
 

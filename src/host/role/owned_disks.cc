@@ -273,8 +273,7 @@ meta::LastRecord OwnedDisks::suspend_writes(const pb::Disk& disk, uint64_t ticke
 }
 
 void OwnedDisks::resume_writes(uint64_t ticket) {
-  for (const auto& owned : suspended_[ticket])
-    tasks_.spawn(resume_once_current(owned));
+  for (const auto& owned : suspended_[ticket]) tasks_.spawn(resume_once_current(owned));
   suspended_.erase(ticket);
 }
 
