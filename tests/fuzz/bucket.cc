@@ -40,7 +40,10 @@ void reply(Input& input) {
 
 void names(Input& input) {
   OneName store;
-  store.name = input.mangle(bytes_in(input.PickValueInArray({"a/b/1-2-3-4-5", "a/1-2-3/1-2-3-4", "a/1-2", "1"}))).text();
+  store.name = input
+                   .mangle(bytes_in(
+                       input.PickValueInArray({"a/b/1-2-3-4-5", "a/1-2-3/1-2-3-4", "a/1-2", "1"})))
+                   .text();
   store.content = input.bytes(40);
   list_records(store);
   list_uploads(store);
@@ -55,8 +58,8 @@ void sealed(Input& input) {
   OneName store;
   Keyring keys(store);
   keys.add({"default"});
-  const DiskKey key =
-      DiskKey::from({{}, load<packing::Secret>(bytes_in(millpond::keys::derive_key({}, {}).secret()))});
+  const DiskKey key = DiskKey::from(
+      {{}, load<packing::Secret>(bytes_in(millpond::keys::derive_key({}, {}).secret()))});
   pb::PointName given;
   given.set_disk(std::string(1 + input.up_to(100), 'd'));
   if (input.ConsumeBool()) {

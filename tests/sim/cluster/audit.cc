@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "protocol/cluster/level.h"
-#include "protocol/meta/catalog.h"
 #include "protocol/images/images.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/meta/flattening.h"
 #include "protocol/meta/keys.h"
 #include "sim/checker/clients.h"
