@@ -115,7 +115,7 @@ Task<pb::Done> Orders::renew_acceptance(pb::RefreshOrder order) {
 
 Task<pb::Done> Orders::detach(pb::DetachOrder order) {
   const auto update = [this](auto owned, OwnedDisks::Edit edit, meta::Era era) {
-    return clients_.update(std::move(owned), clients_.tidying(std::move(edit)), era);
+    return clients_.update(std::move(owned), clients_.tidying(std::move(edit)), std::move(era));
   };
   co_await disks_.detach(std::move(order), update);
   co_return {};

@@ -10,7 +10,7 @@ namespace millpond::host {
 inline void damage_copy_on(sim::Member& node, bool spare_last = false) {
   std::map<uint64_t, uint64_t> places;
   for (const auto& [number, block] : node.pool().save().blocks) {
-    if (block.size() == 0 || load<uint32_t>(block, 4) != 1) continue;
+    if (block.empty() || load<uint32_t>(block, 4) != 1) continue;
     const auto own = load<uint64_t>(block, 8);
     const auto first = load<uint64_t>(block, 16);
     if (first != 0 && first <= own && own < kMiB) places[own] = number * kBlockBytes;
