@@ -16,6 +16,8 @@ class OrderSecrets {
   Task<> add_to(pb::BackupOrder& order, Time asked);
 
  private:
+  Task<> store_keys(const pb::BucketAccess& access, const OwnKeys& own);
+
   manager::KeyService& keys_;
   std::optional<bucket::Options> options_;
   BucketClient bucket_;
