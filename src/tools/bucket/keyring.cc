@@ -47,7 +47,8 @@ bool Keyring::load_keys() {
     } else if (const std::optional<Bytes> wrapped = store_.get(object.name, {})) {
       const packing::Secret& master = masters_.at(object.master);
       const auto secret = keys::unwrap_key(master, object.number, *wrapped);
-      const TenantKey key{object.tenant, object.number, secret.value_or(packing::Secret()), object.master};
+      const TenantKey key{object.tenant, object.number, secret.value_or(packing::Secret()),
+                          object.master};
       if (secret && object_for(key) == object.name) found[index] = key;
     }
   });

@@ -60,7 +60,7 @@ class Keyring {
   std::map<uint64_t, packing::Secret> masters_;  // by fingerprint
   // By number, each with the objects in which it has been seen.
   std::map<uint64_t, std::map<packing::Secret, std::set<std::string>>> tenants_;
-  std::map<std::string, TenantKey> opened_;                // these two by object
+  std::map<std::string, TenantKey> opened_;  // these two by object
   std::map<std::string, uint32_t> damaged_;
 };
 

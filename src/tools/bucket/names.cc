@@ -45,8 +45,11 @@ std::vector<PointObject> list_of_points(Store& store, const std::string& prefix,
   std::vector<PointObject> all;
   for (const auto& [listed, folders, numbers] : list_kind(store, prefix, 2, 5 + count)) {
     const bool is_default = folders[0] == meta::kDefaultTenantName;
-    all.push_back({listed, is_default ? folders[1] : folders[0] + ":" + folders[1], numbers[0],
-                   numbers[1], {folders[0], numbers[2], numbers[3], numbers[4]}});
+    all.push_back({listed,
+                   is_default ? folders[1] : folders[0] + ":" + folders[1],
+                   numbers[0],
+                   numbers[1],
+                   {folders[0], numbers[2], numbers[3], numbers[4]}});
   }
   return all;
 }

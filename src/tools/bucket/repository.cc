@@ -34,7 +34,8 @@ void require_needed_by_no_other(Catalog& catalog, const std::function<bool(const
       if (!goes(below)) continue;
       const auto record = std::ranges::find(records, top, &PointObject::id);
       throw Error(Code::kBusy, "a backup of {} needs an image of tenant {}: remove it first",
-                  record == records.end() ? "tenant " + layer.series.tenant : record->disk, below.tenant);
+                  record == records.end() ? "tenant " + layer.series.tenant : record->disk,
+                  below.tenant);
     }
   }
 }
@@ -192,7 +193,8 @@ void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>&
     return series.tenant == tenant && numbers.contains(series.key);
   };
   require_needed_by_no_other(parts_->catalog, goes);
-  const std::vector<PointObject> records = parts_->catalog.records({.tenant = tenant, .takes = goes});
+  const std::vector<PointObject> records =
+      parts_->catalog.records({.tenant = tenant, .takes = goes});
   in_parallel(records.size(), kSmallRequestThreads,
               [&](size_t index) { put_tombstone(store, records[index]); });
   // Only now can no more be written on them.

@@ -179,7 +179,8 @@ class S3 final : public Store {
     }
     curl_slist* list = curl_slist_append(nullptr, ("x-amz-content-sha256: " + hash).c_str());
     if (request.body) list = curl_slist_append(list, "Content-Type: application/octet-stream");
-    for (const std::string& more : {request.body ? md5_header(*request.body) : "", request.header}) {
+    for (const std::string& more :
+         {request.body ? md5_header(*request.body) : "", request.header}) {
       if (!more.empty()) list = curl_slist_append(list, more.c_str());
     }
     return {list, curl_slist_free_all};

@@ -38,7 +38,8 @@ SiteKeys to_messages(const std::vector<bucket::TenantKey>& keys) {
 std::vector<bucket::TenantKey> from_messages(const SiteKeys& messages) {
   std::vector<bucket::TenantKey> keys;
   for (const pb::SiteKey& each : messages) {
-    if (each.secret().size() != sizeof(packing::Secret)) throw Error(Code::kInvalid, "that is no key");
+    if (each.secret().size() != sizeof(packing::Secret))
+      throw Error(Code::kInvalid, "that is no key");
     keys.push_back({each.tenant(), each.number(), load<packing::Secret>(bytes_in(each.secret())),
                     each.master()});
   }

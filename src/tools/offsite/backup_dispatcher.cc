@@ -32,7 +32,7 @@ class BackupDispatcher {
         env_(context_.env()),
         has_bucket_(options.has_value()),
         secrets_(env_, manager.keys, options),
- removals_(context_, std::move(options)) {
+        removals_(context_, std::move(options)) {
     manager.commands.router.on(kBackupJobsChanged,
                                std::bind_front(&BackupDispatcher::hear_of_jobs, this));
     if (has_bucket_) context_.announce_backups = std::bind_front(&BackupDispatcher::announce, this);
@@ -40,7 +40,8 @@ class BackupDispatcher {
 
   Task<> run() {
     TaskGroup beside(env_);
-    if (has_bucket_) beside.spawn(removals_.keep_up([this] { return manager_.leads(kBackupWork); }));
+    if (has_bucket_)
+      beside.spawn(removals_.keep_up([this] { return manager_.leads(kBackupWork); }));
     for (;;) {
       std::erase_if(running_, [](const auto& each) { return each.second.task.empty(); });
       if (env_.now() >= next_look_) {

@@ -13,7 +13,7 @@ class JobQueue {
   struct Job {
     pb::BackupJob record;
     Revision first_seen = 0;
-    Time asked{};  // when it was first seen, or had its last attempt
+    Time asked{};               // when it was first seen, or had its last attempt
     LayerId awaited_image = 0;  // it is not due while that has a job
     Time not_before{};
     int failures = 0;

@@ -85,7 +85,8 @@ Task<> add_removed_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb
     *point.mutable_image() = point_named(last.image_name(), last.image_identity());
     *(*plan.order.add_bases() = base).mutable_point() = point.image();
   }
-  *base.mutable_point() = point_named(disk_name, co_await identity_of_removed(reader, origin.layer()));
+  *base.mutable_point() =
+      point_named(disk_name, co_await identity_of_removed(reader, origin.layer()));
   const auto layer = co_await reader.get(meta::layers() / origin.layer());
   const auto tenant =
       co_await attempt(meta::find_tenant(reader, std::string(meta::tenant_of(disk_name))));
@@ -263,8 +264,9 @@ Task<std::optional<JobPlan>> plan_job(manager::Context& context, pb::BackupJob j
   const std::string image = origin.path().substr(origin.path().find('@') + 1);
   meta::Reader reader = co_await read_together(
       context.meta, first.revision(),
-      {meta::cluster_key().text, (meta::tenants() / tenant).text, (meta::last_backups() / job.disk()).text,
-       (meta::disks() / origin.disk()).text, (meta::snapshots(origin.disk()) / image).text});
+      {meta::cluster_key().text, (meta::tenants() / tenant).text,
+       (meta::last_backups() / job.disk()).text, (meta::disks() / origin.disk()).text,
+       (meta::snapshots(origin.disk()) / image).text});
   const pb::Cluster cluster = (co_await reader.get(meta::cluster_key())).value().record;
   order.mutable_key()->set_owner(job.disk());
   order.mutable_key()->set_tenant(

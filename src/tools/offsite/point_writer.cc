@@ -128,9 +128,11 @@ Task<bool> PointWriter::write_on(pb::BackupBase base) {
   Semaphore& share = report_.total_bytes() > kMostBytesOfShortWork ? tools_.threads_of_long
                                                                    : tools_.threads_of_short;
   const Semaphore::Permit permit = co_await share.acquire(threads);
-  auto write = [remote = remote_, point, key, threads, changes = std::move(changes), keys = from_messages(order_.keys())](
-                   const bucket::Repository& shared, const std::stop_token& stop) mutable {
-    return shared.with_keys(keys)->write(point, key, source_for(remote, stop, std::move(changes), threads));
+  auto write = [remote = remote_, point, key, threads, changes = std::move(changes),
+                keys = from_messages(order_.keys())](const bucket::Repository& shared,
+                                                     const std::stop_token& stop) mutable {
+    return shared.with_keys(keys)->write(point, key,
+                                         source_for(remote, stop, std::move(changes), threads));
   };
   const auto written = co_await attempt(tools_.bucket.run(order_.access(), std::move(write)));
   if (!written && written.error().code() != Code::kStale) throw Error(written.error());

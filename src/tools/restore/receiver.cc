@@ -74,7 +74,8 @@ std::optional<Receiver::Base> Receiver::find_image(const pb::PointName& image) c
   const auto place = image_disks_.find(image.identity());
   const pb::HeldDisk* disk = held(place == image_disks_.end() ? image.disk() : place->second);
   if (disk == nullptr) return std::nullopt;
-  const auto found = std::ranges::find(disk->snapshots(), image.identity(), &pb::Snapshot::identity);
+  const auto found =
+      std::ranges::find(disk->snapshots(), image.identity(), &pb::Snapshot::identity);
   if (found == disk->snapshots().end()) return std::nullopt;
   return Base{disk->name(), *found, image};
 }

@@ -55,7 +55,8 @@ TEST(History, NeverReturnsToWhatWasWrittenAfterATakeover) {
   EXPECT_EQ(newest(points, {kA, kB}), "a8");
 }
 
-pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk, uint64_t tenant = 0) {
+pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk,
+                       uint64_t tenant = 0) {
   point.mutable_name()->set_disk(name);
   point.set_disk_id(disk << 32);
   point.mutable_tenant()->set_intent(tenant);
@@ -91,8 +92,8 @@ TEST(History, GivesANameToTheLastDiskThatHadItAndIsStillThere) {
 }
 
 TEST(History, HeedsARemovalOnlyAtTheSiteOfTheNewestPoint) {
-  Listing listing{{named(point(kA, 5), "db", 1),
-                   named(point(kB, 6, ancestry_after(point(kA, 5))), "db", 1)}};
+  Listing listing{
+      {named(point(kA, 5), "db", 1), named(point(kB, 6, ancestry_after(point(kA, 5))), "db", 1)}};
   listing.removals = {{"default", kA, 1ULL << 32}};
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
   listing.removals = {{"default", kB, 1ULL << 32}};
