@@ -70,7 +70,7 @@ TEST_F(ScarcityTest, AHeldWriteThatStallsDoesNotKeepTheRoomOfOthers) {
   RawClient client = open("other");
   world.run(world.process("server"), server->fence_gone_clients(other.info.id));
   stalled.request(kCmdWrite, 0, kMaxPayloadBytes);
-  stalled.send(std::string(2 * kPieceBytes, 's'));
+  stalled.send(std::string(2UL * kPieceBytes, 's'));
   world.run_for(1s);
   client.write(0, std::string(kLong, 'w'));
   EXPECT_EQ(client.reply().error, 0);
