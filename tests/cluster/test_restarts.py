@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
 
@@ -97,7 +98,8 @@ def test_one_command_starts_the_site_without_a_machine(
     guest = cluster.open("d")
     guest.pwrite(data, 0)
     cluster.kill_all()
-    cluster.start(*(name for name in cluster.processes() if name not in ("etcd2", "node2")))
+    with ThreadPoolExecutor(8) as threads:  # Each start waits a while for its role to serve.
+        list(threads.map(cluster.start, set(cluster.processes()) - {"etcd2", "node2"}))
     wait_until(lambda: "start-without etcd2`" in cluster.log("etcd1"), "etcd1 asking for etcd2")
     assert "start-without MACHINE" in cluster.refused("metadata", "trust")
     cluster.cli("start-without", "etcd2", "node2")
