@@ -94,6 +94,7 @@ def test_of_two_vms_behind_an_unknown_proxy_only_one_writes_with_open_by_name(
     text, title = "".join(line for line in lines if "open_by_name" not in line), "[host.host0]\n"
     strict.config.write_text(text.replace(title, title + "open_by_name = true\n"))
     strict.restart_host()
+    strict.cli("host", "allow", "host0", "d")
     relay = clients.relay()
     first, second = clients.vm("d", relay), clients.vm("d", relay)
     assert first.does("write -P 1")
