@@ -1,27 +1,16 @@
 """Holds every opening against the names that commands printed: promises 3a and 3c to 3e."""
 
 import itertools
-import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from .findings import Findings, Promise
-from .history import History, Life, first_name, latest_effect
+from .history import History, Life, latest_effect, printed_names
 from .holds import released_at
 from .record import (DONE, REFUSED, TOOL, UNANSWERED, UNATTACHED, UPGRADE, VM, Command, Connection,
                      Shape)
 from .upkeep import may_be_silent
-
-
-def _printed(commands: list[Command]) -> Iterator[tuple[Command, str, str, str]]:
-    """Each with its export, host and token."""
-    for command in commands:
-        if (command.words[:2] in (["disk", "attach"], ["disk", "migrate"])
-                and command.words[-1] == "--json" and command.outcome == DONE):
-            for entry in json.loads(command.output):
-                export, _, token = entry["export"].partition("~")
-                yield command, first_name(export), entry["host"], token
 
 
 def check_admissions(history: History, shape: Shape, findings: Findings) -> None:
@@ -29,7 +18,7 @@ def check_admissions(history: History, shape: Shape, findings: Findings) -> None
     if shape.open_by_name:
         return
     printed = {(export, token, "" if "@" in export else host)
-               for _, export, host, token in _printed(history.commands) if token}
+               for _, export, host, token in printed_names(history.commands) if token}
     upgraded = any(fault.kind == UPGRADE for fault in history.faults)
     links = [link for link in history.connections.values() if link.host]
     old = {(link.export, link.token) for link in links
@@ -51,7 +40,7 @@ class Attachments:
         self._restores = [fault for fault in history.faults if fault.kind == "restore"]
         self._prints: dict[str, list[Command]] = defaultdict(list)
         self._hosts: dict[str, str] = {}
-        for command, export, host, token in _printed(self._commands):
+        for command, export, host, token in printed_names(self._commands):
             if "@" not in export:
                 self._prints[token].append(command)
                 self._hosts[token] = host

@@ -1,8 +1,10 @@
 """A record, sorted into connections, commands and the lives of disks."""
 
+import json
 import math
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import PurePath
 
@@ -140,6 +142,16 @@ def _in_plain_words(command: Command) -> Command:
         case ["snapshot", "create-each", name, disk]:
             return replace(command, words=["snapshot", "create", f"{disk}@{name}"])
     return command
+
+
+def printed_names(commands: list[Command]) -> Iterator[tuple[Command, str, str, str]]:
+    """Each with its export, host and token."""
+    for command in commands:
+        if (command.words[:2] in (["disk", "attach"], ["disk", "migrate"])
+                and command.words[-1] == "--json" and command.outcome == DONE):
+            for entry in json.loads(command.output):
+                export, _, token = entry["export"].partition("~")
+                yield command, first_name(export), entry["host"], token
 
 
 def first_name(name: str) -> str:

@@ -5,7 +5,8 @@ import json
 import pytest
 
 from .findings import Promise
-from .record import CALM, DONE, LOOKALIKE, OPEN, REFUSED, STILL_OPEN, TIDY, UNANSWERED, Demand
+from .record import (CALM, DONE, LOOKALIKE, OPEN, REFUSED, STILL_OPEN, TIDY, UNANSWERED, Command,
+                     Demand)
 from .story import Story, both
 
 
@@ -153,6 +154,19 @@ def test_host_detaches_a_disk_too_soon_after_its_client(planted: bool) -> None:
     story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
     seen = story.command("disk info a --json", output=json.dumps(disk()))
     seen.end = link.end + (59 if planted else 61)
+    story.expect(Promise.IDLE, planted)
+
+
+@both
+def test_host_detaches_a_disk_that_has_just_awaited_a_client(planted: bool) -> None:
+    story = Story()
+    story.vm.start, story.vm.opened, story.vm.end = -100, -99, -98
+    story.events[1] = Command("disk create a --size 4096".split(), -102, -101, DONE)
+    attach = story.command("disk attach a --host host0 --json",
+                           output=json.dumps([{"export": "a~1", "host": "host0"}]))
+    story.command("disk info a --json", output=json.dumps(disk(owner="host0")))
+    seen = story.command("disk info a --json", output=json.dumps(disk()))
+    seen.end = attach.start + (59 if planted else 61)
     story.expect(Promise.IDLE, planted)
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from .findings import Promise
 from .presence import FRESH, GRACE
-from .record import AWAY, DONE, DRAINED, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
+from .record import AWAY, DONE, DRAINED, EMPTIED, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
 from .story import Story, both
 
 NODES = {"node0": True, "node1": True, "node2": True}
@@ -52,6 +52,14 @@ def test_node_that_is_back_waits_for_no_etcd(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["node0"], 90, 100),
                        Fault("kill", ["etcd0"], 110 if planted else 90, 120))
     ask(story, 115, "node ls", NODES | {"node0": False}, {})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+def test_node_stays_down_after_the_metadata_is_recovered(planted: bool) -> None:
+    story = seen_whole(Fault(AWAY, ["node0"], 90, 100),
+                       Fault(EMPTIED, ["etcd0"], 90, 101 if planted else 140))
+    ask(story, 130, "node ls", NODES | {"node0": False}, {})
     story.expect(Promise.PRESENCE, planted)
 
 

@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 
 from .findings import Findings, Promise
-from .history import History, latest_effect
+from .history import History, latest_effect, printed_names
 from .outages import parted
 from .record import AWAY, DONE, ENDING, Command, Fault, Nap
 
@@ -38,7 +38,7 @@ def may_be_silent(host: str, start: float, end: float, faults: list[Fault]) -> b
 
 def check_idle_disks(history: History, findings: Findings) -> None:
     """A disk loses its owner only while a command or an opening can still take effect on it,
-    or once its clients have all been gone for a minute."""
+    or once it has had no client, and awaited none, for a minute."""
     causes: dict[str, list[tuple[float, float]]] = defaultdict(list)
     uses: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for link in history.connections.values():
@@ -46,6 +46,11 @@ def check_idle_disks(history: History, findings: Findings) -> None:
             (link.start, link.opened or (link.end if link.refused else math.inf)))
         if link.opened:
             uses[link.export].append((link.start, link.end or math.inf))
+    tokens = {""}
+    for command, disk, _, token in printed_names(history.commands):
+        if token not in tokens:
+            uses[disk].append((command.start, command.start))
+        tokens.add(token)
     for command in history.commands:
         names_snapshot = command.words[1:2] == ["attach"] and "@" in command.words[2]
         if command.words[1:2] not in (["info"], ["ls"], ["disconnect"]) and not names_snapshot:
