@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import os
+import select
 import socket
 import struct
 import subprocess
@@ -89,6 +90,12 @@ def test_queued_writes_land_behind_a_reader_only_if_their_client_is_there(
     writer, nodes = port.open(port.uri(port.named("d"))), list(cluster.processes("node"))
     writer.pwrite(b"0" * 4096, 0)
     name = port.uri(cluster.attach("d", "host0", "--token"))
+    # A first opening needs a commit, and so the nodes. A reconnection needs none.
+    broken = port.open(name)
+    with socket.socket(fileno=os.dup(broken.aio_get_fd())) as wire:
+        wire.shutdown(socket.SHUT_WR)
+        assert select.select([wire], [], [], PATIENCE)[0], "the host keeps that connection"
+    writer.pwrite(b"0" * 4096, 0)  # Its host has no more doubt that it is there.
     cluster.freeze(*nodes)
     try:
         cookies = [writer.aio_pwrite(b"1" * MIB, block * MIB) for block in [*range(40)] * 2]
