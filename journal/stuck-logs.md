@@ -34,6 +34,10 @@ allowed (`LargerLogTest.OwnersAreAskedEvenlyAndForLargeBatches`).
 The line is at eight fifteenths, not two thirds, because the compactor leaves chunks that are three quarters full. At exactly half,
 `KnownRoomFaults.HostsThatTakeTheRoomInTurnWithoutAManagerTakeNoMoreThanThereIs` wrote 30.1 MB of the 30.7 that it needs.
 
+**The first rule stopped healthy hosts.** It held every host to the line. On real processes, one host that was cut off from the managers held over half of two logs, and an idle disk
+on another host then never wrote again: it had nothing to release, so nothing restarted the 10 s. Under 0.8.4 it waited 0.2 s at most. The tests of cut hosts had logs just under the rule's least size, and a writer that never paused.
+Letting each host try one record would not do, since two logs may each take a different one. So a log that gets no releases now reads the metadata every 2 s. While that works, the line holds only for hosts that hear no manager or reach no pool.
+
 **Cost.** Guests write about half as much during an outage of etcd before they wait.
 
 **What remains.** A log cannot tell a burst from a stall until time has passed. One that passes half within those 10 s, or was overloaded before, may lack room for some copies.
