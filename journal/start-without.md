@@ -11,6 +11,9 @@ So all other evidence still counts: a disk whose marks show a missing write stay
 | In each waiting disk's epoch | It needs no end, but costs a commit for each disk, under an owner that is in mid-takeover |
 | In the node's record (chosen) | One commit. It must end, or a later power cut would skip a sound log unasked. The node's next registration ends it, and a manager does if it hears the same boot again. A host confirms it by a read, since its view may be old |
 
+**A wrong guess.** At first a skipped log counted as gone even if no other could vouch, as beside a wiped one. That recorded a loss, which stayed when the log came back with every write. An independent test, by a model, found it.
+Such a takeover now goes on waiting and asking, and only `node remove --force` turns that into a loss.
+
 **If the operator was wrong.** The takeover records the log, its epoch, and the last record that it found. A log that comes back with a later one marks the disk as doubtful before it releases anything.
 It cannot tell an acknowledged write from one that was in flight at the cut, so a busy disk may be named in vain. An earlier design kept those records in the log, but no tool could use them.
 A node that was cut off, and has not restarted, can get the owner's release first, and then reports nothing.

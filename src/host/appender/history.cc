@@ -169,12 +169,20 @@ std::set<NodeId> members_of(const pb::Disk& disk) {
 }
 
 std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies& testimonies) {
+  const auto is_skipped = [&](const pb::Member& member) {
+    const auto found = testimonies.find(member.node());
+    return found != testimonies.end() && found->second.skipped;
+  };
   bool provable = true;
   bool released = false;
   for (const pb::Epoch& epoch : disk.epochs()) {
     if (epoch.has_end()) continue;
     const Proof proof = prove_absence(epoch, copies, testimonies);
     if (proof == Proof::kWaiting) return std::nullopt;
+    // A loss would outlast the return of that log, which is the last that can tell.
+    if (proof == Proof::kImpossible && std::ranges::any_of(epoch.members(), is_skipped)) {
+      return std::nullopt;
+    }
     provable &= proof == Proof::kProved;
     released |= is_restored(disk, epoch.id()) && may_be_released(epoch, copies, testimonies);
   }

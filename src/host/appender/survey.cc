@@ -65,12 +65,15 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
 Task<> keep_asking(Inquiry& inquiry, NodeId node) {
   for (;;) {
     Result<Testimony> testimony = co_await attempt(ask(inquiry, node));
+    // A node that is skipped may yet come back.
+    inquiry.testimonies.erase(node);
+    const bool is_skipped = testimony && testimony->skipped;
     if (testimony) {
       inquiry.testimonies.emplace(node, std::move(*testimony));
       inquiry.heard.notify_all();
-      co_return;
+      if (!is_skipped) co_return;
     }
-    co_await inquiry.links.env().sleep(kRetryPause);
+    co_await inquiry.links.env().sleep(is_skipped ? kSurveyTimeout : kRetryPause);
   }
 }
 
@@ -93,7 +96,9 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
     if (co_await inquiry.heard.wait_until(late)) continue;
     late = kNever;
     std::set<NodeId> silent = members_of(disk);
-    for (const auto& [node, testimony] : inquiry.testimonies) silent.erase(node);
+    for (const auto& [node, testimony] : inquiry.testimonies) {
+      if (!testimony.skipped) silent.erase(node);
+    }
     if (!silent.empty()) co_await on_delay(*silent.begin());
   }
 }

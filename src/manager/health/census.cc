@@ -126,7 +126,7 @@ Census::Count Census::count() const {
   }
   for (const pb::Node& node : context_.roster.records().nodes) {
     if (!awaited.contains(node.id()) || context_.liveness.node_up(node.boot())) continue;
-    count.awaited.insert(meta::machine_of(node));
+    if (!node.is_skipped()) count.awaited.insert(meta::machine_of(node));
   }
   for (const auto& [name, host] : context_.roster.records().hosts) {
     if (users.contains(absl::HashOf(name))) count.needed_hosts.insert(name);

@@ -33,8 +33,10 @@ void judge_disks(pb::ClusterStatus& status, const Census::Count& count) {
   if (count.shut.disks != 0) {
     add(status, Problem::UNAVAILABLE, "a log is awaited for " + tally_text(count.shut),
         count.wait.substr(0, count.wait.find(": ")),
-        count.awaited.empty() ? "check the network between that host and the node"
-                              : meta::start_or_skip(count.awaited));
+        count.awaited.empty()
+            ? "start that node, or mend the network to it. If `start-without` has not helped, no "
+              "other log can tell: give it up with `millpond node remove --force`"
+            : meta::start_or_skip(count.awaited));
   }
   if (count.stuck.disks != 0) {
     add(status, Problem::DEGRADED, "the log cannot be destaged for " + tally_text(count.stuck),

@@ -76,6 +76,9 @@ bool skip_logs(Context& context, const std::string& machine) {
     return true;
   } catch (const Error& error) {
     if (error.code() != Code::kBusy && error.code() != Code::kNotFound) throw;
+    if (error.code() == Code::kNotFound && !has_member(context.config(), machine)) {
+      context.report_failure(machine, error.what());
+    }
     return false;
   }
 }
@@ -90,7 +93,7 @@ void start_without(Context& context, const Machines& machines) {
         "etcd goes on, but no manager answers. If disks wait once one does, repeat this");
   }
   for (const std::string& machine : machines) start.was_waiting |= skip_logs(context, machine);
-  if (start.was_waiting) return;
+  if (start.was_waiting) return context.note_effect();
   throw Error(Code::kNotFound,
               "nothing is waiting for {}: the metadata is served, and no node of that name is down",
               fmt::join(machines, " or "));
