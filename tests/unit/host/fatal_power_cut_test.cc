@@ -4,7 +4,6 @@
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -142,18 +141,17 @@ TEST_P(FatalPowerCut, SkippingALogGivesUpNoWriteThatIsKnownOf) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
-TEST_P(FatalPowerCut, ASkippedLogThatComesBackShouldEndTheLossBesideAWipedOne) {
+TEST_P(FatalPowerCut, ASkippedLogIsStillAwaitedBesideAWipedOne) {
   client->write(0, 1);
   cut_power(*first, [&] { second->log().wipe(); });
   world.run_for(kPatience);
   ASSERT_TRUE(start_without(*first));
   ASSERT_FALSE(try_open(0));
-  ASSERT_NE(record().loss(), "");
+  EXPECT_THAT(status(), HasSubstr("node remove --force"));
   cluster.start(*first);
   world.run_for(1min);
-  expect_to_fail("the disk is no longer down", record().loss().empty());
-  accept_loss();
-  EXPECT_EQ(open(1, attach(1, /*force=*/true))->read(0), 1);
+  EXPECT_EQ(record().loss(), "");
+  EXPECT_EQ(open(0)->read(0), 1);
 }
 
 TEST_P(FatalPowerCut, ANodeThatWasOnlyPausedIsNotSkippedAgain) {
