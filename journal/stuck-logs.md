@@ -15,7 +15,7 @@ one that it copies forward. It waits 3 s first, since destage is cheaper. It ask
 
 `Checking.ItFailsWhileABadRecordCannotBeDestaged` demanded the old failure. It now has the log cut off from the others, and another test shows the mending.
 
-## Room
+## Room: still open
 
 Of three equally full logs, each survivor must take half as much again as it holds. The test fills logs of 20 MiB with etcd down, kills one node, and later wipes two logs.
 
@@ -25,20 +25,19 @@ Of three equally full logs, each survivor must take half as much again as it hol
 | The takeovers' reserve | Not built. It is a sixteenth of a log, and a third is needed |
 | Never promise the last third of the chunks | 2 of 78 records found no room. Three eighths failed too |
 | Stop a host that says that it hears no manager | Not run. That signal is about managers and pools, and may miss an etcd that is down |
-| **Stop at half, once a log has had no release for 10 s** | Kept. No write is lost |
+| Stop at about half, once a log has had no release for 10 s | No write is lost, but it hangs healthy hosts. Taken out |
 
 The fixed reserve was the first choice, since it has no state. It failed for two reasons. A host needs promises from any two logs, but sends a record to its usual ones
 first, so one log passes its line; the limit must also refuse. And it shrinks a healthy log: owners were asked to destage 303 to 315 times where 180 to 240 are
 allowed (`LargerLogTest.OwnersAreAskedEvenlyAndForLargeBatches`).
 
-The line is at eight fifteenths, not two thirds, because the compactor leaves chunks that are three quarters full. At exactly half,
+The last option's line was at eight fifteenths, not two thirds, because the compactor leaves chunks that are three quarters full. At exactly half,
 `KnownRoomFaults.HostsThatTakeTheRoomInTurnWithoutAManagerTakeNoMoreThanThereIs` wrote 30.1 MB of the 30.7 that it needs.
 
-**The first rule stopped healthy hosts.** It held every host to the line. On real processes, one host that was cut off from the managers held over half of two logs, and an idle disk
-on another host then never wrote again: it had nothing to release, so nothing restarted the 10 s. Under 0.8.4 it waited 0.2 s at most. The tests of cut hosts had logs just under the rule's least size, and a writer that never paused.
-Letting each host try one record would not do, since two logs may each take a different one. So a log that gets no releases now reads the metadata every 2 s. While that works, the line holds only for hosts that hear no manager or reach no pool.
+It passed the simulator, the drills and the test, and was then tried by another model on real processes. A host that was cut off or dead held over half of the logs. An idle disk
+on a healthy host had nothing to release, so the logs counted as stuck, and its writes waited for ever. A log that also tried the metadata every 2 s, and spared hosts that could destage,
+mended that, at the price of more state. But the rule still halved what guests can write while etcd is down.
+And it was no whole cure: a log cannot tell a burst from a stall until time has passed, and without the metadata only an epoch's own members can take copies.
 
-**Cost.** Guests write about half as much during an outage of etcd before they wait.
-
-**What remains.** A log cannot tell a burst from a stall until time has passed. One that passes half within those 10 s, or was overloaded before, may lack room for some copies.
-Without the metadata only an epoch's own members can take copies, so among more than three logs one spare can still fill. Only a fixed reserve of half of every log would end both.
+So `FullStuckLogs.ShouldHaveRoomForTheRecordsOfOneThatIsLost` is expected to fail. A next try should count only the records of hosts that are stuck, and let logs grow to pay for the reserve.
+The test of that mending went with the rule. It needs the logs to stop at half: with no reserve, two hosts that are cut off may fill them, and one seed of three then waited.

@@ -27,8 +27,6 @@ namespace {
 using log::Verdict;
 using ConnectionPtr = std::shared_ptr<rpc::Connection>;
 
-constexpr Duration kStuckAfter = 10s;
-
 // The log as recovery found it.
 struct Storage {
   Storage(Device opened, const Pins& pins)
@@ -65,9 +63,6 @@ class Service::State {
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
-  uint64_t room_while_stuck(bool hears_manager, uint64_t slack = 0) const;
-  bool holds_little() const;
-  Task<> try_metadata_while_stuck(meta::Client meta);
   bool may_release(const rpc::Connection& from, DiskId disk) const;
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
@@ -90,8 +85,6 @@ class Service::State {
   admission::Governor governor_;
   admission::TenantShares tenants_;
   admission::LagMeter lag_{env_};
-  Time flowing_at_ = env_.now();  // when it last got a release, or held too little to ask for one
-  Time metadata_read_at_ = Time::min();
   Debt debt_;
   Fetcher fetcher_;
   Peers peers_;
@@ -158,7 +151,6 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     peer.bytes_since_manager = 0;
   });
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
-    flowing_at_ = env_.now();
     peers_.of(from)->bytes_since_manager = 0;
     reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
     if (may_release(*from, release.disk())) index_.release(release);
@@ -184,37 +176,6 @@ bool Service::State::has_had_its_part(SessionId session, uint64_t bytes) const {
   const double taken = space.fill() * static_cast<double>(space.ordinary_bytes());
   return bytes + static_cast<uint64_t>(taken) > space.whole_bytes() &&
          sessions_.has_rival(session, env_.now());
-}
-
-// Records that cannot be destaged get their copies again in other logs, if one is lost. Of three
-// logs, each survivor must then take half as much again as it holds, in chunks that may be only
-// three quarters full. So a log that gets no releases stops when its records take just over half of
-// it. A tiny one, which a few writes fill, can spare nothing.
-//
-// A host that could destage goes on. Else one that cannot would stop it for good, if it was idle
-// and so has nothing to release.
-uint64_t Service::State::room_while_stuck(bool hears_manager, uint64_t slack) const {
-  const Space& space = storage_->space;
-  const Time since = hears_manager ? std::max(flowing_at_, metadata_read_at_) : flowing_at_;
-  if (space.capacity_bytes() < 16 * kMiB || env_.now() < since + kStuckAfter) return UINT64_MAX;
-  const uint64_t most = space.whole_bytes() * 8 / 15 + slack;
-  return most - std::min(most, space.live_bytes());
-}
-
-bool Service::State::holds_little() const {
-  return storage_->space.live_bytes() < storage_->space.whole_bytes() / 4;
-}
-
-// A host hears its manager even while etcd is down.
-Task<> Service::State::try_metadata_while_stuck(meta::Client meta) {
-  constexpr Duration kBetweenTries = kStuckAfter / 5;
-  for (;; co_await env_.sleep(kBetweenTries)) {
-    if (holds_little() || env_.now() < flowing_at_ + kBetweenTries) continue;
-    meta::Reader reader(meta);
-    if (co_await attempt(with_timeout(env_, kBetweenTries, reader.get(meta::cluster_key())))) {
-      metadata_read_at_ = env_.now();
-    }
-  }
 }
 
 // The answer to an append that is not to be written.
@@ -246,12 +207,6 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero && !is_recopied;
   if (is_write && has_had_its_part(peer->session, peer->bytes_since_manager)) {
     probe("log.host_had_its_part");
-    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
-    return;
-  }
-  // A host sends a record to its usual logs first, even if it was others that promised the room.
-  if (is_write && room_while_stuck(/*hears_manager=*/true, log::kMaxRecordBytes) == 0) {
-    probe("log.kept_room_for_repair");
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
     return;
   }
@@ -338,7 +293,6 @@ Task<> Service::State::time_drive() {
 Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   const Time now = env_.now();
   sessions_.note_renewal(request, now);
-  if (holds_little()) flowing_at_ = now;
   const bool yields = sessions_.must_yield(request, now);
   if (request.waiting() && !yields) {
     governor_.note_waiting(now, request.lowest());
@@ -359,9 +313,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
     const uint64_t stranded = request.room().stranded();
     const uint64_t held = std::max(stranded, reservations_.unreleased(request.session(), now));
     const bool is_barred = stranded > 0 && has_had_its_part(request.session(), held);
-    const uint64_t most = is_barred ? 0 : room_while_stuck(request.hears_manager());
-    const Space::Room room{.ordinary = std::min(writer_.room().ordinary, most),
-                           .front = std::min(writer_.room().front, most)};
+    const Space::Room room = is_barred ? Space::Room() : writer_.room();
     reply.set_room(reservations_.renew(request.room(), room, now));
   } else {
     reservations_.note_older_host(now);
@@ -454,7 +406,6 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(compactor_.run());
   upkeep.spawn(mender_.run());
   upkeep.spawn(time_drive());
-  upkeep.spawn(try_metadata_while_stuck(meta));
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));
   const rpc::Server server(network_, std::move(listener), router_);

@@ -16,7 +16,7 @@ void cut_from_pools(sim::Cluster& cluster, sim::Wires& wires, sim::Process& host
 
 class HostWithoutManager : public Site {
  protected:
-  explicit HostWithoutManager(uint64_t log_bytes = 16 * kMiB) : Site(256 * kMiB, log_bytes) {
+  HostWithoutManager() : Site(256 * kMiB, 16 * kMiB) {
     create("busy", 1 << 16);
     busy = open(1, "busy");
     busy->write(0, 1);
@@ -77,27 +77,6 @@ TEST_P(HostWithoutManager, MayFillThemIfNoHostReachesOne) {
   manager().kill();
   for (const Duration end = world.now() + 3min; world.now() < end; world.run_for(20ms)) keep_busy();
   EXPECT_GT(keep_busy(), 11 * kMiB);
-}
-
-// These keep room for a lost log's records while they get no releases.
-class CutHostOfLargerLogs : public HostWithoutManager {
- protected:
-  CutHostOfLargerLogs() : HostWithoutManager(20 * kMiB) {}
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, CutHostOfLargerLogs, kSeeds);
-
-// An idle disk has nothing to release, so it cannot show that way that its host can destage.
-TEST_P(CutHostOfLargerLogs, StopsNoDiskThatWasIdleThoughItHoldsOverHalf) {
-  client->write(0, 1);
-  wires.cut(host(0), manager());
-  wires.cut(host(1), manager());
-  world.run_for(5s);
-  for (const Duration end = world.now() + 1min; world.now() < end; world.run_for(1ms)) keep_busy();
-  wires.heal(host(0), manager());
-  world.run_for(1min);
-  for (uint64_t block = 0; block < 64; ++block) {
-    ASSERT_TRUE(client->succeeds(client->send_write(block, 2), 1s));
-  }
 }
 
 class QuicklyFilledLogs : public Site {
