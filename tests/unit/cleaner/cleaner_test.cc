@@ -118,10 +118,11 @@ TEST(Cleaner, ConvertsPlainBlocksOnceAndMergedLayersKeepTheirKeys) {
 }
 
 TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
-  for (uint64_t seed = 1; seed <= 11; ++seed) {
+  for (uint64_t seed = 1; seed <= 14; ++seed) {
     SCOPED_TRACE(seed);
     Site site(seed);
-    if (seed > 8) site.open_segments = 6;
+    if (seed > 8 && seed <= 11) site.open_segments = 6;
+    site.converts = seed > 11;
     site.start_cleaner("a");
     site.start_cleaner("b");
     make_image(site, 400);
@@ -143,6 +144,7 @@ TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
     site.world.run_for(kToFinish);
     site.expect_contents();
     EXPECT_LE(site.stored_blocks(), site.live_blocks() * 12 / 10);
+    EXPECT_EQ(sum_of(site, &pb::PoolReport::unencrypted_bytes) == 0, site.converts);
 
     while (!site.readers.empty()) site.remove(site.readers.begin()->first);
     site.world.run_for(10s);

@@ -225,6 +225,9 @@ Task<> go_back_in_time(Env& env) {
   EXPECT_FALSE((co_await store->read({})).went_back());
   cluster.kill(0);
   std::filesystem::remove_all(data);
+  EXPECT_FALSE(co_await attempt(with_timeout(env, 3s, cluster.launch(0)))) << "it started empty";
+
+  std::filesystem::remove_all(data);
   std::filesystem::rename(data + ".old", data);
   co_await cluster.start_all();
   EXPECT_TRUE((co_await read_patiently(env, *store, "a")).went_back());

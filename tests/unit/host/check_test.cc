@@ -258,7 +258,9 @@ TEST_P(Checking, ItFailsWhileABadRecordCanBeNeitherDestagedNorMended) {
   for (size_t i = 0; i < 3; ++i) host(i).kill();
   for (const sim::Member* other : {second, spare})
     wires.cut_one_way(first->process, other->process);
-  EXPECT_THAT(faults(), testing::Contains(HasSubstr("its log has bad copies")));
+  std::vector<std::string> found = faults();
+  std::erase_if(found, [](const std::string& each) { return each.contains("cannot reach"); });
+  EXPECT_THAT(found, ElementsAre(HasSubstr("its log has bad copies")));
 }
 
 TEST_P(Checking, ItNamesJustThoseThatReadALostBlock) {

@@ -101,9 +101,9 @@ TEST_P(MovedBlocks, ASilentHostHoldsUpOnlyOneRoundWhileRoomIsNeeded) {
 TEST_P(MovedBlocks, AreNotTakenForLostByADestageThatFindsThemMovedTwice) {
   ASSERT_TRUE(client->succeeds(client->send_write(0, 1, 256)));
   snapshot("d@a");
-  ASSERT_TRUE(client->succeeds(client->send_write(128, 2, 64)));
+  ASSERT_TRUE(client->succeeds(client->send_write(0, 2, 64)));
   snapshot("d@b");
-  ASSERT_TRUE(client->succeeds(client->send_write(32, 3, 96)));
+  ASSERT_TRUE(client->succeeds(client->send_write(64, 3, 96)));
   snapshot("d@c");
   world.run_for(2s);
   for (const size_t other : {1, 2}) host(other).kill();

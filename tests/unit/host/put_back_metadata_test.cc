@@ -285,12 +285,16 @@ TEST_P(PutBackMetadata, IsNotSuspectedForNodesThatWereRebuiltOrForOneMore) {
 TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
   lose_a_command_of_a_shared_store_after(3s);
   expect_alarm();
+  recover();
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(PutBackMetadata, IsNoticedThenIfItLacksOnlyTheLastMoment) {
   lose_a_command_of_a_shared_store_after(0s);
   expect_alarm();
   EXPECT_FALSE(is_carried_out(admin::kListDisks));
+  recover();
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
@@ -304,6 +308,8 @@ TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
   request.set_size(kMiB);
   EXPECT_FALSE(is_carried_out(admin::kCreateDisk, request));
   expect_alarm();
+  recover();
+  EXPECT_NE(record("last").id(), 0);
 }
 
 TEST_P(PutBackMetadata, IsNotSuspectedOfASharedStoreThatHasEverything) {

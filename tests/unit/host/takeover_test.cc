@@ -214,8 +214,6 @@ TEST_P(Takeover, ALogThatRestartsInTheMiddleGivesTheOldOwnerNoSecondCopy) {
   wires.cut(host(1), spare->process);
   const uint32_t term = record().term();
   ASSERT_TRUE(eventually([&] { return record().term() > term; }));
-  // If the disk went on to the third host, that would survey only after the restart.
-  host(record().owner() == host(1).name() ? 2 : 1).kill();
   world.run_for(1s);
 
   restart(*first);

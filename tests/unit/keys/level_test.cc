@@ -72,6 +72,30 @@ TEST_P(ClusterLevel, OutlastsMetadataFromBeforeTheUpgrade) {
   EXPECT_EQ(level(), cluster::kOwnLevel);
 }
 
+// The nodes have only their notes until the level rises.
+TEST_P(ClusterLevel, MetadataThatLacksTheLastCommandIsNotServedThoughThereIsNoCopyYet) {
+  pb::CreateDiskRequest request;
+  request.set_name("last");
+  request.set_size(kMiB);
+  const auto restart_with = [&](sim::MemoryStore::Copy copy) {
+    for (sim::Member* member : cluster.members()) member->process.kill();
+    cluster.store().put_back(std::move(copy));
+    start(cluster.members());
+  };
+  sim::MemoryStore::Copy old = cluster.store().save();
+  world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
+  sim::MemoryStore::Copy newest = cluster.store().save();
+
+  restart_with(std::move(old));
+  EXPECT_THAT(call(admin::kStatus, admin::health_request()).DebugString(),
+              testing::HasSubstr("has gone back in time"));
+  EXPECT_THROW(call(admin::kListDisks), Error);
+  EXPECT_THROW(call(admin::kResumeDeletion), Error);
+  restart_with(std::move(newest));
+  EXPECT_EQ(call(admin::kListDisks).disks_size(), 1);
+  EXPECT_EQ(level(), cluster::kOldestLevel);
+}
+
 TEST_P(ClusterLevel, IsKnownToAManagerThatStartsWhileAnotherIsAway) {
   remove_old_host();
   for (sim::Member* manager : managers) manager->process.kill();
