@@ -31,7 +31,7 @@ class Watches::Watch {
   }
 
   Revision taken() const { return taken_; }
-  bool is_left() const { return owner_.env_.now() - kLongestUntaken > untaken_since_; }
+  bool is_left() const { return end_ || owner_.env_.now() - kLongestUntaken > untaken_since_; }
 
   Task<pb::Changes> take(Duration patience) {
     Env& env = owner_.env_;
@@ -104,12 +104,13 @@ Watches::Watches(Env& env, Gateway& gateway, std::string prefix)
 Watches::~Watches() = default;
 
 Task<pb::Changes> Watches::changes(Revision after) {
+  // What such a watch still holds may be of an etcd that has since been replaced.
+  idle_.remove_if(std::mem_fn(&Watch::is_left));
   std::unique_ptr<Watch> watch;
   if (const auto found = std::ranges::find(idle_, after, &Watch::taken); found != idle_.end()) {
     watch = std::move(*found);
     idle_.erase(found);
   }
-  idle_.remove_if(std::mem_fn(&Watch::is_left));
   Result<pb::Changes> changes;
   if (watch) changes = co_await attempt(watch->take(kWatchPatience));
   if (!watch || !changes) {
