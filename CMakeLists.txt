@@ -29,10 +29,10 @@ elseif(MILLPOND_SANITIZE_THREADS)
   add_link_options(-fsanitize=thread)
 endif()
 if(MILLPOND_SANITIZE OR MILLPOND_SANITIZE_THREADS)
-  # Most of a file's cost is its headers, so this build and clang-tidy take files eight at a time.
+  # Most of a file's cost is its headers, so this build and clang-tidy take files 24 at a time.
   # The files of a folder must therefore not share a name, even in unnamed namespaces.
   set(CMAKE_UNITY_BUILD ON)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 8)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 24)
   # Precompiled headers would save little then, and this build shows that the code needs none.
   set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
 endif()
