@@ -14,6 +14,7 @@ Each passed in its strict form, so none had hidden a bug.
 | `Store.NoticesEtcdGoingBackInTime` | Nothing checked that a wiped lone member does not start | It must not have started after 3 s. It used to exit, and now waits for a recovery |
 | `Checking.ItFailsWhileABadRecord…` | Any other faults were allowed | Only those of the links that it cuts |
 | `PutBackMetadata.*` | All ran with the nodes' copy, so none tried the notes alone, which guard an upgrade | `ClusterLevel.MetadataThatLacksTheLastCommand…` does, but opens no disk |
+| `test_a_tenants_audit_log_names_no_other_tenant` | It had inherited a deleted neighbour's mark as an expected failure | An expectation again |
 | The simulator's upgrades | With no plain writer, nothing converted plain blocks under faults | Three more seeds of `Cleaner.TwoThatCompeteAndDie…` do. Only managers die there, so this is still less |
 
 ## Looser, and left so
@@ -22,6 +23,8 @@ Each passed in its strict form, so none had hidden a bug.
 |---|---|
 | `TrueRoom.APoolsIndexWaitsForAFileSystemThatCopiesOnWrite` | One of three file systems stays full, not all. In 0.8.4's form it **fails**: no index is written within its minute, since nothing is deleted until two nodes can add to their copies of the metadata. That is the copy's design. In 0.8.4 such a deletion waited for room too, one step later. All three are still full for 30 s, in which no pool may fail |
 | The tests that call `spare_metadata_copies` | Opening a disk needs writable pools. See stalled-pools-in-tests.md |
+| `test_queued_writes_land_behind_a_reader…` | For the same reason its reader reconnects while the nodes are frozen, where it first opened |
+| `FullStuckLogs.*`, which is new | It is expected to fail, and its break is gone: the logs' reserve was taken out again. See stuck-logs.md |
 | `test_a_folder_that_was_put_back_serves_no_disk_unasked`, `test_a_folder_of_an_earlier_restore…` | An opening on old metadata may wait, where it had to fail. Neither accepts a byte before a recovery |
 | `ThreeFullRacks.*` | They turn the kept room off, as guests could not store that much otherwise. A rebuild now comes before guests' room, and `KeptRoomOfRacks.*` runs with the default |
 | `BucketTest`'s requests, from 6 to 11 and from 9 to 10 | A backup now checks what the bucket holds. The bounds on bytes are the same |

@@ -254,3 +254,12 @@ def test_a_manager_that_starts_while_another_is_away_knows_that_all_are_upgraded
     cluster.kill("manager0", "manager1")
     cluster.start("manager0")
     Tenant(cluster, "second")
+
+
+def test_a_tenants_audit_log_names_no_other_tenant(shared_cluster: Cluster) -> None:
+    vendor, customer = Tenant(shared_cluster, "vendor"), Tenant(shared_cluster, "customer")
+    vendor.make("golden", b"g" * 512)
+    vendor.cli("image", "offer", "golden@v1", "--to", customer.name)
+    log = vendor.cli("audit")
+    assert "image offer" in log
+    assert customer.name not in log
