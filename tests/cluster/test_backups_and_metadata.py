@@ -64,3 +64,21 @@ def test_a_layer_that_gets_other_contents_is_not_taken_for_the_removed_image(
     for name, data in contents.items():
         site.cli("backup", "restore", name, f"{name}-copy")
         assert_same(site.read(f"{name}-copy"), data, name)
+
+
+def test_a_disk_that_old_metadata_lacks_never_counts_as_removed(
+    site: Cluster, tmp_path: Path
+) -> None:
+    site.create("earlier", MIB)
+    file = recovery.back_up(site, tmp_path / "metadata")
+    site.create("later", MIB)
+    data = fill(site, "later")
+    site.cli("backup", "create", "later")
+    recovery.go_back_to(site, file)
+    site.cli("backup", "create", "earlier")
+    site.cli("resume-deletion")
+    site.create("other", MIB)
+    site.cli("backup", "create", "other")
+    site.cli("backup", "rm", "--removed")
+    site.cli("backup", "restore", "--all")
+    assert_same(site.read("later"), data)

@@ -12,6 +12,7 @@ from typing import Any
 import pytest
 from cluster import MIB, PATIENCE, assert_same, wait_until
 from s3 import Server
+from test_restore import OpenBug, require
 from test_second_site import Sites
 
 SIZE = 256 * 1024
@@ -210,6 +211,65 @@ def test_the_bucket_hears_of_the_trash_with_no_backup(pair: Pair) -> None:
         wait_until(lambda: not is_removed(), "its withdrawal")
     finally:
         pair.first.cli("trash", "keep", "0s")
+
+
+def test_a_disk_from_the_trash_is_not_taken_for_the_one_restored_in_its_place(pair: Pair) -> None:
+    first = pair.first
+    new_tenant(pair, "twins")
+    pair.add("twins:db")
+    first.cli("trash", "keep", "1h")
+    first.cli("disk", "rm", "twins:db")
+    first.cli("trash", "keep", "0s")
+    first.cli("backup", "restore", "twins:db")
+    first.cli("trash", "restore", "twins:db", "--as", "twins:old")
+    data = {name: pair.change(f"twins:{name}") for name in ("db", "old")}
+    pair.restore("twins")
+    assert pair.contents("twins") == data
+
+
+def test_a_name_means_its_last_disk_though_that_is_removed(pair: Pair) -> None:
+    new_tenant(pair, "last")
+    pair.add("last:db")
+    pair.first.cli("disk", "rename", "last:db", "last:old")
+    data = pair.add("last:db")
+    pair.first.cli("disk", "rm", "last:db")
+    pair.change("last:old")
+    pair.first.cli("backup", "restore", "last:db")
+    assert_same(pair.first.read("last:db"), data)
+
+
+def test_a_disk_removed_after_a_rehearsal_is_not_left_out_while_its_source_goes_on(
+    pair: Pair,
+) -> None:
+    second = pair.second
+    new_tenant(pair, "again")
+    pair.add("again:db")
+    pair.restore("again")
+    second.cli("backup", "create", "again:db")
+    second.cli("disk", "rm", "again:db")
+    wait_until(lambda: pair.bucket.objects("removed/again/"), "the notice")
+    data = pair.change("again:db")
+    again = ("--tenant", "again", "backup")
+    second.cli(*again, "follow", *pair.key)
+    (site,) = re.findall(r"at site (\w+)", second.cli(*again, "promote", status=None).stderr)
+    second.cli(*again, "promote", "--site", site)
+    assert pair.contents("again") == {"db": data}
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
+def test_a_disk_removed_before_its_new_site_has_backed_it_up_stays_removed(pair: Pair) -> None:
+    new_tenant(pair, "early")
+    for name in ("db", "gone"):
+        pair.add(f"early:{name}")
+    pair.restore("early")
+    pair.second.cli("disk", "rm", "early:gone")
+    pair.second.cli("backup", "create", "early:db")
+    early = ("--tenant", "early")
+    pair.first.cli("disk", "detach", "early:db", "early:gone")
+    pair.first.cli(*early, "backup", "follow", "--demote", *pair.second_key)
+    pair.first.cli(*early, "backup", "promote")
+    names = [disk["name"] for disk in pair.first.json(*early, "disk", "ls")]
+    require(names == ["db"], "the removed disk has come back")
 
 
 def test_a_tenant_gets_nothing_of_an_earlier_one_of_its_name(pair: Pair) -> None:

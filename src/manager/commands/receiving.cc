@@ -153,6 +153,21 @@ Task<> expect_following(meta::Reader& reader, meta::Transaction& transaction, st
   transaction.expect(meta::followings() / tenant, following->revision);
 }
 
+// The bucket would take two disks with one first id for one. So one in the trash gives it up.
+Task<> take_first_id(Context& context, meta::Reader& reader, meta::Transaction& transaction,
+                     std::string tenant, uint64_t first_id) {
+  std::vector<meta::Key<pb::Disk>> keys;
+  for (const auto& [entry, revision] : co_await reader.list(meta::trash())) {
+    if (meta::tenant_of(entry.name()) == tenant) keys.push_back(meta::disks() / entry.disk());
+  }
+  for (auto& trashed : co_await reader.get_all(std::move(keys))) {
+    if (!trashed || meta::first_id_of(trashed->record) != first_id) continue;
+    trashed->record.set_first_id(meta::new_id(context.env()));
+    transaction.expect(meta::disks() / trashed->record.id(), trashed->revision);
+    transaction.put(meta::disks() / trashed->record.id(), trashed->record);
+  }
+}
+
 Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
                      Discarding& discarding, pb::Disk& disk) {
   meta::Reader reader(context.meta);
@@ -168,6 +183,9 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   const std::string tenant(meta::tenant_of(disk.name()));
   meta::Transaction transaction(context.meta);
   if (request.follows()) co_await expect_following(reader, transaction, tenant);
+  if (disk.first_id() != before.first_id()) {
+    co_await take_first_id(context, reader, transaction, tenant, disk.first_id());
+  }
   const std::optional<SeenSnapshot> base = co_await find_base(reader, request);
   const LayerId base_layer = base ? base->snapshot.layer() : 0;
 

@@ -19,6 +19,8 @@ Id random_id();
 // What takes the place of a record. Every record is longer.
 inline constexpr std::string_view kRemoved = "removed\n";
 inline constexpr std::string_view kAbandoned = "abandoned\n";
+// In a notice, in place of kRemoved: the site lacks the disk since its metadata went back.
+inline constexpr std::string_view kLost = "lost\n";
 inline bool is_tombstone(const Bytes& content) {
   return content.text() == kRemoved || content.text() == kAbandoned;
 }
@@ -59,6 +61,7 @@ struct NoticeObject : Listed {
   Series series;
 
   bool says_removed() const { return size == kRemoved.size(); }
+  bool says_lost() const { return size == kLost.size(); }
 };
 
 // "acme/web/", which follows a kind's folder. `disk` has its tenant.

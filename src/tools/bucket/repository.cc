@@ -86,11 +86,15 @@ std::vector<SeriesState> Repository::series(const std::string& tenant) {
   for (const PointObject& record : parts_->catalog.records({.tenant = tenant})) {
     have_points[record.series] |= record.is_whole();
   }
-  const Removals removed = removals(tenant);
+  std::map<Series, NoticeObject> notices;
+  for (const NoticeObject& notice : list_notices(*parts_->store, tenant_stem(tenant))) {
+    notices[notice.series] = notice;
+  }
   std::vector<SeriesState> all;
   all.reserve(have_points.size());
   for (const auto& [each, has_points] : have_points) {
-    all.push_back({each, has_points, removed.contains(each.without_key())});
+    const NoticeObject& notice = notices[each.without_key()];
+    all.push_back({each, has_points, notice.says_removed(), notice.says_lost()});
   }
   return all;
 }
@@ -107,7 +111,8 @@ Removals Repository::removals(const std::string& tenant) {
 void Repository::note_removals(const std::vector<SeriesState>& changes) {
   in_parallel(changes.size(), kSmallRequestThreads, [&](size_t index) {
     const SeriesState& each = changes[index];
-    parts_->store->put(notice_name(each.series), bytes_in(each.is_removed ? kRemoved : ""));
+    const std::string_view otherwise = each.is_lost ? kLost : "";
+    parts_->store->put(notice_name(each.series), bytes_in(each.is_removed ? kRemoved : otherwise));
   });
 }
 

@@ -67,6 +67,7 @@ struct SeriesState {
   Series series;
   bool has_points = false;  // whole ones
   bool is_removed = false;
+  bool is_lost = false;  // its site lacks it, though nobody is known to have removed it
 };
 
 struct Verified {
@@ -119,7 +120,7 @@ class Repository {
   // These three need no key. A removed disk keeps its points, but a site's restore leaves it out.
   std::vector<SeriesState> series(const std::string& tenant = {});
   Removals removals(const std::string& tenant = {});
-  // Says whether the disk of each is removed.
+  // Says whether the disk of each is removed, lost or neither.
   void note_removals(const std::vector<SeriesState>& changes);
 
   // Whole points only. These two need no key, and cost one listing.

@@ -143,10 +143,20 @@ class PointWriter {
     store_.put(marker_, {});
   }
 
+  // An upload of several packs may have taken hours.
+  bool has_lost_nothing_meanwhile() const {
+    if (layer_.object.packs <= 1) return true;
+    const std::vector<PackObject> packs = list_packs(store_, layer_stem(series_, layer_.object.id));
+    const auto own = static_cast<uint64_t>(std::ranges::count(packs, 0U, &PackObject::round));
+    return own >= layer_.object.packs &&
+           !(base_ && fault_in([&] { catalog_.require_whole(*base_); }));
+  }
+
   // The layer is stored first. So whoever prunes after the base's removal sees it, or this sees
   // that removal.
   bool has_all_it_needs() const {
     if (!marker_.empty() && !store_.get(marker_, {})) return false;
+    if (!has_lost_nothing_meanwhile()) return false;
     if (!base_) return true;
     const std::optional<Bytes> record = store_.get(base_->name, {});
     return record && !is_tombstone(*record);

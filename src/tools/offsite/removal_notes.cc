@@ -49,17 +49,20 @@ Task<> RemovalNotes::compare(bool after_backups) {
       if (!meta::is_gone(disk)) present.insert(meta::first_id_of(disk));
     });
   }
-  // Metadata that has gone back in time lacks disks that nobody has removed.
-  const bool is_trusted = !cluster->record.deletion_stopped();
   std::erase_if(changes, [&](const bucket::SeriesState& each) {
-    return present.contains(each.series.disk) ? !each.is_removed : each.is_removed || !is_trusted;
+    return present.contains(each.series.disk) != (each.is_removed || each.is_lost);
   });
-  for (bucket::SeriesState& each : changes) each.is_removed = !each.is_removed;
+  // Metadata that has gone back in time lacks disks that nobody has removed.
+  for (bucket::SeriesState& each : changes) {
+    const bool is_absent = !present.contains(each.series.disk);
+    each.is_lost = is_absent && cluster->record.deletion_stopped();
+    each.is_removed = is_absent && !each.is_lost;
+  }
   const auto note = [changes](bucket::Repository& repository, const std::stop_token&) {
     repository.note_removals(changes);
   };
   co_await bucket_.run(access, note);
-  if (is_trusted) compared_at_ = here;
+  compared_at_ = here;
 }
 
 Task<> RemovalNotes::keep_up(std::function<bool()> leads) {

@@ -61,10 +61,21 @@ bool is_removed_at_its_site(const Listing& listing, const pb::RestorePoint& poin
       {std::string(meta::tenant_of(point.name().disk())), site_of(&point), point.disk_id()});
 }
 
+// A site that has removed the disk, as after a rehearsal, no longer outranks one that wrote on.
+const pb::RestorePoint& newest_claimed(const Points& points, const Listing& listing, Sites sites) {
+  const pb::RestorePoint& newest = newest_of(points, sites);
+  const auto is_covered = [&](const pb::RestorePoint& point) { return covers(newest, point); };
+  if (sites.chosen == 0 && site_of(&newest) == sites.own &&
+      is_removed_at_its_site(listing, newest) && !std::ranges::all_of(points, is_covered)) {
+    throw forked(last_of_each_site(points), sites.own);
+  }
+  return newest;
+}
+
 // Returns the point that has its name.
 const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sites sites) {
   try {
-    disk.newest = newest_of(disk.points, sites);
+    disk.newest = newest_claimed(disk.points, listing, sites);
   } catch (const Error& error) {
     disk.newest = std::unexpected(error);
   }

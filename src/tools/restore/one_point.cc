@@ -20,7 +20,9 @@ TenantChoice tenant_meant(bucket::Repository& repository, const std::string& ten
                        here, sites);
 }
 
-pb::RestorePoint newest_with_name(const Listing& listing, const std::string& name, Sites sites) {
+pb::RestorePoint newest_with_name(Listing listing, const std::string& name, Sites sites) {
+  // A removed disk yields its name to no earlier one, which may have been renamed since.
+  listing.removals.clear();
   const BucketDisk* meant = nullptr;
   const BucketDisks disks = disks_in(listing, sites);
   for (const auto& [id, disk] : disks) {

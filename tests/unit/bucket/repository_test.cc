@@ -452,6 +452,24 @@ TEST_F(BucketTest, NoPointIsWrittenOnOneThatLacksAnObject) {
   }
 }
 
+TEST_F(BucketTest, ALongBackupFailsIfAPackIsLostMeanwhile) {
+  const Snapshot& first = add("d", nullptr, {0, 10 * kMiB}, 10 * kMiB);
+  Snapshot second("d", 2, 10 * kMiB, &first);
+  second.change(0, 9 * kMiB);
+  const auto before = objects.all;
+  for (const bool is_of_base : {false, true}) {
+    objects.all = before;
+    const auto has_its_layer = [&](bool) { return objects.names("layers/").size() == 2; };
+    const auto lose_packs = [&] {
+      for (const std::string& name : objects.names("packs/")) {
+        if (before.contains(name) == is_of_base) objects.all.erase(name);
+      }
+    };
+    const auto back_it_up = [&] { back_up(*open(pause(has_its_layer, lose_packs)), second); };
+    EXPECT_TRUE(fails(Code::kStale, "while it was written", back_it_up)) << is_of_base;
+  }
+}
+
 TEST_F(BucketTest, BackingUpAgainPutsBackWhatIsLostAndMendsTheClones) {
   const Snapshot& image = add("golden", nullptr, {0, 17 * kMiB}, 17 * kMiB);
   const std::vector lost{objects.names("packs/")[2], objects.names("layers/")[0]};
