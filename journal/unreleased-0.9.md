@@ -1,5 +1,7 @@
 # 0.9.0 is kept, and not released
 
+This was so from 0.8.1 to 0.8.4. [merging-0.9.md](merging-0.9.md) tells how it came back.
+
 **Where it is.** Commit 9c983e1d has its whole tree. Its own commits, of which the last was 09b45711, were not kept, so the hashes in its entries cannot be checked out.
 The next commit goes back to the tree of 0.8.0, but for this journal.
 

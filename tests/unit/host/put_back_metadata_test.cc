@@ -36,7 +36,8 @@ class PutBackMetadata : public Site {
   template <class Request, class Reply>
   bool is_carried_out(rpc::Method<Request, Reply> method, Request request = {}) {
     admin::Client hasty(stage.network, cluster.manager_addresses());
-    return world.run(stage.process, attempt(hasty.call(method, request)), 1min).has_value();
+    return world.run(stage.process, attempt(hasty.call(method, std::move(request))), 1min)
+        .has_value();
   }
   void expect_alarm() {
     world.run_for(5s);
