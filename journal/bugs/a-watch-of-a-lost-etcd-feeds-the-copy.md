@@ -13,3 +13,5 @@ With two managers the nodes notice that their changes differ. With one, by readi
 Dropping only the ended ones would miss that.
 
 **Test.** `Watches.GiveNoChangeOfAnEtcdThatHasBeenReplaced`, on a real etcd, got "former" before the fix. The simulator could not find it, since its store has no watches.
+That this watch caused the failure on real processes is inferred from their logs. It was seen once: twelve plain recoveries of the unmended program did not bring it back.
+After the fix, seven recoveries with kills in their midst lost nothing.
