@@ -115,7 +115,7 @@ void Workers::Shared::work() {
   ++idle;
   while (true) {
     wanted.wait(lock, [this] { return stopping || !queued.empty(); });
-    if (stopping) return;
+    if (stopping) break;
     --idle;
     Jobs mine;
     mine.splice(mine.end(), queued, queued.begin());
@@ -137,6 +137,8 @@ void Workers::Shared::work() {
     if (first) doorbell.ring();
     lock.lock();
   }
+  ++ended;
+  thread_ended.notify_one();
 }
 
 }  // namespace millpond::os

@@ -15,6 +15,7 @@
 #include "runtime/os/descriptor.h"
 #include "runtime/os/heap.h"
 #include "runtime/os/strain.h"
+#include "runtime/os/workers.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {
@@ -106,6 +107,18 @@ LOOP_TEST(Offloading, OutlivesACancelledCaller) {
             Code::kUnavailable);
   *released = true;
   released->notify_all();
+}
+
+// After its patience it would leave the job to the thread, and never free it.
+LOOP_TEST(Offloading, EndsWithoutUsingUpItsPatienceIfNoJobHangs) {
+  const auto has_run = std::make_shared<std::atomic<bool>>(false);
+  {
+    Workers workers("patient", 1, Workers::Priority::kNormal, 1min);
+    TaskGroup caller(env);
+    caller.spawn(workers.run([has_run] { *has_run = true; }));
+    while (!*has_run) co_await env.sleep(1ms);
+  }
+  EXPECT_EQ(has_run.use_count(), 1);
 }
 
 Task<> sleep_for_ever(Env& env, std::atomic<bool>& started, bool& unwound) {
