@@ -129,7 +129,7 @@ def test_a_damaged_leader_is_outvoted_and_not_copied(
     damage(cluster)
     start_two_under_the_damaged_one(cluster)
     cluster.start("etcd2")
-    assert "starts from its own disk" in cluster.log("etcd2")
+    wait_until(lambda: "starts from its own disk" in cluster.log("etcd2"), "the third's choice")
 
     cluster.start("manager0")
     await_removal(cluster)
@@ -147,7 +147,7 @@ def test_a_leader_that_skips_every_entry_is_outvoted_and_not_copied(
     replace(b"consistent_index\0\0\0\0\0", b"consistent_index\0\0\0\0\1")(cluster)
     start_two_under_the_damaged_one(cluster)
     cluster.start("etcd2")
-    assert "starts from its own disk" in cluster.log("etcd2")
+    wait_until(lambda: "starts from its own disk" in cluster.log("etcd2"), "the third's choice")
 
     cluster.start("manager0")
     await_removal(cluster)
