@@ -27,16 +27,27 @@ constexpr Duration kDatabasePartTimeout = 30s;
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
 
+bool is_entry_of(const nlohmann::json& entry, const MemberAddress& member) {
+  return entry.is_object() && entry.value("peerURLs", nlohmann::json()) ==
+                                  nlohmann::json::array({"https://" + member.peer});
+}
+
 // Zero unless it is listed as a voter.
 uint64_t voters_id(const nlohmann::json& members, const MemberAddress& member) {
-  const nlohmann::json urls = nlohmann::json::array({"https://" + member.peer});
   for (const auto& each : members) {
-    if (each.is_object() && each.value("peerURLs", nlohmann::json()) == urls &&
-        !each.value("isLearner", false)) {
+    if (is_entry_of(each, member) && !each.value("isLearner", false)) {
       return each.value("id", uint64_t{0});
     }
   }
   return 0;
+}
+
+bool lists_most_elsewhere(const nlohmann::json& members, const MemberOptions& options) {
+  const auto is_elsewhere = [&](const nlohmann::json& entry) {
+    return std::ranges::none_of(options.members, std::bind_front(is_entry_of, entry));
+  };
+  return members.is_array() &&
+         2 * std::ranges::count_if(members, is_elsewhere) > std::ssize(members);
 }
 
 // The id that etcd gives a founder. A fresh start, which has another token, gives another.
@@ -158,7 +169,9 @@ Task<RollCall::Other> RollCall::ask(MemberAddress member) {
   }
   const Time now = network_.env().now();
   const Time since = learning_since_.try_emplace(name, now).first->second;
-  co_return Other{name, now - since < kSettlingTime ? Standing::kUnheard : Standing::kBehind};
+  co_return Other{.name = name,
+                  .standing = now - since < kSettlingTime ? Standing::kUnheard : Standing::kBehind,
+                  .has_moved = lists_most_elsewhere(members, options_)};
 }
 
 Task<std::vector<RollCall::Other>> RollCall::ask_all() {
@@ -292,6 +305,12 @@ Task<RollCall::Turn> RollCall::find_turn(std::vector<Other> others) {
     if (log_ && other.cluster != 0 && other.cluster != log_->cluster) continue;
     if (other.standing == Standing::kRunning) running.push_back(other.name);
     ahead += other.standing == Standing::kAhead;
+  }
+  if (!missing.empty() && std::ranges::any_of(others, &Other::has_moved)) {
+    throw Error(
+        Code::kUnavailable,
+        "etcd has no quorum, and knows most members by other addresses. If their machines "
+        "have moved, start the managers and the nodes, and run `millpond metadata recover`");
   }
   if (!missing.empty()) {
     throw Error(Code::kUnavailable,

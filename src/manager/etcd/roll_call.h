@@ -57,6 +57,7 @@ class RollCall {
     bool founding = false;
     std::string peer = {};  // these two only if it runs
     uint64_t id = 0;
+    bool has_moved = false;  // it knows most members by addresses that are not configured
   };
 
   // Members that run keep dialling this address with their certificates, which is no news.

@@ -153,7 +153,8 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,
         "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
-        "If most have lost their data or are damaged, run `millpond metadata recover`");
+        "If most have new addresses, have lost their data or are damaged, run `millpond metadata "
+        "recover`");
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());

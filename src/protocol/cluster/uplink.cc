@@ -55,7 +55,8 @@ Task<pb::Heartbeat> at_once(pb::Heartbeat heartbeat) { co_return heartbeat; }
                                   const std::string& machine, const std::string& removal) {
   throw Error(Code::kExists,
               "the {} {} is that of the machine at {}: choose another name, or, if that machine is "
-              "gone for good, run `millpond {}`",
+              "gone for good, run `millpond {}`. If it only has a new address, start its node "
+              "first, with the drives that it had",
               role, name, machine, removal);
 }
 
