@@ -149,9 +149,9 @@ uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_prog
   return data_bytes;
 }
 
-uint64_t write_differences(std::vector<std::string> server, const std::string& uri, uint64_t size,
-                           const OnProgress& on_progress) {
-  Client source(std::move(server));
+uint64_t write_differences(const std::vector<std::string>& server, const std::string& uri,
+                           uint64_t size, const OnProgress& on_progress) {
+  Client source(server);
   Client disk(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
   std::vector<bool> has_data(ceil_div(size, kMaxDataBytes));
   for (Client* side : {&source, &disk}) {

@@ -23,7 +23,7 @@ void stream(const std::string& uri, uint64_t size, std::ostream& out, const OnPr
 uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_progress);
 // Makes the disk `uri` equal to what `server` serves, by writing only the blocks that differ.
 // Returns how many bytes those are.
-uint64_t write_differences(std::vector<std::string> server, const std::string& uri, uint64_t size,
-                           const OnProgress& on_progress);
+uint64_t write_differences(const std::vector<std::string>& server, const std::string& uri,
+                           uint64_t size, const OnProgress& on_progress);
 
 }  // namespace millpond::backup
