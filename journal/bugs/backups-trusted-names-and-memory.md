@@ -48,7 +48,7 @@ So the name is mixed with the leap. After a recovery such an image is stored onc
 | A record in etcd for each removal, until the bucket is told | Misses a point that becomes whole as its disk goes, and leaks once there is no bucket |
 | **A notice for each removed disk, from comparing the bucket's listing with the metadata** | Taken. Without a notice the disk comes back, which loses nothing |
 
-Only the notice of the site with the newest point counts. None is written while deletion is stopped, since old metadata lacks disks that nobody removed.
+Only the notice of the site with the newest point counts. While deletion is stopped a missing disk is noted as lost, not removed, since old metadata lacks disks that nobody removed: see [what broke these fixes](../backups-tried.md).
 What remains: after a promotion, and before the new site's first backup of a disk, removing it at the old site marks it as removed. A restore names what it leaves out, and `--with-removed` takes it.
 
 Expiry went by name too, so a new disk could push out the only points of one that had been renamed. Now no disk's points count for another's, and `backup rm --removed` frees those of removed ones.

@@ -54,11 +54,12 @@ class ReadPlanner {
     if (layers_.front()->point.identity() == from.identity()) return {};
     if (auto changes = changes_since(top(1), from.identity())) return std::move(*changes);
     const std::optional<PointObject> record = catalog_.find(from);
-    if (!record) {
+    Chain other;
+    // One that has lost a layer must not keep a standby from going on.
+    if (!record || fault_in([&] { other = view_.chain_of(*record); })) {
       if (auto old = changes_since(top(chain_.size()), from.identity())) return std::move(*old);
       throw Error(Code::kNotFound, "the bucket has no {}", describe(from));
     }
-    Chain other = view_.chain_of(*record);
     size_t own = chain_.size();
     for (; own != 0 && !other.empty() && chain_[own - 1].id == other.back().id; --own) {
       other.pop_back();

@@ -470,6 +470,13 @@ TEST_F(BucketTest, ALongBackupFailsIfAPackIsLostMeanwhile) {
   }
 }
 
+TEST_F(BucketTest, APointThatHasLostALayerIsNoBaseForADifference) {
+  const Snapshot& held = add("d", nullptr, {0, kKiB});
+  objects.all.erase(objects.names("layers/")[0]);
+  const Snapshot& later = add("d", nullptr, {0, 2 * kKiB});
+  EXPECT_TRUE(fails(Code::kNotFound, "has no", [&] { restores(*open(), later, &held); }));
+}
+
 TEST_F(BucketTest, BackingUpAgainPutsBackWhatIsLostAndMendsTheClones) {
   const Snapshot& image = add("golden", nullptr, {0, 17 * kMiB}, 17 * kMiB);
   const std::vector lost{objects.names("packs/")[2], objects.names("layers/")[0]};
