@@ -47,6 +47,11 @@ Of 16 changes of site, 14 gave exactly the disks and bytes. The other two exited
 - The first site's own key had been deleted, so its points did not open, as `promote` said. There one disk also failed with a refusal from its host, `nbd_opt_go: ... Operation not supported`.
   **The cause is not known**, and it was seen once. The follower's last pass overlapped the promotion, and names had been swapped. My guess is that it renamed the disk, which ends its attachment: only the start of a transfer checks that the tenant is still followed.
 
+## A replaced key
+
+The second site followed every tenant, and the first replaced its master key and made a new tenant. `promote` exited 3 and named the disks that it could not open. With the new key, every byte was right.
+Until the first backup after `key replace`, only the former key opens the bucket. That is open, and the refusal is plain.
+
 ## Not tried
 
-`key replace`, a plain or forced `metadata recover` without `--from`, schedules, later tenants, namesake tenants beyond the earlier script, hosts as workers, and kills of a restore.
+A plain or forced `metadata recover` without `--from`, schedules, namesake tenants beyond the earlier script, hosts as workers, and kills of a restore.
