@@ -12,7 +12,7 @@ from cluster import Cluster, run, wait_until
 from libvirt_machine import (
     POLICIES, SOCKET, Machine, device_xml, domain_xml, qemu_waits_for_hosts,
 )
-from test_libvirt import LENIENT_HOOK, SOURCE, Machines, boot, flash, plain_device
+from test_libvirt import LENIENT_HOOK, SOURCE, Machines, boot, flash, medium_device, plain_device
 from test_libvirt_layouts import start_with_the_medium_alone
 
 shared_site, shared_cluster = test_libvirt.shared_site, test_libvirt.shared_cluster
@@ -27,16 +27,38 @@ def refused_boot(machine: Machine, xml: str, folder: Path) -> str:
     return machine.virsh("create", folder / "refused.xml", status=1)
 
 
-def test_a_backing_disk_gives_no_error_after_a_restart(
-    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
-) -> None:
-    a, code = machines[0], (tmp_path / "guest").read_bytes()
+def make_reading_image(cluster: Cluster, disk: str, folder: Path) -> str:
+    code = (folder / "guest").read_bytes()
     for old, new in ONLY_READING.items():
         assert code.count(old) == 1
         code = code.replace(old, new)
-    shared_cluster.create(base := f"{vm}-base", "4M")
-    shared_cluster.write(shared_cluster.attach(base), 0, code)
-    shared_cluster.cli("snapshot", "create", image := f"{base}@s")
+    cluster.create(disk, "4M")
+    cluster.write(cluster.attach(disk), 0, code)
+    cluster.cli("snapshot", "create", f"{disk}@s")
+    return f"{disk}@s"
+
+
+def test_a_snapshot_that_was_printed_for_another_host_outlasts_restarts(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    """The manager too, since it remembers which keys a host has had."""
+    (a, b), image = machines, make_reading_image(shared_cluster, f"{vm}-image", tmp_path)
+    boot(machines, domain_xml(device_xml(shared_cluster, image)), tmp_path)
+    a.migrate(b)
+    b.wait_for_work()
+    shared_cluster.kill("manager0", "host1")
+    shared_cluster.start("manager0", "host1")
+    shared_cluster.wait_for_health("ok")
+    b.wait_for_work()
+    for machine in machines:
+        machine.virsh("destroy", "vm", status=None)
+        (machine.root / "var/log/serial").unlink()
+
+
+def test_a_backing_disk_gives_no_error_after_a_restart(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    a, image = machines[0], make_reading_image(shared_cluster, f"{vm}-base", tmp_path)
     run("qemu-img", "create", "-f", "qcow2", tmp_path / "top", "4M")
     xml = domain_xml(
         f"<disk type='file'><driver type='qcow2'/><source file='{tmp_path}/top'/>"
@@ -205,3 +227,27 @@ def test_a_vm_migrates_with_a_medium_that_it_has_not_read_since_a_restart(
     a.wait_for_work()
     a.migrate(b)
     b.wait_for_work()
+
+
+def test_a_vm_that_has_only_a_medium_boots_after_an_offline_migration(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    (a, b), file = machines, tmp_path / "medium.xml"
+    file.write_text(domain_xml(medium_device(shared_cluster.attach(f"{vm}@new"))))
+    a.virsh("destroy", "vm")
+    a.virsh("define", file)
+    a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+    b.virsh("start", "vm")
+    assert b.virsh("domstate", "--reason", "vm") == "running (booted)"
+
+
+def test_nobody_is_told_to_give_a_floppy_drive_error_policies(
+    shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
+) -> None:
+    """QEMU does not start with them."""
+    a, disk = machines[0], device_xml(shared_cluster, vm)
+    floppy = "<disk type='network' device='floppy'>{}<target dev='fda'/></disk>"
+    xml = domain_xml(disk + floppy.format(SOURCE.format(f"{vm}-idle")))
+    assert "use a file instead" in refused_boot(a, xml, tmp_path)
+    boot(machines, domain_xml(disk + floppy.format("").replace("network", "file")), tmp_path)
+    a.millpond("libvirt", "plug", "vm", f"{vm}-idle", SOCKET)

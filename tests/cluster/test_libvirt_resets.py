@@ -39,3 +39,9 @@ def test_a_stop_resets_a_disk_and_a_migration_or_a_save_does_not(tmp_path: Path)
         a.virsh("start", "vm")
         assert parent() == "golden@v3"
         a.virsh("destroy", "vm")
+
+        # What follows an offline migration is a boot too.
+        cluster.cli("disk", "on-stop", "desk", "--to", "golden@v1")
+        a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+        b.virsh("start", "vm")
+        assert parent() == "golden@v1"

@@ -44,6 +44,14 @@ bool has_error_policies(pugi::xml_node driver, bool read_only) {
          (read_only || is_chosen(writes));
 }
 
+// One whose medium has been ejected keeps a <source> with an index.
+bool is_empty_drive(pugi::xml_node disk) {
+  const auto names_data = [](pugi::xml_attribute each) {
+    return std::string_view(each.name()) != "index";
+  };
+  return disk.child("source").find_attribute(names_data).empty();
+}
+
 std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
   for (const pugi::xml_node element : metadata.children()) {
     const pugi::xml_attribute space = element.find_attribute([](pugi::xml_attribute each) {
@@ -86,7 +94,7 @@ Domain read_domain(pugi::xml_node root) {
                   .read_only = !disk.child("readonly").empty(),
                   .is_medium = device == "cdrom" || device == "floppy"};
     drive.outlasts_restart = has_error_policies(disk.child("driver"), drive.read_only);
-    if (!drive.outlasts_restart && !drive.read_only)
+    if (!drive.outlasts_restart && !drive.read_only && !is_empty_drive(disk))
       domain.impatient_drives.push_back(drive.target);
     add_sources(disk, drive, domain.disks);
   }

@@ -36,6 +36,14 @@ std::string way_text(const std::string& way, const Domain& domain) {
   return way + (domain.stamp ? Stamp{domain.stamp->process, domain.stamp->snapshots}.xml() : "");
 }
 
+// An offline migration is announced like a live one, but ends by defining the VM, and starts none.
+std::optional<std::string> take_way(const Domain& domain) {
+  const Note note = way_note(domain.name);
+  const bool is_defined_since = note.predates(fmt::format("/etc/libvirt/qemu/{}.xml", domain.name));
+  std::optional<std::string> way = note.take();
+  return is_defined_since && way == kMigrate ? std::nullopt : way;
+}
+
 std::string with_advice(const std::string& problem, const std::string& advice,
                         const Domain& domain) {
   return fmt::format(
@@ -155,7 +163,7 @@ Verdict attach_for_migration(const VmDisks& disks, const Domain& domain, bool ch
 }
 
 Verdict attach_as_noted(const config::Config& config, const VmDisks& disks, const Domain& domain) {
-  const std::optional<std::string> note = way_note(domain.name).take();
+  const std::optional<std::string> note = take_way(domain);
   const bool checks = !allowance_note(domain.name).take();
   const bool migrating = note == way_text(kMigrate, domain);
   if (checks) check_outlasts_restart(disks, domain, note);
@@ -231,7 +239,7 @@ void note_stopped(const VmDisks& disks, const Domain& domain) {
 
 void start_without_orders(const config::Config& config, const VmDisks& disks,
                           const Domain& domain) try {
-  const std::optional<std::string> note = way_note(domain.name).take();
+  const std::optional<std::string> note = take_way(domain);
   const bool migrating = note == way_text(kMigrate, domain);
   if (!migrating && note != way_text(kRestore, domain)) return disks.check_outlasts_restart();
   if (allowance_note(domain.name).take()) return;

@@ -45,6 +45,13 @@ std::optional<std::string> Note::take() const {
   return text;
 }
 
+bool Note::predates(const std::filesystem::path& file) const {
+  std::error_code no_note;
+  std::error_code no_file;
+  const auto left = std::filesystem::last_write_time(path_, no_note);
+  return left <= std::filesystem::last_write_time(file, no_file) && !no_note && !no_file;
+}
+
 void note_snapshots(const std::string& vm, const Snapshots& snapshots) {
   std::string text;
   for (const auto& [name, layer] : snapshots) text += fmt::format("{} {}\n", name, layer);

@@ -21,6 +21,8 @@ class Note {
   std::optional<std::string> read() const;
   // Reads and removes it.
   std::optional<std::string> take() const;
+  // Whether both exist, and `file` has been written since this was left.
+  bool predates(const std::filesystem::path& file) const;
 
  private:
   std::filesystem::path path_;

@@ -70,6 +70,17 @@ Task<> ask_source(rpc::Network& network, const host::Options& near, pb::ClientsQ
   found = co_await network.peer(address).call(control::kFindClients, query, kQuestionWait);
 }
 
+bool runs_here(const host::Options& host) {
+  return !host.address.empty() &&
+         setup::Place{bracketed(millpond::host_of(host.address))}.is_this_machine();
+}
+
+// The answer shows that the host has heard.
+Task<> trust_one(rpc::Network& network, const host::Options& host) {
+  network.peer(host.address).vouch({rpc::Right::Kind::kAnyDisk});
+  co_await network.peer(host.address).call(control::kFindClients, {}, kQuestionWait);
+}
+
 // This process and its parent, which for a hook is libvirt.
 meta::Processes askers() {
   meta::Processes processes;
@@ -85,10 +96,7 @@ Task<Reply> send_patiently(rpc::Network& network, const host::Options& host,
   const Time deadline = env.now() + kRestartWait;
   for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(env)) {
     const std::string address = co_await address_for_orders(network, host);
-    // This has no effect unless the machine has the cluster's key.
-    if (!host.address.empty() &&
-        setup::Place{bracketed(millpond::host_of(address))}.is_this_machine())
-      network.peer(address).vouch({rpc::Right::Kind::kAnyDisk});
+    if (runs_here(host)) network.peer(address).vouch({rpc::Right::Kind::kAnyDisk});
     const Result<Reply> reply =
         co_await attempt(network.peer(address).call(method, order, kOrderTimeout));
     if (reply) co_return *reply;
@@ -173,6 +181,20 @@ Task<> with_network(Env& env, const rpc::Handshake& handshake,
 }
 
 }  // namespace
+
+bool give_every_disk(const config::Config& config, const host::Options& host) try {
+  if (!runs_here(host)) return true;
+  const tls::Handshake handshake = config::handshake(config);
+  const std::function make = [&](rpc::Network& network) {
+    std::vector<Task<Result<>>> word;
+    word.push_back(attempt(trust_one(network, host)));
+    return word;
+  };
+  os::run([&](Env& env) { return with_network(env, handshake, make); });
+  return true;
+} catch (const Error&) {
+  return false;
+}
 
 void check_snapshots(const Snapshots& snapshots, const Stamp& stamp) {
   for (const auto& [name, id] : snapshots) {
@@ -318,11 +340,15 @@ void VmDisks::check_outlasts_restart() const {
         "9.2, use a file instead, which `millpond disk export {0} FILE` makes",
         impatient_->name);
   }
+  const char* remedy =
+      impatient_->target.starts_with("fd")
+          ? "A floppy drive has no error policies, so add <reconnect delay='31536000'/> to its "
+            "<source>. Before libvirt 9.2, use a file instead, which `millpond disk export` makes"
+          : "Add error_policy='stop' rerror_policy='stop' to that drive's <driver>, or 'report' if "
+            "it is to get them";
   throw Error(Code::kInvalid,
-              "a restart of the host would give the guest I/O errors on {}, which reads {}. Add "
-              "error_policy='stop' rerror_policy='stop' to that drive's <driver>, or 'report' if "
-              "it is to get them",
-              impatient_->target, impatient_->name);
+              "a restart of the host would give the guest I/O errors on {}, which reads {}. {}",
+              impatient_->target, impatient_->name, remedy);
 }
 
 Attached VmDisks::attach(const Memory& memory) const {

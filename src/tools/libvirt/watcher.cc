@@ -332,6 +332,15 @@ class Watcher {
   std::set<std::string> to_retry_;
 };
 
+// A host that restarts forgets what the hook gave it, and no record gives it its VMs' snapshots.
+[[noreturn]] void follow_restarts(const config::Config& config, const host::Options& host) {
+  for (std::filesystem::file_time_type known;; std::this_thread::sleep_for(500ms)) {
+    std::error_code is_down;
+    const auto began = std::filesystem::last_write_time(host.socket, is_down);
+    if (!is_down && began != known && give_every_disk(config, host)) known = began;
+  }
+}
+
 }  // namespace
 
 void watch_vms(const config::Config& config) {
@@ -340,7 +349,10 @@ void watch_vms(const config::Config& config) {
   Watcher watcher(config);
   std::vector<std::string> sockets;
   sockets.reserve(config.hosts.size());
-  for (const host::Options& host : config.hosts) sockets.push_back(host.socket);
+  for (const host::Options& host : config.hosts) {
+    sockets.push_back(host.socket);
+    std::thread(follow_restarts, std::cref(config), std::cref(host)).detach();
+  }
   std::thread(resume_vms, sockets).detach();
   watcher.run();
 }
