@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kFirstWait = 15s;
 constexpr uint32_t kMostDoublings = 8;
 // How long a node must stay after its wait for its absences to be forgotten.
-constexpr Duration kMemory = 10min;
+constexpr Duration kAbsenceMemory = 10min;
 constexpr uint32_t kFlapsFrom = 3;
 // A slow node looks sound now and then, because hosts spare it.
 constexpr Duration kAilmentLasts = 2min;
@@ -21,7 +21,7 @@ bool is_absent(const pb::NodeView& node) { return !node.up() || node.ailment() =
 }  // namespace
 
 bool Absences::Record::flaps(Time now) const {
-  return count >= kFlapsFrom && now < trusted_at + kMemory;
+  return count >= kFlapsFrom && now < trusted_at + kAbsenceMemory;
 }
 
 bool Absences::Record::is_to_be_left(Time now) const {
@@ -39,7 +39,7 @@ void Absences::note(const pb::ClusterView& view, Time now) {
     const bool restarted = std::exchange(record.boot, node.node().boot()) != record.boot && !is_new;
     if (restarted && !was_absent) record.starting_until = now + kSilence;
     if ((record.is_absent || restarted) && !was_absent) {
-      if (now >= record.trusted_at + kMemory) record.count = 0;
+      if (now >= record.trusted_at + kAbsenceMemory) record.count = 0;
       if (!is_new && !in_outage(now)) ++record.count;
     }
     if ((was_absent || restarted) && record.count > 0) {

@@ -13,7 +13,7 @@
 namespace millpond::manager {
 namespace {
 
-constexpr Duration kTick = 100ms;
+constexpr Duration kDealerTick = 100ms;
 // A large site's hosts are gone through less often than each tick.
 constexpr Duration kTickPerHost = 100us;
 // In each, peaks are noted and one host may relieve a log.
@@ -87,7 +87,7 @@ Task<> Dealer::run() {
   Env& env = meta_.env;
   uint64_t dealt_with = 0;
   for (Time round_at = env.now() + kRound;;) {
-    co_await env.sleep(std::max(kTick, kTickPerHost * std::ssize(roster_.records().hosts)));
+    co_await env.sleep(std::max(kDealerTick, kTickPerHost * std::ssize(roster_.records().hosts)));
     const bool is_round = env.now() >= round_at;
     if (is_round) {
       round_at = env.now() + kRound;
