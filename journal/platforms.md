@@ -47,3 +47,20 @@ The two faults that had been reported, an operand's name that CLI11 2.4 rejects 
 | 1 | The trial's own mistake, a copied program without its helper |
 
 Once Selenium started, the page's test met a line in the browser's log from Chromium's own start page. It now leaves out lines from `chrome:` addresses.
+
+### `make run` and the package
+
+0.9.0 was tried in a fresh root from `debootstrap --variant=minbase`, with only `make`, `git` and certificates added. Nothing in the code had to change.
+The machine was saturated, so no time is given. The root ran on Debian 12's machine, without systemd: the units were checked, and not started.
+
+| Step | Result |
+|---|---|
+| `make run`: packages and build | Passed |
+| Its synthetic storm, 600 desktops | Every byte was right: 9.5 GiB read in the storm, 6.6 GiB read back |
+| Its recorded storm, 120 desktops | **Stopped by hand** after 15 s of booting. Its cluster took 27 GB of disk, and the trial had 10 |
+| `scripts/storm` with 12 recorded desktops | Every byte was right: 3.4 GiB read in the storm, 1.9 GiB read back |
+| `make package`, then install, reinstall and purge | Passed. `systemd-analyze verify` and `man --warnings` found nothing |
+| The package's call of `libvirt check`, with no VMs | Passed. A stand-in that fails did not fail the script |
+
+The small storm's `dev up` waited its whole two minutes for "the caches' memory". That looked like a fault of Debian 13, but 0.8.4 on Debian 12 stalls too.
+It waits until a node holds nine tenths of its cache's 1 GiB, which is 921 MiB. With logs of 128 MiB, nodes on both stayed at 916 to 918. The larger clusters did not stall. This is not mended.
