@@ -46,3 +46,22 @@ Each passed in its strict form, so none had hidden a bug.
 A copy's sight has no `last_change`, so `Standing::contradicts` tells `Holder` no more than the lineage does. I expected an operator's own etcd, put back and brought up to its old revision by another client,
 to replace the nodes' copy. It did not in 32 stagings, with and without a gap in the revisions, a slow etcd, a pause and a command meanwhile: `recover` always brought the last disk back.
 The three tests of such an etcd now end with that recovery.
+
+## Late changes
+
+A second reader, who wrote none of them, read these and every other edit to a test up to 2ded453c. Nothing ran.
+
+| Change | Verdict |
+|---|---|
+| The damaged leader's two tests wait for a line (dc4508a1) | As strict. Only a member that starts from its own disk writes it |
+| `test_a_stream_outlives_its_host_and_a_node` (dc4508a1) | As strict after the kills, and its bound is halved. **Looser before them**: it has 120 s of tries, and writes of 4 MiB. A stream of smaller writes is held to a bound by `StraightWrites.*`, in virtual time and after a warm-up |
+| `test_queued_writes_land_behind_a_reader…` (b6b94c0d) | The same fault, writes and assertions. It no longer covers a first opening, as said above |
+| The judge of idle disks (06c24d06) | Stricter for a disk that has had a client. One that never had any may now be detached a minute after its name was printed, as promise 7a allows |
+| Other edits | They add assertions, or move code |
+
+| Fix | Verdict |
+|---|---|
+| A loop's end (6bc98fb6), watches (20b41ef2) | No mistake found |
+| libvirt (b241c493) | None that loses data. `follow_restarts` borrows the configuration on a detached thread, so a service that is failing could crash as it exits |
+| A standby's lost layer (73a68228) | None. At worst it copies the whole disk |
+| Restores (ecace15d) | **One, open when this was written.** `newest_with_name` clears the removals that `newest_claimed` needs. So at a site that has removed its rehearsal's copy, `backup restore DISK` takes that old copy and does not ask for `--site`. A tenant's restore and a promotion do ask |
