@@ -64,4 +64,4 @@ A second reader, who wrote none of them, read these and every other edit to a te
 | A loop's end (6bc98fb6), watches (20b41ef2) | No mistake found |
 | libvirt (b241c493) | None that loses data. `follow_restarts` borrows the configuration on a detached thread, so a service that is failing could crash as it exits |
 | A standby's lost layer (73a68228) | None. At worst it copies the whole disk |
-| Restores (ecace15d) | **One, open when this was written.** `newest_with_name` clears the removals that `newest_claimed` needs. So at a site that has removed its rehearsal's copy, `backup restore DISK` takes that old copy and does not ask for `--site`. A tenant's restore and a promotion do ask |
+| Restores (ecace15d) | **One, since mended, with a test that failed first.** `newest_with_name` clears the removals that `newest_claimed` needs. So at a site that has removed its rehearsal's copy, `backup restore DISK` takes that old copy and does not ask for `--site`. A tenant's restore and a promotion do ask |

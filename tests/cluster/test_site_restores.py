@@ -249,6 +249,7 @@ def test_a_disk_removed_after_a_rehearsal_is_not_left_out_while_its_source_goes_
     second.cli("disk", "rm", "again:db")
     wait_until(lambda: pair.bucket.objects("removed/again/"), "the notice")
     data = pair.change("again:db")
+    assert "--site" in second.cli("backup", "restore", "again:db", *pair.key, status=None).stderr
     again = ("--tenant", "again", "backup")
     second.cli(*again, "follow", *pair.key)
     (site,) = re.findall(r"at site (\w+)", second.cli(*again, "promote", status=None).stderr)

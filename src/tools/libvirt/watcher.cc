@@ -351,7 +351,7 @@ void watch_vms(const config::Config& config) {
   sockets.reserve(config.hosts.size());
   for (const host::Options& host : config.hosts) {
     sockets.push_back(host.socket);
-    std::thread(follow_restarts, std::cref(config), std::cref(host)).detach();
+    std::thread(follow_restarts, config, host).detach();
   }
   std::thread(resume_vms, sockets).detach();
   watcher.run();

@@ -21,6 +21,7 @@ TenantChoice tenant_meant(bucket::Repository& repository, const std::string& ten
 }
 
 pb::RestorePoint newest_with_name(Listing listing, const std::string& name, Sites sites) {
+  const BucketDisks with_removals = disks_in(listing, sites);
   // A removed disk yields its name to no earlier one, which may have been renamed since.
   listing.removals.clear();
   const BucketDisk* meant = nullptr;
@@ -28,7 +29,7 @@ pb::RestorePoint newest_with_name(Listing listing, const std::string& name, Site
   for (const auto& [id, disk] : disks) {
     if (disk.name != name) continue;
     if (disk.doubt) throw Error(*disk.doubt);
-    meant = &disk;
+    meant = &with_removals.at(id);
   }
   if (meant != nullptr) return unwrap(meant->newest);
   throw Error(Code::kNotFound,
