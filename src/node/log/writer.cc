@@ -99,6 +99,8 @@ Task<> Writer::close_head() {
 }
 
 Task<> Writer::want_batch() {
+  // One that was wanted earlier may be on its way, with an older header.
+  while (batch_wanted_) co_await progress_.wait();
   batch_wanted_ = true;
   arrived_.notify_all();
   while (batch_wanted_) co_await progress_.wait();

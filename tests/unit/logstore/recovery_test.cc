@@ -314,6 +314,19 @@ TEST_F(DamageTest, ANewNodesLogIsNotTakenForAWipedOne) {
   EXPECT_FALSE(survey(1).damaged());
 }
 
+// The metadata's answer may come while the log's first batch is on its way.
+TEST(NewLog, IsNotTakenForAWipedOneHoweverLateTheMetadataAnswers) {
+  for (Duration delay = 5ms; delay <= 200ms; delay += 5ms) {
+    Rig rig;
+    rig.drive().write_latency = {50ms, 50ms};
+    rig.store.latency = {delay, delay};
+    rig.start();
+    rig.put_disk(1);
+    rig.restart();
+    EXPECT_FALSE(rig.survey(1).damaged()) << delay / 1ms << " ms";
+  }
+}
+
 TEST_F(DamageTest, AWipedLogAdmitsWhatItMayHaveHeld) {
   append_through(3);
   node.kill();
