@@ -33,7 +33,7 @@ constexpr auto kFields = std::to_array<Fields>({
     {"Layer", Setter::kManager, "id parent ancestors disk whole_size tenant made_for is_held"},
 
     // The owner's, only as it takes the snapshot.
-    {"Snapshot", Setter::kGivenHost, "stopped_vms"},
+    {"Snapshot", Setter::kGivenHost, "stopped_vms read_on"},
     {"Snapshot", Setter::kOwner, "name created intent identity id"},
     {"Snapshot", Setter::kManager,
      "disk layer size origin number given_to backed_up backed_up_as ancestry"},
