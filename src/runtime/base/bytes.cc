@@ -19,7 +19,7 @@ Bytes Bytes::allocate(size_t size) {
   auto* buffer = new (spares::take(sizeof(Inline) + size)) Inline(size);
   buffer->references_.store(1, std::memory_order_relaxed);
   bytes.lender_ = buffer;
-  bytes.data_ = reinterpret_cast<uint8_t*>(buffer + 1);
+  bytes.data_ = reinterpret_cast<uint8_t*>(buffer) + sizeof(Inline);
   bytes.size_ = size;
   return bytes;
 }

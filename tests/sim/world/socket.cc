@@ -35,6 +35,7 @@ Bytes Socket::Queue::pop(size_t size) {
 class Socket::Handle final : public Stream {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  // NOLINTNEXTLINE(bugprone-exception-escape): a socket is always shared
   ~Handle() override {
     if (socket_) socket_->close();
   }

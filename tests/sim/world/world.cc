@@ -35,6 +35,7 @@ constexpr auto kLater = [](const auto& a, const auto& b) {
 
 World::World(uint64_t seed) : random_(seed) { redirect_log(); }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a socket is always shared
 World::~World() {
   shut_down();
   events_.clear();
