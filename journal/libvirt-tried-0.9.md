@@ -42,6 +42,6 @@ Other cures that were considered:
 ## Limits that remain
 
 - From a host of 0.8.4, a VM is refused if its CD is a disk, or a snapshot that it has not read since that host restarted. That host cannot show its media. `allow-resume` moved the first.
-- Read, not run: a boot after an offline migration still misses its reset if the definition holds a copied stamp. So does one after an unused `allow-resume`.
-  With the service stopped, a VM of only printed snapshots starts only where they have been given.
+- A boot missed its reset after an offline migration with a copied stamp, or an unused `allow-resume`. That was [mended later](bugs/a-boot-that-was-not-expected-misses-its-reset.md).
+- Read, not run: with the service stopped, a VM of only printed snapshots starts only where they have been given.
 - Not tried: libvirt 9.2 and later, a migration that fails at its very end, and a late order of a start that was given up.

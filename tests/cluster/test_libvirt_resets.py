@@ -45,3 +45,24 @@ def test_a_stop_resets_a_disk_and_a_migration_or_a_save_does_not(tmp_path: Path)
         a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
         b.virsh("start", "vm")
         assert parent() == "golden@v1"
+        b.virsh("destroy", "vm")
+
+        # A boot that was taken for something else does not run on what the last one left.
+        def boot_takes(version: str) -> None:
+            cluster.cli("disk", "on-stop", "desk", "--to", f"golden@{version}")
+            assert "disk desk has not been reset" in b.virsh("start", "vm", status=1)
+            b.virsh("start", "vm")
+            assert parent() == f"golden@{version}"
+
+        b.millpond("libvirt", "allow-resume", "vm")
+        boot_takes("v2")
+        b.wait_for_work()
+        b.migrate(a)
+        a.wait_for_work()
+        stamped = a.virsh("dumpxml", "--migratable", "vm")
+        assert "millpond" in stamped.partition("</metadata>")[0]
+        a.virsh("destroy", "vm")
+        (tmp_path / "stamped.xml").write_text(stamped)
+        a.virsh("define", tmp_path / "stamped.xml")
+        a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)
+        boot_takes("v3")

@@ -282,6 +282,7 @@ Task<pb::VmAttached> Attaching::try_attach_vm(const pb::VmOrder& order,
   co_await clients_.await_departures(disk.id());
   clients_.tidy(disk);
   pb::VmAttached attached;
+  attached.set_is_unreset(!order.boots() && !order.read_only() && changes_at_stop(disk));
   if (const pb::Attachment* own = find_in_use(disk, host, order);
       own != nullptr &&
       context_.env.read_pid_file(order.pid_file()) == own->client().process().pid()) {

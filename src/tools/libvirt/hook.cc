@@ -29,6 +29,7 @@ struct Verdict {
 
 Note way_note(const std::string& vm) { return {"way", vm, 10min}; }
 Note verdict_note(const std::string& vm) { return {"verdict", vm}; }
+Note unreset_note(const std::string& vm) { return {"unreset", vm}; }
 Note allowance_note(const std::string& vm) { return {"allowed", vm, 10min}; }
 
 // With the stamp in it, few notes that are left over match a later start.
@@ -81,6 +82,7 @@ void check_outlasts_restart(const VmDisks& disks, const Domain& domain,
 std::string attach(const VmDisks& disks, const Domain& domain, const Memory& memory = {}) {
   const Attached attached = disks.attach(memory);
   note_snapshots(domain.name, attached.snapshots);
+  unreset_note(domain.name).leave(attached.unreset);
   return attached.in_use;
 }
 
@@ -201,7 +203,7 @@ void check_started(const VmDisks& disks, const Domain& domain) {
     throw Error(Code::kNotFound, "the start of {} has left no {}: try again", domain.name,
                 vm ? "note" : fmt::format("process in {}", kRunDirectory));
   }
-  const char* way = kBoot;
+  std::string_view way = kBoot;
   if (has_argument(vm->process, "-incoming") || has_argument(vm->process, "-loadvm") ||
       vm->job != Job::kStart) {
     way = vm->job == Job::kMigrationIn ? kMigrate : kRestore;
@@ -212,6 +214,14 @@ void check_started(const VmDisks& disks, const Domain& domain) {
     show_number(meta::no_copy_file(pid_file_of(domain.name)), vm->process.pid());
   const size_t end = verdict->find('\n');
   if (verdict->find(way) > end) throw Error(Code::kStale, "{}", verdict->substr(end + 1));
+  // Only now is it known to be a boot. The notes that hid this are gone, so the next start resets.
+  const std::string unreset = unreset_note(domain.name).take().value_or("");
+  if (way == kBoot && !unreset.empty()) {
+    throw Error(Code::kStale,
+                "a restore or a migration of this VM was expected, so disk {} has not been reset "
+                "for a boot: start it again",
+                unreset);
+  }
 }
 
 void note_saved(const VmDisks& disks, Domain domain, const Status& last) {
@@ -297,6 +307,7 @@ void run_hook(const config::Config& config, const std::string& operation, const 
   } else if (operation == "release") {
     way_note(domain.name).take();
     verdict_note(domain.name).take();
+    unreset_note(domain.name).take();
     forget_snapshots(domain.name);
     std::filesystem::remove(meta::no_copy_file(pid_file_of(domain.name)));
     disks.release();

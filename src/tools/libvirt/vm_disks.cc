@@ -118,6 +118,7 @@ Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder 
   if (reply.is_next()) {
     attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply.source());
   }
+  if (reply.is_unreset()) attached.unreset = order.name();
   if (reply.snapshot_id() != 0) attached.snapshots[order.name()] = reply.snapshot_id();
 }
 

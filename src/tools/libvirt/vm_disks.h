@@ -22,7 +22,8 @@ struct Memory {
 };
 
 struct Attached {
-  std::string in_use;  // "disk a is in use on b", if one stays another's until it is confirmed
+  std::string in_use;   // "disk a is in use on b", if one stays another's until it is confirmed
+  std::string unreset;  // a disk that would have been reset, had the VM been known to boot
   Snapshots snapshots;
 };
 
