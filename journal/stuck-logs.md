@@ -15,7 +15,7 @@ one that it copies forward. It waits 3 s first, since destage is cheaper. It ask
 
 `Checking.ItFailsWhileABadRecordCannotBeDestaged` demanded the old failure. It now has the log cut off from the others, and another test shows the mending.
 
-## Room: still open
+## Room: the first attempt
 
 Of three equally full logs, each survivor must take half as much again as it holds. The test fills logs of 20 MiB with etcd down, kills one node, and later wipes two logs.
 
@@ -39,5 +39,27 @@ on a healthy host had nothing to release, so the logs counted as stuck, and its 
 mended that, at the price of more state. But the rule still halved what guests can write while etcd is down.
 And it was no whole cure: a log cannot tell a burst from a stall until time has passed, and without the metadata only an epoch's own members can take copies.
 
-So `FullStuckLogs.ShouldHaveRoomForTheRecordsOfOneThatIsLost` is expected to fail. A next try should count only the records of hosts that are stuck, and let logs grow to pay for the reserve.
 The test of that mending went with the rule. It needs the logs to stop at half: with no reserve, two hosts that are cut off may fill them, and one seed of three then waited.
+
+## Room: the second attempt
+
+Every option above takes the room from guests, inside the log. It has to come from outside.
+
+| Option | Result |
+|---|---|
+| The log's file grows | Not built. A log on a block device cannot, and that is the usual drive |
+| Room set aside when a log is made | Not built. Logs of 0.8.4 would never gain it, and a healthy cluster would pay for it |
+| Ordinary segments in a group of their own | Not built. Listings, repair and the reports would all have to skip that group |
+| **The log overflows to its pool** | Kept. The pools already keep back the room for a lost domain, and a log is a sixteenth of its pool |
+
+Only a record whose mark is its own number overflows, and only after the log has refused it. So admission, promises and the reserves are as they were, no rule asks
+whether a host is stuck, and hosts and messages are unchanged. The pool takes such a batch only within repair's limit, which leaves room to destage all that the log holds.
+
+The records join the log's index at positions past any log's end. So surveys, fetches, releases, audits and the mender needed no new case. They are left out of the log's live bytes and credits, or
+they would hold healthy hosts back after the log had emptied. They are never lent to scattered segments. A batch is sealed with the node's id and not the log's secret, since it may be the last copy when that log is replaced.
+
+The test that was expected to fail passes with the same load: 12 disks fill three logs of 20 MiB, and every acknowledged write is read back from the one log that is left. It also passes with a power cut of that node
+between. No batch overflows before the node is lost, and all are erased once the disks destage.
+
+**What still limits it.** A copy needs room in the log or in the pool, so it waits while both are full, as a rebuild does. Without the metadata only the epoch's spare can take it.
+Plain records, from before 0.8.0, do not overflow, since the pool would not know to wipe them.

@@ -15,7 +15,7 @@ A disk with no key is taken over again whenever it loses a log, as far as a new 
 
 **Limits.** The copies take ordinary room in a log, so they wait while the logs are full too. Without the metadata only the epoch's spare can take them. A record that rots in a log which keeps running starts no copy.
 
-Rot was [mended later](../stuck-logs.md). Full logs were not.
+Rot and full logs were [mended later](../stuck-logs.md).
 
 **Rejected.** Appending the tail as a takeover does: that goes to the logs' reserve, which tails would fill. An epoch of its own for the copies: it needs the metadata, and its id would
 supersede an epoch that is being drafted.

@@ -19,7 +19,7 @@ static_assert(framed_bytes(1, log::kMaxDataBytes) + 2 * kBlockBytes <= kMinChunk
 constexpr uint64_t kMaxChunkBytes = 32 * kMiB;
 constexpr uint64_t kChunksWanted = 256;
 constexpr uint64_t kMinLogBytes = 2 * kMiB;
-constexpr uint64_t kMaxLogBytes = 2 * kTiB;  // what Entry::sector can address
+constexpr uint64_t kMaxLogBytes = kOverflowAt;  // what Entry::sector can address
 constexpr int kReadAttempts = 3;
 constexpr size_t kMostBadBlocks = 16;
 
@@ -232,7 +232,9 @@ Task<Device::Use> Device::use_of(Env& env, std::string path, uint64_t size_if_ne
 
 Task<Window> Device::read(uint64_t start, uint64_t end) {
   start = round_down(start, kBlockBytes);
-  Bytes bytes = co_await read_patiently(*file_, start, round_up(end, kBlockBytes) - start);
+  const uint64_t size = round_up(end, kBlockBytes) - start;
+  if (start >= kOverflowAt) co_return Window(layout_, start, co_await read_overflow_(start, size));
+  Bytes bytes = co_await read_patiently(*file_, start, size);
   co_return Window(layout_, start, std::move(bytes));
 }
 

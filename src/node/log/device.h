@@ -1,6 +1,7 @@
 // The file or block device under a log, and its superblock. Belongs to the log's thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
@@ -48,6 +49,10 @@ class Device {
   // Mends the copies of the superblock that are bad, and returns how many were.
   Task<uint64_t> audit();
 
+  // For positions from kOverflowAt on.
+  using OverflowReader = std::function<Task<Bytes>(uint64_t position, uint64_t size)>;
+  void read_overflow_through(OverflowReader reader) { read_overflow_ = std::move(reader); }
+
   // Reads the blocks that cover the range. Tries a few times before it throws.
   Task<Window> read(uint64_t start, uint64_t end);
   // As read, with zeros for the blocks that cannot be read, whose positions it adds to `bad`.
@@ -78,6 +83,7 @@ class Device {
   std::unique_ptr<drive::WatchedFile> file_;
   Layout layout_;
   Bytes superblock_;
+  OverflowReader read_overflow_;
   std::unique_ptr<Semaphore> superblock_at_rest_ = std::make_unique<Semaphore>();
   bool expects_pieces_ = false;
   bool takes_pieces_ = false;

@@ -136,6 +136,7 @@ uint64_t Window::put_batch(Header header, std::span<Listing> listings,
   for (size_t i = 0; i < listings.size(); ++i) {
     const uint64_t padded = round_up(data[i].size(), kSectorBytes);
     CHECK(listings[i].entry.data_bytes() == padded);
+    listings[i].entry.overflowed = 0;
     listings[i].entry.sector =
         static_cast<uint32_t>((data[i].empty() ? start_ : position) / kSectorBytes);
     std::fill(std::copy_n(data[i].data(), data[i].size(), at(position)), at(position + padded), 0);

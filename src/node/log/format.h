@@ -15,6 +15,9 @@ using ChunkId = uint32_t;
 using Generation = uint64_t;  // counts the uses of chunks, from 1; a chunk never used has 0
 
 inline constexpr ChunkId kNoChunk = UINT32_MAX;
+// In memory, batches that have overflowed lie from this position on, which is past any log's end.
+inline constexpr uint64_t kOverflowAt = 2 * kTiB;
+inline constexpr uint64_t kOverflowStride = kMiB;
 
 // What the superblock fixes for the life of a log.
 struct Layout {
@@ -45,7 +48,7 @@ struct Entry {
   uint64_t copied : 1 = 0;  // forward, so it may lie after later records
   uint64_t torn : 1 = 0;    // of a mark: see Marks
   uint64_t pieces : 1 = 0;
-  uint64_t unused : 1 = 0;
+  uint64_t overflowed : 1 = 0;  // to the pool: see Overflow. Never stored
   uint32_t data_checksum = 0;
   uint32_t sector = 0;  // of its data in the log, or of its batch if it has none
 
@@ -53,7 +56,7 @@ struct Entry {
   bool is_mark() const { return seq == 0; }
   // Whether it has, or had, a guest's bytes unencrypted.
   bool is_plain() const { return !zero && !pointer && !pieces; }
-  uint64_t position() const { return sector * kSectorBytes; }
+  uint64_t position() const { return (overflowed ? kOverflowAt : 0) + sector * kSectorBytes; }
   uint64_t guest_bytes() const { return zero || lost ? 0 : pointer ? log::kPointerBytes : length; }
   // As they are stored.
   uint64_t data_bytes() const {

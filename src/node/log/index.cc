@@ -45,7 +45,7 @@ const Entry* Index::find(DiskId disk, log::EpochId epoch, Seq seq) const {
 
 bool Index::holds(const Listing& listing) const {
   const Entry* entry = find(listing.disk, listing.epoch, listing.entry.seq);
-  return entry != nullptr && entry->sector == listing.entry.sector;
+  return entry != nullptr && entry->position() == listing.entry.position();
 }
 
 std::vector<Listing> Index::between(uint64_t start, uint64_t end) const {
@@ -137,7 +137,7 @@ void Index::release(const pb::Release& release, Generation spared_from) {
   const auto found = disks_.find(release.disk());
   if (found == disks_.end()) return;
   auto& [id, disk] = *found;
-  const uint64_t live_before = space_.live_bytes();
+  const uint64_t stored_before = disk.stored_bytes;
   for (auto& [epoch, entries] : disk.epochs) {
     const Span counts = what_counts(release, epoch);
     if (is_spared(epoch)) {
@@ -150,20 +150,20 @@ void Index::release(const pb::Release& release, Generation spared_from) {
       drop(id, disk, epoch, entries.begin(), entries.upper_bound(counts.after));
     }
   }
-  if (space_.live_bytes() != live_before) tidy(id);
+  if (disk.stored_bytes != stored_before) tidy(id);
 }
 
 void Index::release_before(DiskId id, Generation generation) {
   const auto found = disks_.find(id);
   if (found == disks_.end()) return;
   Disk& disk = found->second;
-  const uint64_t live_before = space_.live_bytes();
+  const uint64_t stored_before = disk.stored_bytes;
   for (auto& [epoch, entries] : disk.epochs) {
     drop_if(id, disk, epoch, [&](const Entry& entry) {
       return space_.generation_at(entry.position()) < generation;
     });
   }
-  if (space_.live_bytes() != live_before) tidy(id);
+  if (disk.stored_bytes != stored_before) tidy(id);
 }
 
 void Index::tidy(DiskId id) {

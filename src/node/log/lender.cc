@@ -79,7 +79,8 @@ std::optional<Lender::Loan> Lender::lend(DiskId disk, std::span<const Wanted> wa
   absl::btree_map<ChunkId, Listing> last;
   for (const auto& [epoch, seq] : wanted) {
     const Entry* entry = index_.find(disk, epoch, seq);
-    const bool has_data = entry != nullptr && entry->data_bytes() > 0 && !entry->pointer;
+    const bool has_data =
+        entry != nullptr && entry->data_bytes() > 0 && !entry->pointer && !entry->overflowed;
     loan.records.push_back(has_data ? std::optional(*entry) : std::nullopt);
     if (!has_data) continue;
     Listing& known = last[layout_.chunk_at(entry->position())];

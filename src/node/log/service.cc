@@ -29,16 +29,20 @@ using ConnectionPtr = std::shared_ptr<rpc::Connection>;
 
 // The log as recovery found it.
 struct Storage {
-  Storage(Device opened, const Pins& pins)
+  Storage(Device opened, const Options& options)
       : device(std::move(opened)),
         space(device.layout()),
         index(space),
-        lender(device.layout(), space, index, pins) {}
+        lender(device.layout(), space, index, options.pins),
+        overflow(options.overflow, options.node, space, index) {
+    device.read_overflow_through(std::bind_front(&Overflow::read, &overflow));
+  }
 
   Device device;
   Space space;
   Index index;
   Lender lender;
+  Overflow overflow;
 };
 
 }  // namespace
@@ -64,6 +68,7 @@ class Service::State {
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
   bool may_release(const rpc::Connection& from, DiskId disk) const;
+  void answer_or_overflow(std::span<const Append> appends, Verdict verdict);
   void answer(std::span<const Append> appends, Verdict verdict);
   const std::string& failure() const;
   pb::Vitals vitals() const;
@@ -114,7 +119,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       fetcher_(env_, storage_->device, index_),
       peers_(env_),
       writer_(env_, storage_->device, storage_->space, index_, std::move(start),
-              std::bind_front(&State::answer, this)),
+              std::bind_front(&State::answer_or_overflow, this)),
       live_floor_(env_, storage_->device, storage_->space),
       reclaimer_(env_, options_.node, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
@@ -218,6 +223,13 @@ void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes&
   if (listing.entry.pieces) storage_->device.expect_pieces();
   writer_.submit(
       {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});
+}
+
+void Service::State::answer_or_overflow(std::span<const Append> appends, Verdict verdict) {
+  if (verdict != Verdict::kFull) return answer(appends, verdict);
+  for (const Append& append : appends) {
+    if (!storage_->overflow.take(append)) answer({&append, 1}, verdict);
+  }
 }
 
 void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
@@ -405,6 +417,8 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(reclaimer_.audit_marks(meta));
   upkeep.spawn(compactor_.run());
   upkeep.spawn(mender_.run());
+  upkeep.spawn(storage_->overflow.write_batches(std::bind_front(&State::answer, this)));
+  upkeep.spawn(storage_->overflow.erase_released());
   upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));
@@ -419,11 +433,12 @@ Task<std::unique_ptr<Service>> Service::open(rpc::Network& network, Options opti
   CHECK(options.boot.size() == log::kBootIdBytes);
   Env& env = network.env();
   auto storage = std::make_unique<Storage>(
-      co_await Device::open(env, options.path, options.size_if_new, options.node), options.pins);
+      co_await Device::open(env, options.path, options.size_if_new, options.node), options);
   co_await storage->device.pair_with(options.pool_salt);
   storage->lender.keep_through(storage->device.kept_through());
   Recovered start =
       co_await recover(env, storage->device, storage->space, storage->index, storage->lender);
+  co_await storage->overflow.load();
   if (storage->device.kept_through() > start.head.generation) {
     co_await storage->device.keep_through(start.head.generation);
   }

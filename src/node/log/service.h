@@ -8,6 +8,7 @@
 #include "node/drive/watched_file.h"
 #include "node/log/lender.h"
 #include "node/log/mender.h"
+#include "node/log/overflow.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"
@@ -26,6 +27,7 @@ struct Options {
   uint64_t pool_salt = 0;                   // see Device::pair_with
   Remote<Lender> lender = {};               // which it serves
   OtherLogs other_logs = {};
+  OverflowPool overflow = {};
 };
 
 class Service {

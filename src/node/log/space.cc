@@ -71,6 +71,7 @@ void Space::unpin(ChunkId id) {
 }
 
 uint64_t Space::distance(uint64_t position) const {
+  if (position >= kOverflowAt) return 1;
   const ChunkId id = layout_.chunk_at(position);
   return chunks_[id].generation * layout_.chunk_bytes + (position - layout_.start_of(id));
 }
@@ -117,22 +118,33 @@ void Space::close(ChunkId id) {
 }
 
 void Space::add(const Listing& listing) {
+  live_pool_bytes_ += listing.pool_bytes();
+  if (listing.entry.overflowed) {
+    ++overflowed_[round_down(listing.entry.position(), kOverflowStride)];
+    return;
+  }
   Chunk& chunk = chunks_[layout_.chunk_at(listing.entry.position())];
   CHECK(chunk.held || chunk.live_bytes > 0);
   chunk.live_bytes += listing.stored_bytes();
   added_bytes_ += listing.stored_bytes();
   live_bytes_ += listing.stored_bytes();
   live_credits_ += listing.credits();
-  live_pool_bytes_ += listing.pool_bytes();
 }
 
 void Space::remove(const Listing& listing) {
+  live_pool_bytes_ -= listing.pool_bytes();
+  if (listing.entry.overflowed) {
+    const auto batch = overflowed_.find(round_down(listing.entry.position(), kOverflowStride));
+    if (--batch->second > 0) return;
+    overflowed_.erase(batch);
+    changed_.notify_all();
+    return;
+  }
   const ChunkId id = layout_.chunk_at(listing.entry.position());
   CHECK(chunks_[id].live_bytes >= listing.stored_bytes());
   chunks_[id].live_bytes -= listing.stored_bytes();
   live_bytes_ -= listing.stored_bytes();
   live_credits_ -= listing.credits();
-  live_pool_bytes_ -= listing.pool_bytes();
   free_if_unused(id);
 }
 

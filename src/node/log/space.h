@@ -61,13 +61,15 @@ class Space {
   Generation floor() const { return in_use_.empty() ? 0 : in_use_.begin()->first; }
   // The same, but for chunks that are only pinned.
   Generation live_floor() const;
+  // What has overflowed counts as later than any generation.
   Generation generation_at(uint64_t position) const {
-    return chunks_[layout_.chunk_at(position)].generation;
+    return position >= kOverflowAt ? UINT64_MAX : chunks_[layout_.chunk_at(position)].generation;
   }
   // Whether a start would bring back nothing that is free, or that is only pinned.
   bool is_floor_stored() const { return pinned_ == 0 && stored_floor_ >= floor(); }
   void note_floor_stored(Generation floor) { stored_floor_ = floor; }
-  // How much had been written, over the log's life, up to `position` in a chunk in use.
+  // How much had been written, over the log's life, up to `position` in a chunk in use. What has
+  // overflowed counts as the oldest.
   uint64_t distance(uint64_t position) const;
   // The closed chunk with no pin and the fewest live bytes; of equals, the oldest.
   std::optional<ChunkId> emptiest(const absl::btree_set<Generation>& except) const;
@@ -87,6 +89,10 @@ class Space {
 
   void add(const Listing& listing);
   void remove(const Listing& listing);
+  // The batches in the pool with records that count. Of the measures, only live_pool_bytes() has
+  // them.
+  size_t overflow_batches() const { return overflowed_.size(); }
+  bool needs_overflow_at(uint64_t position) const { return overflowed_.contains(position); }
 
   // Whether enough of the log would be left if every chunk in use were pinned.
   bool can_lend() const;
@@ -118,7 +124,7 @@ class Space {
   // While the file system is full, chunks that have not been pre-written do not count.
   void set_can_grow(bool can_grow);
 
-  // Notified when a chunk is opened or freed.
+  // Notified when a chunk is opened or freed, or a batch in the pool.
   Condition& changed() { return changed_; }
 
  private:
@@ -133,6 +139,7 @@ class Space {
   std::vector<Chunk> chunks_;
   absl::btree_map<Generation, ChunkId> in_use_;
   absl::btree_set<ChunkId> free_;
+  absl::btree_map<uint64_t, uint32_t> overflowed_;  // the records of each batch, by its position
   uint32_t prepared_ = 0;
   uint32_t obtainable_;
   uint32_t pinned_ = 0;

@@ -81,11 +81,14 @@ enum class Form : uint8_t {
   kPacked,           // a table, then blocks of any size, end to end
   kPackedScattered,  // the same without the blocks whose pieces the log holds
   kExtent,           // no segment: one run, lent to the copy of the metadata's history
+  kOverflow,         // no segment: a batch of records for which the log had no room
 };
 
 constexpr bool is_packed(Form form) {
   return form == Form::kPacked || form == Form::kPackedScattered;
 }
+// Its size does not follow from `blocks`.
+constexpr bool marks_last_part(Form form) { return is_packed(form) || form == Form::kOverflow; }
 constexpr bool is_scattered(Form form) {
   return form == Form::kScattered || form == Form::kPaired || form == Form::kPackedScattered;
 }
@@ -102,7 +105,7 @@ struct Entry {
   uint16_t blocks : 15 = 0;   // of the segment; zero in a free slot
   uint16_t is_mixed : 1 = 0;  // its form is packed, and some of its blocks are plain
   uint16_t part : 11 = 0;
-  uint16_t is_last : 1 = 0;  // only in a packed form, whose size does not follow from `blocks`
+  uint16_t is_last : 1 = 0;  // see marks_last_part
   uint16_t form : 4 = 0;
   // The low 32 bits of each run's start. A segment of one plain block keeps its seal in the last
   // three.

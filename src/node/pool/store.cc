@@ -266,6 +266,18 @@ Task<> Store::write_again(Runs runs, std::vector<Bytes> image) {
   writing_again_ = false;
 }
 
+void Store::set_entries(const Slots& slots, const Runs& runs, const Entry& common) {
+  for (size_t part = 0; part < slots.size(); ++part) {
+    Entry entry = common;
+    entry.part = part;
+    entry.is_last = marks_last_part(static_cast<Form>(entry.form)) && part + 1 == slots.size();
+    for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
+      entry.set_run(i, runs[part * kRunsPerEntry + i]);
+    }
+    index_.set(slots[part], entry);
+  }
+}
+
 Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
   std::optional<drive::Waits::Timing> timing;
   if (!segment.is_upkeep) timing.emplace(file_->segments());
@@ -275,23 +287,15 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
   const uint64_t reserved = segment.counted() - blocks_of(runs);
   try {
     Slots slots = co_await write_data(segment, runs);
-    const uint64_t serial = index_.next_serial();
-    for (size_t part = 0; part < slots.size(); ++part) {
-      Entry entry{.group = segment.name.group,
-                  .segment = segment.name.segment,
-                  .serial = serial,
-                  .group_version = segment.group_version,
-                  .blocks = count,
-                  .is_mixed = is_packed(form) && segment.has_plain_blocks(),
-                  .part = static_cast<uint16_t>(part),
-                  .is_last = is_packed(form) && part + 1 == slots.size(),
-                  .form = static_cast<uint16_t>(form)};
-      for (size_t i = 0; i < kRunsPerEntry && part * kRunsPerEntry + i < runs.size(); ++i) {
-        entry.set_run(i, runs[part * kRunsPerEntry + i]);
-      }
-      if (count == 1 && !is_packed(form)) entry.set_only_seal(segment.blocks.front().seal);
-      index_.set(slots[part], entry);
-    }
+    Entry entry{.group = segment.name.group,
+                .segment = segment.name.segment,
+                .serial = index_.next_serial(),
+                .group_version = segment.group_version,
+                .blocks = count,
+                .is_mixed = is_packed(form) && segment.has_plain_blocks(),
+                .form = static_cast<uint16_t>(form)};
+    if (count == 1 && !is_packed(form)) entry.set_only_seal(segment.blocks.front().seal);
+    set_entries(slots, runs, entry);
     if (taker_ && !has_holes && !is_scattered(form) && !device_.log_is_busy()) {
       taker_(segment.name.address(), segment.blocks);
     }

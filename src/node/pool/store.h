@@ -132,6 +132,14 @@ class Store {
   Task<Runs> take_extents(uint64_t count, uint64_t blocks);
   void give_back_extent(Run run);
 
+  // Batches of whole blocks that are kept for the log, and count as used.
+  std::vector<uint64_t> overflow_batches() const;
+  // Gives its name once it is durable. It has repair's room, so `owed_bytes` stay free for destage.
+  // It must not be cancelled while the store goes on. Throws kNoSpace or kIo.
+  Task<uint64_t> put_overflow(Bytes batch, uint64_t owed_bytes);
+  Task<Bytes> read_overflow(uint64_t batch, uint64_t offset, uint64_t size);
+  void erase_overflow(uint64_t batch);
+
   // Reads what only a start would: the superblocks and the index. Writes again from memory what is
   // bad, and returns how much was. Throws kIo.
   Task<uint64_t> audit();
@@ -182,6 +190,7 @@ class Store {
   Task<> create_key_table();
   Task<uint64_t> audit_key_table();
   bool adopt(const Slots& slots);
+  bool adopt_runs(const Runs& runs);
   bool adopt_mark(Slot slot);
   bool adopt_extent(Slot slot);
   Task<uint64_t> audit_pages(uint64_t& first);
@@ -201,6 +210,7 @@ class Store {
 
   Task<> run_put(NewSegment segment, Runs runs, Promise<> done);
   Task<Slots> write_data(const NewSegment& segment, const Runs& runs);
+  void set_entries(const Slots& slots, const Runs& runs, const Entry& common);
   void note_failed_write(const Error& error);
   Task<> write_again(Runs runs, std::vector<Bytes> image);
   Promise<> remove(const std::vector<Taken>& segments);
@@ -254,6 +264,7 @@ class Store {
   std::map<uint64_t, Slot> extents_;  // by first block
   uint64_t extent_blocks_ = 0;
   uint64_t least_extent_blocks_ = 0;
+  std::map<uint64_t, Slots> overflow_;  // by serial
 
   std::map<Name, Promise<>> writing_;
   uint64_t queued_bytes_ = 0;

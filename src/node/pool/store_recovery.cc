@@ -131,11 +131,18 @@ Pins Store::pins() const {
 bool Store::adopt(const Slots& slots) {
   const Location location = location_of(slots);
   if (location.form == Form::kExtent) return slots.size() == 1 && adopt_extent(slots.front());
+  const Entry& last = index_[slots.back()];
+  const bool has_every_part = last.is_last && last.part == slots.size() - 1;
+  if (location.form == Form::kOverflow) {
+    if (!has_every_part || !adopt_runs(location.runs)) return false;
+    overflow_[location.serial] = slots;
+    return true;
+  }
   const uint64_t stored = blocks_of(location.runs);
   const uint64_t settled = stored_blocks(location.blocks);
   bool whole = stored >= table_blocks(location.form, location.blocks);
   if (is_packed(location.form)) {
-    whole &= index_[slots.back()].is_last && index_[slots.back()].part == slots.size() - 1;
+    whole &= has_every_part;
   } else {
     whole &= is_scattered(location.form) ? stored < settled
                                          : location.form < Form::kScattered && stored == settled;
@@ -144,14 +151,20 @@ bool Store::adopt(const Slots& slots) {
       catalog_.contains(index_[slots.front()].name())) {
     return false;
   }
-  for (size_t i = 0; i < location.runs.size(); ++i) {
-    if (!space_.warm.contains(location.runs[i])) {
-      while (i > 0) space_.warm.add(location.runs[--i]);
+  if (!adopt_runs(location.runs)) return false;
+  add_to_catalog(slots);
+  return true;
+}
+
+// All or none.
+bool Store::adopt_runs(const Runs& runs) {
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (!space_.warm.contains(runs[i])) {
+      while (i > 0) space_.warm.add(runs[--i]);
       return false;
     }
-    space_.warm.remove(location.runs[i]);
+    space_.warm.remove(runs[i]);
   }
-  add_to_catalog(slots);
   return true;
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/log/service.h"
 #include "node/pool/service.h"
+#include "node/pool/store.h"
 #include "node/role/blank_log.h"
 #include "node/role/division.h"
 #include "node/role/early_copy.h"
@@ -73,6 +74,23 @@ struct Drive::Plan {
                        [id](cluster::Uplink& there) { return outlast_former_pool(there, id); });
   }
 
+  logstore::OverflowPool overflow_pool(Env& env) const {
+    const auto put = [this, &env](const Bytes& batch, uint64_t owed_bytes) {
+      return pool.call(env, [=](OpenPool& open) {
+        return open.service.store().put_overflow(batch, owed_bytes);
+      });
+    };
+    const auto read = [this, &env](uint64_t batch, uint64_t offset, uint64_t size) {
+      return pool.call(env, [=](OpenPool& open) {
+        return open.service.store().read_overflow(batch, offset, size);
+      });
+    };
+    const auto erase = [this](uint64_t batch) {
+      pool.tell([=](OpenPool& open) { open.service.store().erase_overflow(batch); });
+    };
+    return {overflow_batches, put, read, erase};
+  }
+
   DriveOptions options;
   uint32_t number;
   BootId boot;
@@ -86,8 +104,9 @@ struct Drive::Plan {
   Remote<cluster::Uplink> uplink{};
   std::optional<Remote<Divided>> divided{};
   Witness::Cleared cleared = std::make_shared<std::atomic<bool>>();
-  logstore::Pins pins{};   // known once the pool is open
-  uint64_t pool_salt = 0;  // likewise
+  logstore::Pins pins{};                     // known once the pool is open
+  uint64_t pool_salt = 0;                    // likewise
+  std::vector<uint64_t> overflow_batches{};  // likewise
 };
 
 namespace {
@@ -172,7 +191,8 @@ Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
                       .pins = plan.pins,
                       .pool_salt = plan.pool_salt,
                       .lender = plan.lender,
-                      .other_logs = [&] { return plan.pool.call(env, other_logs); }});
+                      .other_logs = [&] { return plan.pool.call(env, other_logs); },
+                      .overflow = plan.overflow_pool(env)});
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), {env, store}};
   const Remote<OpenLog>::Home home(plan.log, env, open);
@@ -293,11 +313,14 @@ Task<> Drive::await_mounts(const Plan& plan) {
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.
 Task<> Drive::follow_pool(Plan plan, DataThread& log_thread) {
-  auto [id, address, pins, salt] = co_await pool_.call_once_served(env_, [](OpenPool& pool) {
-    return std::tuple(pool.service.id(), pool.address, pool.service.pins(), pool.service.salt());
-  });
+  auto [id, address, pins, salt, batches] =
+      co_await pool_.call_once_served(env_, [](OpenPool& pool) {
+        return std::tuple(pool.service.id(), pool.address, pool.service.pins(), pool.service.salt(),
+                          pool.service.store().overflow_batches());
+      });
   plan.pins = std::move(pins);
   plan.pool_salt = salt;
+  plan.overflow_batches = std::move(batches);
   record_.set_id(id);
   record_.set_pool_address(address);
   std::vector<Task<>> tasks;

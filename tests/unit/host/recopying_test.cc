@@ -5,7 +5,6 @@
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -149,52 +148,85 @@ class FullStuckLogs : public Site {
   FullStuckLogs() : Site(256 * kMiB, 20 * kMiB) {}
 
   static std::string name(size_t disk) { return fmt::format("d{}", disk); }
+
+  // Without the metadata.
+  void fill_logs_and_lose_one() {
+    for (size_t i = 0; i < kDisks; ++i) {
+      create(name(i));
+      guests.push_back(open(i % 3, name(i)));
+    }
+    cluster.store().available = false;
+    std::vector<bool> is_stopped(kDisks);
+    for (uint64_t at = 0; at < kDiskBlocks; at += kWriteBlocks) {
+      world.run_for(4s);
+      for (size_t i = 0; i < kDisks; ++i) {
+        is_stopped[i] =
+            is_stopped[i] || !guests[i]->succeeds(guests[i]->send_write(at, 1, kWriteBlocks));
+        if (!is_stopped[i]) written[i] = at + kWriteBlocks;
+      }
+    }
+    ASSERT_THAT(is_stopped, testing::Each(true));
+    EXPECT_EQ(overflowed(), 0);
+
+    first->process.kill();
+    world.run_for(2min);
+    EXPECT_GT(overflowed(), 0);
+  }
+
+  void expect_every_write_in_the_spare() {
+    for (size_t i = 0; i < 3; ++i) host(i).kill();
+    for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+    cluster.store().available = true;
+    for (sim::Member* each : cluster.members(sim::Role::kHost)) cluster.start(*each);
+    bool is_all_there = true;
+    for (size_t i = 0; i < kDisks; ++i) {
+      // Nobody can know that no later write went to those two.
+      ASSERT_TRUE(eventually([&] { return !record(name(i)).loss().empty(); }, 1min));
+      pb::AcceptLossRequest request;
+      request.set_name(name(i));
+      command(admin::kAcceptLoss, request);
+      pb::AttachRequest attachment;
+      attachment.add_names(name(i));
+      attachment.set_host(host(0).name());
+      attachment.set_force(true);
+      *attachment.add_askers() = meta::to_record(sim::kOldProgram);
+      const std::string token = command(admin::kAttach, attachment).outcomes(0).export_name();
+      const std::unique_ptr<Client> reader = open(0, token.empty() ? name(i) : token);
+      for (uint64_t at = 0; at < written[i]; at += kWriteBlocks)
+        is_all_there &= reader->read(at) == 1;
+    }
+    EXPECT_TRUE(is_all_there);
+  }
+
+  std::vector<std::unique_ptr<Client>> guests;
+  std::vector<uint64_t> written = std::vector<uint64_t>(kDisks);
+  const ProbeCount overflowed{"log.overflowed"};
+  const ProbeCount erased{"poolstore.overflow_erased"};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullStuckLogs, testing::Values(1));
 
-TEST_P(FullStuckLogs, ShouldHaveRoomForTheRecordsOfOneThatIsLost) {
-  std::vector<std::unique_ptr<Client>> guests;
-  for (size_t i = 0; i < kDisks; ++i) {
-    create(name(i));
-    guests.push_back(open(i % 3, name(i)));
-  }
-  cluster.store().available = false;
-  std::vector<uint64_t> written(kDisks);
-  std::vector<bool> is_stopped(kDisks);
-  for (uint64_t at = 0; at < kDiskBlocks; at += kWriteBlocks) {
-    world.run_for(4s);
-    for (size_t i = 0; i < kDisks; ++i) {
-      is_stopped[i] =
-          is_stopped[i] || !guests[i]->succeeds(guests[i]->send_write(at, 1, kWriteBlocks));
-      if (!is_stopped[i]) written[i] = at + kWriteBlocks;
-    }
-  }
-  ASSERT_THAT(is_stopped, testing::Each(true));
+TEST_P(FullStuckLogs, HaveRoomForTheRecordsOfOneThatIsLost) {
+  fill_logs_and_lose_one();
+  expect_every_write_in_the_spare();
+}
 
-  first->process.kill();
-  world.run_for(2min);
+TEST_P(FullStuckLogs, KeepThoseRecordsThroughAPowerCut) {
+  fill_logs_and_lose_one();
   for (size_t i = 0; i < 3; ++i) host(i).kill();
-  for (sim::Member* node : {first, second}) restart(*node, [&] { node->log().wipe(); });
+  spare->process.cut_power();
+  cluster.start(*spare);
+  expect_every_write_in_the_spare();
+}
+
+TEST_P(FullStuckLogs, GiveThePoolsTheirRoomBackOnceDisksDestage) {
+  fill_logs_and_lose_one();
+  EXPECT_EQ(erased(), 0);
   cluster.store().available = true;
-  for (sim::Member* each : cluster.members(sim::Role::kHost)) cluster.start(*each);
-  bool is_all_there = true;
+  EXPECT_TRUE(eventually([&] { return erased() == overflowed(); }, 2min));
   for (size_t i = 0; i < kDisks; ++i) {
-    // Nobody can know that no later write went to those two.
-    ASSERT_TRUE(eventually([&] { return !record(name(i)).loss().empty(); }, 1min));
-    pb::AcceptLossRequest request;
-    request.set_name(name(i));
-    command(admin::kAcceptLoss, request);
-    pb::AttachRequest attachment;
-    attachment.add_names(name(i));
-    attachment.set_host(host(0).name());
-    attachment.set_force(true);
-    *attachment.add_askers() = meta::to_record(sim::kOldProgram);
-    const std::string token = command(admin::kAttach, attachment).outcomes(0).export_name();
-    const std::unique_ptr<Client> reader = open(0, token.empty() ? name(i) : token);
-    for (uint64_t at = 0; at < written[i]; at += kWriteBlocks)
-      is_all_there &= reader->read(at) == 1;
+    for (uint64_t at = 0; at < written[i]; at += kWriteBlocks) ASSERT_EQ(guests[i]->read(at), 1);
+    guests[i]->write(0, 2);
   }
-  expect_to_fail("every acknowledged write had been copied again", is_all_there);
 }
 
 }  // namespace
