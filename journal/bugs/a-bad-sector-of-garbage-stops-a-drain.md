@@ -16,4 +16,6 @@ the members keep asking the node, it drops nothing, and `node remove` refuses it
 
 That alone would have turned a guest's EIO after 30 s into a wait without end, since readers wait for unheard nodes. So a reader whose members all lack a block now asks those that run.
 
+`status` still called such a node drained, since it counted only the groups that name a node. It now counts as `node remove` does, and gives the cause.
+
 **Tests.** `BadSectors.*`: the block is written again, or the sector recovers, and the node can then be removed.

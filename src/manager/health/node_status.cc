@@ -8,6 +8,7 @@
 #include "manager/health/problems.h"
 #include "manager/health/unusable_room.h"
 #include "manager/membership/lapses.h"
+#include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
 #include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
@@ -256,7 +257,15 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
           fmt::format("the log of node {} is damaged", record.name()),
           "some of its records cannot be read", "wait while hosts destage them; check its device");
     }
-    if (record.draining() && node.groups() == 0 && count && node.log_disks() == 0) {
+    if (!record.draining() || node.groups() != 0) continue;
+    // It may have left groups without all that they need.
+    const repair::Holdings left =
+        repair::holdings_of(record.id(), view, context.liveness.last_pool_reports());
+    node.set_groups(left.groups);
+    if (left.groups != 0) {
+      add(status, pb::Problem::WARNING, fmt::format("node {} is not yet drained", record.name()),
+          left.obstacle, "");
+    } else if (count && node.log_disks() == 0) {
       add(status, pb::Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "node/pool/format.h"
+#include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "unit/host/site.h"
 
@@ -33,13 +34,22 @@ class BadSectors : public Site {
     world.run_for(kPatience);
     restart(*second, [&] { second->pool().bad_byte = place_in(*second); });
     world.run_for(kPatience);
+    const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+    const NodeId id = std::ranges::find(all, second->name(), &pb::Node::name)->id();
     drained.set_name(second->name());
     command(admin::kDrainNode, drained);
     world.run_for(3min);
-    ASSERT_EQ(row_of(*second).groups(), 0);
+    for (const pb::Group& group : cluster.store().records(meta::groups())) {
+      ASSERT_THAT(group.nodes(), testing::Not(testing::Contains(id)));
+      ASSERT_THAT(group.joining(), testing::Not(testing::Contains(id)));
+    }
+    EXPECT_GT(row_of(*second).groups(), 0);
+    EXPECT_THAT(command(admin::kStatus, {}).DebugString(),
+                testing::HasSubstr(second->name() + " is not yet drained"));
   }
   void expect_removal() {
     world.run_for(5min);
+    EXPECT_EQ(row_of(*second).groups(), 0);
     command(admin::kRemoveNode, drained);
     second->process.kill();
     EXPECT_THAT(command(admin::kCheck, {}).faults(), testing::IsEmpty());

@@ -257,6 +257,20 @@ TEST_P(BlankDrives, AReadWaitsForThePoolThatHasTheLastGoodCopy) {
   EXPECT_TRUE(client->succeeds(read));
 }
 
+TEST_P(BlankDrives, AReadShouldWaitForThatPoolThoughTheRotWasUnseen) {
+  store();
+  world.run_for(1min);
+  cut_power([&] {
+    spoil_stored_block(first->pool());
+    unmount(second->pool());
+  });
+  client = open(1);
+  const Client::Ticket read = client->send_read(0);
+  world.run_for(2min);
+  mount(*second);
+  expect_to_fail("the read waits for the mount", client->succeeds(read));
+}
+
 TEST_P(BlankDrives, NoDiskGoesDownThoughNoNodeHasItsDrives) {
   store();
   open(0)->write(kStored, 2);
