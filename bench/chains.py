@@ -30,6 +30,11 @@ def timed(action: Callable[[], object]) -> float:
     return time.perf_counter() - start
 
 
+def cold_read(cluster: Cluster, disk: str, block: int) -> float:
+    """`disk attach` does the opening, so it is timed too."""
+    return timed(lambda: cluster.open(cluster.attach(disk)).pread(BLOCK, block * BLOCK))
+
+
 def scatter(cluster: Cluster, disk: str, blocks: list[int], trim: bool = False) -> None:
     client = cluster.open(disk)
     for first in range(0, len(blocks), 64):
@@ -99,9 +104,7 @@ def depth(cluster: Cluster) -> None:
     for block in blocks[:5]:
         restart_host(cluster)
         for layers in depths:
-            opens[layers].append(
-                timed(lambda: cluster.open(f"d{layers}").pread(BLOCK, block * BLOCK))
-            )
+            opens[layers].append(cold_read(cluster, f"d{layers}", block))
         cluster.cli("disk", "detach", "--force", *(f"d{layers}" for layers in depths))
 
     restart_host(cluster)
@@ -134,7 +137,7 @@ def size(cluster: Cluster) -> None:
             cluster.cli("disk", "detach", "--force", f"d{name}")
             times[name].append(
                 (
-                    timed(lambda: cluster.open(f"d{name}").pread(BLOCK, 0)),
+                    cold_read(cluster, f"d{name}", 0),
                     timed(lambda: cluster.cli("snapshot", "create", f"d{name}@s{turn}")),
                 )
             )

@@ -223,8 +223,7 @@ def churn(cluster: Cluster, options: Any) -> None:
 def latency(cluster: Cluster, options: Any) -> None:
     # The trims are few, so that the cleaner has no time for them before the storm.
     size, piece = options.pool_mib * MIB, MIB
-    cluster.up(hosts=HOSTS, pool_size=f"{4 * options.pool_mib}M", log_size="256M",
-               open_by_name=False)
+    cluster.up(hosts=HOSTS, pool_size=f"{4 * options.pool_mib}M", log_size="256M")
 
     def storm(label: str) -> None:
         cleaned = cluster.status()["totals"]["cleaned_bytes"]

@@ -53,8 +53,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=10, help="with 30 desktops each")
     hosts = parser.parse_args().hosts
     with scratch_cluster() as cluster:
-        cluster.up(nodes=4, hosts=hosts, log_size="512M", repair_delay=f"{REPAIR_DELAY}s",
-                   open_by_name=False)
+        cluster.up(nodes=4, hosts=hosts, log_size="512M", repair_delay=f"{REPAIR_DELAY}s")
         size = ["--desktops", str(30 * hosts), "--seconds", str(SECONDS)]
         command = [str(BUILD / "millpond"), "bench", "storm", *size]
         watch = Watch(cluster)

@@ -62,7 +62,6 @@ def main() -> None:
             pool_size=size["pool_bytes"],
             host_memory=arguments.host_memory,
             host_cache=0,
-            open_by_name=False,
         )
         for number in (1, 2, 3):
             disks = make_scanned(cluster) if number == 2 else []

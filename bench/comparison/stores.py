@@ -97,8 +97,6 @@ class Millpond(Store):
         if storm:
             sizer = self.client if "--old" in storm else self.binary
             size = run(sizer, "bench", "size", *storm).split()
-            if "--open-by-name" in self.cli("dev", "up", "--help"):  # the earlier commits lack it
-                size += ["--open-by-name", "false"]
         flags = [*size, *self.layout]
         size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()

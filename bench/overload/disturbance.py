@@ -25,7 +25,7 @@ OLD_DATA_MIB = 1024
 def start(options: argparse.Namespace, cluster: Cluster, repair_delay: str = "1h") -> Cluster:
     cluster.up(nodes=options.nodes + 1, hosts=math.ceil(options.desktops / 30),
                log_size=f"{options.log_mib}M", node_cache="256M", host_cache=0, commit_memory=True,
-               host_memory=f"{options.memory_mib}M", repair_delay=repair_delay, open_by_name=False)
+               host_memory=f"{options.memory_mib}M", repair_delay=repair_delay)
     return cluster
 
 

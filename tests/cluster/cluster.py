@@ -56,6 +56,7 @@ class Cluster:
         self.config = directory / "millpond.toml"
         self.env = dict(os.environ, MILLPOND_CONFIG=str(self.config))
         self._clients: list[nbd.NBD] = []
+        self._exports: dict[tuple[str, str], str] = {}  # by disk and host
         # Ends a test that is blocked in a request, which has no time limit of its own.
         self._watchdog = threading.Timer(lifetime, self._expire, [lifetime])
         self._watchdog.daemon = True
@@ -117,12 +118,9 @@ class Cluster:
     # Processes
 
     def up(self, **flags: object) -> None:
-        """Unlike a user's, a new cluster opens disks by name and has one member of etcd, unless
-        told otherwise."""
+        """Unlike a user's, a new cluster has one member of etcd, unless told otherwise."""
         if not self.config.exists():
             flags.setdefault("etcd", 1)
-        if not self.config.exists() and "--open-by-name" in self.cli("dev", "up", "--help").stdout:
-            flags.setdefault("open_by_name", True)
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
         self.cli("dev", "up", self.dir, *words)
 
@@ -207,25 +205,49 @@ class Cluster:
         """Returns the export's name."""
         return str(self.json("disk", "attach", name, "--host", host, *flags)[0]["export"])
 
-    def export_for(self, name: str, host: str = "host0") -> str:
-        """The name itself, if it is a printed one or the host opens by name. Else it attaches."""
-        by_name = self.settings()["host"][host].get("open_by_name")
-        return name if by_name or "~" in name else self.attach(name, host)
+    def refused_attach(self, disk: str, host: str = "host0") -> str:
+        """Requires that a new client gets no name, and returns the reason."""
+        result = self.cli("disk", "attach", disk, "--host", host, status=None)
+        assert result.returncode in (1, 3) and not result.stdout, result
+        return result.stderr
 
-    def uri(self, export: str, host: str = "host0") -> str:
+    def export_for(self, name: str, host: str = "host0") -> str:
+        """A printed name stays. A plain one, of a disk or a snapshot, gets a new attachment."""
+        flags = [] if "@" in name else ["--multi-conn"]
+        return name if "~" in name else self.attach(name, host, *flags)
+
+    def bare_uri(self, export: str, host: str = "host0") -> str:
         """Attaches nothing."""
         return f"nbd+unix:///{export}?socket={quote(self.socket(host))}"
 
-    def open(self, export: str, host: str = "host0") -> nbd.NBD:
-        """A client, with block status. It stays connected until shutdown(), or the test's end."""
+    def uri(self, name: str, host: str = "host0") -> str:
+        return self.bare_uri(self.export_for(name, host), host)
+
+    def open(self, name: str, host: str = "host0") -> nbd.NBD:
+        """A client, with block status. It stays connected until shutdown(), or the test's end.
+        A disk's plain name stands for one tool, which attaches again if it has lost the disk.
+        So to show that a client is kept out, open what it was given."""
+        if (name, host) in self._exports:
+            try:
+                return self.connect(self._exports[name, host], host)
+            except nbd.Error as error:
+                if "policy" not in str(error):
+                    raise
+        export = self.export_for(name, host)
+        if export != name and "@" not in name:
+            self._exports[name, host] = export
+        return self.connect(export, host)
+
+    def connect(self, export: str, host: str = "host0") -> nbd.NBD:
+        """Like open(), but attaches nothing."""
         client = nbd.NBD()
         client.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-        client.connect_uri(self.uri(export, host))
+        client.connect_uri(self.bare_uri(export, host))
         self._clients.append(client)
         return client
 
     def write(self, disk: str, offset: int, data: bytes, host: str = "host0") -> None:
-        client = self.open(self.export_for(disk, host), host)
+        client = self.open(disk, host)
         for at in range(0, len(data), 4 * MIB):
             client.pwrite(data[at : at + 4 * MIB], offset + at)
         client.shutdown()
@@ -234,7 +256,7 @@ class Cluster:
         self, export: str, offset: int = 0, length: int | None = None, host: str = "host0"
     ) -> bytes:
         """Reads to the end if no length is given."""
-        client = self.open(self.export_for(export, host), host)
+        client = self.open(export, host)
         end = client.get_size() if length is None else offset + length
         data = b"".join(
             client.pread(min(4 * MIB, end - at), at) for at in range(offset, end, 4 * MIB)

@@ -14,6 +14,7 @@ from cluster import Cluster  # noqa: E402
 from s3 import bucket, s3_server  # noqa: E402, F401
 
 os.environ["MILLPOND_TEST_LOOPS"] = "1"
+os.environ["MILLPOND_TEST_STAY"] = "1"
 
 SMALL: dict[str, object] = {
     "log_size": "128M",
@@ -75,8 +76,8 @@ def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
 
 @pytest.fixture
 def strict(make_cluster: Callable[..., Cluster]) -> Cluster:
-    """Like `cluster`, but as one is installed: no plain name opens. It has the disk `d`."""
-    made = make_cluster(open_by_name=False)
+    """Like `cluster`, with the disk `d`."""
+    made = make_cluster()
     made.create("d", "1M")
     return made
 

@@ -33,8 +33,8 @@ class Guest(threading.Thread):
         self.requests = 0
         self.most = most
         self.cut_off = False
-        self._export = cluster.export_for(disk, host)
-        self._client = cluster.open(self._export, host)
+        self._client = cluster.open(disk, host)
+        self.export = self._client.get_export_name()
         self._random = random.Random(disk)
         self._stopping = False
         self._failure: BaseException | None = None
@@ -85,7 +85,7 @@ class Guest(threading.Thread):
 
     def _reconnect(self) -> bool:
         try:
-            self._client = self.cluster.open(self._export, self.host)
+            self._client = self.cluster.open(self.export, self.host)
         except nbd.Error:
             return False
         return True

@@ -51,8 +51,6 @@ class Access:
 
 def admit_platform(cluster: Cluster) -> Access:
     """Makes its tenant, as the manual says. Hosts get only the disks that the platform gives."""
-    for host in cluster.settings()["host"]:
-        cluster.cli("host", "allow", host, "*", "--remove")
     cluster.cli("tenant", "create", TENANT)
     certificate = cluster.dir / "api.pem"
     certificate.write_text(cluster.cli("api", "certificate").stdout)

@@ -22,7 +22,7 @@ from s3 import Bucket, Server
 def pond(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     made = Cluster(tmp_path_factory.mktemp("api") / "pond")
     try:
-        made.up(**SMALL, managers=2, open_by_name=False)
+        made.up(**SMALL, managers=2)
         Bucket(Server(made.dir), "never-started").configure(made.config, retry_for="1s")
         made.down()
         made.up()

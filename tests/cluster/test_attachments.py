@@ -1,4 +1,4 @@
-"""Who gets a disk on a host's own socket, and who keeps it, where no plain name opens."""
+"""Who gets a disk on a host's own socket, and who keeps it."""
 
 from __future__ import annotations
 
@@ -21,7 +21,7 @@ def for_vm(cluster: Cluster, host: str = "host0", disk: str = "d") -> str:
 
 
 def refusal(cluster: Cluster, export: str, host: str = "host0") -> str:
-    return run("qemu-img", "info", cluster.uri(export, host), status=1).stderr
+    return run("qemu-img", "info", cluster.bare_uri(export, host), status=1).stderr
 
 
 def test_a_vm_opens_no_disk_but_its_own(strict: Cluster, clients: Clients) -> None:
@@ -120,7 +120,9 @@ def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
     strict.start("host0")
     strict.wait_for_member("host0", up=True)
 
-    for command in (["rm"], ["detach"], ["attach", "--host", "host1"], ["attach", "--qemu"]):
+    strict.cli("snapshot", "create", "d@s")
+    for command in (["rm"], ["detach"], ["reset", "--to", "d@s"], ["attach", "--host", "host1"],
+                    ["attach", "--qemu"]):
         assert holder in strict.refused("disk", *command, "d")
     assert holder in clients.vm(name).refusal
     info = strict.json("disk", "info", "d")
@@ -135,6 +137,7 @@ def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
     vm.kill()
     assert not tool.does("write -P 2")
     tool.kill()
+    strict.cli("snapshot", "rm", "d@s")
     strict.cli("disk", "rm", "d")
 
 
@@ -274,13 +277,18 @@ def test_a_migrations_source_quits_after_its_hosts_restart(
     source.process.wait(3)
 
 
+@pytest.mark.parametrize("flag, added", [
+    ("--qemu", "after"), ("--multi-conn", "before"), ("--multi-conn", "after")])
 def test_a_vm_that_closes_a_second_drive_after_a_restart_keeps_the_disk(
-    strict: Cluster, clients: Clients
+    strict: Cluster, clients: Clients, flag: str, added: str
 ) -> None:
-    name = for_vm(strict)
+    name = strict.attach("d", "host0", flag)
     vm = clients.vm(name, delay=20)
+    if added == "before":
+        vm.add(name, strict.socket(), "second", delay=20)
     strict.restart_host()
-    vm.add(name, strict.socket(), "second")
+    if added == "after":
+        vm.add(name, strict.socket(), "second", delay=20)
     vm.close("second")
     assert f"pid {vm.pid}" in strict.refused("disk", "rm", "d")
     vm.close()

@@ -112,7 +112,8 @@ def test_clients_find_and_use_bitmaps(shared_cluster: Cluster) -> None:
     hopeful.connect_uri(cluster.uri("seen@b"))
     assert [c for c in [*unknown, *answers] if hopeful.can_meta_context(c)] == [*answers]
 
-    options = f"driver=nbd,server.type=unix,server.path={cluster.socket()},export=seen@b"
+    export = cluster.export_for("seen@b")
+    options = f"driver=nbd,server.type=unix,server.path={cluster.socket()},export={export}"
     mapping = ["qemu-img", "map", "--output=json", "--image-opts"]
     mapped = json.loads(run(*mapping, f"{options},x-dirty-bitmap=qemu:dirty-bitmap:a").stdout)
     assert [(e["start"], e["length"]) for e in mapped if not e["data"]] == [(2 * BLOCK, BLOCK)]

@@ -110,14 +110,15 @@ def test_clones_that_boot_together_fetch_their_image_once(cluster: Cluster) -> N
 def test_a_half_sent_write_changes_nothing_and_holds_nobody_up(shared_cluster: Cluster) -> None:
     cluster = shared_cluster
     cluster.create("halves", "1M")
+    export = cluster.export_for("halves")
     with socket.socket(socket.AF_UNIX) as raw:
         raw.connect(cluster.socket())
         raw.recv(18, socket.MSG_WAITALL)
         # Fixed newstyle without padding, then EXPORT_NAME, then half of a WRITE of 8 KiB.
-        raw.sendall(struct.pack(">I8sII6s", 3, b"IHAVEOPT", 1, 6, b"halves"))
+        raw.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export)) + export.encode())
         assert struct.unpack(">QH", raw.recv(10, socket.MSG_WAITALL))[0] == MIB
         raw.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 7, 0, 8192) + b"x" * 4096)
-        cluster.write("halves", 8192, b"y" * 512)
+        cluster.write(export, 8192, b"y" * 512)
     assert_same(cluster.read("halves", 0, 8704), bytes(8192) + b"y" * 512)
 
 
@@ -133,8 +134,8 @@ def test_nbdinfo_sees_every_feature(shared_cluster: Cluster) -> None:
         assert export[f"can_{feature}"], feature
     assert (export["block_size_minimum"], export["block_size_maximum"]) == (512, 32 * MIB)
     run("nbdinfo", "--is", "read-only", cluster.uri("features@s"))
-    assert 'export="features"' in run("nbdinfo", "--list", "--no-content", cluster.uri("")).stdout
-    assert "missing" in run("qemu-img", "info", cluster.uri("missing"), status=1).stderr
+    assert "features" not in run("nbdinfo", "--list", "--no-content", cluster.bare_uri("")).stdout
+    assert "missing" in run("qemu-img", "info", cluster.bare_uri("missing"), status=1).stderr
 
 
 def test_qemu_io(shared_cluster: Cluster) -> None:

@@ -176,10 +176,12 @@ def test_rename_keeps_data_and_snapshots(shared_cluster: Cluster) -> None:
     cluster.write("before", 0, ONE)
     cluster.cli("snapshot", "create", "before@s")
     cluster.refused("disk", "rename", "before", "taken")
+    unopened = cluster.attach("before")
     cluster.cli("disk", "rename", "before", "after")
     assert cluster.read("after", 0, len(ONE)) == cluster.read("after@s", 0, len(ONE)) == ONE
+    assert "no disk named" in cluster.refused_attach("before")
     with pytest.raises(nbd.Error):
-        cluster.open("before")
+        cluster.open(unopened)
 
 
 def test_a_name_used_again_shows_nothing_of_the_old_disk(shared_cluster: Cluster) -> None:

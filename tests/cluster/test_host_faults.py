@@ -33,7 +33,8 @@ def test_a_dead_hosts_disks_move_with_every_acknowledged_write(
 
 def test_a_thawed_owner_neither_writes_nor_reads_stale_data(cluster: Cluster) -> None:
     cluster.create("disk", "8K")
-    writer, reader = cluster.open("disk"), cluster.open("disk")
+    export = cluster.export_for("disk")
+    writer, reader = cluster.open(export), cluster.open(export)
     writer.pwrite(OLD + OLD, 0)
     assert reader.pread(4096, 0) == OLD
     cluster.freeze("host0")
@@ -53,14 +54,12 @@ def test_a_thawed_owner_neither_writes_nor_reads_stale_data(cluster: Cluster) ->
     # Its VM cannot reconnect its way in, not even to an idle disk or after a restart.
     for _ in range(2):
         with pytest.raises(nbd.Error):
-            cluster.open("disk", "host0")
+            cluster.open(export, "host0")
         cluster.kill("host0")
         cluster.start("host0")
-    clients = cluster.json("disk", "info", "disk")["clients"]
-    assert [(one["host"], one["role"]) for one in clients] == [("host0", "former")]
+    assert [one["host"] for one in cluster.json("disk", "info", "disk")["clients"]] == ["host1"]
     assert cluster.read("disk", host="host1") == NEW + OLD
 
-    cluster.cli("disk", "attach", "disk", "--host", "host0")
     assert cluster.read("disk") == NEW + OLD
 
 
@@ -75,8 +74,9 @@ def test_a_host_that_was_only_away_gets_its_unused_disk_back(cluster: Cluster) -
 
 def test_a_disk_in_use_is_taken_only_by_force(cluster: Cluster) -> None:
     (guest,) = start_guests(cluster, 1)
+    assert "in use on host0" in cluster.refused_attach(guest.disk, "host1")
     with pytest.raises(nbd.Error):
-        cluster.open(guest.disk, "host1")
+        cluster.open(guest.export, "host1")
     guest.advance()
 
     cluster.cli("disk", "attach", guest.disk, "--host", "host1", "--force")
@@ -84,7 +84,7 @@ def test_a_disk_in_use_is_taken_only_by_force(cluster: Cluster) -> None:
     wait_until(lambda: guest.cut_off, "the old client's end")
     guest.check(taken)
     with pytest.raises(nbd.Error):
-        cluster.open(guest.disk, "host0")
+        cluster.open(guest.export, "host0")
     cluster.cli("disk", "detach", guest.disk)
     assert_same(cluster.read(guest.disk, host="host1"), taken)
 
@@ -95,9 +95,8 @@ def test_a_restart_under_qemu_is_only_a_pause(
     cluster: Cluster, number: int, after_takeover: bool
 ) -> None:
     cluster.create("vm", "16M")
-    options = (
-        f"driver=nbd,server.type=unix,server.path={cluster.socket()},export=vm,reconnect-delay=120"
-    )
+    options = (f"driver=nbd,server.type=unix,server.path={cluster.socket()},"
+               f"export={cluster.attach('vm')},reconnect-delay=120")
     script = [f"write -P {n + 1} {n * 64}k 64k" for n in range(200)]
     commands = [word for line in script for word in ("-c", line, "-c", "sleep 5")]
     command = ["stdbuf", "-oL", "qemu-io", "--image-opts", options, *commands]

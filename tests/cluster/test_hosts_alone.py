@@ -49,7 +49,7 @@ def test_it_maps_only_what_it_is_given(strict: Cluster) -> None:
 def test_its_vms_start_migrate_and_resume_once_it_is_allowed_their_disks(tmp_path: Path) -> None:
     cluster = Cluster(tmp_path / "pond", lifetime=10 * PATIENCE)
     try:
-        cluster.up(**SMALL, open_by_name="false")
+        cluster.up(**SMALL)
         a, b = (Machine(machine_of(cluster, host), host, tmp_path / host)
                 for host in ("host0", "host1"))
         create_guest(cluster, "vm", tmp_path)

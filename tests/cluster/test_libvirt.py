@@ -52,7 +52,7 @@ def site(
     cluster = Cluster(folder / "pond", lifetime=10 * PATIENCE)
     cluster.program = program
     try:
-        cluster.up(**SMALL, **flags, **({"open_by_name": "false"} if program == MILLPOND else {}))
+        cluster.up(**SMALL, **flags)
         a, b = (Machine(cluster, host, folder / host) for host in ("host0", "host1"))
         with a.running(), b.running():
             yield cluster, (a, b)
@@ -358,7 +358,7 @@ def test_a_vm_opens_a_disk_only_once_it_is_attached_to_it(
     assert "runs no VM absent" in a.millpond(*words, "absent", other, status=1)
     for name, target in ((other, "vdx"), (f"{other}@s", "vdy")):
         printed = a.millpond(*words, "vm", name).replace(shared_cluster.socket("host0"), SOCKET)
-        stranger = ["qemu-io", "-r", "-f", "raw", "-c", "quit", shared_cluster.uri(name)]
+        stranger = ["qemu-io", "-r", "-f", "raw", "-c", "quit", shared_cluster.bare_uri(name)]
         assert "has no attachment" in run(*stranger, status=1).stderr
         device.write_text(printed.replace("vda", target))
         a.virsh("attach-device", "vm", device)

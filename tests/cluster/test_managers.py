@@ -131,7 +131,6 @@ def test_a_host_that_was_removed_while_frozen_joins_again(cluster: Cluster) -> N
     cluster.cli("host", "remove", "host1")
     cluster.thaw("host1")
     wait_until(lambda: "host1" in hosts_up(), "host1 joining again")
-    cluster.cli("host", "allow", "host1", "*")  # its patterns went with it
     exercise(cluster, "a")
 
 

@@ -17,9 +17,9 @@ from moving_vm import BLOCK, SIZE, MovingVm
 from ports import free_ports
 
 
-@pytest.fixture(params=["by name", "printed", "token"])
-def vm(request: pytest.FixtureRequest, make_cluster: Callable[..., Cluster]) -> Iterator[MovingVm]:
-    with Clients(make_cluster(open_by_name=request.param == "by name")) as clients:
+@pytest.fixture(params=["printed", "token"])
+def vm(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[MovingVm]:
+    with Clients(cluster) as clients:
         yield MovingVm(clients, *["--token"] * (request.param == "token"))
 
 
@@ -68,8 +68,7 @@ def test_a_migration_that_qemu_cancels_needs_no_step(vm: MovingVm) -> None:
     destination.process.wait(PATIENCE)
     vm.work()
     assert vm.cluster.owner("vm") == "host0"
-    with pytest.raises(nbd.Error):
-        vm.cluster.open("vm", "host1")
+    assert "in use on host0" in vm.cluster.refused_attach("vm", "host1")
     if not vm.flags:  # A destination with a token looks the same when only its proxy has died.
         assert vm.cluster.json("disk", "info", "vm")["migrating_to"] is None
     vm.migrate("host1")
@@ -120,12 +119,14 @@ def name_on_host1(cluster: Cluster, disk: str) -> str:
 def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     cluster.create("vm")
     first = cluster.open("vm")
+    assert "in use on host0" in cluster.refused_attach("vm", "host1")
     with pytest.raises(nbd.Error):
-        cluster.open("vm", "host1")
+        cluster.open(first.get_export_name(), "host1")
     name = name_on_host1(cluster, "vm")
     assert cluster.json("disk", "info", "vm")["migrating_to"] == "host1"
+    assert "in use on host0" in cluster.refused_attach("vm", "host1")
     with pytest.raises(nbd.Error):
-        cluster.open("vm", "host1")
+        cluster.open(first.get_export_name(), "host1")
     second = cluster.open(name, "host1")
     for _ in range(20):
         first.pwrite(data := os.urandom(BLOCK), 0)
@@ -147,10 +148,10 @@ def test_a_vm_started_twice_has_one_writer_for_good(cluster: Cluster) -> None:
     info = cluster.json("disk", "info", "vm")
     assert (info["owner"], info["migrating_to"]) == ("host1", None)
     roles = {client["host"]: client["role"] for client in info["clients"]}
-    assert roles == {"host0": "former", "host1": "writer"}
+    assert roles == {"host1": "writer"}
     second.shutdown()
     with pytest.raises(nbd.Error):
-        cluster.open("vm")
+        cluster.open(first.get_export_name())
 
 
 @pytest.mark.parametrize("writes", [False, True])

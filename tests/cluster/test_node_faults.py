@@ -74,18 +74,21 @@ def test_three_copies_outlive_two_nodes_and_the_host(make_cluster: Callable[...,
 
 def test_only_an_operator_accepts_a_loss(cluster: Cluster) -> None:
     cluster.create("lost", "4K")
-    cluster.open("lost").pwrite(b"a" * 4096, 0)
+    export = cluster.attach("lost")
+    cluster.open(export).pwrite(b"a" * 4096, 0)
     cluster.kill("host0", "node0", "node1", "node2")
     for node in ("node0", "node1", "node2"):
         cluster.wipe(node)
         cluster.cli("node", "replace", node)
     cluster.start("node0", "node1", "node2")
     wait_until(lambda: cluster.json("disk", "info", "lost")["loss"], "the loss being noticed")
+    assert "accept-loss" in cluster.refused_attach("lost", "host1")
+    cluster.start("host0")
     with pytest.raises(nbd.Error):
-        cluster.open("lost", "host1")
+        cluster.open(export)
     assert "accept-loss" in cluster.cli("status").stdout
 
     cluster.cli("disk", "accept-loss", "lost")
     with pytest.raises(nbd.Error):
-        cluster.open("lost", "host1")
+        cluster.open(export)
     assert cluster.read(cluster.attach("lost", "host1", "--token"), host="host1") == bytes(4096)

@@ -1,4 +1,4 @@
-"""VMs that a host cannot know by their processes, where no plain name opens."""
+"""VMs that a host cannot know by their processes."""
 
 from __future__ import annotations
 
@@ -86,22 +86,6 @@ def test_of_two_vms_behind_an_unknown_proxy_only_one_writes(
     assert first.does("read -P 1") and first.does("write -P 3")
 
 
-@pytest.mark.xfail(strict=True, raises=Unmet, reason="they look like one script's connections")
-def test_of_two_vms_behind_an_unknown_proxy_only_one_writes_with_open_by_name(
-    strict: Cluster, clients: Clients
-) -> None:
-    lines = strict.config.read_text().splitlines(keepends=True)
-    text, title = "".join(line for line in lines if "open_by_name" not in line), "[host.host0]\n"
-    strict.config.write_text(text.replace(title, title + "open_by_name = true\n"))
-    strict.restart_host()
-    strict.cli("host", "allow", "host0", "d")
-    relay = clients.relay()
-    first, second = clients.vm("d", relay), clients.vm("d", relay)
-    assert first.does("write -P 1")
-    if second.does("write -P 2") and first.does("write -P 3"):
-        raise Unmet
-
-
 def test_a_vm_whose_unknown_proxy_restarted_stays_out_of_the_next_disk_of_its_name(
     strict: Cluster, clients: Clients
 ) -> None:
@@ -118,6 +102,12 @@ def test_a_vm_whose_unknown_proxy_restarted_stays_out_of_the_next_disk_of_its_na
 
 def test_a_known_proxy_gets_no_tools_name(strict: Cluster, clients: Clients) -> None:
     assert "--token" in clients.vm(strict.attach("d"), clients.socat()).refusal
+
+
+def test_a_process_that_vms_share_gets_no_tools_name(strict: Cluster) -> None:
+    drive = (f"driver=nbd,node-name=d,server.type=unix,server.path={strict.socket()},"
+             f"export={strict.attach('d')}")
+    assert "--token" in run("qemu-storage-daemon", "--blockdev", drive, status=1).stderr
 
 
 @pytest.fixture(params=["socat", "relay", "tcp"])
@@ -255,3 +245,18 @@ def test_a_client_with_a_token_that_exits_unseen_lets_go(
     strict.restart_host()
     vm.kill()
     assert is_removable(strict)
+
+
+def test_a_process_that_hidepid_hides_comes_in_with_a_token(cluster: Cluster) -> None:
+    cluster.create("d", "1M")
+    export = cluster.attach("d", "host0", "--token")
+    if run("unshare", "--mount", "true", status=None).returncode != 0:
+        pytest.skip("only root may give the host a /proc of its own")
+    hide = ('mount -t proc -o hidepid=2 proc /proc && '
+            'exec setpriv --regid=65534 --clear-groups --bounding-set=-sys_ptrace "$@"')
+    cluster.kill("host0")
+    run("unshare", "--mount", "sh", "-c", hide, "sh", cluster.program, "dev", "start", cluster.dir,
+        "host0", env=cluster.env)
+    write = ["qemu-io", "-f", "raw", "-c", "write 0 512"]
+    assert "has no attachment" in run(*write, cluster.bare_uri("d"), status=1).stderr
+    run(*write, cluster.uri(export))

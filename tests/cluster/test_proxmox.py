@@ -106,7 +106,7 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
     cluster = Cluster(folder / "pond")
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.destroy)
-        cluster.up(**SMALL, open_by_name=False, managers=2)
+        cluster.up(**SMALL, managers=2)
         stack.callback(unmap_all, cluster)
         yield Site(cluster, folder, stack)
 

@@ -24,6 +24,7 @@ def test_nothing_is_lost_with_every_member_of_etcd_and_a_node(
     operator = Api.operator(cluster)
     cluster.kill("host2")
     cluster.wait_for_member("host2", up=False)
+    cluster.cli("host", "allow", "host2", "*")
     cluster.cli("host", "revoke", "host2")
     assert "in use" in cluster.refused("metadata", "recover")
 

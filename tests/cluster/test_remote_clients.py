@@ -60,7 +60,7 @@ def test_qemu_and_libnbd_use_a_disk_over_tls(cluster: Cluster, port: Port, tmp_p
     run(*port.qemu_io(port.named("d")), "-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M")
 
     cluster.cli("snapshot", "create", "d@s")
-    run("nbdcopy", port.uri("d@s"), tmp_path / "copy")
+    run("nbdcopy", port.uri(cluster.export_for("d@s")), tmp_path / "copy")
     assert_same((tmp_path / "copy").read_bytes(), b"\7" * MIB + data + bytes(7 * MIB))
 
 
@@ -188,7 +188,8 @@ def test_remote_vms_of_one_machine_are_told_apart_by_the_tokens_that_they_need(
     cluster.create("d", "1M")
     first, second = (cluster.attach("d", "host0", "--token") for _ in range(2))
     port = Port(cluster)
-    assert "--token" in run(*port.qemu_io("d"), "-c", "write 0 512", status=1).stderr
+    for name, advice in (("d", "disk attach d"), (cluster.attach("d"), "--token")):
+        assert advice in run(*port.qemu_io(name), "-c", "write 0 512", status=1).stderr
     idle = port.open(port.uri(first))
     idle.pwrite(b"a" * 512, 0)
     cluster.kill("host0")

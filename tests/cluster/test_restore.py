@@ -10,7 +10,6 @@ from pathlib import Path
 from signal import SIGTERM
 from typing import Callable
 
-import nbd
 import pytest
 
 from cluster import MIB, Cluster, assert_same, wait_until
@@ -50,10 +49,9 @@ def churn(cluster: Cluster, disk: str, size: int) -> None:
 
 
 def is_whole_or_down(cluster: Cluster, disk: str, data: bytes) -> bool:
-    try:
+    if cluster.cli("disk", "attach", disk, "--host", "host0", status=None).returncode == 0:
         return cluster.read(disk, 0, len(data)) == data
-    except nbd.Error:
-        return bool(wait_until(lambda: cluster.json("disk", "info", disk)["loss"], "the loss"))
+    return bool(wait_until(lambda: cluster.json("disk", "info", disk)["loss"], "the loss"))
 
 
 def used_bytes(cluster: Cluster, part: str) -> dict[str, int]:
@@ -132,8 +130,7 @@ def test_a_disk_whose_logged_writes_were_released_stays_down(
 
     go_back_to(cluster, tmp_path / "backup")
     wait_until(lambda: cluster.json("disk", "info", "a")["loss"], "the loss being named")
-    with pytest.raises(nbd.Error):
-        cluster.read("a", 0, 4096)
+    assert "accept-loss" in cluster.refused_attach("a")
     cluster.cli("disk", "accept-loss", "a")
     cluster.open("a")
 

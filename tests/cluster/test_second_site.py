@@ -14,7 +14,6 @@ from pathlib import Path
 from signal import SIGTERM
 from typing import Any
 
-import nbd
 import pytest
 from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 from conftest import SMALL
@@ -174,8 +173,7 @@ def test_a_standby_follows_by_differences_and_takes_no_guest(sites: Sites) -> No
     second.cli(*ACME, "backup", "follow", *sites.key(first))
     sites.check_arrival(second, "a1", *sites.sent)
     assert "standby" in second.refused("disk", "attach", "acme:db")
-    with pytest.raises(nbd.Error):
-        second.open("acme:db")
+    run("qemu-img", "info", second.bare_uri("acme:db"), status=1)
 
     second.kill_all()
     sites.write(first, "golden", 3 * MIB)

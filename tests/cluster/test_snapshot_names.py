@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import os
 import re
+import struct
 from pathlib import Path
+from socket import AF_UNIX, socket as Socket
 
 import nbd
 
@@ -50,3 +52,33 @@ def test_a_bitmap_against_another_disk_needs_its_printed_name(
     strict.cli("disk", "export-diff", "desk@tue", tmp_path / "diff", "--from", "other@secret")
     strict.cli("disk", "import-diff", "other", tmp_path / "diff")
     assert_same(strict.read("other"), strict.read("desk"))
+
+
+def test_a_bitmap_is_never_of_another_snapshot(shared_cluster: Cluster) -> None:
+    def counted(text: bytes) -> bytes:
+        return struct.pack(">I", len(text)) + text
+
+    def is_granted(option: int, payload: bytes = b"") -> bool:
+        wire.sendall(b"IHAVEOPT" + struct.pack(">I", option) + counted(payload))
+        while True:
+            kind, length = struct.unpack(">12xII", replies.read(20))
+            replies.read(length)
+            if kind == 1 or kind >> 31:
+                return bool(kind == 1)
+
+    go, structured_replies, set_context = 7, 8, 10
+    bitmap = struct.pack(">I", 1) + counted(b"qemu:dirty-bitmap:base")
+    shared_cluster.create("remade", "1M")
+    for snapshot in ("remade@base", "remade@now"):
+        shared_cluster.cli("snapshot", "create", snapshot)
+    name = counted(shared_cluster.export_for("remade@now").encode())
+    with Socket(AF_UNIX) as wire, wire.makefile("rb") as replies:
+        wire.connect(shared_cluster.socket())
+        replies.read(18)
+        wire.sendall(struct.pack(">I", 3))
+        assert is_granted(structured_replies) and is_granted(set_context, name + bitmap)
+        for verb in ("rm", "create"):
+            shared_cluster.cli("snapshot", verb, "remade@now")
+        assert not is_granted(go, name + bytes(2))
+        name = counted(shared_cluster.export_for("remade@now").encode())
+        assert is_granted(set_context, name + bitmap) and is_granted(go, name + bytes(2))

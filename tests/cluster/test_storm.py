@@ -125,7 +125,8 @@ def test_a_desktop_gets_back_in_where_its_attachment_has_ended(cluster: Cluster)
         cluster.read(disk, 0, 512, host="host1")
         cluster.kill("host1")
         wait_until(lambda: cluster.owner(disk) == "host0", "the disk's return")
-        assert cluster.json("disk", "info", disk)["clients"] == []
+        left = cluster.json("disk", "info", disk)["clients"]
+        assert {(each["host"], each["role"]) for each in left} == {("host1", "idle")}
     finally:
         storm.send_signal(signal.SIGCONT)
     assert report_of(storm)["tally"]["reconnections"] > 0

@@ -1,4 +1,4 @@
-"""Programs other than VMs, where no plain name opens."""
+"""Programs other than VMs."""
 
 from __future__ import annotations
 
@@ -10,7 +10,7 @@ import nbd
 import pytest
 
 from clients import Clients
-from cluster import MIB, Cluster, assert_same, run
+from cluster import MIB, PATIENCE, Cluster, assert_same, run
 
 
 def printed_uri(cluster: Cluster, name: str) -> str:
@@ -117,3 +117,21 @@ def test_imports_exports_and_backups_attach_for_themselves(
     assert vm.does("write -P 2")
     bitmap = run("nbdinfo", "--map=qemu:dirty-bitmap:mon", printed_uri(strict, "desk@tue")).stdout
     assert bitmap.split()[:4] == ["0", "4096", "1", "dirty"]
+
+
+def test_the_throttled_writes_of_a_client_end_with_it(shared_cluster: Cluster) -> None:
+    names = ["slow", "slower"]
+    for name in names:
+        shared_cluster.create(name, "1M")
+    limited = shared_cluster.cli("disk", "limit", *names, "none", "--iops", 1, "--json", status=3)
+    assert [(one["name"], one["iops"]) for one in json.loads(limited.stdout)] == [
+        (name, 1) for name in names
+    ]
+    client, buffer = shared_cluster.open("slow"), nbd.Buffer.from_bytearray(bytearray(b"x" * 4096))
+    writes = 2 * int(PATIENCE)
+    for block in range(writes):
+        client.aio_pwrite(buffer, block * 4096)
+    while client.aio_in_flight() == writes:
+        client.poll(-1)
+    shared_cluster.cli("disk", "detach", "slow", "--force")
+    assert shared_cluster.read("slow", (writes - 1) * 4096, 4096) == bytes(4096)

@@ -19,7 +19,7 @@ DATA = os.urandom(MIB) * 96
 @pytest.fixture
 def lone(make_cluster: Callable[..., Cluster]) -> Cluster:
     """With one host, which a transfer must then use, and the snapshot d@s of DATA."""
-    made = make_cluster(hosts=1, open_by_name=False)
+    made = make_cluster(hosts=1)
     made.create("d", len(DATA))
     made.cli("snapshot", "create", "d@empty")
     for offset in range(0, len(DATA), 32 * MIB):

@@ -121,7 +121,7 @@ def require_walled_off(api: Api, other: Api, own_vm: Vm) -> None:
     # On the host that they share, neither a name nor its own attachment opens the other's disk.
     for export in (f"{them}:data", f"{them}:data@books", own_vm.export.replace(api.tenant, them)):
         with pytest.raises(nbd.Error):
-            api.cluster.open(export)
+            api.cluster.connect(export)
     data = open_data(api, "data/snapshots/books")
     assert data.pread(4 * KIB, 0) == secret_of(api)
     data.shutdown()
@@ -165,7 +165,7 @@ def require_served_beside_greed(greedy: Api, modest: Api, vm: Vm) -> None:
 
 
 def test_two_tenants(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    cluster = make_cluster(open_by_name=False, pool_size="8G")
+    cluster = make_cluster(pool_size="8G")
     operator = Api.operator(cluster)
     publish_image(operator, tmp_path)
     acme, birch = (move_in(operator, name) for name in ("acme", "birch"))

@@ -12,7 +12,7 @@ import pytest
 
 from api import Api
 from clients import Clients
-from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, run, wait_until
+from cluster import KIB, MIB, MILLPOND, PATIENCE, Cluster, assert_same, run, wait_until
 from guest import Guest, advance, finish, start_guests, stream
 from moving_vm import MovingVm
 from ports import free_ports
@@ -39,7 +39,7 @@ def old(tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
     cluster.program = str(RELEASE)
     try:
         counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
-        cluster.up(**counts, **sizes, node_cache="8M", open_by_name=False)
+        cluster.up(**counts, **sizes, node_cache="8M")
         yield cluster
     finally:
         cluster.destroy()
@@ -223,6 +223,27 @@ def test_a_forced_attach_lets_a_new_vm_in_on_an_old_host(
     assert not vm.refusal
     assert vm.does("write")
     old.kill_all()
+
+
+def test_a_vm_that_came_by_a_plain_name_keeps_its_disk(old: Cluster, clients: Clients) -> None:
+    settings = old.config.read_text()
+    old.config.write_text(settings.replace("open_by_name = false", "open_by_name = true"))
+    restart_as(RELEASE, old, "host0")
+    old.create("d", "1M")
+    vm = clients.vm("d", delay=int(PATIENCE))
+    assert vm.does("write -P 1")
+
+    old.config.write_text(settings.replace("open_by_name = false\n", ""))  # the upgrade's step
+    for number in range(MACHINES):
+        upgrade(old, *processes_of(number))
+        assert vm.does(f"read -P {number + 1}") and vm.does(f"write -P {number + 2}")
+    wait_for_the_new_level(old)
+    old.restart_host()
+    assert f"pid {vm.pid}" in old.refused("disk", "rm", "d")
+    assert "has no attachment" in clients.vm("d").refusal
+    assert vm.does(f"read -P {MACHINES + 1}") and vm.does("write -P 9")
+    vm.quit()
+    assert old.read("d", 0, 4 * KIB) == b"\x09" * 4 * KIB
 
 
 def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:

@@ -27,6 +27,7 @@ def restored(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Restored]:
         operator = Api.operator(pond)
         for number in range(130):  # more than one commit can erase
             operator.post("tokens", name=f"t{number}", role="reader")
+        pond.cli("host", "allow", "host0", "*")
         back_up(pond, folder / "backup")
         pond.cli("token", "rm", "operator", "--all-tenants")
         pond.cli("host", "allow", "host0", "*", "--remove")
@@ -71,6 +72,7 @@ def test_a_restore_brings_back_no_credential(restored: Restored) -> None:
 @pytest.mark.parametrize("command, host", [("revoke", "host2"), ("remove", "host3")])
 def test_patterns_end_with_their_host(restored: Restored, command: str, host: str) -> None:
     pond = restored.pond
+    pond.cli("host", "allow", host, "*")
     assert patterns(pond, host) == ["*"]
     pond.kill(host)
     pond.wait_for_member(host, up=False)

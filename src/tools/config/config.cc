@@ -241,6 +241,7 @@ class Loader {
     const size_t usual_loops = host::most_loops_for(os::usable_cores(), host.memory_bytes);
     host.loops.most = section.integer("loops", static_cast<int64_t>(usual_loops), 1, 64);
     if (std::getenv("MILLPOND_TEST_LOOPS") != nullptr) host.loops.spread_for_tests();
+    if (std::getenv("MILLPOND_TEST_STAY") != nullptr) host.unused_stay = 24h;
     read_cache(section, host);
     config_.hosts.push_back(std::move(host));
   }
