@@ -48,3 +48,33 @@ Each ran once. Guests wrote throughout, or until the fault, and all their acknow
 | `host revoke` with two of three nodes down | Exits 3, and says that it may not last. It did not |
 | `key replace` beside a tenant, a removed one, an erased one, and a racing `tenant create`; then an old etcd | Refused where it should be. Nothing is lost |
 | A backup from before an erasure | The tenant is listed again, and its disk does not open |
+
+
+## The cluster tests come by attachments
+
+Most ran with `open_by_name`, which no user had on. The harness now runs `disk attach --multi-conn` for a plain name, and uses what that printed until the host refuses it.
+A new attachment for each connection was tried first. It made a guest's successor a mere reader, since the test's process still held the disk.
+
+The setting had two side effects:
+
+- **No host detached an unused disk.** A test that counts on a disk's owner, or on writes that are only in the logs, would now depend on taking under a minute.
+  So tests set `MILLPOND_TEST_STAY`. Looking for such tests with a short stay would have found only those with a long gap.
+- **`dev up` allowed each host every disk.** Hosts now get only what is attached, which is stricter. `test_withdrawn_access.py` and `test_recovery.py` allow `*` themselves, or
+  their checks that patterns end would have passed with none to end.
+
+| Test | Change |
+|---|---|
+| `test_open_by_name.py`: `an_idle_vm_keeps_its_disk...`, `an_old_vm_stays_out...`, `a_vm_starts_where...`, `a_vm_that_closes_its_disk...`, `a_vm_that_closes_one_of_two_drives...`, `a_plain_snapshot_name_is_not_swapped...` | Deleted. Each has a twin in `test_attachments.py`. Those gained the refused `reset`, and the two cases of a second drive |
+| `a_client_with_many_connections_is_one_writer` | Deleted. `test_nbdcopy_has_many_connections` is its twin |
+| `a_new_cluster_opens_no_plain_name_until_it_is_told_to` | Deleted. `test_a_vm_opens_no_disk_but_its_own` now runs on the defaults of `dev up` |
+| `a_known_proxy_or_a_process_that_vms_share...`, `a_process_that_hidepid_hides...` | In `test_proxies.py`. The first uses a tool's name. In the second a plain name is refused as anyone's is |
+| `a_bitmap_is_never_of_another_snapshot`, `the_throttled_writes...` | In `test_snapshot_names.py` and `test_tools.py`, by printed names |
+| `of_two_vms_behind_an_unknown_proxy_only_one_writes_with_open_by_name`, an expected failure, and the case `by name` of three tests in `test_migration.py` | Deleted with their trigger |
+| `a_thawed_owner_neither_writes...`, `a_vm_started_twice_has_one_writer_for_good` | The old client's own name is refused. `disk info` lists no `former` client, which was a pin |
+| `a_disk_in_use_is_taken_only_by_force`, `a_migration_that_qemu_cancels...`, `only_an_operator_accepts_a_loss`, `rename_keeps_data_and_snapshots`, and three tests of a disk that stays down in `test_restore.py` | Where a plain name was refused, `disk attach` is. So is the name that was printed before, if the test has one |
+| `a_desktop_gets_back_in_where_its_attachment_has_ended` | The test's own idle names are left, where no client was |
+| `nbdinfo_sees_every_feature` | The list lacks the disk |
+| `remote_vms_of_one_machine_are_told_apart...` | A tool's name gets the advice `--token`. A plain one gets `disk attach` |
+| `a_vm_that_came_by_a_plain_name_keeps_its_disk` | New: from 0.8.4, through a rolling upgrade |
+
+No stored cluster in `tests/fixtures` holds a configuration, and their test already attached.
