@@ -51,7 +51,7 @@ Bytes Bytes::zeros(size_t size) {
 
 Bytes Bytes::copy(ByteSpan from) {
   Bytes bytes = allocate(from.size());
-  std::ranges::copy(from, bytes.mutable_data());
+  std::copy_n(from.data(), from.size(), bytes.mutable_data());
   return bytes;
 }
 

@@ -20,6 +20,11 @@ Bytes with_bit_flipped(const Bytes& block, size_t offset, int bit) {
   return changed;
 }
 
+template <class Tree>
+void erase_range(Tree& tree, uint64_t first, uint64_t end) {
+  tree.erase(tree.lower_bound(first), tree.lower_bound(end));
+}
+
 }  // namespace
 
 class Drive::Handle final : public File {
@@ -53,7 +58,7 @@ class Drive::Handle final : public File {
   Task<> read_into(uint64_t offset, Bytes buffer) override {
     CHECK(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockBytes == 0);
     const Bytes bytes = co_await read(offset, buffer.size());
-    std::ranges::copy(ByteSpan(bytes), buffer.mutable_data());
+    std::copy_n(bytes.data(), bytes.size(), buffer.mutable_data());
   }
 
   Task<> write(uint64_t offset, Bytes bytes, Durability durability) override {
@@ -86,7 +91,7 @@ class Drive::Handle final : public File {
       drive_.lose_unsynced();
       throw Error(Code::kIo, "a sync failed");
     }
-    drive_.make_durable(through, 0, size());
+    drive_.make_durable(through);
   }
 
   Task<std::optional<Footprint>> footprint() override {
@@ -180,20 +185,31 @@ Bytes Drive::peek(uint64_t offset, size_t size) const {
   return bytes.slice(offset % kBlockBytes, size);
 }
 
-uint64_t Drive::apply(const Write& write) {
+void Drive::apply(const Write& write, bool is_durable) {
   ++applied_;
-  for (size_t at = 0; at < write.bytes.size(); at += kBlockBytes) {
-    const uint64_t index = (write.offset + at) / kBlockBytes;
-    durable_.blocks.try_emplace(index);
-    durable_.unwritten.erase(index);
-    bad_blocks.erase(index);
+  const uint64_t first = write.offset / kBlockBytes;
+  const uint64_t end = first + write.bytes.size() / kBlockBytes;
+  erase_range(durable_.unwritten, first, end);
+  erase_range(bad_blocks, first, end);
+  if (is_durable) erase_range(unsynced_, first, end);
+  auto place = durable_.blocks.lower_bound(first);
+  for (uint64_t index = first; index < end; ++index, ++place) {
+    place = durable_.blocks.try_emplace(place, index);
     // A crowd writes gigabytes of a few blocks, which are each kept once.
-    const Bytes block = write.bytes.slice(at, kBlockBytes);
+    const Bytes block = write.bytes.slice((index - first) * kBlockBytes, kBlockBytes);
     Bytes& alike = last_stored_[*block.data()];
     if (block != full_form(alike)) alike = stored_form(block);
-    unsynced_[index].push_back({applied_, alike});
+    if (is_durable) {
+      settle(place->second, alike);
+    } else {
+      unsynced_[index].push_back({applied_, alike});
+    }
   }
-  return applied_;
+}
+
+void Drive::settle(Bytes& durable, const Bytes& data) const {
+  durable = data;
+  if (on_durable) on_durable(data);
 }
 
 Result<> Drive::finish(const Write& write, File::Durability durability) {
@@ -212,22 +228,15 @@ Result<> Drive::finish(const Write& write, File::Durability durability) {
     apply({write.offset, write.bytes.slice(0, blocks * kBlockBytes)});
     return std::unexpected(Error(Code::kIo, "a write failed"));
   }
-  const uint64_t number = apply(write);
-  if (durability == File::Durability::kOnReturn) {
-    make_durable(number, write.offset, write.bytes.size());
-  }
+  apply(write, durability == File::Durability::kOnReturn);
   return {};
 }
 
-void Drive::make_durable(uint64_t through, uint64_t offset, uint64_t size) {
-  auto it = unsynced_.lower_bound(offset / kBlockBytes);
-  while (it != unsynced_.end() && it->first * kBlockBytes < offset + size) {
+void Drive::make_durable(uint64_t through) {
+  for (auto it = unsynced_.begin(); it != unsynced_.end();) {
     std::vector<Version>& versions = it->second;
     const auto later = std::ranges::upper_bound(versions, through, {}, &Version::write);
-    if (later != versions.begin()) {
-      const Bytes& data = durable_.blocks[it->first] = std::prev(later)->data;
-      if (on_durable) on_durable(data);
-    }
+    if (later != versions.begin()) settle(durable_.blocks[it->first], std::prev(later)->data);
     versions.erase(versions.begin(), later);
     it = versions.empty() ? unsynced_.erase(it) : std::next(it);
   }
@@ -236,10 +245,9 @@ void Drive::make_durable(uint64_t through, uint64_t offset, uint64_t size) {
 void Drive::discard(uint64_t offset, uint64_t size) {
   const uint64_t first = offset / kBlockBytes;
   const uint64_t end = first + size / kBlockBytes;
-  durable_.unwritten.erase(durable_.unwritten.lower_bound(first),
-                           durable_.unwritten.lower_bound(end));
-  durable_.blocks.erase(durable_.blocks.lower_bound(first), durable_.blocks.lower_bound(end));
-  unsynced_.erase(unsynced_.lower_bound(first), unsynced_.lower_bound(end));
+  erase_range(durable_.unwritten, first, end);
+  erase_range(durable_.blocks, first, end);
+  erase_range(unsynced_, first, end);
 }
 
 void Drive::lose_unsynced() {

@@ -116,9 +116,10 @@ class Drive {
   Bytes block(uint64_t index) const;
   Duration time_on_medium(uint64_t bytes);
   Duration time_to_write(uint64_t bytes, Latency latency);
-  // Returns the number by which make_durable() knows this write.
-  uint64_t apply(const Write& write);
-  void make_durable(uint64_t through, uint64_t offset, uint64_t size);
+  void apply(const Write& write, bool is_durable = false);
+  void settle(Bytes& durable, const Bytes& data) const;
+  // `through` is a count of the writes that have been applied.
+  void make_durable(uint64_t through);
   Result<> finish(const Write& write, File::Durability durability);
   void discard(uint64_t offset, uint64_t size);
   Bytes tear(const std::vector<Version>& versions, const Bytes& old, double garbage_rate);
