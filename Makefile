@@ -3,13 +3,14 @@
 JOBS ?= $(shell nproc)
 # Each cluster test runs about ten processes, which mostly wait.
 CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-# A command that returns once other work on this machine has ended.
-WAIT_FOR_QUIET ?= true
 PYTEST := /usr/bin/python3 -m pytest -q --durations 30 --durations-min 5
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(JOBS)
+# Long test programs that know only virtual time, so that no wait for a core can fail them.
+SIMULATED := '^(admission|cleaner|host|manager)(_[0-9]+)?$$'
 
 .PHONY: all run test sanitize lint format package guest clean everything releases
-.PHONY: test-unit test-cluster test-promises sanitized-programs races racing-host
+.PHONY: test-unit test-cluster test-promises races racing-host
+.PHONY: sanitized-programs sanitize-simulated sanitize-rest
 .NOTPARALLEL:
 
 all: build/build.ninja ## the program, at build/millpond, and its manual
@@ -34,20 +35,29 @@ test-cluster: everything releases
 # These judge how long things take, so they run alone.
 test-promises: everything
 	@scripts/install-packages run test
-	@$(WAIT_FOR_QUIET)
 	$(PYTEST) tests/promises
 
 sanitize: sanitized-programs ## unit tests and the simulator under ASan and UBSan
+	@scripts/steps sanitize-simulated sanitize-rest
+
+# These repeat exactly, so run one by hand to see whole stacks of allocations. With fewer than two
+# frames no leak is reported.
+sanitize-simulated: export ASAN_OPTIONS ?= malloc_context_size=2
+sanitize-simulated: sanitized-programs
 	@scripts/install-packages run sanitize
-	$(CTEST) --test-dir build-asan
+	$(CTEST) --test-dir build-asan --tests-regex $(SIMULATED)
+
+sanitize-rest: sanitized-programs
+	@scripts/install-packages run sanitize
+	$(CTEST) --test-dir build-asan --exclude-regex $(SIMULATED)
 
 races: racing-host all ## a host with several loops under ThreadSanitizer
 	@scripts/install-packages run sanitize test
 	$(PYTEST) tests/races
 
-lint: build-asan/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck, perlcritic and the tree's structure
+lint: build-lint/build.ninja ## clang-format, clang-tidy, flake8, mypy, shellcheck, perlcritic and the tree's structure
 	@scripts/install-packages lint
-	ninja -C build-asan -j $(JOBS) protos
+	ninja -C build-lint -j $(JOBS) protos
 	@scripts/lint $(JOBS)
 
 format: ## rewrite the C++ sources in the project's style
@@ -63,13 +73,14 @@ guest: all ## boot real Debian guests from clones
 	tests/guest/run
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-lint build-tsan
 
 everything: build/build.ninja
 	ninja -C build -j $(JOBS)
 
+# Two steps of .ci/run may ask for them at once.
 sanitized-programs: build-asan/build.ninja
-	ninja -C build-asan -j $(JOBS)
+	flock build-asan ninja -C build-asan -j $(JOBS) test-programs
 
 racing-host: build-tsan/build.ninja
 	ninja -C build-tsan -j $(JOBS) restless_host
@@ -81,9 +92,9 @@ build/build.ninja: scripts/install-packages
 	@scripts/install-packages build
 	cmake -G Ninja -B build
 
-build-asan/build.ninja: scripts/install-packages
+build-asan/build.ninja build-lint/build.ninja: scripts/install-packages
 	@scripts/install-packages build
-	cmake -G Ninja -B build-asan -DMILLPOND_SANITIZE=ON
+	cmake -G Ninja -B $(@D) -DMILLPOND_SANITIZE=ON
 
 build-tsan/build.ninja: scripts/install-packages
 	@scripts/install-packages build

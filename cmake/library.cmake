@@ -9,6 +9,8 @@ endfunction()
 
 # The code of every .proto file, which is all that clang-tidy needs built.
 add_custom_target(protos)
+# All that ctest runs.
+add_custom_target(test-programs)
 
 # millpond_library(NAME DEPENDENCY...): the sources and .proto files of this folder, as a library.
 function(millpond_library name)
@@ -51,6 +53,7 @@ function(millpond_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   millpond_use_headers(${name}_test test)
+  add_dependencies(test-programs ${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
 

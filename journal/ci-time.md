@@ -76,3 +76,36 @@ so the guest now reconnects to close its disk.
 In the next run a host whose cache file had been cut to nothing could not get warm after its restart, though 36 repeats then passed. The likely
 cause was read from the code: the host had erased a chunk in the cut file, which left it short and all zeros, and a start resized only an empty file or one
 that it knew for a cache. A short file of zeros gave the same failure. A start now grows that too.
+
+## The second time: 2,040 s
+
+With 0.9.0 the run took 2,040 s, and had to take under 1,500. It was bound by CPU. Lint took 926 s at idle priority, the promises
+waited 360 s for it and the sanitized builds, and the sanitized tests then took 555 s. The figures below are CPU seconds
+on a loaded machine, with rivals run side by side.
+
+| Change | Before | After | Measured on |
+|---|---|---|---|
+| clang-tidy 22, not 19 | About 7,000 | 1,166 | All 125 units. The first figure is from the run above |
+| The simulated drive stores a durable write at once, and two byte loops become `memmove` | 51.2 | 45.1 | 2 of 183 shares of the sanitized `host_test` |
+| Two frames, not 30, kept for each allocation | 45.1 | 41.5 | The same |
+| The sanitized build leaves out what no test runs | 184 units | 158 | Counted, not timed. clang-tidy still reads all |
+
+**clang-tidy 19 matched every check against the system's headers**, and then hid the findings. One check,
+`performance-unnecessary-value-param`, was 39% of a unit's user time. Version 22 skips those headers. Both found the same 18 faults planted in a
+header, a template, a coroutine, a lambda and a `TEST`. Every old check is on. Of 19 new ones 14 are on too.
+
+**The drive** put each block of a durable write into the tree of unsynced ones, and took it out again. `ranges::copy` from a span
+goes byte by byte in libstdc++ 12, with every check of both sanitizers. Seeds 1 to 12 of the simulator keep their traces.
+
+**The order.** The long simulated programs now run at idle priority as soon as they are built, and the promises come last, so
+nothing need be paused. Lint has a folder of its own and a second queue, which fills the cores while the sanitized build ends on its longest
+units. Those of `host_test` took 164 to 231 s under load, so they now have 12 files, and the program runs in 128 shares. These gains show only in a whole run.
+
+What did not help:
+
+- `malloc_context_size=0` **hides every leak**. With 2 a planted leak is reported.
+- `-O2` for the world, the scheduler, buffers and RPC: 42.2 s against 42.3. It was not tried on the rest.
+- `allocator_release_to_os_interval_ms=-1`: 42.3 against 41.5, and a quarter more memory. Huge pages for the shadow were within the noise.
+- The guess that one needless thing ruled the simulated world was wrong. No function has 6% of two shares of the plain `host_test`. Sanitized, 28% is ASan's
+  runtime, 18% the kernel and 6% its fake stacks. A smaller quarantine, or no fake stacks, would find fewer bugs.
+- Units for the plain build's tests were not built. Those files take 1,600 of its 5,100 job seconds, so at most 50 s of the run.

@@ -12,6 +12,7 @@ function(millpond_fuzzer name runs)
   target_compile_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
   target_link_options(${name}_fuzz PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzz PRIVATE ${ARGN})
+  add_dependencies(test-programs ${name}_fuzz)
   add_test(NAME fuzz_${name} COMMAND ${same_addresses} $<TARGET_FILE:${name}_fuzz>
            -seed=1 -runs=${runs} -len_control=0 -verbosity=0 -print_funcs=0)
 endfunction()

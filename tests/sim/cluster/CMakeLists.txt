@@ -4,6 +4,7 @@ millpond_library(sim_cluster sim_world sim_checker protocol_admin host_nbd host_
 add_executable(millpond_sim main.cc)
 set_target_properties(millpond_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(millpond_sim PRIVATE sim_cluster CLI11::CLI11)
+add_dependencies(test-programs millpond_sim)
 if(MILLPOND_SANITIZE)
   add_test(NAME simulator COMMAND millpond_sim run 100)
 else()
