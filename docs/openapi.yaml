@@ -286,15 +286,15 @@ paths:
         default: *error
     delete:
       operationId: removeSnapshot
-      summary: Remove a snapshot. Its clones keep their data
+      summary: Remove a snapshot. Its clones keep their data. One with a reader is `busy`
       x-role: user
-      parameters: [*key]
+      parameters: [*key, {name: force, in: query, description: Cut off its readers, schema: {type: boolean}}]
       responses: *gives_nothing
   /v1/tenants/{tenant}/disks/{disk}/snapshots/{snapshot}/attach:
     parameters: [*tenant, *disk, *snapshot]
     post:
       operationId: attachSnapshot
-      summary: Give an export that reads a snapshot
+      summary: Give an export that reads a snapshot. With `host` it opens only there, unless its kind is `libvirt`
       x-role: user
       parameters: [*key]
       requestBody: *takes_attach
@@ -408,7 +408,9 @@ paths:
       summary: Remove many snapshots. The names are `DISK@SNAPSHOT`
       x-role: user
       parameters: [*key]
-      requestBody: *takes_names
+      requestBody:
+        required: true
+        content: {application/json: {schema: {allOf: [*names, *detach]}}}
       responses: *gives_outcomes
 
   /v1/tenants/{tenant}/tokens:

@@ -51,7 +51,7 @@ class Archivist(threading.Thread):
             if exists and not doubt:
                 self._read(disk)
         for copy in copies:
-            self._site.insist("snapshot", "rm", copy)
+            self._site.insist("snapshot", "rm", copy, "--force")
 
     def _back_up(self) -> dict[str, Path]:
         """A full backup and then diffs, mostly within one disk, by their snapshots' own names."""

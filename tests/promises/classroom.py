@@ -37,7 +37,7 @@ class Classroom(threading.Thread):
                         self._warm(f"{golden}@image")
                     if not self._site.calm.is_set():
                         self._teach(f"{golden}@image")
-            self._site.insist("snapshot", "rm", f"{golden}@image")
+            self._site.insist("snapshot", "rm", f"{golden}@image", "--force")
             self._remove(golden)
 
     def _release(self, golden: str) -> bool:

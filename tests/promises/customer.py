@@ -40,7 +40,7 @@ class Customer(Classroom):
         disk, name = self._rng.choice(self._desktops), next(self._snapshots)
         if self._pond.command("snapshot", "create-each", name, disk).outcome == DONE:
             self._site.read_whole(f"{disk}@{name}", self._host(), 10)
-        self._site.insist("snapshot", "rm", f"{disk}@{name}")
+        self._site.insist("snapshot", "rm", f"{disk}@{name}", "--force")
 
     def _remove(self, disk: str) -> None:
         """The trash is on only meanwhile, so most disks of a run do not pass through it."""

@@ -128,7 +128,7 @@ class Desk(threading.Thread):
             self._learn(snapshot)
             self._snapshots.remove(snapshot)
             self._site.snapshots.remove(snapshot)
-            self._site.insist("snapshot", "rm", snapshot)
+            self._site.insist("snapshot", "rm", snapshot, "--force")
 
     def _export(self) -> None:
         """Of the running disk. A file that appears must be whole, however the command ends."""

@@ -120,7 +120,7 @@ class Ledger:
             case ["snapshot", "create", *names]:
                 for name in names:
                     self._flip(command, name, True)
-            case ["disk" | "snapshot", "rm", name]:
+            case ["disk" | "snapshot", "rm", name] | ["snapshot", "rm", name, "--force"]:
                 self._flip(command, name, False)
             case ["trash", "restore", name]:
                 self._flip(command, name, True)

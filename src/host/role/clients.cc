@@ -110,7 +110,7 @@ void Clients::forget(DiskId disk, const std::shared_ptr<Presence>& presence) {
 }
 
 bool Clients::has_exited(const pb::Client& client) const {
-  return client.has_process() && !context_.env.age_of(meta::from_record(client.process()));
+  return host::has_exited(context_.env, client);
 }
 
 pb::Whereabouts::Answer Clients::whereabouts(DiskId disk, const pb::Client& client) const {

@@ -37,9 +37,13 @@ Dispatch::Dispatch(rpc::Network& network, Loops& loops, std::shared_ptr<Common> 
           }),
      ...);
   };
-  by_disk(control::kAttach, control::kRenewAcceptance, control::kDetach, control::kRequireUnused,
-          control::kDisconnect, control::kSnapshot, control::kMapPointers, control::kForgetName,
-          control::kCut, control::kVisitRead, control::kVisitAllocation, cleaner::kClean);
+  by_disk(control::kAttach, control::kRenewAcceptance, control::kDetach, control::kDisconnect,
+          control::kSnapshot, control::kMapPointers, control::kForgetName, control::kCut,
+          control::kVisitRead, control::kVisitAllocation, cleaner::kClean);
+  router_.calls[control::kRequireUnused.id] = [this](const Bytes& bytes) {
+    const auto order = rpc::decode<pb::UnusedOrder>(bytes);
+    return pass_on(control::kRequireUnused.id, order.snapshot().empty() ? order.disk() : 0, bytes);
+  };
   router_.calls[control::kRefresh.id] = [this](const Bytes& order) {
     first_.exports.recheck_snapshots();
     return pass_on(control::kRefresh.id, rpc::decode<pb::RefreshOrder>(order).disk(), order);

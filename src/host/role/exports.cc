@@ -1,6 +1,5 @@
 #include "host/role/exports.h"
 
-#include "host/disk/snapshot_diff.h"
 #include "host/role/detour_export.h"
 #include "host/role/disk_export.h"
 #include "host/role/pins.h"
@@ -35,8 +34,8 @@ Task<T> from_metadata(Env& env, Duration patience, Task<T> lookup) {
 // It tells nothing of what has the name now.
 Error not_that_snapshot(const meta::Path& path) {
   return {Code::kDenied,
-          "{0}@{1} is gone, or is now another snapshot than this client was given. Start "
-          "afresh, with what `millpond disk attach {0}@{1}` prints",
+          "{0}@{1} is gone, or is now another snapshot than this client was given, or this name is "
+          "for another host. Start afresh, with what `millpond disk attach {0}@{1}` prints",
           path.disk, path.snapshot};
 }
 
@@ -132,7 +131,7 @@ Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
   auto snapshot = std::make_unique<SnapshotExport>(
       context_, co_await despite_lost_races([&] { return find_snapshot_for(caller, true); }),
       snapshots_changed_);
-  co_await snapshot->open();
+  co_await snapshot->open(readers_, caller.peer);
   co_return snapshot;
 }
 
@@ -158,9 +157,15 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
   const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
   Result<pb::Snapshot> found = co_await attempt(find_base(caller, snapshot, std::move(base)));
   if (!found && found.error().code() == Code::kDenied) co_return nullptr;
-  auto diff = std::make_unique<disk::SnapshotDiff>(context_, snapshot, unwrap(std::move(found)));
+  const pb::Snapshot earlier = unwrap(std::move(found));
+  auto diff = std::make_unique<SnapshotBitmap>(context_, snapshot, earlier);
   diff->export_id = meta::id_of(snapshot);
   co_await diff->open();
+  // A host that has not been given the base may read its maps, but cannot keep it.
+  Result<> kept =
+      co_await attempt(diff->use_of_base.emplace(readers_, earlier, caller.peer).open());
+  if (!kept && kept.error().code() != Code::kNotGiven) unwrap(std::move(kept));
+  if (!kept) diff->use_of_base.reset();
   co_return diff;
 }
 
@@ -220,7 +225,8 @@ Task<pb::Snapshot> Exports::find_snapshot(meta::ExportName name) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   auto found = co_await from_metadata(context_.env, kLongPatience,
                                       meta::find_snapshot(reader, disk.record, path.snapshot));
-  if (name.token != 0 && name.token != meta::id_of(found.record)) throw not_that_snapshot(path);
+  if (name.token != 0 && !meta::opens_on(context_.host, name.token, found.record))
+    throw not_that_snapshot(path);
   co_return std::move(found.record);
 }
 
@@ -232,7 +238,8 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
     found = std::unexpected(not_that_snapshot(name.path));
     meta::Reader reader(context_.meta);
     const auto keep = [&](const pb::Snapshot& snapshot) {
-      if (meta::id_of(snapshot) == name.token && snapshot.name() == name.path.snapshot) {
+      if (snapshot.name() == name.path.snapshot &&
+          meta::opens_on(context_.host, name.token, snapshot)) {
         found = snapshot;
       }
     };

@@ -3,6 +3,7 @@
 
 #include "host/nbd/export.h"
 #include "host/role/clients.h"
+#include "host/role/readers.h"
 #include "protocol/meta/catalog.h"
 
 namespace millpond::host {
@@ -16,6 +17,7 @@ class Exports : public nbd::Exports {
         context_(context),
         disks_(disks),
         clients_(clients),
+        readers_(context),
         open_by_name_(open_by_name) {}
 
   Task<Names> list() override;
@@ -27,6 +29,7 @@ class Exports : public nbd::Exports {
   Task<std::unique_ptr<nbd::Bitmap>> open_bitmap(std::string name, std::string base,
                                                  Peer peer) override;
 
+  Readers& readers() { return readers_; }
   // Makes the open snapshots look whether they still exist.
   void recheck_snapshots() { snapshots_changed_.notify_all(); }
 
@@ -60,6 +63,7 @@ class Exports : public nbd::Exports {
   disk::Context& context_;
   OwnedDisks& disks_;
   Clients& clients_;
+  Readers readers_;
   const bool open_by_name_;
   Condition snapshots_changed_;
   Semaphore listing_;

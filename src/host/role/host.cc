@@ -162,6 +162,7 @@ class Host {
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     tasks_.spawn(usage_.run());
+    first_.exports.readers().start();
     if (options_.commit_memory) context_.pool.cache().commit_memory();
     first_.cache->start({uplink_.manager_addresses(), options_.cache_path, options_.cache_bytes,
                          options_.late_cache});

@@ -29,12 +29,6 @@ std::string route_of(const Peer& peer) {
   return peer.address.empty() ? std::to_string(peer.user) : "tcp";
 }
 
-// A process chooses its own name, and a record holds only valid text.
-std::string printable(std::string text) {
-  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
-  return text;
-}
-
 bool is_named_by(const pb::Attachment& attachment, const Caller& caller) {
   const pb::Client& client = attachment.client();
   if (!caller.name.id.empty())
@@ -228,6 +222,15 @@ void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
 }
 
 }  // namespace
+
+std::string printable(std::string text) {
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
+bool has_exited(const Env& env, const pb::Client& client) {
+  return client.has_process() && !env.age_of(meta::from_record(client.process()));
+}
 
 bool Caller::is_simple_tool() const { return is_simple(peer.program); }
 

@@ -24,6 +24,10 @@ struct Caller {
   Error refusal() const;
 };
 
+// A process chooses its own name, and a record holds only valid text.
+std::string printable(std::string text);
+bool has_exited(const Env& env, const pb::Client& client);
+
 // Hosts that cannot answer for their clients.
 using Silent = std::set<std::string>;
 

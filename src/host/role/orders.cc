@@ -122,7 +122,8 @@ Task<pb::Done> Orders::detach(pb::DetachOrder order) {
 }
 
 Task<pb::Done> Orders::require_unused(pb::UnusedOrder order) {
-  co_await clients_.require_unused(std::move(order));
+  const bool is_disk = order.snapshot().empty();
+  co_await (is_disk ? clients_.require_unused(order) : exports_.readers().require_unused(order));
   co_return {};
 }
 

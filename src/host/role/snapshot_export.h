@@ -1,8 +1,9 @@
 // One NBD connection to a snapshot.
 #pragma once
 
-#include "host/disk/snapshot_reader.h"
+#include "host/disk/snapshot_diff.h"
 #include "host/nbd/export.h"
+#include "host/role/readers.h"
 #include "protocol/meta/catalog.h"
 
 namespace millpond::host {
@@ -13,7 +14,12 @@ class SnapshotExport : public nbd::Export {
   SnapshotExport(disk::Context& context, pb::Snapshot snapshot, Condition& snapshots_changed)
       : env_(context.env), reader_(context, std::move(snapshot)), changed_(snapshots_changed) {}
 
-  Task<> open() { return reader_.open(); }
+  // Only one that has been opened is in the way of a removal: this may wait long for its disk's
+  // log.
+  Task<> open(Readers& readers, Peer peer) {
+    co_await reader_.open();
+    co_await use_.emplace(readers, reader_.record(), peer).open();
+  }
 
   nbd::ExportInfo info() const override {
     return {
@@ -34,7 +40,7 @@ class SnapshotExport : public nbd::Export {
       co_await changed_.wait_until(env_.now() + 2s);
     } while (co_await attempt(reader_.named()));
   }
-  void disconnected(nbd::Parting /*parting*/) override {}
+  void disconnected(nbd::Parting parting) override { use_->note_parting(parting); }
 
  private:
   [[noreturn]] static void refuse() { throw Error(Code::kDenied, "a snapshot is read-only"); }
@@ -42,6 +48,15 @@ class SnapshotExport : public nbd::Export {
   Env& env_;
   disk::SnapshotReader reader_;
   Condition& changed_;
+  std::optional<Readers::Use> use_;
+};
+
+// Its client reads the base too.
+class SnapshotBitmap : public disk::SnapshotDiff {
+ public:
+  using SnapshotDiff::SnapshotDiff;
+
+  std::optional<Readers::Use> use_of_base;
 };
 
 }  // namespace millpond::host

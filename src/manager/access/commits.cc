@@ -12,6 +12,7 @@
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/given.h"
 #include "protocol/meta/marks.h"
+#include "protocol/meta/readers.h"
 
 namespace millpond::access {
 namespace {
@@ -81,6 +82,7 @@ void check_registration(Changes& changes, const manager::Roster& roster) {
 void take_own_records(Changes& changes) {
   const HostCaller& host = changes.host;
   changes.take(meta::marks() / host.name());
+  changes.take(meta::readers() / host.name());
   changes.take(cluster::host_usages() / host.name());
   for (const std::string& key : changes.keys_under(meta::tickets().text)) {
     changes.require_same_but(
@@ -95,12 +97,25 @@ void take_own_records(Changes& changes) {
   }
 }
 
+// A host speaks only of its own readers, and has none of what it cannot read.
+Task<> check_readers(HostCaller& host, const pb::Snapshot& before, const pb::Snapshot& after,
+                     KeyRights& keys) {
+  std::multiset<std::string> old(before.read_on().begin(), before.read_on().end());
+  std::multiset<std::string> now(after.read_on().begin(), after.read_on().end());
+  const size_t was_listed = old.erase(host.name());
+  const size_t is_listed = now.erase(host.name());
+  host.require(old == now && is_listed <= 1, "speak for another host's readers");
+  if (is_listed > was_listed && !co_await keys.has_layer(host, before.layer()))
+    throw Error(Code::kNotGiven, "{} has not been given that snapshot", host.name());
+}
+
 // Any host may void a save, since the disk may have left it by then. Only one that has the disk may
 // vouch for a save, and none may list another VM.
-Task<> check_stopped_vms(Changes& changes, meta::Key<pb::Snapshot> key) {
+Task<> check_snapshot(Changes& changes, meta::Key<pb::Snapshot> key, KeyRights& keys) {
   HostCaller& host = changes.host;
   const auto [before, after] = changes.take_edit(key);
   changes.require_set_by<Setter::kGivenHost>(before, after);
+  co_await check_readers(host, before, after, keys);
   bool vouches = false;
   for (const pb::Process& vm : after.stopped_vms()) {
     const auto old = std::ranges::find_if(before.stopped_vms(),
@@ -145,7 +160,7 @@ Task<std::vector<DiskChange>> check_all(Changes& changes, const CommitContext& c
     disks.push_back(co_await check_disk(changes, {key}));
   if (!disks.empty()) check_audit_entries(changes, context.handshake);
   for (const std::string& key : changes.keys_under(meta::all_snapshots().text))
-    co_await check_stopped_vms(changes, {key});
+    co_await check_snapshot(changes, {key}, context.keys);
   for (const std::string& key : changes.keys_under(images::records().text))
     co_await check_boots(changes, {key}, context.keys);
   check_registration(changes, context.roster);

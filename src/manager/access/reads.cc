@@ -6,6 +6,7 @@
 
 #include "manager/access/grants.h"
 #include "protocol/cluster/usage.h"
+#include "protocol/meta/readers.h"
 #include "protocol/meta/receipts.h"
 
 namespace millpond::access {
@@ -38,7 +39,10 @@ bool may_read(const HostCaller& host, const pb::KeyRange& range) {
   const auto has_it = std::bind_front(is_within, std::cref(range));
   if (std::ranges::any_of(kListed, has_it) || has_it(meta::owned_by(host.name()).text)) return true;
   if (is_own_pin(host, range.begin())) return has_it(folder_of(range.begin(), 3));
-  if (range.begin() == (cluster::host_usages() / host.name()).text) return range.end().empty();
+  if (range.begin() == (cluster::host_usages() / host.name()).text ||
+      range.begin() == (meta::readers() / host.name()).text) {
+    return range.end().empty();
+  }
   const bool is_of_snapshot =
       has_it(meta::kReceipts) &&
       folder_of(range.begin(), 2).size() == folder_of(meta::receipt(0).text, 2).size();

@@ -6,6 +6,7 @@
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/readers.h"
 #include "protocol/meta/standby.h"
 #include "runtime/base/address.h"
 
@@ -203,6 +204,14 @@ Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> pre
   co_return (co_await transaction.commit()).has_value();
 }
 
+// libvirt takes a VM's XML from host to host, and a host of 0.8.4 knows a snapshot only by its id.
+uint64_t token_for(const Context& context, const pb::AttachRequest& request,
+                   const pb::Snapshot& snapshot) {
+  const bool is_for_all = request.host().empty() || request.any_host() || request.for_libvirt() ||
+                          context.overview.directory().view().level() < cluster::kTenantsLevel;
+  return is_for_all ? meta::id_of(snapshot) : meta::token_on(request.host(), snapshot);
+}
+
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
                       pb::Outcome& outcome, bool& begun) {
   const pb::Disk seen = unwrap(wanted.seen);
@@ -224,7 +233,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   if (!wanted.snapshot.empty()) {
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
     if (!co_await try_give_snapshot(context, snapshot, host)) co_return false;
-    give_directions(outcome, host, meta::with_token(outcome.name(), meta::id_of(snapshot.record)));
+    give_directions(outcome, host,
+                    meta::with_token(outcome.name(), token_for(context, request, snapshot.record)));
     co_return true;
   }
   // A migrating disk moves when it is written.

@@ -244,6 +244,7 @@ Task<pb::Outcomes> remove_from_each(Context& context, pb::EachDiskRequest reques
       co_await find_snapshots(context, chosen, request.snapshot(), request.intent().revision());
   pb::RemoveRequest removal;
   *removal.mutable_intent() = request.intent();
+  removal.set_force(request.force());
   for (size_t i = 0; i < chosen.size(); ++i) {
     // A name that no disk has is left for the removal to refuse.
     if (found[i] || !chosen[i].disk) removal.add_names(chosen[i].name + "@" + request.snapshot());

@@ -46,6 +46,19 @@ Task<> require_unused(Context& context, std::string host, SessionId session,
   }
 }
 
+// Otherwise it asks the first that is not.
+Task<bool> are_all_silent(Context& context, meta::Reader& reader, std::set<std::string> hosts,
+                          pb::UnusedOrder order) {
+  for (const std::string& host : hosts) {
+    // The roster may not know yet that the host has restarted.
+    const auto registered = co_await reader.get(meta::hosts() / host);
+    if (!registered || context.hosts.is_silent(registered->record.session())) continue;
+    co_await require_unused(context, host, registered->record.session(), order);
+    co_return false;
+  }
+  co_return true;
+}
+
 Task<> forget_once(Context& context) {
   meta::Reader reader(context.meta);
   const auto lists = co_await reader.list(meta::pins());
@@ -83,14 +96,26 @@ Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk,
       hosts.insert(each.client().host());
   }
   order.set_disk(disk.id());
-  for (const std::string& host : hosts) {
-    // The roster may not know yet that the host has restarted.
-    const auto registered = co_await reader.get(meta::hosts() / host);
-    if (!registered || context.hosts.is_silent(registered->record.session())) continue;
-    co_await require_unused(context, host, registered->record.session(), order);
-    co_return false;
+  co_return co_await are_all_silent(context, reader, std::move(hosts), std::move(order));
+}
+
+Task<bool> check_unread(Context& context, meta::Reader& reader, pb::Snapshot snapshot,
+                        std::string path) {
+  pb::UnusedOrder order;
+  order.set_disk(snapshot.disk());
+  order.set_snapshot(std::move(path));
+  return are_all_silent(context, reader, {snapshot.read_on().begin(), snapshot.read_on().end()},
+                        std::move(order));
+}
+
+Task<bool> check_snapshots_unread(Context& context, meta::Reader& reader, pb::Disk disk) {
+  if (disk.trashed()) co_return true;  // no command could name one, to force its removal
+  bool is_current = true;
+  for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk.id()))) {
+    is_current &=
+        co_await check_unread(context, reader, snapshot, disk.name() + "@" + snapshot.name());
   }
-  co_return true;
+  co_return is_current;
 }
 
 meta::AttachmentFilter seen_in(const pb::Disk& seen) {

@@ -15,6 +15,12 @@ namespace millpond::manager {
 Task<bool> check_unused(Context& context, meta::Reader& reader, pb::Disk disk,
                         pb::UnusedOrder order = {}, meta::AttachmentFilter ignored = {});
 
+// Likewise for the readers of a snapshot, whose name is DISK@SNAPSHOT: see protocol/meta/readers.h.
+Task<bool> check_unread(Context& context, meta::Reader& reader, pb::Snapshot snapshot,
+                        std::string path);
+// And for those of all the disk's snapshots.
+Task<bool> check_snapshots_unread(Context& context, meta::Reader& reader, pb::Disk disk);
+
 // Force is meant for the clients of `seen`, the disk as its command found it.
 meta::AttachmentFilter seen_in(const pb::Disk& seen);
 // Whether `disk` has had a new owner or a new client since then.

@@ -13,6 +13,7 @@
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
+#include "protocol/meta/readers.h"
 #include "protocol/meta/skipping.h"
 
 namespace millpond::manager {
@@ -211,6 +212,7 @@ Task<bool> try_remove_host(Context& context, const pb::Host& seen) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key, host->revision);
   transaction.erase(meta::marks() / seen.name());
+  transaction.erase(meta::readers() / seen.name());
   transaction.erase(meta::allowances() / seen.name());
   transaction.erase(key);
   co_return (co_await transaction.commit()).has_value();

@@ -252,7 +252,7 @@ Task<> remove_previous_point(meta::Reader& reader, meta::Transaction& transactio
       co_await meta::find_snapshot(reader, disk, disk.standby().snapshot());
   const auto keepers = co_await reader.get_entries(
       {(meta::protections() / last.layer()).text, (meta::offers() / last.layer()).text});
-  if (keepers[0] || keepers[1]) co_return;
+  if (keepers[0] || keepers[1] || !last.read_on().empty()) co_return;
   transaction.expect(meta::protections() / last.layer(), 0);
   transaction.expect(meta::offers() / last.layer(), 0);
   transaction.expect(key_of(last), revision);

@@ -139,6 +139,7 @@ Task<bool> prepare_removal(Context& context, meta::Reader& reader, const pb::Dis
   }
   refuse_if_waiting(context, disk);
   if (!co_await check_unused(context, reader, disk)) co_return false;
+  if (!co_await check_snapshots_unread(context, reader, disk)) co_return false;
   if (disk.removed() && co_await meta::count_needed_cuts(reader, disk) > 0) {
     throw Error(Code::kBusy, "the clones of a removed disk still need its log");
   }

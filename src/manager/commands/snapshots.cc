@@ -101,18 +101,21 @@ Task<> expect_no_standby_at(meta::Reader& reader, meta::Transaction& transaction
 }
 
 // The mark of a temporary that another command removes is left to the reaper.
-Task<bool> try_remove(Context& context, const Target& target, uint64_t made_by, bool has_clones) {
+Task<bool> try_remove(Context& context, const Target& target, const pb::RemoveRequest& request,
+                      bool has_clones) {
   const pb::Snapshot& snapshot = target.snapshot;
   meta::Reader reader(context.meta);
-  const std::optional<Revision> revision = co_await revision_of(reader, snapshot);
-  if (!revision) co_return true;
+  const auto present = co_await reader.get(key_of(snapshot));
+  if (!present || present->record.layer() != snapshot.layer()) co_return true;
   meta::Transaction transaction(context.meta);
   co_await expect_unprotected(reader, transaction, snapshot.layer(), target.path);
   co_await expect_no_standby_at(reader, transaction, snapshot);
-  transaction.expect(key_of(snapshot), *revision);
+  if (!request.force() && !co_await check_unread(context, reader, present->record, target.path))
+    co_return false;
+  transaction.expect(key_of(snapshot), present->revision);
   transaction.erase(key_of(snapshot));
   transaction.erase(meta::offers() / snapshot.layer());
-  if (made_by != 0) transaction.erase(meta::temporaries() / made_by);
+  if (request.made_by() != 0) transaction.erase(meta::temporaries() / request.made_by());
   if (has_clones) {
     co_await whole_size_of(reader, transaction, co_await read_layer(reader, snapshot.layer()),
                            snapshot.size());
@@ -125,8 +128,9 @@ Task<bool> try_count(Context& context, LayerId layer, Time since, int& clones) {
   co_return true;
 }
 
-Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<DiskId>& disks,
-                  Time began, pb::Outcome& outcome) {
+Task<> remove_one(Context& context, Target target, const pb::RemoveRequest& request,
+                  std::set<DiskId>& disks, Time began, pb::Outcome& outcome) {
+  const uint64_t made_by = request.made_by();
   if (made_by != 0 && target.snapshot.intent() != made_by) {
     throw Error(Code::kNotFound, "{} is no longer the snapshot that this command made",
                 target.path);
@@ -134,7 +138,7 @@ Task<> remove_one(Context& context, Target target, uint64_t made_by, std::set<Di
   int clones = 0;
   const auto count = [&] { return try_count(context, target.snapshot.layer(), began, clones); };
   if (made_by == 0) co_await converge(context, count);
-  co_await converge(context, [&] { return try_remove(context, target, made_by, clones > 0); });
+  co_await converge(context, [&] { return try_remove(context, target, request, clones > 0); });
   disks.insert(target.snapshot.disk());
   if (clones == 0) co_return;
   outcome.set_warning(fmt::format(
@@ -328,8 +332,7 @@ Task<pb::Outcomes> remove_snapshots(Context& context, pb::RemoveRequest request)
   std::set<DiskId> disks;
   const Time began = context.env().now();
   const auto work = [&](size_t i, pb::Outcome& outcome) {
-    return remove_one(context, unwrap(targets.at(names[i])), request.made_by(), disks, began,
-                      outcome);
+    return remove_one(context, unwrap(targets.at(names[i])), request, disks, began, outcome);
   };
   pb::Outcomes outcomes = co_await for_each_name(context, names, work);
   if (!disks.empty()) co_await end_exports_of_removed(context, *disks.begin());

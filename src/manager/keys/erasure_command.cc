@@ -130,6 +130,7 @@ Task<> survey_tenant_assets(Context& context, TenantAssets& tenant_assets) {
 Task<> require_no_client(Context& context, const pb::Disk& disk) {
   meta::Reader reader(context.meta);
   co_await check_unused(context, reader, disk);
+  co_await check_snapshots_unread(context, reader, disk);
 }
 
 Task<> remove_tenant_assets(Context& context, pb::Intent intent,

@@ -184,7 +184,12 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                            .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
                            .quiet_time = options.repair_delay},
                 .has_data_to_convert = std::bind_front(&Manager::has_data_to_convert, this),
-                .trusted_hosts = std::bind_front(&Manager::trusted_hosts, this)}),
+                .trusted_hosts = std::bind_front(&Manager::trusted_hosts, this),
+                .is_silent =
+                    [this](const std::string& name) {
+                      const pb::Host* host = roster_.host(name);
+                      return host == nullptr || hosts_.is_silent(host->session());
+                    }}),
       context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
                roster_,   liveness_,
                overview_, hosts_,

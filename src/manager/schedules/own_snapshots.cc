@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "manager/commands/bulk_snapshots.h"
+#include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/scheduled_snapshots.h"
 #include "protocol/admin/backups.h"
@@ -20,6 +21,7 @@ constexpr size_t kMostDisksListedSingly = 200;
 constexpr size_t kListingsAtOnce = 16;
 constexpr size_t kRemovalsInCommit = 16;
 constexpr size_t kRemovingCommitsAtOnce = 4;
+constexpr Duration kPatienceWithReaders = 2s;
 
 bool is_taken_by(const pb::ScheduleSettings& schedule, const pb::Snapshot& snapshot) {
   return is_scheduled(snapshot) && meta::scheduled_time(schedule.schedule(), snapshot.name());
@@ -86,6 +88,13 @@ Task<bool> try_remove_unneeded(Context& context, std::span<const pb::Snapshot> s
       continue;
     }
     if (co_await context.count_clones(snapshot.layer(), began) > 0) continue;
+    // One that is being read, or may be, waits for a later run.
+    const Result<bool> is_unread = co_await attempt(with_timeout(
+        context.env(), kPatienceWithReaders,
+        check_unread(context, reader, meta::Reader::decode<pb::Snapshot>(*own[0]).record,
+                     snapshot.name())));
+    if (!is_unread) continue;
+    if (!*is_unread) co_return false;
     for (const std::string& key : keepers_of(snapshot)) {
       transaction.expect(meta::Key<pb::Ticket>{key}, 0);
     }

@@ -169,8 +169,13 @@ void CensusTaker::forget_absorbed(const pb::Layer& record) {
 }
 
 void CensusTaker::take_snapshot(const pb::Entry& entry) {
+  if (const auto old = users_.find(entry.key()); old != users_.end())
+    census_.read_on.erase(old->second.reads.front());
   if (entry.revision() == 0) return replace_user(entry.key(), std::nullopt);
-  replace_user(entry.key(), User{.reads = {decode<pb::Snapshot>(entry).layer()}});
+  const auto snapshot = decode<pb::Snapshot>(entry);
+  replace_user(entry.key(), User{.reads = {snapshot.layer()}});
+  for (const std::string& host : snapshot.read_on())
+    census_.read_on.emplace(snapshot.layer(), host);
 }
 
 void CensusTaker::take_disk(const pb::Entry& entry) {

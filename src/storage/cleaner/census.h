@@ -48,7 +48,8 @@ struct Census {
   std::string broken_link;        // a record that names a layer which has none, if there is one
   std::map<LayerId, Layer> layers;
   absl::flat_hash_map<LayerId, LayerId> absorbers;
-  std::map<std::string, std::string> hosts;  // their addresses, by their keys
+  std::map<std::string, std::string> hosts;     // their addresses, by their keys
+  std::multimap<LayerId, std::string> read_on;  // the hosts that have readers of snapshots
 };
 
 using LayerSet = std::set<LayerId>;

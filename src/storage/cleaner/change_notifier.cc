@@ -64,8 +64,23 @@ Task<> ChangeNotifier::announce(LayerId layer, Revision revision) {
   if (spares(layer)) throw Error(Code::kUnavailable, "a host has not heard of the change");
 }
 
-Task<> ChangeNotifier::tell_all(ByHost owners, pb::LayersChanged everyone) {
-  ByHost news = owners;
+void ChangeNotifier::add_readers(ByHost& awaited, const pb::LayersChanged& all) const {
+  if (all.revisions().empty()) return;
+  for (const auto& [top, host] : census_->read_on) {
+    const auto address = census_->hosts.find((meta::hosts() / host).text);
+    if (address == census_->hosts.end() || is_dead(host)) continue;
+    for (const auto* at = census_->find(top); at != nullptr;
+         at = census_->find(at->record.parent())) {
+      const auto change = all.revisions().find(at->record.id());
+      if (change != all.revisions().end())
+        awaited[address->second].mutable_revisions()->insert(*change);
+    }
+  }
+}
+
+Task<> ChangeNotifier::tell_all(ByHost awaited, pb::LayersChanged everyone) {
+  add_readers(awaited, everyone);
+  ByHost news = awaited;
   for (const auto& [key, host] : census_->hosts) {
     if (!everyone.revisions().empty()) news[host].MergeFrom(everyone);
   }
@@ -74,7 +89,7 @@ Task<> ChangeNotifier::tell_all(ByHost owners, pb::LayersChanged everyone) {
     if (!silent_.contains(host)) calls.push_back(tell(host, its_news));
   }
   co_await run_all(network_.env(), std::move(calls), kHostsAtOnce);
-  for (const auto& [host, its_news] : owners) {
+  for (const auto& [host, its_news] : awaited) {
     if (!silent_.contains(host)) continue;
     for (const auto& [layer, revision] : its_news.revisions()) unheard_.insert(layer);
   }

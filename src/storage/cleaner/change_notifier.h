@@ -5,8 +5,8 @@
 // So those segments stay while a host does not answer, unless the pool needs the room. It reads
 // right in either case.
 //
-// Nothing records which hosts read a snapshot. So all are told of it, but only owners are waited
-// for.
+// Those are the owners, and the hosts that have readers of snapshots and are not known to be dead.
+// All others are told too, for readers that are not recorded yet.
 #pragma once
 
 #include <functional>
@@ -19,6 +19,8 @@ namespace millpond::cleaner {
 class ChangeNotifier {
  public:
   explicit ChangeNotifier(rpc::Network& network) : network_(network) {}
+
+  std::function<bool(const std::string& host)> is_dead = [](const std::string&) { return false; };
 
   // To be told of every change to the census.
   void note(const LayerSet& touched) { untold_.insert(touched.begin(), touched.end()); }
@@ -35,7 +37,8 @@ class ChangeNotifier {
  private:
   using ByHost = std::map<std::string, pb::LayersChanged>;
 
-  Task<> tell_all(ByHost owners, pb::LayersChanged everyone);
+  void add_readers(ByHost& awaited, const pb::LayersChanged& all) const;
+  Task<> tell_all(ByHost awaited, pb::LayersChanged everyone);
   Task<> tell(std::string host, pb::LayersChanged news);
 
   rpc::Network& network_;

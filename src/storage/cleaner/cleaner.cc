@@ -82,7 +82,9 @@ struct Cleaner::State {
         accounts(tools, scales, options.is_mine, images),
         rotation(env, stock, accounts, images, options.open_segments),
         relocator(tools, accounts, images),
-        collector(tools, executor, cluster, accounts, relocator) {}
+        collector(tools, executor, cluster, accounts, relocator) {
+    executor.change_notifier().is_dead = options.is_silent;
+  }
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {

@@ -36,6 +36,8 @@ struct Options {
   std::function<std::vector<std::string>()> trusted_hosts = [] {
     return std::vector<std::string>();
   };
+  // Whether the host of that name is silent, so that its readers are not waited for.
+  std::function<bool(const std::string&)> is_silent = [](const std::string&) { return false; };
 };
 
 // What a fault means to a disk or a snapshot.

@@ -65,7 +65,11 @@ Task<Json> create_group_snapshot(Call& call) {
   return call.run(admin::kCreateSnapshots, request);
 }
 
-Task<Json> remove_snapshots(Call& call) { return call.run_for_each(admin::kRemoveSnapshots, {}); }
+Task<Json> remove_snapshots(Call& call) {
+  pb::RemoveRequest request;
+  request.set_force(call.flag("force"));
+  return call.run_for_each(admin::kRemoveSnapshots, request);
+}
 
 pb::EachDiskRequest each_disk_in(const Call& call) {
   if (std::ranges::count(std::array{call.has("names"), call.has("prefix"), call.flag("all")},
@@ -126,7 +130,8 @@ void add_snapshot_routes(Routes& routes) {
       {Route{"POST", in_tenant("/bulk/snapshot-each"), kUser, snapshot_each, each}.in_bulk(),
        Route{"POST", in_tenant("/bulk/remove-from-each"), kUser, remove_from_each, each}
            .in_bulk()});
-  add_with_bulk(routes, "remove-snapshots", {"DELETE", in_snapshot(""), kUser, remove_snapshots});
+  add_with_bulk(routes, "remove-snapshots",
+                {"DELETE", in_snapshot(""), kUser, remove_snapshots, {"force"}});
 }
 
 }  // namespace millpond::api

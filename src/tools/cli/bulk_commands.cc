@@ -65,6 +65,7 @@ void add_bulk_commands(CLI::App& family, Context& context) {
       add_command(family, "rm-each", "Remove the snapshot of one name from each disk that has it",
                   {"snapshot rm-each monday --all"});
   pb::EachDiskRequest& removal = add_disk_choice(remove, context, names);
+  add_force(remove, removal, "Remove those that are in use, and cut off their readers");
   remove.callback([&] { call_for_each_disk(context, admin::kRemoveFromEach, removal, names); });
 }
 

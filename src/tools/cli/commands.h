@@ -31,4 +31,9 @@ void add_bench_commands(CLI::App& app, Context& context);
 // Names this process's user and machine for the audit log.
 void introduce_user();
 
+template <class Request>
+void add_force(CLI::App& command, Request& request, const std::string& help) {
+  command.add_flag_callback("--force", [&request] { request.set_force(true); }, help);
+}
+
 }  // namespace millpond::cli

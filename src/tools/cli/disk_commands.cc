@@ -32,11 +32,6 @@ void change_each(Context& context, rpc::Method<Request, pb::Outcomes> method, Re
 }
 
 template <class Request>
-void add_force(CLI::App& command, Request& request, const std::string& help) {
-  command.add_flag_callback("--force", [&request] { request.set_force(true); }, help);
-}
-
-template <class Request>
 void add_sized(CLI::App& command, Context& context, rpc::Method<Request, pb::AdminDone> method) {
   auto& request = context.make<Request>();
   auto& size = context.make<uint64_t>();
@@ -156,6 +151,7 @@ void attach(Context& context, AttachArguments& arguments) {
   if (request.host().empty() &&
       std::ranges::count(config.hosts, config.machine, &host::Options::name) != 0) {
     request.set_host(config.machine);
+    request.set_any_host(true);
   }
   if (!arguments.vm.empty()) libvirt::require_running(arguments.vm);
   if (arguments.qemu || arguments.libvirt) request.set_kind(pb::Attachment::VM);

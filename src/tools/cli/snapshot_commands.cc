@@ -43,9 +43,10 @@ void add_remove(CLI::App& family, Context& context) {
       family, "rm", "Remove snapshots; clones keep their data, but cannot be reset to them",
       {"snapshot rm golden@v1"});
   add_operands(*command.alias("remove"), "NAME@SNAP", names, "The snapshots");
+  auto& request = context.make<pb::RemoveRequest>();
+  add_force(command, request, "Remove one that is in use, and cut off its readers");
   add_json(command, context);
   command.callback([&] {
-    pb::RemoveRequest request;
     request.mutable_names()->Assign(names.begin(), names.end());
     const pb::Outcomes outcomes = context.call(admin::kRemoveSnapshots, request);
     context.report_failures(outcomes);

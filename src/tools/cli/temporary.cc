@@ -36,6 +36,7 @@ bool discard(Context& context, const Temporary& temporary) {
   pb::RemoveRequest request;
   request.add_names(temporary.name);
   request.set_made_by(temporary.intent);
+  request.set_force(true);  // after a restart of its host, this process may count as a reader
   try {
     call_once_idle([&] { return context.call(method, request, "Cleaning up"); });
   } catch (const Error& error) {

@@ -207,7 +207,8 @@ Task<> remove_owned_snapshot(manager::Context& shared, meta::Reader& reader,
   request.set_made_by(snapshot->record.intent());
   manager::OwnWork work(shared, "snapshot rm");
   const pb::Outcome outcome = (co_await remove_snapshots(work.context, request)).outcomes(0);
-  if (outcome.code() != 0) throw Error(Code::kUnavailable, "{}", outcome.error());
+  if (outcome.code() == 0 || outcome.code() == static_cast<uint32_t>(Code::kBusy)) co_return;
+  throw Error(Code::kUnavailable, "{}", outcome.error());
 }
 
 pb::SitePosition position_of(const pb::DiskBackup& backup) {

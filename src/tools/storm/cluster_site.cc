@@ -265,6 +265,7 @@ class ClusterSite final : public Site, public DiskMaker {
     if (names.empty()) co_return;
     auto request = naming<pb::RemoveRequest>(names);
     request.set_skip_trash(true);
+    request.set_force(true);
     admin::require_success(co_await admin_.call(method, request));
   }
 

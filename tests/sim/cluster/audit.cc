@@ -155,7 +155,17 @@ Task<> remove_all(Stage& stage) {
     }
   }
   admin::require_success(co_await stage.admin.call(admin::kDetach, behind_proxies));
-  admin::require_success(co_await stage.admin.call(admin::kRemoveSnapshots, snapshots));
+  // Nobody can see a reader exit that is remote, or behind a proxy.
+  pb::RemoveRequest unseen;
+  unseen.set_force(true);
+  const pb::Outcomes removals = co_await stage.admin.call(admin::kRemoveSnapshots, snapshots);
+  for (const pb::Outcome& each : removals.outcomes()) {
+    if (each.code() == 0) continue;
+    if (!each.error().contains("may reconnect") || each.error().contains("by guest"))
+      admin::require_success(removals);
+    unseen.add_names(each.name());
+  }
+  admin::require_success(co_await stage.admin.call(admin::kRemoveSnapshots, unseen));
   admin::require_success(co_await stage.admin.call(admin::kRemoveDisks, disks));
 }
 

@@ -462,10 +462,25 @@ Task<> Operator::remove_snapshot() {
   pb::RemoveRequest request;
   request.add_names(stage_.history.snapshots[snapshot].name);
   // For a moment others may still pick it, and race with its removal.
+  request.set_force(random_.chance(0.5));
+  const Tick start = stage_.tick();
   Tick& asked = stage_.history.snapshots[snapshot].removal_asked;
-  asked = std::min(asked, stage_.tick());
-  co_await command(admin::kRemoveSnapshots, request, {Code::kNotFound});
+  asked = std::min(asked, start);
+  std::vector refusals{Code::kNotFound};
+  if (!request.force()) refusals.push_back(Code::kBusy);
+  const Fate fate = co_await command(admin::kRemoveSnapshots, request, refusals);
+  if (fate == Fate::kRefused) co_return;
   snapshots_.erase(snapshot);
+  if (fate != Fate::kDone || request.force() || asked != start) co_return;
+  const History& history = stage_.history;
+  for (const History::Session& session : history.sessions) {
+    if (session.snapshot != snapshot || session.opened > start || session.closed < start) continue;
+    const History::Client& reader = history.clients[*session.client];
+    if (reader.steady && !reader.proxied && std::min(reader.leaving, reader.life.end) == kForever &&
+        !history.was_troubled({session.opened, stage_.tick()})) {
+      throw Error(Code::kBusy, "{} was removed under a reader", request.names(0));
+    }
+  }
 }
 
 Task<> Operator::read_snapshot() {

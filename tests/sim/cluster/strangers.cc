@@ -27,9 +27,15 @@ std::optional<Target> anothers_name(Stage& stage) {
   const size_t index = history.attachments.size() - 1 -
                        stage.random.below(std::min<size_t>(history.attachments.size(), 8));
   const History::Attachment& given = history.attachments[index];
-  if (given.kind == History::Attachment::kSnapshot) return std::nullopt;
   Target target{.disk = given.disk, .host = given.host, .attachment = index};
-  if (stage.random.chance(0.2)) {
+  if (given.kind == History::Attachment::kSnapshot) {
+    const auto named = std::ranges::find_if(history.snapshots, [&](const auto& each) {
+      return given.name.starts_with(each.name + "~");
+    });
+    if (named == history.snapshots.end() || stage.plan.hosts == 1) return std::nullopt;
+    target.snapshot = named - history.snapshots.begin();
+  }
+  if (target.snapshot || stage.random.chance(0.2)) {
     target.host = (given.host + 1) % stage.plan.hosts;
     return target;
   }

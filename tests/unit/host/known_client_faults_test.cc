@@ -17,17 +17,5 @@ TEST_P(KnownFaultsByName, AReaderDoesNotReconnectToAnotherSnapshot) {
   expect_to_fail("it is refused, or reads as before", !again || again->read(0) == 1);
 }
 
-class KnownClientFaults : public ClientsSite {
- protected:
-  KnownClientFaults() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownClientFaults, testing::Values(1));
-
-TEST_P(KnownClientFaults, ASnapshotsPrintedNameOpensOnlyOnItsHost) {
-  const std::string name = name_for(pb::Attachment::VM, 0, "d@s");
-  const auto meant = open(0, name, newcomer());
-  expect_to_fail("another host refuses it", !try_open(1, name, newcomer()));
-}
-
 }  // namespace
 }  // namespace millpond::host

@@ -47,12 +47,25 @@ TEST_P(MovedBlocks, AreReadFromASnapshotWhileNoManagerAnswers) {
   EXPECT_EQ(reader->read(200), 1);
 }
 
-TEST_P(MovedBlocks, ShouldStayForASnapshotsReaderThatNoManagerReaches) {
+TEST_P(MovedBlocks, StayForASnapshotsReaderThatNoManagerReaches) {
   clone_the_second_snapshot();
   const std::unique_ptr<Client> reader = open(1, "d@image");
   wires.cut(host(1), manager());
+  const ProbeCount untold("cleaner.host_not_told");
+  pb::RemoveRequest removal;
+  removal.add_names("d@old");
+  admin::require_success(command(admin::kRemoveSnapshots, removal));
+  world.run_for(40s);
+  ASSERT_GT(untold(), 0U);
+  EXPECT_EQ(reader->read(200), 1);
+}
+
+TEST_P(MovedBlocks, DoNotStayForASnapshotsReaderOnADeadHost) {
+  clone_the_second_snapshot();
+  const std::unique_ptr<Client> reader = open(1, "d@image");
+  host(1).kill();
+  world.run_for(10s);
   move_what_the_image_shows();
-  expect_to_fail("it reads on", reader->succeeds(reader->send_read(200)));
 }
 
 TEST_P(MovedBlocks, AreReadWithoutAManagerByAHostThatMissedTheMove) {

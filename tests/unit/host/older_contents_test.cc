@@ -92,7 +92,7 @@ TEST_P(OlderContents, GiveNoLaterSnapshotThePrintedNameOfALostOne) {
     client->write(0, value);
     snapshot("d@t");
     client->say_goodbye();
-    return name_for(pb::Attachment::TOOL, 0, "d@t");
+    return name_for(pb::Attachment::TOOL, 1, "d@t");
   };
   sim::MemoryStore::Copy old = cluster.store().save();
   const std::string lost = snapshot_of(3);
@@ -106,7 +106,7 @@ TEST_P(OlderContents, GiveNoLaterSnapshotThePrintedNameOfALostOne) {
 TEST_P(OlderContents, KeepThePrintedNamesOfTheirOwnSnapshots) {
   stop_vm();
   detach();
-  const std::string name = name_for(pb::Attachment::TOOL, 0, "d@s");
+  const std::string name = name_for(pb::Attachment::TOOL, 1, "d@s");
   sim::MemoryStore::Copy old = cluster.store().save();
   create("later");
   go_back_to(std::move(old));

@@ -67,6 +67,7 @@ TEST_P(Snapshots, RemovingOneEndsItsExports) {
   EXPECT_EQ(reader->read(0), 0);
   pb::RemoveRequest request;
   request.add_names("d@s");
+  request.set_force(true);
   admin::require_success(command(admin::kRemoveSnapshots, request));
   EXPECT_TRUE(eventually([&] { return !reader->is_open(); }, 3s));
 }

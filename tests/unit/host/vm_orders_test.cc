@@ -123,7 +123,10 @@ TEST_P(VmOrders, OnlyTheProcessInThePidFileOpensThePlainName) {
 
 TEST_P(VmOrders, AVmGetsNoOtherSnapshotByItsName) {
   const Vm running = launch(0, order_for(0, "d@s"));
-  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+  EXPECT_THAT(run(admin::kRemoveSnapshots, {}, "d@s"), HasSubstr("in use on host0"));
+  pb::RemoveRequest forced;
+  forced.set_force(true);
+  ASSERT_EQ(run(admin::kRemoveSnapshots, forced, "d@s"), "");
   snapshot("d@s");
   EXPECT_FALSE(try_open(0, "d@s", running.process->name()));
   EXPECT_THAT(refusal, HasSubstr("another snapshot"));
