@@ -233,7 +233,8 @@ def test_an_export_is_not_published_if_its_snapshot_is_replaced(
     cluster.create("d", "1M")
     cluster.cli("snapshot", "create", "d@s")
     export = stalled(cluster, tmp_path / "bin", "export", "d@s", tmp_path / "d.raw")
-    cluster.cli("snapshot", "rm", "d@s")
+    assert "in use on host0 by millpond" in cluster.refused("snapshot", "rm", "d@s")
+    cluster.cli("snapshot", "rm", "d@s", "--force")
     cluster.cli("snapshot", "create", "d@s")
     (tmp_path / "bin" / "go").touch()
     assert b"was replaced" in export.communicate(timeout=PATIENCE)[1]
