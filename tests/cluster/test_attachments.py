@@ -108,6 +108,9 @@ def test_two_drives_of_one_process_do_not_write_in_turn(strict: Cluster, clients
 def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
     strict: Cluster, clients: Clients
 ) -> None:
+    strict.cli("disk", "rename", "d", "golden")
+    strict.cli("snapshot", "create", "golden@v1")
+    strict.cli("clone", "golden@v1", "d")
     name = for_vm(strict)
     vm = clients.vm(name, delay=60)
     assert vm.does("write -P 1")
@@ -120,8 +123,7 @@ def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
     strict.start("host0")
     strict.wait_for_member("host0", up=True)
 
-    strict.cli("snapshot", "create", "d@s")
-    for command in (["rm"], ["detach"], ["reset", "--to", "d@s"], ["attach", "--host", "host1"],
+    for command in (["rm"], ["detach"], ["reset"], ["attach", "--host=host1"],
                     ["attach", "--qemu"]):
         assert holder in strict.refused("disk", *command, "d")
     assert holder in clients.vm(name).refusal
@@ -137,7 +139,6 @@ def test_an_idle_vm_keeps_its_disk_through_a_restart_and_a_failover(
     vm.kill()
     assert not tool.does("write -P 2")
     tool.kill()
-    strict.cli("snapshot", "rm", "d@s")
     strict.cli("disk", "rm", "d")
 
 
