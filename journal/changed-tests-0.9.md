@@ -75,6 +75,7 @@ The setting had two side effects:
 | `a_desktop_gets_back_in_where_its_attachment_has_ended` | The test's own idle names are left, where no client was |
 | `nbdinfo_sees_every_feature` | The list lacks the disk |
 | `remote_vms_of_one_machine_are_told_apart...` | A tool's name gets the advice `--token`. A plain one gets `disk attach` |
+| Two tests that replace a snapshot under its reader | They force the removal, which is now refused otherwise |
 | `a_vm_that_came_by_a_plain_name_keeps_its_disk` | New: from 0.8.4, through a rolling upgrade |
 
 No stored cluster in `tests/fixtures` holds a configuration, and their test already attached.

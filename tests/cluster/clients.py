@@ -214,5 +214,5 @@ def is_removable(cluster: Cluster, disk: str = "d") -> bool:
 def remake_snapshot(cluster: Cluster, disk: str = "d") -> None:
     """Replaces DISK@s by a snapshot of other contents, which start with 4 KiB of ones."""
     cluster.write(disk, 0, b"\1" * 4096)
-    for verb in ("rm", "create"):
-        cluster.cli("snapshot", verb, f"{disk}@s")
+    cluster.cli("snapshot", "rm", f"{disk}@s", "--force")
+    cluster.cli("snapshot", "create", f"{disk}@s")
