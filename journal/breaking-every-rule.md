@@ -34,3 +34,35 @@ For `attach-yield-race`, a VM that opens a printed name shows nothing: its idle 
 Seeds 9100000 to 9119999 were run at the same commit, and five failed. None lost data or read a wrong byte.
 Three were [a node's slow start](bugs/a-start-waits-again-for-the-same-bad-sector.md). In 9115446 the judge expected a host to hear a goodbye that was sent after it had lost power.
 In 9112164 it did not know that a save is refused after a rollback if the run that resumed it was never stamped anew.
+
+## The second time: 435 of 447
+
+All 447 entries were run at f08de29c. `attach-pinned` did not compile, and its rule goes with opening by name. Eleven went unnoticed.
+Each of those now fails the test that its entry names, which passes with nothing broken. They were applied by hand, all in one build
+behind a switch. No rule proved needless, and the product broke none.
+
+In six the test had stopped reaching the rule:
+
+| Break | Why it went unnoticed | What catches it |
+|---|---|---|
+| `handover-needs-witnesses` | Broken, the attach ended before the task that held the assertion had run | The test requires that it ran |
+| `credential-release` | The test released with the greatest term. That is past a leap, so the log spared the records anyway | It also releases with a near term |
+| `history-domains` | The test's power cut completed the slow holders' writes | Copies are counted before the cut too |
+| `ledger-gap` | A listing of up to 500 disks now reads each record from the store | 600 disks |
+| `cache-own-strays` | The clones booted in turn, and strays are noted only while two are open | A new test holds them open |
+| `tenant-round` | No commit of the race outlived its round | A manager is paused with room in hand. Broken, the quota is exceeded |
+
+In five a later mechanism covers the staged case, but not every case:
+
+| Break | What covered it | Where only the rule does |
+|---|---|---|
+| `ack-retry-refused` | Hosts number writes only within promised room | A host that has had its part of the log is refused. That test existed |
+| `space-wedged` | The same promises leave the reserve for front records free | Records that came with no promise have taken the reserve |
+| `leap-voids-revisions` | A recovery begins beyond every earlier revision | A leap of release 0.8.4 does not |
+| `unasked-releases-nothing` | While deletion is stopped, a log spares sound records from before the leap | It would still forget that a record is lost |
+| `history-unheard-holders` | A manager waits for unheard nodes. The test's only read also failed on a stale connection, so it had shown nothing | After `start-without` |
+
+The causes of `handover-needs-witnesses` and the stale connection were seen in runs. The others were read from the code, and fit the new results.
+
+**What failed.** Seven mixes of 9 to 300 disks and writes of 4 KiB to 1 MiB, each host reaching one log, never wedged the logs.
+All were written within 0.6 s of the network's return.

@@ -84,9 +84,14 @@ class HistoryTest : public testing::TestWithParam<int> {
     world.run_for(2s);
     return holders_of(revision);
   }
-  // As a power cut at this instant leaves them. The managers stay down.
+  // Both before and after a power cut at this instant, which may complete a write on its way. The
+  // managers stay down.
   size_t drives_with(std::string_view text) {
+    const size_t before = count_drives_with(text);
     for (sim::Member* member : cluster.members()) member->process.cut_power();
+    return std::min(before, count_drives_with(text));
+  }
+  size_t count_drives_with(std::string_view text) {
     return std::ranges::count_if(cluster.members(sim::Role::kNode), [&](sim::Member* node) {
       return std::ranges::any_of(node->pool().save().blocks, [&](const auto& block) {
         return block.second.text().contains(text);
@@ -96,6 +101,21 @@ class HistoryTest : public testing::TestWithParam<int> {
   void slow_all_but_one_holder() {
     const Members all = holders();
     for (size_t i = 1; i < all.size(); ++i) all[i]->pool().write_latency = {300ms, 300ms};
+  }
+  void come_back_old_without_holders(const std::function<void()>& last_change) {
+    holders();
+    world.run_for(3min);
+    const Members first = holders();
+    sim::MemoryStore::Copy old = store.save();
+    last_change();
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+    store.put_back(std::move(old));
+    for (sim::Member* member : cluster.members()) {
+      if (std::ranges::count(first, member) == 0) cluster.start(*member);
+    }
+    world.run_for(10s);
+    // The first call on a connection from before the cut fails, whatever the manager would say.
+    for (size_t i = 0; i < 2; ++i) std::ignore = call(manager(i), admin::kStatus);
   }
   bool is_reported() {
     const pb::ClusterStatus status = unwrap(call(manager(0), admin::kStatus));
@@ -212,17 +232,19 @@ TEST_P(HistoryTest, AHolderThatMissedACompactionIsFilledAgain) {
 }
 
 TEST_P(HistoryTest, AnOldEtcdIsNotCopiedWhileTheHoldersAreDown) {
-  holders();
-  world.run_for(3min);
-  const Members first = holders();
-  sim::MemoryStore::Copy old = store.save();
-  commit("the last key");
-  for (sim::Member* member : cluster.members()) member->process.cut_power();
-  store.put_back(std::move(old));
-  for (sim::Member* member : cluster.members()) {
-    if (std::ranges::count(first, member) == 0) cluster.start(*member);
-  }
+  come_back_old_without_holders([&] { commit("the last key"); });
+  EXPECT_FALSE(read("the last key", true));
+}
+
+TEST_P(HistoryTest, NorOnceAnOperatorHasStartedWithoutThem) {
+  // Through no manager, so that no other node is told of it.
+  come_back_old_without_holders([&] {
+    store.commit_now(change("the last key"));
+    world.run_for(500ms);
+  });
+  for (size_t i = 0; i < 2; ++i) unwrap(call(manager(i), admin::kTrustMetadata));
   world.run_for(10s);
+  unwrap(read("the last key", false));
   EXPECT_FALSE(read("the last key", true));
 }
 

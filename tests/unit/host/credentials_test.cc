@@ -129,12 +129,15 @@ class Credentials : public Site {
   void release_everything_of(const pb::Disk& disk) {
     pb::Release release;
     release.set_disk(disk.id());
-    release.set_term(UINT32_MAX);
     release.set_destaged(UINT64_MAX);
     for (const pb::Node& each : cluster.store().records(meta::nodes())) {
       const auto connection = world.run(copy, network.connect(each.log_address()));
       connection->vouch(log::right_to(disk.id(), 0));
-      connection->notify(log::kRelease, release);
+      // A log spares its records from a term that is past a leap.
+      for (const uint32_t term : {disk.term() + 100, UINT32_MAX}) {
+        release.set_term(term);
+        connection->notify(log::kRelease, release);
+      }
       world.run_for(10ms);
     }
   }

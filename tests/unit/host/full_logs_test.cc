@@ -1,4 +1,6 @@
 // Writes and takeovers get through logs that take no more.
+#include "protocol/log/protocol.h"
+#include "protocol/meta/catalog.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -45,6 +47,34 @@ class FullLogs : public Site {
     send_writes(1);
     world.run_for(300ms);
   }
+  // With records that came with no promise of room, and that no audit releases: they are of a later
+  // term of the disk "d". Each follows its mark, so they take the reserve for front records too.
+  void take_all_room_left() {
+    const Bytes data = Bytes::zeros(16 * kBlockBytes);
+    log::RecordHeader header{.disk = record().id(),
+                             .epoch = log::epoch_id(record().term() + 1, 1),
+                             .length = data.size(),
+                             .kind = log::Kind::kWrite,
+                             .data_checksum = log::data_checksum_of(data)};
+    for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+      const auto& connection = intruders.emplace_back(
+          world.run(stage.process, stage.network.connect(node.log_address())));
+      for (header.seq = 1; header.seq <= plan.log_bytes / data.size(); ++header.seq) {
+        header.mark = header.seq - 1;
+        log::seal(header);
+        connection->notify(log::kAppend,
+                           {Bytes::copy(node.boot()), Bytes::copy(bytes_of(header)), data});
+      }
+    }
+    world.run_for(100ms);
+  }
+  void give_that_room_back() {
+    pb::Release release;
+    release.set_disk(record().id());
+    release.set_term(record().term() + 2);
+    release.set_destaged(UINT64_MAX);
+    for (const auto& connection : intruders) connection->notify(log::kRelease, release);
+  }
   void expect_all_written() {
     for (const std::unique_ptr<Client>& guest : clients) {
       for (uint64_t i = 0; i < writes; ++i) ASSERT_TRUE(guest->succeeds(ticket_of(i), 2min));
@@ -53,6 +83,7 @@ class FullLogs : public Site {
   }
 
   std::vector<std::unique_ptr<Client>> clients;
+  std::vector<std::shared_ptr<rpc::Connection>> intruders;
   uint64_t writes = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullLogs, testing::Values(1));
@@ -65,6 +96,20 @@ TEST_P(FullLogs, RefusedWritesGoThroughOnceThereIsRoom) {
 TEST_P(FullLogs, AreFreedOfRecordsThatAllLackACopy) {
   fill_with_single_copies();
   wires.heal_all();
+  expect_all_written();
+}
+
+TEST_P(FullLogs, AreFreedOfThemThoughNoReserveIsLeft) {
+  const auto any_is_written = [&] {
+    return std::ranges::any_of(
+        clients, [](const auto& guest) { return guest->has_succeeded(ticket_of(0)); });
+  };
+  fill_with_single_copies();
+  take_all_room_left();
+  wires.heal_all();
+  ASSERT_FALSE(eventually(any_is_written, 3s));
+  EXPECT_TRUE(eventually(any_is_written));
+  give_that_room_back();
   expect_all_written();
 }
 

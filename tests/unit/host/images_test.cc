@@ -505,6 +505,23 @@ TEST_F(Images, ADesktopsOwnDataNeverReachesTheFile) {
   EXPECT_GT(blocks_on_disk(0, 9), 0) << "an operator has called it an image";
 }
 
+TEST_F(Images, NorDoesWhatItsClonesReadTogetherBeforeItBecameAnImage) {
+  write(0, "golden-0003", 9, kImageBlocks / 4);
+  snapshot_and_clone("golden-0003@mine", "restored", 7);
+  const sim::NbdClient one = open(1, "restored-0001");
+  const sim::NbdClient other = open(1, "restored-0002");
+  boot(1, "restored-0003", boot_reads(), 1, kImageBlocks / 4);
+  pb::CloneRequest more;
+  more.set_snapshot("golden-0003@mine");
+  more.set_name("more");
+  more.set_count(13);
+  command(admin::kClone, more);
+  const sim::NbdClient last = open(1, "more-0001");
+  world.run_for(5min);
+  ASSERT_TRUE(command(admin::kStatus, {}).images(0).memory_only());
+  EXPECT_EQ(blocks_on_disk(1, 9), 0);
+}
+
 TEST_F(Images, ADeletedImageLeavesTheFileAndTheMetadata) {
   learn();
   warm(0, "golden@v1");

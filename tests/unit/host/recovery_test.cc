@@ -89,12 +89,15 @@ TEST_P(Recovery, ATailThatOnlyItsHostHasIsDestagedBeforeAHandover) {
   client->say_goodbye();
   for (const sim::Member* node : {first, second}) wires.cut(host(0), node->process);
   const ProbeCount hurried("disk.left_with_its_tail");
+  bool has_healed = false;
   TaskGroup faults(stage.env);
   faults.spawn(after(1400ms, [&] {
     EXPECT_EQ(hurried(), 0);
     wires.heal_all();
+    has_healed = true;
   }));
   attach(1);
+  EXPECT_TRUE(has_healed);
   EXPECT_EQ(open(1)->read(0), 1);
 }
 

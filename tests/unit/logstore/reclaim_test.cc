@@ -193,6 +193,28 @@ TEST_F(ReclaimTest, AStoreThatWentBackUnaskedSupersedesNothingUntilItIsAccepted)
   EXPECT_THAT(names_in(survey(1)), IsEmpty());
 }
 
+// Any store whose deletion is stopped spares the sound records from before its leap.
+TEST_F(ReclaimTest, NorDoesItMakeALogForgetThatARecordIsLost) {
+  pb::Disk disk = put_disk(1);
+  append({});
+  world.run_for(1s);
+  drive().flip_bit(position_of({}) + 1000);
+  restart();
+  ASSERT_TRUE(survey(1).damaged());
+
+  pb::Cluster cluster;
+  cluster.set_deletion_stopped(true);
+  put(meta::cluster_key().text, cluster);
+  pb::Lineage lineage;
+  lineage.set_unasked(true);
+  put(meta::lineage_key().text, lineage);
+  disk.clear_epochs();
+  disk.set_term(meta::first_count(11));
+  put(disk);
+  world.run_for(1min);
+  EXPECT_TRUE(survey(1).damaged());
+}
+
 TEST_F(ReclaimTest, AStaleReadDeletesNoDisk) {
   put(meta::cluster_key().text, pb::Cluster());
   store.stale_at = store.revision();

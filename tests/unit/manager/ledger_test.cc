@@ -56,7 +56,7 @@ using Ledgers = Site;
 
 TEST_F(Ledgers, ListingsShowWhatWentThroughNoManager) {
   start(3, 3, 3);
-  desktops(20);
+  desktops(600);  // a short listing reads each record from the store
   world.run_for(5s);
   const ProbeCount whole("manager.ledgers_whole");
   const ProbeCount gaps("manager.ledgers_have_a_gap");

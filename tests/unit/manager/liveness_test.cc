@@ -540,6 +540,31 @@ TEST_F(Restore, IsNotFoundAgainBecauseOfAProcessThatOutlivedIt) {
   EXPECT_GT(directory.view().leap(), 0);
 }
 
+// A recovery begins beyond every earlier revision. A leap of release 0.8.4 does not.
+TEST_F(Restore, NorIfItsRevisionsAreStillBelowThoseThatItSaw) {
+  const ProbeCount reached("manager.metadata_went_back");
+  start(1, 3, 1);
+  process("h0").pause();
+  cluster::Directory& directory = hosts["h0"].uplink->directory();
+  pb::ClusterView from_the_future = directory.view();
+  from_the_future.set_revision(store.revision() + 1000);
+  pb::Lineage leapt = records(meta::Prefix<pb::Lineage>{meta::lineage_key().text}).at(0);
+  leapt.set_leap(15);
+  leapt.set_leaping(true);
+  pb::CommitRequest change;
+  pb::Entry& put = *change.add_puts();
+  put.set_key(meta::lineage_key().text);
+  put.set_value(meta::encode_value(1, leapt));
+  store.commit_now(change);
+  world.run_for(3s);
+  ASSERT_TRUE(deletion_stopped());
+  directory.update(from_the_future);
+  process("h0").resume();
+  world.run_for(10s);
+  EXPECT_EQ(reached(), 0);
+  EXPECT_EQ(directory.view().leap(), 15);
+}
+
 TEST_F(Restore, IsNotSuspectedForAStaleRead) {
   start(1, 3, 1);
   const Revision old = store.revision();

@@ -101,6 +101,12 @@ class Tenants : public Site {
     longest = std::max(longest, env.now() - began);
     co_return co_await send(admin::kRemoveDisks, about<pb::RemoveRequest>(name));
   }
+  Task<Refusal> create_and_resume(std::string name, sim::Process& paused) {
+    co_await process("operator").env().sleep(100ms);
+    const Refusal error = co_await send(admin::kCreateDisk, sized<pb::CreateDiskRequest>(name));
+    paused.resume();
+    co_return error;
+  }
 
  private:
   sim::OpenHandshake handshake_;
@@ -224,6 +230,20 @@ TEST_F(Tenants, RacingCommandsFillTheQuotaExactly) {
     }
     ASSERT_EQ(provisioned(), 20 * kGiB * round);
   }
+}
+
+TEST_F(Tenants, AManagerThatStallsWithRoomInHandCannotSpendItInTheNextRound) {
+  set_quota(kGiB);
+  store.on_commit = [&, stalled = false](const pb::CommitRequest& commit) mutable {
+    const std::string room = (meta::quota_rooms() / "acme").text;
+    if (std::ranges::count(commit.puts(), room, &pb::Entry::key) == 0) return;
+    if (!std::exchange(stalled, true)) process("m0").pause();
+  };
+  std::vector<Task<Refusal>> commands;
+  commands.push_back(send(admin::kCreateDisk, sized<pb::CreateDiskRequest>("acme:a")));
+  commands.push_back(create_and_resume("acme:b", process("m0")));
+  race(std::move(commands));
+  EXPECT_THAT(listed("acme"), ElementsAre("acme:b"));
 }
 
 TEST_F(Tenants, OfRacingPoolsOneIsMadeWhole) {
