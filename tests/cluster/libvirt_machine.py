@@ -209,7 +209,9 @@ def domain_xml(disks: str, firmware: str = "") -> str:
 
 
 def export_of(cluster: Cluster, name: str) -> str:
-    return str(cluster.json("disk", "attach", name, "--host", "host0")[0]["export"])
+    """A snapshot's opens on every host."""
+    where = () if "@" in name else ("--host", "host0")
+    return str(cluster.json("disk", "attach", name, *where)[0]["export"])
 
 
 def counting_guest(folder: Path) -> bytes:

@@ -69,7 +69,7 @@ def next_medium(shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: 
     drives = []
     for name in (f"{vm}@one", f"{vm}@two"):
         shared_cluster.cli("snapshot", "create", name)
-        drives.append(medium_device(shared_cluster.attach(name)))
+        drives.append(medium_device(export_of(shared_cluster, name)))
     boot(machines, domain_xml(device_xml(shared_cluster, vm) + drives[0]), tmp_path)
     (tmp_path / "drive.xml").write_text(drives[1])
     return tmp_path / "drive.xml"
@@ -152,7 +152,7 @@ def test_no_edit_gives_a_vm_of_printed_snapshots_another(
 ) -> None:
     (a, b), file, save = machines, tmp_path / "edited.xml", tmp_path / "save"
     start_with_the_medium_alone(a, tmp_path)
-    one, two = (shared_cluster.attach(f"{vm}@{name}") for name in ("one", "two"))
+    one, two = (export_of(shared_cluster, f"{vm}@{name}") for name in ("one", "two"))
     file.write_text(a.virsh("dumpxml", "vm", "--migratable").replace(f"'{one}'", f"'{two}'"))
     assert "but this XML has" in a.migrate(b, f"--xml={file}", status=1)
     file.write_text(file.read_text().replace(one, two))  # in the stamp too

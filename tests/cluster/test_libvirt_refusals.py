@@ -10,7 +10,7 @@ import test_libvirt
 import test_libvirt_layouts
 from cluster import Cluster, run, wait_until
 from libvirt_machine import (
-    POLICIES, SOCKET, Machine, device_xml, domain_xml, qemu_waits_for_hosts,
+    Machine, POLICIES, SOCKET, device_xml, domain_xml, export_of, qemu_waits_for_hosts,
 )
 from test_libvirt import LENIENT_HOOK, SOURCE, Machines, boot, flash, medium_device, plain_device
 from test_libvirt_layouts import start_with_the_medium_alone
@@ -233,7 +233,7 @@ def test_a_vm_that_has_only_a_medium_boots_after_an_offline_migration(
     shared_cluster: Cluster, machines: Machines, vm: str, tmp_path: Path
 ) -> None:
     (a, b), file = machines, tmp_path / "medium.xml"
-    file.write_text(domain_xml(medium_device(shared_cluster.attach(f"{vm}@new"))))
+    file.write_text(domain_xml(medium_device(export_of(shared_cluster, f"{vm}@new"))))
     a.virsh("destroy", "vm")
     a.virsh("define", file)
     a.virsh("migrate", "--offline", "--persistent", "vm", b.uri)

@@ -22,8 +22,9 @@ def test_qemu_does_not_reconnect_to_a_bitmap_against_another_snapshot(
     before = run(*ask).stdout
     assert [(extent["length"], extent["type"] & 1) for extent in json.loads(before)] == [(MIB, 1)]
 
-    for verb in ("rm", "create"):
-        strict.cli("snapshot", verb, "d@mon")
+    assert "by qemu-nbd" in strict.refused("snapshot", "rm", "d@mon")
+    strict.cli("snapshot", "rm", "d@mon", "--force")
+    strict.cli("snapshot", "create", "d@mon")
     strict.restart_host()
     after = run(*ask, status=None)
     assert after.returncode != 0 or after.stdout == before, "changed blocks are called clean"

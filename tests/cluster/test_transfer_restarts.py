@@ -102,8 +102,8 @@ def test_a_backup_and_its_import(lone: Cluster) -> None:
 
 def test_a_backup_does_not_reconnect_to_a_namesake_of_its_base(lone: Cluster) -> None:
     def replace_base() -> None:
-        for verb in ("rm", "create"):
-            lone.cli("snapshot", verb, "d@empty")
+        lone.cli("snapshot", "rm", "d@empty", "--force")
+        lone.cli("snapshot", "create", "d@empty")
         lone.restart_host()
 
     done = through_a_pipe(lone, replace_base, "disk", "export-diff", "d@s", "-",

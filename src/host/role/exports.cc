@@ -162,9 +162,9 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
   diff->export_id = meta::id_of(snapshot);
   co_await diff->open();
   // A host that has not been given the base may read its maps, but cannot keep it.
-  Result<> kept =
+  const Result<> kept =
       co_await attempt(diff->use_of_base.emplace(readers_, earlier, caller.peer).open());
-  if (!kept && kept.error().code() != Code::kNotGiven) unwrap(std::move(kept));
+  if (!kept && kept.error().code() != Code::kNotGiven) throw Error(kept.error());
   if (!kept) diff->use_of_base.reset();
   co_return diff;
 }

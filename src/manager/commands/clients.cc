@@ -104,8 +104,8 @@ Task<bool> check_unread(Context& context, meta::Reader& reader, pb::Snapshot sna
   pb::UnusedOrder order;
   order.set_disk(snapshot.disk());
   order.set_snapshot(std::move(path));
-  return are_all_silent(context, reader, {snapshot.read_on().begin(), snapshot.read_on().end()},
-                        std::move(order));
+  std::set<std::string> hosts(snapshot.read_on().begin(), snapshot.read_on().end());
+  co_return co_await are_all_silent(context, reader, std::move(hosts), std::move(order));
 }
 
 Task<bool> check_snapshots_unread(Context& context, meta::Reader& reader, pb::Disk disk) {
