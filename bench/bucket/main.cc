@@ -24,7 +24,7 @@ class CountingStore final : public Store {
     count(content.size());
     inner_->put(name, content);
   }
-  bool create(const std::string& name, ByteSpan content) override {
+  std::optional<std::string> create(const std::string& name, ByteSpan content) override {
     count(content.size());
     return inner_->create(name, content);
   }

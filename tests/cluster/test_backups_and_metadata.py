@@ -82,3 +82,31 @@ def test_a_disk_that_old_metadata_lacks_never_counts_as_removed(
     site.cli("backup", "rm", "--removed")
     site.cli("backup", "restore", "--all")
     assert_same(site.read("later"), data)
+
+
+def test_a_disk_forgotten_while_the_bucket_was_away_does_not_count_as_removed(
+    make_cluster: Callable[..., Cluster], bucket: Bucket, tmp_path: Path
+) -> None:
+    def restart_with(text: str) -> None:
+        site.kill("manager0")
+        site.config.write_text(text)
+        site.start("manager0")
+
+    site = make_cluster(hosts=1)
+    bucket.configure(site.config)
+    restart_with(usual := site.config.read_text())
+    site.wait_for_health("ok")
+    site.create("earlier", MIB)
+    file = recovery.back_up(site, tmp_path / "metadata")
+    site.create("later", MIB)
+    site.write("later", 0, data := os.urandom(MIB))
+    site.cli("backup", "create", "later")
+    site.config.write_text(usual.replace(f'"{bucket.name}"', '"absent"'))
+    recovery.go_back_to(site, file)
+    site.cli("resume-deletion")
+    restart_with(usual)
+    site.create("other", MIB)
+    site.cli("backup", "create", "other")
+    site.cli("backup", "rm", "--removed")
+    site.cli("backup", "restore", "--all")
+    assert_same(site.read("later"), data)

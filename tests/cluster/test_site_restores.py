@@ -12,10 +12,10 @@ from typing import Any
 import pytest
 from cluster import MIB, PATIENCE, assert_same, wait_until
 from s3 import Server
-from test_restore import OpenBug, require
 from test_second_site import Sites
 
 SIZE = 256 * 1024
+REMOVED, HELD = "-0", "-2"  # how a notice's name ends
 
 
 class Pair:
@@ -53,6 +53,12 @@ class Pair:
             return {name: disk["standby"]["snapshot"] for name, disk in self.disks(tenant).items()}
 
         wait_until(lambda: found() == wanted, lambda: (found(), self.second.status()["problems"]))
+
+    def wait_for_notices(self, tenant: str, fate: str, count: int) -> None:
+        def found() -> list[str]:
+            return [n for n in self.bucket.objects(f"notices/{tenant}/") if n.endswith(fate)]
+
+        wait_until(lambda: len(found()) >= count, found)
 
     def snapshot(self, path: str) -> bytes:
         self.first.write(path.split("@")[0], 0, data := os.urandom(SIZE))
@@ -193,6 +199,12 @@ def test_a_removed_disk_comes_back_only_if_it_is_asked_for(pair: Pair) -> None:
     assert pair.contents("gone") == {"zoe": kept}
     pair.restore("gone", "--with-removed")
     assert pair.contents("gone") == {"ann": removed, "zoe": kept}
+    pair.wait_for_notices("gone", HELD, 2)
+    pair.first.cli("--tenant", "gone", "backup", "rm", "--removed")
+    assert len(pair.first.json("--tenant", "gone", "backup", "ls")) == 2
+    pair.second.cli("disk", "detach", "gone:ann")
+    pair.second.cli("disk", "rm", "gone:ann")
+    pair.wait_for_notices("gone", REMOVED, 2)
     pair.first.cli("--tenant", "gone", "backup", "rm", "--removed")
     assert [each["disk"] for each in pair.first.json("--tenant", "gone", "backup", "ls")] == ["zoe"]
 
@@ -247,7 +259,7 @@ def test_a_disk_removed_after_a_rehearsal_is_not_left_out_while_its_source_goes_
     pair.restore("again")
     second.cli("backup", "create", "again:db")
     second.cli("disk", "rm", "again:db")
-    wait_until(lambda: pair.bucket.objects("removed/again/"), "the notice")
+    pair.wait_for_notices("again", REMOVED, 1)
     data = pair.change("again:db")
     assert "--site" in second.cli("backup", "restore", "again:db", *pair.key, status=None).stderr
     again = ("--tenant", "again", "backup")
@@ -257,7 +269,30 @@ def test_a_disk_removed_after_a_rehearsal_is_not_left_out_while_its_source_goes_
     assert pair.contents("again") == {"db": data}
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
+def test_a_backup_is_whole_though_an_object_that_it_would_share_has_changed(pair: Pair) -> None:
+    new_tenant(pair, "flawed")
+    data = pair.add("flawed:db")
+    (pack,) = pair.bucket.objects("packs/flawed/")
+    pair.bucket.put(pack, pair.bucket.get(pack)[::-1])
+    data = pair.change("flawed:db", 4096) + data[4096:]
+    pair.restore("flawed")
+    assert pair.contents("flawed") == {"db": data}
+
+
+def test_a_disk_removed_only_at_the_site_that_was_taken_over_from_stays(pair: Pair) -> None:
+    new_tenant(pair, "left")
+    data = {name: pair.add(f"left:{name}") for name in ("db", "web")}
+    left = ("--tenant", "left", "backup")
+    pair.second.cli(*left, "follow", *pair.key)
+    wait_until(lambda: len(pair.disks("left")) == 2, "the standbys")
+    pair.second.cli(*left, "promote")
+    pair.second.cli("backup", "create", "left:web")
+    pair.first.cli("disk", "rm", "left:db", "left:web")
+    pair.add("left:later")
+    pair.first.cli(*left, "restore", "--all", *pair.second_key)
+    assert {name: pair.first.read(f"left:{name}") for name in data} == data
+
+
 def test_a_disk_removed_before_its_new_site_has_backed_it_up_stays_removed(pair: Pair) -> None:
     new_tenant(pair, "early")
     for name in ("db", "gone"):
@@ -270,7 +305,7 @@ def test_a_disk_removed_before_its_new_site_has_backed_it_up_stays_removed(pair:
     pair.first.cli(*early, "backup", "follow", "--demote", *pair.second_key)
     pair.first.cli(*early, "backup", "promote")
     names = [disk["name"] for disk in pair.first.json(*early, "disk", "ls")]
-    require(names == ["db"], "the removed disk has come back")
+    assert names == ["db"]
 
 
 def test_a_tenant_gets_nothing_of_an_earlier_one_of_its_name(pair: Pair) -> None:

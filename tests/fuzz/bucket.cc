@@ -15,7 +15,9 @@ using namespace bucket;
 // Its listing is one name.
 struct OneName final : Store {
   void put(const std::string& /*name*/, ByteSpan /*content*/) override {}
-  bool create(const std::string& /*name*/, ByteSpan /*content*/) override { return true; }
+  std::optional<std::string> create(const std::string& /*name*/, ByteSpan /*content*/) override {
+    return "";
+  }
   std::optional<Bytes> get(const std::string& /*name*/, std::optional<Range> /*part*/) override {
     return content;
   }
@@ -41,8 +43,8 @@ void reply(Input& input) {
 void names(Input& input) {
   OneName store;
   store.name = input
-                   .mangle(bytes_in(
-                       input.PickValueInArray({"a/b/1-2-3-4-5", "a/1-2-3/1-2-3-4", "a/1-2", "1"})))
+                   .mangle(bytes_in(input.PickValueInArray(
+                       {"a/b/1-2-3-4-5", "a/1-2-3/1-2-3-4", "a/1-2-3-4-5-1", "1"})))
                    .text();
   store.content = input.bytes(40);
   list_records(store);

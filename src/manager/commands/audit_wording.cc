@@ -44,6 +44,8 @@ std::string operation_of(uint16_t method, const Message& request) {
       {admin::kBeginReceiving.id, "backup restore: begin"},
       {admin::kReceivingProgress.id, "backup restore: progress"},
       {admin::kFinishReceiving.id, "backup restore"},
+      {admin::kRenameFollowed.id, "disk rename"},
+      {admin::kRemoveFollowed.id, "disk rm"},
       {admin::kDemote.id, "backup follow --demote"},
       {admin::kPromote.id, "backup promote"},
       {admin::kLabel.id, "disk label"},

@@ -4,6 +4,8 @@
 #include "manager/commands/offers.h"
 #include "manager/commands/orders.h"
 #include "manager/commands/quotas.h"
+#include "manager/commands/receiving.h"
+#include "manager/commands/sites.h"
 #include "manager/commands/trash.h"
 #include "protocol/meta/doubt.h"
 #include "protocol/meta/lifecycle.h"
@@ -11,6 +13,7 @@
 #include "protocol/meta/obstacle.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/tenants.h"
 #include "protocol/pool/absent_keepers.h"
 
 namespace millpond::manager {
@@ -63,7 +66,8 @@ Task<> edit_disk(Context& context, pb::Disk disk, Edit edit) {
               disk.name());
 }
 
-Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest& request) {
+Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest& request,
+                      bool is_follower) {
   meta::Reader reader(context.meta);
   const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
   if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
@@ -72,6 +76,8 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   if (disk.name() == request.new_name()) co_return true;
   if (disk.name() != request.name()) refuse_overtaken(disk);
   require_made_by(disk, request.name(), request.made_by());
+  meta::Transaction transaction(context.meta);
+  if (is_follower) co_await expect_following(reader, transaction, meta::tenant_of(disk.name()));
   refuse_if_waiting(context, disk);
   // Its clients reconnect by name.
   if (!co_await check_unused(context, reader, disk)) co_return false;
@@ -87,7 +93,6 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   }
   // A saved VM knows its disks by name, and the new one may be another of them.
   co_await meta::forget_stops_in_snapshots(context.meta, disk.id());
-  meta::Transaction transaction(context.meta);
   meta::end_attachments(disk);
   disk.clear_stopped_vms();
   meta::cancel_migration(disk);
@@ -99,7 +104,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   co_return (co_await transaction.commit()).has_value();
 }
 
-Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
+Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by, bool is_follower,
                       uint64_t trash_seconds, Discarding& discarding) {
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
@@ -109,21 +114,40 @@ Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by,
   if (trash_seconds != 0) {
     co_return co_await try_trash_disk(context, reader, *present, trash_seconds, discarding);
   }
-  co_return co_await try_erase_disk(context, reader, *present, meta::Transaction(context.meta),
-                                    discarding);
+  meta::Transaction transaction(context.meta);
+  if (is_follower) co_await expect_following(reader, transaction, meta::tenant_of(seen.name()));
+  co_return co_await try_erase_disk(context, reader, *present, std::move(transaction), discarding);
 }
 
-}  // namespace
-
-Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
+Task<pb::Outcomes> remove_as(Context& context, pb::RemoveRequest request, bool is_follower) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   const uint64_t trash_seconds = co_await trash_seconds_for(context, request);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
     return converge(context, [&, seen = unwrap(disks[i]), discarding = Discarding()] mutable {
-      return try_remove(context, seen, request.made_by(), trash_seconds, discarding);
+      return try_remove(context, seen, request.made_by(), is_follower, trash_seconds, discarding);
     });
   });
+}
+
+Task<pb::AdminDone> rename_as(Context& context, pb::RenameRequest request, bool is_follower) {
+  request.set_name(meta::parse_full_name(request.name()));
+  request.set_new_name(meta::parse_full_name(request.new_name()));
+  require_same_tenant(request.name(), request.new_name());
+  pb::Disk disk = co_await resolve(context, request.intent(), request.name());
+  co_await converge(context, [&] { return try_rename(context, disk, request, is_follower); });
+  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
+  co_return {};
+}
+
+}  // namespace
+
+Task<pb::Outcomes> remove_disks(Context& context, pb::RemoveRequest request) {
+  return remove_as(context, std::move(request), /*is_follower=*/false);
+}
+
+Task<pb::Outcomes> remove_followed(Context& context, pb::RemoveRequest request) {
+  return remove_as(context, std::move(request), /*is_follower=*/true);
 }
 
 Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
@@ -144,13 +168,11 @@ Task<pb::AdminDone> resize(Context& context, pb::ResizeRequest request) {
 }
 
 Task<pb::AdminDone> rename(Context& context, pb::RenameRequest request) {
-  request.set_name(meta::parse_full_name(request.name()));
-  request.set_new_name(meta::parse_full_name(request.new_name()));
-  require_same_tenant(request.name(), request.new_name());
-  pb::Disk disk = co_await resolve(context, request.intent(), request.name());
-  co_await converge(context, [&] { return try_rename(context, disk, request); });
-  co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
-  co_return {};
+  return rename_as(context, std::move(request), /*is_follower=*/false);
+}
+
+Task<pb::AdminDone> rename_followed(Context& context, pb::RenameRequest request) {
+  return rename_as(context, std::move(request), /*is_follower=*/true);
 }
 
 Task<pb::Limits> set_limits(Context& context, pb::LimitsRequest request) {

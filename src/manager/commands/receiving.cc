@@ -7,6 +7,7 @@
 #include "manager/commands/commands.h"
 #include "manager/commands/level.h"
 #include "manager/commands/quotas.h"
+#include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/receipts.h"
@@ -145,14 +146,6 @@ Task<std::optional<SeenSnapshot>> find_base(meta::Reader& reader,
   co_return SeenSnapshot{request.base(), base};
 }
 
-Task<> expect_following(meta::Reader& reader, meta::Transaction& transaction, std::string tenant) {
-  const auto following = co_await reader.get(meta::followings() / tenant);
-  if (!following || following->record.has_ended()) {
-    throw Error(Code::kBusy, "tenant {} is not followed any more", tenant);
-  }
-  transaction.expect(meta::followings() / tenant, following->revision);
-}
-
 // The bucket would take two disks with one first id for one. So one in the trash gives it up.
 Task<> take_first_id(Context& context, meta::Reader& reader, meta::Transaction& transaction,
                      std::string tenant, uint64_t first_id) {
@@ -182,7 +175,7 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   }
   const std::string tenant(meta::tenant_of(disk.name()));
   meta::Transaction transaction(context.meta);
-  if (request.follows()) co_await expect_following(reader, transaction, tenant);
+  co_await expect_following(reader, transaction, request.follows());
   if (disk.first_id() != before.first_id()) {
     co_await take_first_id(context, reader, transaction, tenant, disk.first_id());
   }
@@ -314,11 +307,12 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
   if (co_await reader.get(meta::receipt(request.intent().id()))) co_return true;
   auto [disk, revision] = co_await meta::find_disk(reader, request.name());
   require_receiving(disk, request.incarnation());
+  meta::Transaction transaction(context.meta);
+  co_await expect_following(reader, transaction, request.follows());
   if (!disk.owner().empty()) {
     co_await release(context, disk, Clients::kEnd);
     co_return false;
   }
-  meta::Transaction transaction(context.meta);
   transaction.put(meta::receipt(request.intent().id()), {});
   as_ordinary(disk, [&] { begin_incarnation(disk, request.intent().id()); });
   if (!request.only_snapshot()) take_settings(disk, request);
@@ -341,7 +335,10 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
     last.set_name(request.backed_up_as());
     last.set_owns_snapshot(request.is_owned() && !held);
     if (!last.name().empty()) transaction.put(meta::last_backups() / disk.id(), last);
-    if (request.promotes()) disk.clear_standby();
+    if (request.promotes()) {
+      disk.clear_standby();
+      co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD);
+    }
   }
   co_return co_await commit_disk(transaction, disk, revision);
 }
@@ -384,6 +381,7 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
   }
   begin_incarnation(disk, meta::new_id(context.env()));
   stand_at(disk, point, false);
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::GIVEN_UP);
   co_await commit_disk(transaction, disk, revision);
   co_return false;
 }
@@ -409,6 +407,7 @@ Task<bool> try_promote(Context& context, const pb::Disk& seen, uint64_t intent,
       co_await context.quotas->charge_growth(reader, transaction, before, disk.size());
   disk.clear_standby();
   begin_incarnation(disk, intent);
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD);
   co_return co_await commit_disk(transaction, disk, revision);
 }
 

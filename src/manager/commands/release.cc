@@ -6,6 +6,7 @@
 #include "manager/commands/orders.h"
 #include "manager/commands/protection.h"
 #include "manager/commands/scheduled_snapshots.h"
+#include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/cuts.h"
 #include "protocol/meta/lifecycle.h"
@@ -164,6 +165,7 @@ Task<bool> try_erase_disk(Context& context, meta::Reader& reader, meta::Versione
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.erase(meta::disks() / disk.id());
   transaction.erase(meta::last_backups() / disk.id());
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::REMOVED);
   meta::end_attachments(disk);
   meta::give_up_name(transaction, disk);
   co_await Discarding::discard(reader, transaction, disk);

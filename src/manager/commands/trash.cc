@@ -9,6 +9,7 @@
 #include "manager/commands/level.h"
 #include "manager/commands/offers.h"
 #include "manager/commands/protection.h"
+#include "manager/commands/sites.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/receipts.h"
@@ -218,6 +219,7 @@ Task<bool> try_trash_disk(Context& context, meta::Reader& reader, meta::Versione
   entry.set_since(reader.revision());
   meta::Transaction transaction(context.meta);
   transaction.put(meta::trash() / disk.id(), entry);
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::REMOVED);
   meta::end_attachments(disk);
   meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);

@@ -90,6 +90,8 @@ void route_standby(const CommandRouter& router) {
   router.on(admin::kBeginReceiving, begin_receiving);
   router.on(admin::kReceivingProgress, note_receiving_progress);
   router.on(admin::kFinishReceiving, finish_receiving);
+  router.on(admin::kRenameFollowed, rename_followed);
+  router.on(admin::kRemoveFollowed, remove_followed);
   router.on(admin::kDemote, demote);
   router.on(admin::kPromote, promote);
 }

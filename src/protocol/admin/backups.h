@@ -8,6 +8,7 @@ namespace millpond::meta {
 
 inline Prefix<pb::BackupJob> backup_jobs() { return {"backup-job/"}; }  // by the snapshot's layer
 inline Prefix<pb::DiskBackup> last_backups() { return {"last-backup/"}; }  // by disk
+inline Prefix<pb::DiskNotice> disk_notices() { return {"disk-notice/"}; }  // by first id
 inline Key<pb::BackupTrouble> backup_trouble_key() { return {"backup-trouble"}; }
 inline Key<pb::ExpiryTrouble> expiry_trouble_key() { return {"expiry-trouble"}; }
 

@@ -17,6 +17,10 @@ inline constexpr rpc::Method<pb::ReceivingProgressRequest, pb::AdminDone> kRecei
     0x0b82};
 inline constexpr rpc::Method<pb::FinishReceivingRequest, pb::AdminDone> kFinishReceiving{0x0b83};
 
+// As kRename and kRemoveDisks, for a follower: they throw kBusy unless the tenant is followed.
+inline constexpr rpc::Method<pb::RenameRequest, pb::AdminDone> kRenameFollowed{0x0b8e};
+inline constexpr rpc::Method<pb::RemoveRequest, pb::Outcomes> kRemoveFollowed{0x0b8f};
+
 // Makes disks standbys, unless they are in use. One that has changed since its point gets the
 // snapshot, and its outcome a warning.
 inline constexpr rpc::Method<pb::DemoteRequest, pb::Outcomes> kDemote{0x0b84};

@@ -18,6 +18,16 @@ void refuse_standby(const pb::Disk& disk) {
               disk.name(), disk.standby().snapshot());
 }
 
+Takeover takeover_by(uint64_t site, const Ancestry& ancestry) {
+  Takeover last;
+  for (const pb::SitePosition& each : ancestry) {
+    if (each.site() != site && each.generation() >= last.generation) {
+      last = {each.generation() + 1, each.number()};
+    }
+  }
+  return last;
+}
+
 bool is_before(const pb::SitePosition& a, const pb::SitePosition& b) {
   if (a.number() == 0 || b.number() == 0) {
     return std::pair(a.created(), a.number()) < std::pair(b.created(), b.number());

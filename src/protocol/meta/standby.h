@@ -27,6 +27,13 @@ void refuse_standby(const pb::Disk& disk);
 
 using Ancestry = google::protobuf::RepeatedPtrField<pb::SitePosition>;
 
+// How a disk with that ancestry came to `site`. All zero if it has been nowhere else.
+struct Takeover {
+  uint32_t generation = 0;  // how often it has changed sites
+  uint64_t number = 0;      // of the last site's snapshot that it goes on from
+};
+Takeover takeover_by(uint64_t site, const Ancestry& ancestry);
+
 // For two of one disk at one site.
 bool is_before(const pb::SitePosition& a, const pb::SitePosition& b);
 // Whether it has that position, or a later one of the same site.

@@ -91,6 +91,29 @@ std::shared_ptr<const pb::RestorePoint> Catalog::open(const PointObject& record)
 
 SharedLayer Catalog::open(const LayerObject& object) {
   if (const auto known = recall(object.name)) return std::static_pointer_cast<const Layer>(known);
+  return read(object);
+}
+
+uint64_t Catalog::read(const Pack& pack) {
+  const Bytes content = get_needed(store, pack.name);
+  const PackOpener opener(keys.find(pack.key, pack.name), pack.name, pack.bytes, content);
+  const size_t frames = ceil_div(pack.bytes, kFrameBytes);
+  if (opener.place_of(0, frames - 1).end() != content.size()) throw damaged_object(pack.name);
+  std::array<uint8_t, kFrameBytes> data;
+  for (size_t frame = 0; frame < frames; ++frame) opener.open(frame, content, 0, data.data());
+  return content.size();
+}
+
+void Catalog::examine(const std::string& object, const std::function<void()>& reading) {
+  try {
+    reading();
+  } catch (const Error& error) {
+    if (error.code() == Code::kDamaged) set_suspect(store, object, true);
+    throw;
+  }
+}
+
+SharedLayer Catalog::read(const LayerObject& object) {
   pb::BucketLayer stored;
   const DiskKey key = open_message(keys, object.name, get_needed(store, object.name), stored);
   SharedLayer layer = decode(stored, object, key);

@@ -23,6 +23,13 @@ struct View {
   std::map<Id, LayerObject> layers;
 };
 
+// What a point needs, all of which has just been found.
+struct Whole {
+  Chain chain;
+  std::vector<pb::NeededSeries> needs;
+  std::vector<uint64_t> sound;  // as in the record of a point on it
+};
+
 class Catalog {
  public:
   Catalog(Store& store, Keyring& keys) : store(store), keys(keys) {}
@@ -38,9 +45,16 @@ class Catalog {
   SharedLayer open(const LayerObject& object);
   std::vector<SharedLayer> open(std::span<const LayerObject> objects);
 
-  // Looks for all that the point needs in the bucket as it is now, and reads no data. Returns what
-  // its `needs` could be. Throws kDamaged or kNoKey.
-  std::vector<pb::NeededSeries> require_whole(const PointObject& record);
+  // These two read and authenticate all of the object, whatever is remembered of it. The second
+  // gives its size.
+  SharedLayer read(const LayerObject& object);
+  uint64_t read(const Pack& pack);
+  // Runs `reading`, and makes `object` a suspect if that throws kDamaged.
+  void examine(const std::string& object, const std::function<void()>& reading);
+
+  // Looks for all that the point needs in the bucket as it is now. It reads only the suspects, and
+  // what neither its record nor `sound` knows as it is listed. Throws kDamaged or kNoKey.
+  Whole require_whole(const PointObject& record, std::set<uint64_t> sound = {});
 
   // One that was listed after this call began.
   std::shared_ptr<const View> fresh_view();

@@ -17,7 +17,8 @@ struct Pack {
   uint64_t number = 0;
   uint64_t bytes = 0;  // of data
   KeyId key{};
-  Bytes data{};  // only if it has no name
+  uint64_t stamp = 0;  // as it was stored: see stamp_of
+  Bytes data{};        // only if it has no name
 };
 
 struct Extent {

@@ -32,6 +32,7 @@ pb::BucketLayer encode(const Layer& layer) {
     entry.set_number(pack.number);
     entry.set_bytes(pack.bytes);
     entry.set_key(&pack.key, sizeof pack.key);
+    entry.set_stamp(pack.stamp);
     return stored.packs_size() + 1;
   };
   absl::flat_hash_map<const Pack*, uint32_t> sources{{nullptr, 0}};
@@ -65,7 +66,7 @@ SharedLayer decode(const pb::BucketLayer& stored, const LayerObject& object, con
     require(each.bytes() != 0 && each.bytes() <= kPackBytes && each.key().size() == sizeof(KeyId));
     layer->packs.push_back({pack_name(object.series, each.id(), each.round(), each.number()),
                             each.id(), each.round(), each.number(), each.bytes(),
-                            load<KeyId>(bytes_in(each.key()))});
+                            load<KeyId>(bytes_in(each.key())), each.stamp()});
   }
   const int count = stored.gaps_size();
   require(stored.size() <= INT64_MAX && stored.lengths_size() == count &&

@@ -43,7 +43,7 @@ LayerObject merge_layers(Catalog& catalog, const Chain& run, uint64_t round, siz
   for (const Extent& each : extents) {
     (stays(each.pack) ? merged.extents : moved.extents).push_back(each);
   }
-  written_bytes += store_layer(catalog.store, merged, moved);
+  written_bytes += store_layer(catalog, merged, moved);
   return merged.object;
 }
 

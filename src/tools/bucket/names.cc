@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <openssl/rand.h>
 
+#include "protocol/keys/keystore.h"
 #include "protocol/meta/tenants.h"
 
 namespace millpond::bucket {
@@ -67,6 +68,8 @@ std::vector<std::pair<Series, Parsed>> list_by_series(Store& store, const std::s
   return all;
 }
 
+std::string suspicion_name(const std::string& object) { return "suspect/" + object; }
+
 }  // namespace
 
 Id random_id() {
@@ -124,8 +127,10 @@ std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uin
   return fmt::format("keys/{}/{:x}-{:016x}-{:016x}", tenant, number, key, master);
 }
 
-std::string notice_name(const Series& series) {
-  return fmt::format("removed/{}/{:016x}-{:016x}", series.tenant, series.site, series.disk);
+std::string notice_name(const Notice& notice) {
+  return fmt::format("notices/{}/{:016x}-{:016x}-{:x}-{:x}-{:x}-{:x}", notice.series.tenant,
+                     notice.series.site, notice.series.disk, notice.order, notice.generation,
+                     notice.taken_at, std::to_underlying(notice.fate));
 }
 
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
@@ -165,8 +170,14 @@ std::vector<KeyObject> list_keys(Store& store, const std::string& stem) {
 
 std::vector<NoticeObject> list_notices(Store& store, const std::string& stem) {
   std::vector<NoticeObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, "removed/" + stem, 1, 2)) {
-    all.push_back({listed, {folders[0], numbers[0], numbers[1]}});
+  for (const auto& [listed, folders, numbers] : list_kind(store, "notices/" + stem, 1, 6)) {
+    const uint64_t fate = std::min<uint64_t>(numbers[5], std::to_underlying(Fate::kHeld));
+    all.push_back({listed,
+                   {.series = {folders[0], numbers[0], numbers[1]},
+                    .fate = static_cast<Fate>(fate),
+                    .generation = static_cast<uint32_t>(numbers[3]),
+                    .taken_at = numbers[4],
+                    .order = numbers[2]}});
   }
   return all;
 }
@@ -183,6 +194,24 @@ std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store) {
     all.emplace_back(each.numbers[0], each.listed);
   }
   return all;
+}
+
+uint64_t stamp_of(const Listed& object) {
+  const std::string text = fmt::format("{} {} {}", object.name, object.size, object.etag);
+  return load<uint64_t>(bytes_in(keys::digest_of(text)));
+}
+
+std::set<std::string> list_suspects(Store& store) {
+  const std::string folder = suspicion_name("");
+  std::set<std::string> all;
+  for (const Listed& each : store.list(folder)) all.insert(each.name.substr(folder.size()));
+  return all;
+}
+
+void set_suspect(Store& store, const std::string& object, bool is_suspect) try {
+  is_suspect ? store.put(suspicion_name(object), {}) : store.remove(suspicion_name(object));
+} catch (const Error& error) {
+  if (error.code() == Code::kUnavailable) throw;
 }
 
 std::string describe(const pb::PointName& point) {

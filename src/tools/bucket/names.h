@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "tools/bucket/notices.h"
 #include "tools/bucket/point.pb.h"
-#include "tools/bucket/series.h"
 #include "tools/bucket/store.h"
 
 namespace millpond::bucket {
@@ -19,8 +19,6 @@ Id random_id();
 // What takes the place of a record. Every record is longer.
 inline constexpr std::string_view kRemoved = "removed\n";
 inline constexpr std::string_view kAbandoned = "abandoned\n";
-// In a notice, in place of kRemoved: the site lacks the disk since its metadata went back.
-inline constexpr std::string_view kLost = "lost\n";
 inline bool is_tombstone(const Bytes& content) {
   return content.text() == kRemoved || content.text() == kAbandoned;
 }
@@ -56,12 +54,8 @@ struct KeyObject : Listed {
   uint64_t master = 0;  // a fingerprint
 };
 
-// Says whether the series' site still has its disk. Its key is left out.
 struct NoticeObject : Listed {
-  Series series;
-
-  bool says_removed() const { return size == kRemoved.size(); }
-  bool says_lost() const { return size == kLost.size(); }
+  Notice notice;
 };
 
 // "acme/web/", which follows a kind's folder. `disk` has its tenant.
@@ -80,7 +74,7 @@ std::string layer_stem(const Series& series, Id id);
 std::string layer_name(const LayerObject& layer);
 std::string pack_name(const Series& series, Id id, uint64_t round, uint64_t number);
 std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uint64_t master);
-std::string notice_name(const Series& series);
+std::string notice_name(const Notice& notice);
 std::string round_name(uint64_t number);
 
 // Those of one kind whose names go on with `stem`. Objects with other names are left out.
@@ -93,6 +87,14 @@ std::vector<NoticeObject> list_notices(Store& store, const std::string& stem = {
 std::set<Id> list_resumptions(Store& store);
 // Ascending.
 std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store);
+
+// A hash of its name, size and ETag. An object that has the stamp it had is as it was.
+uint64_t stamp_of(const Listed& object);
+
+// A *suspect* is an object that was found damaged. It is read before anything is built on it.
+std::set<std::string> list_suspects(Store& store);
+// It does nothing with credentials that may not.
+void set_suspect(Store& store, const std::string& object, bool is_suspect);
 
 std::string describe(const pb::PointName& point);
 Error missing_layer(Id id);

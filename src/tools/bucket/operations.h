@@ -11,6 +11,7 @@ void read_point(Catalog& catalog, const pb::PointName& point,
                 const std::optional<pb::PointName>& from, const Sink& sink);
 Verified verify_points(Store& store, Keyring& keys, const Selection& selection);
 Pruned prune_bucket(Catalog& catalog);
+void forget_missing_suspects(Store& store);
 
 // Stores one layer that says what all of `run` do, and returns its object. Adds to `written_bytes`.
 LayerObject merge_layers(Catalog& catalog, const Chain& run, uint64_t round, size_t threads,

@@ -31,6 +31,7 @@ class Pruner {
     find_needed_packs();
     commit_round(store_, round_);
     delete_garbage();
+    forget_missing_suspects(store_);
     return {deleted_bytes_, written_bytes_, {faults_.begin(), faults_.end()}};
   }
 
@@ -179,10 +180,17 @@ class Pruner {
       return (pack.round == 0 && with_own_packs_.contains(pack.id)) ||
              merged_packs_.contains(pack.name) || unsure_tenants_.contains(pack.series.tenant);
     });
-    std::set<Series> with_records;
-    for (const PointObject& record : records_) with_records.insert(record.series.without_key());
-    delete_unless(notices_,
-                  [&](const NoticeObject& each) { return with_records.contains(each.series); });
+    std::set<uint64_t> with_records;
+    for (const PointObject& record : records_) with_records.insert(record.series.disk);
+    Notices latest;
+    for (const NoticeObject& each : notices_) latest.add(each.notice);
+    // A disk's first point may become whole after its removal.
+    delete_unless(notices_, [&](const NoticeObject& each) {
+      const Series& series = each.notice.series;
+      return !latest.find(series.disk, series.site)->outranks(each.notice) &&
+             (with_records.contains(series.disk) ||
+              round_.began - each.modified < kAbandonedAfterSeconds);
+    });
     const std::set<Id> resumed = list_resumptions(store_);
     delete_unless(records_, [&](const PointObject& record) {
       return record.size != kRemoved.size() || resumed.contains(record.id) ||
@@ -215,6 +223,14 @@ class Pruner {
 };
 
 }  // namespace
+
+void forget_missing_suspects(Store& store) {
+  const std::set<std::string> found = list_suspects(store);
+  const std::vector suspects(found.begin(), found.end());
+  in_parallel(suspects.size(), kSmallRequestThreads, [&](size_t index) {
+    if (store.list(suspects[index]).empty()) set_suspect(store, suspects[index], false);
+  });
+}
 
 Pruned prune_bucket(Catalog& catalog) {
   require_conditions(catalog.store, "probe", {});

@@ -86,34 +86,23 @@ std::vector<SeriesState> Repository::series(const std::string& tenant) {
   for (const PointObject& record : parts_->catalog.records({.tenant = tenant})) {
     have_points[record.series] |= record.is_whole();
   }
-  std::map<Series, NoticeObject> notices;
-  for (const NoticeObject& notice : list_notices(*parts_->store, tenant_stem(tenant))) {
-    notices[notice.series] = notice;
-  }
   std::vector<SeriesState> all;
   all.reserve(have_points.size());
-  for (const auto& [each, has_points] : have_points) {
-    const NoticeObject& notice = notices[each.without_key()];
-    all.push_back({each, has_points, notice.says_removed(), notice.says_lost()});
-  }
+  for (const auto& [each, has_points] : have_points) all.push_back({each, has_points});
   return all;
 }
 
-Removals Repository::removals(const std::string& tenant) {
-  Removals removed;
-  for (const NoticeObject& notice : list_notices(*parts_->store, tenant_stem(tenant))) {
-    if (notice.says_removed()) removed.insert(notice.series);
+Notices Repository::notices(const std::string& tenant) {
+  Notices notices;
+  for (const NoticeObject& each : list_notices(*parts_->store, tenant_stem(tenant))) {
+    notices.add(each.notice);
   }
-  return removed;
+  return notices;
 }
 
-// A notice is taken back by a put, since a bucket may refuse deletions.
-void Repository::note_removals(const std::vector<SeriesState>& changes) {
-  in_parallel(changes.size(), kSmallRequestThreads, [&](size_t index) {
-    const SeriesState& each = changes[index];
-    const std::string_view otherwise = each.is_lost ? kLost : "";
-    parts_->store->put(notice_name(each.series), bytes_in(each.is_removed ? kRemoved : otherwise));
-  });
+void Repository::add_notices(const std::vector<Notice>& notices) {
+  in_parallel(notices.size(), kSmallRequestThreads,
+              [&](size_t index) { parts_->store->put(notice_name(notices[index]), {}); });
 }
 
 bool Repository::has(const pb::PointName& point) { return parts_->catalog.find(point).has_value(); }
@@ -217,6 +206,7 @@ void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>&
   remove_all(list_layers(store, stem), is_of_series);
   remove_all(list_packs(store, stem), is_of_series);
   remove_all(list_records(store, stem), is_of_series);
+  forget_missing_suspects(store);
 }
 
 }  // namespace millpond::bucket

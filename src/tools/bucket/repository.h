@@ -11,8 +11,8 @@
 #include <set>
 
 #include "protocol/packing/key.h"
+#include "tools/bucket/notices.h"
 #include "tools/bucket/point.pb.h"
-#include "tools/bucket/series.h"
 #include "tools/bucket/store.h"
 
 namespace millpond::bucket {
@@ -59,15 +59,10 @@ struct TenantKey {
   uint64_t master = 0;  // the fingerprint of one that wraps it in the bucket
 };
 
-// The disks that their sites no longer have, as series without keys.
-using Removals = std::set<Series>;
-
 // What a listing tells of a series that has a record.
 struct SeriesState {
   Series series;
   bool has_points = false;  // whole ones
-  bool is_removed = false;
-  bool is_lost = false;  // its site lacks it, though nobody is known to have removed it
 };
 
 struct Verified {
@@ -109,9 +104,9 @@ class Repository {
   void add_key(const TenantKey& key);
 
   // Returns the point once it is whole: the bucket has just been seen to hold every object that it
-  // needs, and every key. Throws kStale if that is not so of its base, and kNoKey if the bucket
-  // lacks its tenant's key. It goes on from where the same call was interrupted, on any machine.
-  // If the point is there, it writes only what has been lost of it.
+  // needs, unchanged, and every key. Throws kStale if that is not so of its base, and kNoKey if the
+  // bucket lacks its tenant's key. It goes on from where the same call was interrupted, on any
+  // machine. If the point is there, it writes only what is lost or damaged of it.
   pb::RestorePoint write(pb::RestorePoint point, const packing::Key& key, const Source& source);
 
   // As `write` judges a base.
@@ -119,9 +114,8 @@ class Repository {
 
   // These three need no key. A removed disk keeps its points, but a site's restore leaves it out.
   std::vector<SeriesState> series(const std::string& tenant = {});
-  Removals removals(const std::string& tenant = {});
-  // Says whether the disk of each is removed, lost or neither.
-  void note_removals(const std::vector<SeriesState>& changes);
+  Notices notices(const std::string& tenant = {});
+  void add_notices(const std::vector<Notice>& notices);
 
   // Whole points only. These two need no key, and cost one listing.
   bool has(const pb::PointName& point);
@@ -136,7 +130,8 @@ class Repository {
   // Throws kNotFound if either is not there: before any data, unless it is removed meanwhile.
   // If pruning moves the data meanwhile, some is given twice.
   void read(const pb::PointName& point, const std::optional<pb::PointName>& from, const Sink& sink);
-  // Reads and authenticates all that those points need, each object once.
+  // Reads and authenticates all that those points need, each object once. No backup builds on what
+  // it finds damaged.
   Verified verify(const Selection& selection = {});
 
   // Other points lose nothing. It needs no key, and frees no room. They need not exist.

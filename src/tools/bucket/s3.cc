@@ -78,6 +78,11 @@ size_t take_body(const char* data, size_t /*one*/, size_t size, void* context) {
   return body.append(data, size).size() > kMostReplyBytes ? 0 : size;
 }
 
+size_t take_header(const char* data, size_t /*one*/, size_t size, void* reply) {
+  read_header(*static_cast<Reply*>(reply), {data, size});
+  return size;
+}
+
 int is_stopped(void* stop, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
                curl_off_t /*sent*/) {
   return static_cast<std::stop_token*>(stop)->stop_requested() ? 1 : 0;
@@ -95,10 +100,11 @@ class S3 final : public Store {
     send({.method = "PUT", .name = name, .body = content});
   }
 
-  bool create(const std::string& name, ByteSpan content) override {
-    return send({.method = "PUT", .name = name, .header = "If-None-Match: *", .body = content},
-                {"PreconditionFailed"})
-        .is_success();
+  std::optional<std::string> create(const std::string& name, ByteSpan content) override {
+    const Reply reply =
+        send({.method = "PUT", .name = name, .header = "If-None-Match: *", .body = content},
+             {"PreconditionFailed"});
+    return reply.is_success() ? std::optional(reply.etag) : std::nullopt;
   }
 
   std::optional<Bytes> get(const std::string& name, std::optional<Range> part) override {
@@ -199,6 +205,8 @@ class S3 final : public Store {
     set(easy, CURLOPT_CUSTOMREQUEST, request.method);
     set(easy, CURLOPT_HTTPHEADER, headers);
     set(easy, CURLOPT_WRITEDATA, &download);
+    set(easy, CURLOPT_HEADERFUNCTION, take_header);
+    set(easy, CURLOPT_HEADERDATA, &reply);
     set(easy, CURLOPT_ERRORBUFFER, error.data());
     if (request.body) {
       set(easy, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body->size()));

@@ -14,6 +14,12 @@ std::string printable(std::string text) {
   return text.substr(0, 300);
 }
 
+// Servers differ in where they put it in quotes.
+std::string bare_etag(std::string text) {
+  std::erase_if(text, [](char each) { return each == '"' || !absl::ascii_isgraph(each); });
+  return text;
+}
+
 std::string remedy_for(const Reply& reply, const Options& options) {
   if (reply.code == "SignatureDoesNotMatch") {
     return fmt::format("the secret key is not that of {}: check `secret_key_file` in [backup]",
@@ -53,6 +59,12 @@ void read_complaint(Reply& reply) {
   reply.message = printable(document.child("Error").child_value("Message"));
 }
 
+void read_header(Reply& reply, std::string_view line) {
+  constexpr std::string_view kName = "etag:";
+  if (absl::AsciiStrToLower(std::string(line.substr(0, kName.size()))) != kName) return;
+  reply.etag = bare_etag(std::string(line.substr(kName.size())));
+}
+
 Error error_for(const Reply& reply, const Options& options, std::string_view method,
                 const std::string& name) {
   std::string text = fmt::format("the bucket {} at {}", options.bucket, options.endpoint);
@@ -87,6 +99,7 @@ std::optional<Page> parse_page(std::string_view body) {
       return std::nullopt;
     }
     object.modified = absl::ToUnixSeconds(modified);
+    object.etag = bare_etag(each.child_value("ETag"));
   }
   return page;
 }

@@ -11,6 +11,7 @@ struct Reply {
   std::string body;
   std::string code;  // S3's name for the error, such as NoSuchKey
   std::string message;
+  std::string etag;
 
   bool is_success() const { return status / 100 == 2; }
   // Whether the same request may succeed later.
@@ -19,6 +20,8 @@ struct Reply {
 
 // Sets `code` and `message` from the body, if that is one of S3's errors.
 void read_complaint(Reply& reply);
+// Sets `etag`, if that line of its headers has it.
+void read_header(Reply& reply, std::string_view line);
 // Names the setting that is wrong, where the reply shows it.
 Error error_for(const Reply& reply, const Options& options, std::string_view method,
                 const std::string& name);

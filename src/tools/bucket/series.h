@@ -12,7 +12,6 @@ struct Series {
   uint64_t disk = 0;  // see meta::first_id_of
   uint64_t key = 0;   // the number that the site gives the tenant's key
 
-  Series without_key() const { return {tenant, site, disk}; }
   auto operator<=>(const Series&) const = default;
 };
 

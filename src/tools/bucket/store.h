@@ -21,6 +21,7 @@ struct Listed {
   std::string name;
   uint64_t size = 0;
   int64_t modified = 0;  // Unix time, by the server's clock
+  std::string etag{};    // changes with the content
 };
 
 // Calls throw kUnavailable, after which a change may still take effect, kDenied or kInvalid.
@@ -29,9 +30,9 @@ class Store {
   virtual ~Store() = default;
 
   virtual void put(const std::string& name, ByteSpan content) = 0;
-  // Changes nothing if there is such an object. False then, even if an earlier attempt of this same
-  // call made it.
-  virtual bool create(const std::string& name, ByteSpan content) = 0;
+  // Gives its ETag. If there is such an object it changes and gives nothing, even if an earlier
+  // attempt of this same call made it.
+  virtual std::optional<std::string> create(const std::string& name, ByteSpan content) = 0;
   // Nothing if there is no such object. Of a `part`, as much as the object has.
   virtual std::optional<Bytes> get(const std::string& name, std::optional<Range> part) = 0;
   // It need not exist.

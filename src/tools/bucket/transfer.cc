@@ -28,6 +28,12 @@ Pack& add_pack(Layer& layer, const Extents& extents, bool is_inline) {
   return pack;
 }
 
+// For an object whose put gave no ETag. One of another size is not the one that was put.
+Listed listed_as(Store& store, const std::string& name, uint64_t size) {
+  const std::vector<Listed> found = store.list(name);
+  return {name, size, 0, found.empty() ? "" : found.front().etag};
+}
+
 }  // namespace
 
 PackOpener Downloader::opener_for(const Pack& pack, bool is_last_use) {
@@ -106,7 +112,8 @@ void Downloader::download(const Extents& extents, uint8_t* to, size_t threads) {
 
 bool needs_packs(uint64_t bytes) { return bytes > kMostInlineBytes; }
 
-uint64_t store_layer(Store& store, Layer& layer, const Upload& upload) {
+uint64_t store_layer(Catalog& catalog, Layer& layer, const Upload& upload) {
+  Store& store = catalog.store;
   CHECK(layer.packs.empty());
   const bool is_inline = !needs_packs(data_bytes(upload.extents));
   const std::vector<Extents> runs = cut_up(upload.extents, kPackBytes);
@@ -116,9 +123,13 @@ uint64_t store_layer(Store& store, Layer& layer, const Upload& upload) {
   std::atomic<uint64_t> stored_bytes = 0;
   in_parallel(runs.size(), upload.threads, [&](size_t index) {
     Pack& pack = layer.packs[index];
-    if (const auto present = upload.present.find(pack.name); present != upload.present.end()) {
-      stored_bytes += present->second;
-      return;
+    const auto note = [&](const Listed& stored) {
+      pack.stamp = stamp_of(stored);
+      stored_bytes += stored.size;
+    };
+    const bool is_there = upload.present && upload.present->contains(pack.name);
+    if (is_there && !fault_in([&] { catalog.read(pack); })) {
+      return note(upload.present->at(pack.name));
     }
     Bytes content = Bytes::allocate(pack.bytes);
     upload.read(runs[index], content.mutable_data());
@@ -127,15 +138,21 @@ uint64_t store_layer(Store& store, Layer& layer, const Upload& upload) {
       return;
     }
     content = seal_pack(layer.key, pack.name, content);
-    store.create(pack.name, content);
-    stored_bytes += content.size();
+    if (is_there) store.put(pack.name, content);
+    const auto etag = is_there ? std::nullopt : store.create(pack.name, content);
+    note(etag ? Listed{pack.name, content.size(), 0, *etag}
+              : listed_as(store, pack.name, content.size()));
   });
 
   const pb::BucketLayer encoded = encode(layer);
   layer.object.packs = encoded.packs_size();
   layer.object.name = layer_name(layer.object);
   const Bytes content = seal_message(layer.key, layer.object.name, encoded);
-  store.create(layer.object.name, content);
+  if (upload.present) {
+    store.put(layer.object.name, content);
+  } else {
+    store.create(layer.object.name, content);
+  }
   return stored_bytes + content.size();
 }
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "tools/bucket/layer.h"
+#include "tools/bucket/catalog.h"
 #include "tools/bucket/sealing.h"
 
 namespace millpond::bucket {
@@ -39,7 +39,8 @@ struct Upload {
   // Puts some of them end to end at `to`.
   std::function<void(const Extents& some, uint8_t* to)> read;
   size_t threads = 1;
-  std::map<std::string, uint64_t> present{};  // the sizes of the packs that are there already
+  // Of a backup that was begun before: the packs that it left. What is damaged is replaced.
+  std::optional<std::map<std::string, Listed>> present{};
 };
 
 // Whether so much data goes into objects of its own.
@@ -47,6 +48,6 @@ bool needs_packs(uint64_t bytes);
 
 // Adds that data to `layer` and stores both, the layer last. Sets its object's name. Returns the
 // size of all that.
-uint64_t store_layer(Store& store, Layer& layer, const Upload& upload);
+uint64_t store_layer(Catalog& catalog, Layer& layer, const Upload& upload);
 
 }  // namespace millpond::bucket

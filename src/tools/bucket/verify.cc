@@ -3,7 +3,6 @@
 #include "protocol/meta/tenants.h"
 #include "tools/bucket/operations.h"
 #include "tools/bucket/parallel.h"
-#include "tools/bucket/sealing.h"
 
 namespace millpond::bucket {
 namespace {
@@ -89,7 +88,8 @@ class Verifier {
     in_parallel(layers.size(), kSmallRequestThreads, [&](size_t index) {
       const auto [object, faults] = layers[index];
       note(*faults, [&] {
-        const SharedLayer layer = catalog_.open(*object);
+        SharedLayer layer;
+        catalog_.examine(object->name, [&] { layer = catalog_.open(*object); });
         count(object->name, object->size);
         const std::lock_guard lock(mutex_);
         for (const Pack& pack : layer->packs) {
@@ -98,19 +98,10 @@ class Verifier {
       });
     });
     in_parallel(packs.size(), kUsualThreads, [&](size_t index) {
-      note(*packs[index].second, [&] { verify_pack(packs[index].first); });
+      const Pack& pack = packs[index].first;
+      note(*packs[index].second,
+           [&] { catalog_.examine(pack.name, [&] { count(pack.name, catalog_.read(pack)); }); });
     });
-  }
-
-  void verify_pack(const Pack& pack) {
-    const Bytes content = get_needed(catalog_.store, pack.name);
-    const PackOpener opener(catalog_.keys.find(pack.key, pack.name), pack.name, pack.bytes,
-                            content);
-    const size_t frames = ceil_div(pack.bytes, kFrameBytes);
-    if (opener.place_of(0, frames - 1).end() != content.size()) throw damaged_object(pack.name);
-    std::array<uint8_t, kFrameBytes> data;
-    for (size_t frame = 0; frame < frames; ++frame) opener.open(frame, content, 0, data.data());
-    count(pack.name, content.size());
   }
 
   std::map<std::string, Id> missing_records(const std::vector<PointObject>& records,

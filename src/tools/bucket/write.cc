@@ -1,12 +1,18 @@
+#include <ranges>
+
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
 #include "tools/bucket/operations.h"
+#include "tools/bucket/parallel.h"
 #include "tools/bucket/sealing.h"
 #include "tools/bucket/transfer.h"
 
 namespace millpond::bucket {
 namespace {
+
+// A backup reads one older object again for so much that it stores.
+constexpr uint64_t kBytesForAReading = 8 * kPackBytes;
 
 class PointWriter {
  public:
@@ -38,11 +44,11 @@ class PointWriter {
         broken.push_back(record);
       }
     }
-    take_base();
     point_.set_changed_bytes(data_bytes(upload_.extents));
+    take_base();
     point_.set_plan(plan());
     if (!mend(broken) && needs_packs(point_.changed_bytes())) begin_or_resume(records);
-    point_.set_stored_bytes(store_layer(store_, layer_, upload_));
+    point_.set_stored_bytes(store_layer(catalog_, layer_, upload_));
     finish();
     for (const PointObject& record : broken) {
       if (record.id != layer_.object.id) store_.put(record.name, bytes_in(kRemoved));
@@ -52,15 +58,23 @@ class PointWriter {
 
  private:
   void take_base() {
-    std::vector<pb::NeededSeries> needs;
+    Whole whole;
+    point_.set_changed_in_all(point_.changed_bytes());
     if (point_.has_base()) {
       base_ = catalog_.find(point_.base());
       if (!base_) throw Error(Code::kStale, "the bucket has no {}", describe(point_.base()));
-      if (const auto fault = fault_in([&] { needs = catalog_.require_whole(*base_); })) {
+      // What fails to be read is a suspect from then on, unless pruning has only moved it.
+      const auto inspect = [&] {
+        whole = catalog_.require_whole(*base_);
+        if (fault_in([&] { read_a_share(whole.chain); })) whole = catalog_.require_whole(*base_);
+      };
+      if (const auto fault = fault_in(inspect)) {
         throw Error(Code::kStale, "{} is not whole: {}", describe(point_.base()), *fault);
       }
       layer_.object.base = base_->id;
     }
+    point_.mutable_sound()->Assign(whole.sound.begin(), whole.sound.end());
+    std::vector<pb::NeededSeries>& needs = whole.needs;
     pb::NeededSeries own;
     own.set_tenant(series_.tenant);
     own.set_site(series_.site);
@@ -71,6 +85,27 @@ class PointWriter {
     });
     point_.mutable_needs()->Assign(needs.begin(), needs.end());
     *point_.add_needs() = own;
+  }
+
+  // It finds rot that no listing shows. Each backup goes on from where its base's stopped, and each
+  // clone begins elsewhere.
+  void read_a_share(const Chain& chain) {
+    const std::shared_ptr<const pb::RestorePoint> base = catalog_.open(*base_);
+    const uint64_t before = base ? base->changed_in_all() : 0;
+    point_.set_changed_in_all(before + point_.changed_bytes());
+    std::vector<std::pair<const LayerObject*, size_t>> objects;  // a layer, or one of its packs
+    for (const LayerObject& layer : std::views::reverse(chain)) {
+      for (size_t pack = 0; pack <= layer.packs; ++pack) objects.emplace_back(&layer, pack);
+    }
+    const uint64_t first = before / kBytesForAReading;
+    const uint64_t due = point_.changed_in_all() / kBytesForAReading - first;
+    in_parallel(std::min<uint64_t>(due, objects.size()), upload_.threads, [&](size_t turn) {
+      const auto [object, index] = objects[(mix(series_.disk, 0) + first + turn) % objects.size()];
+      SharedLayer layer;
+      catalog_.examine(object->name, [&] { layer = catalog_.read(*object); });
+      const Pack& pack = layer->packs.at(index);
+      if (index != 0) catalog_.examine(pack.name, [&] { catalog_.read(pack); });
+    });
   }
 
   void take_changes() {
@@ -115,12 +150,18 @@ class PointWriter {
   void resume(Id id) {
     layer_.object.id = id;
     store_.put(resumption_name(series_.tenant, id), {});
-    for (const PackObject& pack : list_packs(store_, layer_stem(series_, id))) {
-      upload_.present[pack.name] = pack.size;
-    }
+    upload_.present = own_packs();
   }
 
-  // With the same plan, it puts back just what is lost. That mends the points on it too.
+  std::map<std::string, Listed> own_packs() const {
+    std::map<std::string, Listed> packs;
+    for (const Listed& pack : list_packs(store_, layer_stem(series_, layer_.object.id))) {
+      packs[pack.name] = pack;
+    }
+    return packs;
+  }
+
+  // With the same plan, it puts back just what is lost or damaged. That mends the points on it too.
   bool mend(const std::vector<PointObject>& broken) {
     for (const PointObject& record : broken) {
       std::shared_ptr<const pb::RestorePoint> former;
@@ -146,10 +187,14 @@ class PointWriter {
   // An upload of several packs may have taken hours.
   bool has_lost_nothing_meanwhile() const {
     if (layer_.object.packs <= 1) return true;
-    const std::vector<PackObject> packs = list_packs(store_, layer_stem(series_, layer_.object.id));
-    const auto own = static_cast<uint64_t>(std::ranges::count(packs, 0U, &PackObject::round));
-    return own >= layer_.object.packs &&
-           !(base_ && fault_in([&] { catalog_.require_whole(*base_); }));
+    const std::map<std::string, Listed> listed = own_packs();
+    return !fault_in([&] {
+      for (const Pack& pack : layer_.packs) {
+        const auto found = listed.find(pack.name);
+        if (found == listed.end() || stamp_of(found->second) != pack.stamp) catalog_.read(pack);
+      }
+      if (base_) catalog_.require_whole(*base_, {point_.sound().begin(), point_.sound().end()});
+    });
   }
 
   // The layer is stored first. So whoever prunes after the base's removal sees it, or this sees

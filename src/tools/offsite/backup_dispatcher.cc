@@ -241,7 +241,7 @@ Task<> BackupDispatcher::carry_out(const pb::BackupJob& job, Running& running) {
     const Time asked = queued == nullptr ? env_.now() : queued->asked;
     co_await secrets_.add_to(plan->order, asked);
     report = co_await have_written(plan->order, running);
-    if (report.state() == pb::BackupReport::WHOLE) co_await removals_.cover(asked);
+    if (report.state() == pb::BackupReport::WHOLE) co_await removals_.cover(job, asked);
     // What its removal has caused is no trouble.
     if (report.state() == pb::BackupReport::FAILED) plan = co_await plan_job(context_, job);
   }

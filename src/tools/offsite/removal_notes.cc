@@ -1,67 +1,117 @@
 #include "tools/offsite/removal_notes.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
-#include "protocol/admin/backups.h"
+#include <ranges>
+
+#include "manager/commands/sites.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/standby.h"
+#include "runtime/io/task_group.h"
 #include "runtime/io/usual_time.h"
 
 namespace millpond::offsite {
 namespace {
 
-// A comparison lists all the bucket's records, so it gets this part of the time.
+// A comparison lists all the bucket's notices, so it gets this part of the time.
 constexpr int kRestPerComparison = 30;
 constexpr Duration kLeastBetweenComparisons = 2s;
 constexpr Duration kMostBetweenComparisons = 5min;
+constexpr size_t kParallelErasures = 64;
 
 Task<bool> has_changed(meta::Reader& reader, std::string prefix, meta::Bookmark since) {
   const auto keys = co_await reader.changed_keys(std::move(prefix), since);
   co_return !keys || !keys->empty();
 }
 
+bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site) {
+  return {{left.tenant(), site, left.first_id()},
+          static_cast<bucket::Fate>(left.fate()),
+          left.generation(),
+          left.taken_at(),
+          static_cast<uint64_t>(left.order())};
+}
+
+// A disk that is here may have come back: from the trash, the bucket or older metadata.
+std::optional<bucket::Notice> correction_of(const bucket::Notice& last, const pb::Disk& disk) {
+  const auto [generation, number] = meta::takeover_by(last.series.site, disk.ancestry());
+  const bucket::Fate fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld;
+  if (last.fate == fate && last.generation == generation) return std::nullopt;
+  return bucket::Notice{last.series, fate, generation, number, last.order + 1};
+}
+
+// One that has been replaced meanwhile stays.
+Task<> erase_notice(meta::Client meta, meta::Versioned<pb::DiskNotice> told) {
+  meta::Transaction transaction(meta);
+  transaction.expect(meta::disk_notices() / told.record.first_id(), told.revision);
+  transaction.erase(meta::disk_notices() / told.record.first_id());
+  co_await transaction.commit();
+}
+
+// A clone names the disk, so it is not one that the metadata has forgotten. False if it is here.
+Task<bool> note_removed_image(manager::Context& context, const pb::BackupJob& job) {
+  meta::Reader reader(context.meta);
+  const auto holder = co_await reader.get(meta::disks() / job.disk());
+  if (holder && !meta::is_gone(holder->record)) co_return false;
+  pb::Disk former;
+  former.set_id(holder ? meta::first_id_of(holder->record) : job.disk());
+  former.set_name(job.removed_from());
+  former.set_snapshots_taken(1);
+  meta::Transaction transaction(context.meta);
+  transaction.expect(meta::disks() / job.disk(), holder ? holder->revision : 0);
+  co_await manager::leave_notice(context, reader, transaction, former, pb::DiskNotice::REMOVED);
+  if (!co_await transaction.commit()) throw Error(Code::kUnavailable, "its disk has changed");
+  co_return true;
+}
+
 }  // namespace
 
-Task<> RemovalNotes::compare(bool after_backups) {
+Task<> RemovalNotes::cover(pb::BackupJob job, Time asked) {
+  if (!job.removed_from().empty()) {
+    if (co_await note_removed_image(context_, job)) asked = context_.env().now();
+  }
+  co_await look_.since(asked, [this] { return compare(); });
+}
+
+Task<> RemovalNotes::compare() {
   meta::Reader first(context_.meta);
   const meta::Bookmark here = co_await first.bookmark();
   if (!co_await has_changed(first, meta::disk_names().text, compared_at_) &&
-      !(after_backups && co_await has_changed(first, meta::backup_jobs().text, compared_at_))) {
+      !co_await has_changed(first, meta::disk_notices().text, compared_at_)) {
     co_return;
   }
   const pb::BucketAccess access = access_to(options_);
   const auto list = [](bucket::Repository& repository, const std::stop_token&) {
-    return repository.series();
+    return repository.notices();
   };
-  std::vector<bucket::SeriesState> changes = co_await bucket_.run(access, list);
+  bucket::Notices notices = co_await bucket_.run(access, list);
 
-  // Read after the listing, so each of those disks was there before.
+  // Read after the listing, so it is later than each of those.
   meta::Reader reader(context_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) co_return;
-  std::erase_if(changes, [&](const bucket::SeriesState& each) {
-    return each.series.site != cluster->record.id() || !each.has_points;
-  });
-  absl::flat_hash_set<uint64_t> present;
-  if (!changes.empty()) {
+  const uint64_t site = cluster->record.id();
+  const auto left = co_await reader.list(meta::disk_notices());
+  std::map<uint64_t, bucket::Notice> news;
+  for (const auto& [record, revision] : left) {
+    notices.add(news[record.first_id()] = notice_from(record, site));
+  }
+  if (!notices.empty()) {
     co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
-      if (!meta::is_gone(disk)) present.insert(meta::first_id_of(disk));
+      const bucket::Notice* last = notices.find(meta::first_id_of(disk), site);
+      if (last == nullptr || meta::is_gone(disk)) return;
+      if (const auto later = correction_of(*last, disk)) news[last->series.disk] = *later;
     });
   }
-  std::erase_if(changes, [&](const bucket::SeriesState& each) {
-    return present.contains(each.series.disk) != (each.is_removed || each.is_lost);
-  });
-  // Metadata that has gone back in time lacks disks that nobody has removed.
-  for (bucket::SeriesState& each : changes) {
-    const bool is_absent = !present.contains(each.series.disk);
-    each.is_lost = is_absent && cluster->record.deletion_stopped();
-    each.is_removed = is_absent && !each.is_lost;
-  }
-  const auto note = [changes](bucket::Repository& repository, const std::stop_token&) {
-    repository.note_removals(changes);
+  const auto tell = [news](bucket::Repository& repository, const std::stop_token&) {
+    const auto all = std::views::values(news);
+    repository.add_notices({all.begin(), all.end()});
   };
-  co_await bucket_.run(access, note);
+  co_await bucket_.run(access, tell);
+  std::vector<Task<>> erasures;
+  erasures.reserve(left.size());
+  for (const auto& told : left) erasures.push_back(erase_notice(context_.meta, told));
+  co_await run_all(context_.env(), std::move(erasures), kParallelErasures);
   compared_at_ = here;
 }
 
@@ -74,7 +124,7 @@ Task<> RemovalNotes::keep_up(std::function<bool()> leads) {
         std::clamp(std::exchange(rest, {}), kLeastBetweenComparisons, kMostBetweenComparisons));
     if (!leads()) continue;
     const Time began = env.now();
-    const Result<> done = co_await attempt(look_.since(began, [this] { return compare(true); }));
+    const Result<> done = co_await attempt(look_.since(began, [this] { return compare(); }));
     rest = (done ? kRestPerComparison : 1) * usual.after(env.now() - began);
     const std::string trouble = done ? "" : done.error().what();
     if (std::exchange(last_trouble, trouble) != trouble && !done) {

@@ -1,7 +1,8 @@
-// Tells the bucket which of the disks that this cluster has backed up it no longer has, so that a
-// site's restore leaves them out. It compares the two each time, and remembers nothing of either.
+// Brings the bucket the notices that commands have left: of disks that were removed, given up or
+// taken over here. A disk that is only missing, as after a forced recovery, gets none.
 #pragma once
 
+#include "protocol/admin/backups.h"
 #include "tools/offsite/access.h"
 #include "tools/offsite/shared_look.h"
 
@@ -12,15 +13,14 @@ class RemovalNotes {
   RemovalNotes(manager::Context& context, std::optional<bucket::Options> options)
       : context_(context), options_(std::move(options)) {}
 
-  // Returns once the bucket knows of every removal, and every return, from before `asked`.
-  Task<> cover(Time asked) {
-    return look_.since(asked, [this] { return compare(false); });
-  }
-  // Does that by itself while `leads()`. It also looks after backups, for notes that were lost.
+  // For a job whose point is whole. Returns once the bucket has every notice from before `asked`,
+  // and that of the point's own disk if it is the image of a removed one.
+  Task<> cover(pb::BackupJob job, Time asked);
+  // Brings them by itself while `leads()`.
   Task<> keep_up(std::function<bool()> leads);
 
  private:
-  Task<> compare(bool after_backups);
+  Task<> compare();
 
   manager::Context& context_;
   const std::optional<bucket::Options> options_;

@@ -46,8 +46,11 @@ std::set<std::string> look_for_tenants(bucket::Repository& repository, const pac
   }
   repository.store_keys(own, keys);
   std::set<std::string> tenants;
-  for (const auto& [series, has_points, is_removed, is_lost] : repository.series()) {
-    if (series.site != site && has_points && !is_removed) tenants.insert(series.tenant);
+  const bucket::Notices notices = repository.notices();
+  for (const auto& [series, has_points] : repository.series()) {
+    if (series.site != site && has_points && !notices.say_removed(series.disk, series.site)) {
+      tenants.insert(series.tenant);
+    }
   }
   return tenants;
 }

@@ -13,11 +13,7 @@ namespace {
 uint64_t site_of(const pb::RestorePoint* point) { return point->position().site(); }
 
 uint32_t generation_of(const pb::RestorePoint& point) {
-  uint32_t generation = 0;
-  for (const pb::SitePosition& each : point.ancestry()) {
-    if (each.site() != site_of(&point)) generation = std::max(generation, each.generation() + 1);
-  }
-  return generation;
+  return meta::takeover_by(site_of(&point), point.ancestry()).generation;
 }
 
 std::vector<const pb::RestorePoint*> last_of_each_site(const Points& points) {
@@ -56,9 +52,35 @@ const pb::RestorePoint* last_named(const Points& points,
   return last;
 }
 
-bool is_removed_at_its_site(const Listing& listing, const pb::RestorePoint& point) {
-  return listing.removals.contains(
-      {std::string(meta::tenant_of(point.name().disk())), site_of(&point), point.disk_id()});
+// `last` is its site's last point of the disk. Another site may have taken the disk over, and have
+// no point of it yet. That one's removal counts if the first has given the disk up, or if it is
+// among `heirs` and the first has not gone on.
+bool is_removed(const pb::RestorePoint& last, const bucket::Notices& notices,
+                const std::set<uint64_t>& heirs) {
+  const bucket::Notice* own = notices.find(last.disk_id(), site_of(&last));
+  bool is_held = own == nullptr || own->fate == bucket::Fate::kHeld;
+  bool was_removed = own != nullptr && own->fate == bucket::Fate::kRemoved;
+  for (const auto& [site, notice] : notices.of(last.disk_id())) {
+    if (site == site_of(&last) || notice.generation < generation_of(last)) continue;
+    if (notice.fate == bucket::Fate::kHeld) return false;
+    if (notice.fate != bucket::Fate::kRemoved || notice.generation == generation_of(last)) continue;
+    was_removed = true;
+    if (own == nullptr && heirs.contains(site) && last.position().number() <= notice.taken_at) {
+      is_held = false;
+    }
+  }
+  return was_removed && !is_held;
+}
+
+// The other sites whose history a cluster takes: those whose key it has been given. A rehearsal,
+// which removes its copies of live disks, is none.
+std::set<uint64_t> heirs_in(const Listing& listing, Sites sites) {
+  if (sites.own == 0) return {};
+  if (sites.chosen != 0) return {sites.chosen};
+  std::set<uint64_t> heirs;
+  for (const pb::RestorePoint& point : listing.points) heirs.insert(site_of(&point));
+  heirs.erase(sites.own);
+  return heirs;
 }
 
 // A site that has removed the disk, as after a rehearsal, no longer outranks one that wrote on.
@@ -66,14 +88,16 @@ const pb::RestorePoint& newest_claimed(const Points& points, const Listing& list
   const pb::RestorePoint& newest = newest_of(points, sites);
   const auto is_covered = [&](const pb::RestorePoint& point) { return covers(newest, point); };
   if (sites.chosen == 0 && site_of(&newest) == sites.own &&
-      is_removed_at_its_site(listing, newest) && !std::ranges::all_of(points, is_covered)) {
+      listing.notices.say_removed(newest.disk_id(), sites.own) &&
+      !std::ranges::all_of(points, is_covered)) {
     throw forked(last_of_each_site(points), sites.own);
   }
   return newest;
 }
 
 // Returns the point that has its name.
-const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sites sites) {
+const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sites sites,
+                                   const std::set<uint64_t>& heirs) {
   try {
     disk.newest = newest_claimed(disk.points, listing, sites);
   } catch (const Error& error) {
@@ -82,8 +106,8 @@ const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sit
   const auto counts = [&](const pb::RestorePoint& point) {
     return !disk.newest || site_of(&point) == site_of(&*disk.newest);
   };
-  disk.is_removed = std::ranges::all_of(disk.points, [&](const pb::RestorePoint& point) {
-    return !counts(point) || is_removed_at_its_site(listing, point);
+  disk.is_removed = std::ranges::all_of(last_of_each_site(disk.points), [&](const auto* last) {
+    return !counts(*last) || is_removed(*last, listing.notices, heirs);
   });
   const pb::RestorePoint& named = *last_named(disk.points, counts);
   disk.name = named.name().disk();
@@ -97,10 +121,12 @@ void add_doubts(BucketDisks& disks, const Listing& listing, Sites sites) {
     const uint64_t site = fault.series.site;
     const bool is_stranger = !opened.empty() && !opened.contains(site);
     if (is_stranger && sites.chosen != 0 && sites.chosen != site) continue;
-    const bool is_removed = listing.removals.contains(fault.series.without_key());
+    const auto holds = [](const auto& each) { return each.second.fate == bucket::Fate::kHeld; };
+    const bool is_gone = listing.notices.say_removed(fault.series.disk, site) &&
+                         std::ranges::none_of(listing.notices.of(fault.series.disk), holds);
     const auto [place, is_new] = disks.try_emplace(fault.series.disk);
     BucketDisk& disk = place->second;
-    disk.is_removed = is_removed && (is_new || disk.is_removed);
+    disk.is_removed = is_gone && (is_new || disk.is_removed);
     disk.doubt = Error(Code::kDamaged, "{}", fault.what);
     if (is_stranger) {
       disk.doubt = Error(Code::kNoKey,
@@ -191,7 +217,7 @@ std::string spare_name(const std::string& name, uint64_t id) {
 Listing Listing::read(bucket::Repository& repository, const bucket::Selection& selection) {
   Listing listing;
   listing.points = repository.list(selection, &listing.faults);
-  listing.removals = repository.removals(
+  listing.notices = repository.notices(
       selection.disk.empty() ? selection.tenant : std::string(meta::tenant_of(selection.disk)));
   return listing;
 }
@@ -201,8 +227,9 @@ BucketDisks disks_in(const Listing& listing, Sites sites) {
   for (const pb::RestorePoint& point : listing.points)
     disks[point.disk_id()].points.push_back(point);
   std::map<std::string, const pb::RestorePoint*> holders;
+  const std::set<uint64_t> heirs = heirs_in(listing, sites);
   for (auto& [id, disk] : disks) {
-    const pb::RestorePoint& named = judge_disk(disk, listing, sites);
+    const pb::RestorePoint& named = judge_disk(disk, listing, sites, heirs);
     const pb::RestorePoint*& holder = holders.try_emplace(disk.name, &named).first->second;
     const bool is_holder_removed = disks.at(holder->disk_id()).is_removed;
     if (is_holder_removed == disk.is_removed ? is_named_before(*holder, named)

@@ -41,7 +41,7 @@ struct BucketDisk {
   std::string name{};  // its last, or a spare one if another disk has had that since
   Result<pb::RestorePoint> newest{};
   std::optional<Error> doubt{};  // a point that cannot be opened may be newer
-  bool is_removed = false;       // at the site of its newest point
+  bool is_removed = false;       // a site has removed it, and none holds it
 };
 using BucketDisks = std::map<uint64_t, BucketDisk>;  // by first id
 
@@ -50,7 +50,7 @@ struct Listing {
 
   Points points{};
   std::vector<bucket::Verified::Fault> faults{};
-  bucket::Removals removals{};
+  bucket::Notices notices{};
 };
 BucketDisks disks_in(const Listing& listing, Sites sites);
 

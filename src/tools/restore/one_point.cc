@@ -23,7 +23,7 @@ TenantChoice tenant_meant(bucket::Repository& repository, const std::string& ten
 pb::RestorePoint newest_with_name(Listing listing, const std::string& name, Sites sites) {
   const BucketDisks with_removals = disks_in(listing, sites);
   // A removed disk yields its name to no earlier one, which may have been renamed since.
-  listing.removals.clear();
+  listing.notices = {};
   const BucketDisk* meant = nullptr;
   const BucketDisks disks = disks_in(listing, sites);
   for (const auto& [id, disk] : disks) {

@@ -163,6 +163,7 @@ std::vector<std::optional<Receiver::Base>> Receiver::bases_for(const Wanted& wan
 
 Task<Receiver::Failures> Receiver::receive(std::vector<Wanted> wanted, std::set<uint64_t> images) {
   images_ = std::move(images);
+  if (purpose_ == Purpose::kFollow && !wanted.empty()) followed_ = meta::tenant_of(wanted[0].disk);
   std::set<std::string> names;
   for (const Wanted& each : wanted) {
     names.insert(each.disk);
@@ -219,7 +220,7 @@ Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
   request.set_size(wanted.point.size());
   request.set_host(means_.host);
   if (!wanted.is_copy) request.set_first_id(wanted.point.disk_id());
-  request.set_follows(purpose_ == Purpose::kFollow && !wanted.only_snapshot);
+  request.set_follows(followed_);
   if (const pb::HeldDisk* disk = held(wanted.disk)) request.set_at(disk->standby().identity());
   std::optional<pb::PointName> from;
   if (base) {
@@ -279,6 +280,7 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   request.set_snapshot(point.snapshot());
   request.set_created(point.created());
   request.set_only_snapshot(wanted.only_snapshot);
+  request.set_follows(followed_);
   const pb::HeldDisk* disk = held(wanted.disk);
   request.set_keeps_previous(disk != nullptr && images_.contains(disk->standby().identity()));
   *request.mutable_labels() = point.labels();

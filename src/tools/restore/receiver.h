@@ -54,7 +54,8 @@ class Receiver {
   // Nothing if there was no such disk.
   const pb::HeldDisk* held(const std::string& disk) const;
 
-  // Brings the images that they need first. The snapshots with the identities `images` are kept.
+  // They are one tenant's. Brings the images that they need first. The snapshots with the
+  // identities `images` are kept.
   Task<Failures> receive(std::vector<Wanted> wanted, std::set<uint64_t> images = {});
 
  private:
@@ -77,6 +78,7 @@ class Receiver {
 
   const Means& means_;
   const Purpose purpose_;
+  std::string followed_;  // the tenant, for which it may bring another's image too
   std::map<std::string, std::optional<pb::HeldDisk>> held_;
   std::map<std::string, pb::HeldDisks> tenants_;
   std::map<uint64_t, std::string> names_;        // by first id

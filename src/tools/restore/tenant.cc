@@ -35,18 +35,22 @@ Task<> TenantDisks::read(std::string tenant, uint64_t site, uint64_t pinned) {
   is_here_ = here.has_tenant();
   sites_ = {.own = here.site(), .chosen = site};
   const auto list = [repository = means_.repository, tenant, pinned, sites = sites_,
-                     record = here.tenant()](const std::stop_token&) {
-    const Listing listing = Listing::read(*repository, {.tenant = tenant});
-    std::pair found(choose_tenant(listing.points, record, sites, pinned), disks_in(listing, sites));
+                     here](const std::stop_token&) {
+    Listing listing = Listing::read(*repository, {.tenant = tenant});
+    // This cluster knows better what it has than its notices in the bucket do.
+    for (const pb::HeldDisk& disk : here.disks()) {
+      listing.notices.add(
+          {.series = {tenant, sites.own, disk.first_id()},
+           .fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld,
+           .generation = meta::takeover_by(sites.own, disk.ancestry()).generation,
+           .order = UINT64_MAX});
+    }
+    std::pair found(choose_tenant(listing.points, here.tenant(), sites, pinned),
+                    disks_in(listing, sites));
     keep_tenant(found.second, found.first.id);
     return found;
   };
   std::tie(choice_, disks_) = co_await means_.blocking.run(list);
-  // This cluster knows better what it has than its notes in the bucket do.
-  for (auto& [id, disk] : disks_) {
-    const bool is_own = disk.newest && disk.newest->position().site() == sites_.own;
-    if (is_own && receiver_.name_of(id)) disk.is_removed = false;
-  }
   co_await look_here();
 }
 
@@ -122,7 +126,8 @@ Task<bool> TenantDisks::remove_standbys() {
     pb::RemoveRequest request;
     request.add_names(here->name());
     request.set_made_by(here->incarnation());
-    const pb::Outcomes outcomes = co_await means_.admin.call(admin::kRemoveDisks, request);
+    const auto method = is_follower() ? admin::kRemoveFollowed : admin::kRemoveDisks;
+    const pb::Outcomes outcomes = co_await means_.admin.call(method, request);
     has_removed |= outcomes.outcomes(0).code() == 0;
   }
   co_return has_removed;
@@ -134,7 +139,8 @@ Task<bool> TenantDisks::rename(const pb::HeldDisk& disk, std::string from, std::
   request.set_name(std::move(from));
   request.set_new_name(std::move(to));
   request.set_made_by(disk.incarnation());
-  co_return (co_await attempt(means_.admin.call(admin::kRename, request))).has_value();
+  const auto method = is_follower() ? admin::kRenameFollowed : admin::kRename;
+  co_return (co_await attempt(means_.admin.call(method, request))).has_value();
 }
 
 // Those that are in the way go first, since two may have swapped their names.
@@ -167,7 +173,7 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
   if (!disk.newest || disk.doubt) {
     summary.failures.emplace(name, disk.newest ? *disk.doubt : disk.newest.error());
     // A standby comes to no harm by going on as far as it can.
-    if (!disk.newest || purpose_ != Receiver::Purpose::kFollow) return;
+    if (!disk.newest || !is_follower()) return;
   }
   const pb::RestorePoint& point = *disk.newest;
   const bool has_had_it = here != nullptr && meta::reaches(here->ancestry(), point.position());

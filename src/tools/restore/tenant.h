@@ -42,6 +42,7 @@ class TenantDisks {
   Task<Summary> receive();
 
  private:
+  bool is_follower() const { return purpose_ == Receiver::Purpose::kFollow; }
   Task<> look_here();
   const pb::HeldDisk* held(uint64_t id) const;
   Task<bool> remove_standbys();

@@ -19,6 +19,7 @@ struct Objects {
   struct Object {
     Bytes content;
     int64_t modified = 0;
+    std::optional<std::string> etag{};  // if it is not that of its content
   };
 
   std::vector<std::string> names(std::string_view prefix = "") const {
@@ -43,6 +44,10 @@ struct Objects {
   uint64_t moved_bytes = 0;
 };
 
+inline std::string etag_of(const Bytes& content) {
+  return std::to_string(std::hash<std::string_view>()(content.text()));
+}
+
 // Decides when a request takes effect, if ever. A change may be kept, and run later.
 using Gate = std::function<void(const std::function<void()>& request, bool is_change)>;
 
@@ -57,7 +62,7 @@ class MemoryStore final : public Store {
       objects.moved_bytes += copy.size();
     });
   }
-  bool create(const std::string& name, ByteSpan content) override {
+  std::optional<std::string> create(const std::string& name, ByteSpan content) override {
     const auto is_new = std::make_shared<bool>();
     run(true, [name, is_new, copy = Bytes::copy(content)](Objects& objects) {
       *is_new = objects.all.insert({name, {copy, objects.now}}).second;
@@ -70,7 +75,7 @@ class MemoryStore final : public Store {
       // As if the answer was lost, and the request repeated.
       if (objects.requests % 7 == 0) *is_new = false;
     });
-    return *is_new;
+    return *is_new ? std::optional(etag_of(Bytes::copy(content))) : std::nullopt;
   }
   std::optional<Bytes> get(const std::string& name, std::optional<Range> part) override {
     std::optional<Bytes> found;
@@ -95,7 +100,8 @@ class MemoryStore final : public Store {
         for (size_t room = objects.page;; --room, ++next) {
           has_more = next != objects.all.end() && next->first.starts_with(prefix);
           if (!has_more || room == 0) return;
-          found.push_back({next->first, next->second.content.size(), next->second.modified});
+          const auto& [content, modified, etag] = next->second;
+          found.push_back({next->first, content.size(), modified, etag ? *etag : etag_of(content)});
         }
       });
     }

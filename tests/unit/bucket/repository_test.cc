@@ -69,7 +69,7 @@ class BucketTest : public testing::Test, public MemoryBucket {
 TEST_F(BucketTest, AnImageIsStoredOnceAndACloneCostsItsChange) {
   const Snapshot& image = add("golden", nullptr, {0, 9 * kMiB}, 10 * kMiB);
   const Cost written = cost_of([&] { add("acme:desk", &image, {kMiB, 20 * kKiB}, 10 * kMiB); });
-  EXPECT_LE(written.requests, 11);
+  EXPECT_LE(written.requests, 13);
   EXPECT_LT(written.bytes, 21 * kKiB);
   const Snapshot& clone = snapshots.back();
   EXPECT_LT(cost_of([&] { EXPECT_TRUE(restores(*open(), clone, &image)); }).bytes, 21 * kKiB);
@@ -452,6 +452,79 @@ TEST_F(BucketTest, NoPointIsWrittenOnOneThatLacksAnObject) {
   }
 }
 
+Bytes with_a_flaw(const Bytes& content) {
+  Bytes flawed = Bytes::copy(content);
+  flawed.mutable_data()[content.size() / 2] ^= 1;
+  return flawed;
+}
+
+void rot(Objects::Object& object) {
+  object.etag = etag_of(object.content);
+  object.content = with_a_flaw(object.content);
+}
+
+TEST_F(BucketTest, NoPointIsWrittenOnAnObjectThatHasChangedOrWasFoundDamaged) {
+  const Snapshot& old = add("golden", nullptr, {0, kMiB});
+  const Snapshot& image = add("golden", &old, {0, 200 * kKiB});
+  repository->remove({old.name()});
+  repository->prune();
+  const Snapshot& first = add("acme:d", &image, {100 * kKiB, 200 * kKiB});
+  const Snapshot& second = add("acme:d", &first, {0, kKiB});
+  const Snapshot& third = add("acme:d", &second, {kMiB / 2, 200 * kKiB});
+  Snapshot next("acme:d", 9, kMiB, &third);
+  next.change(0, kKiB);
+  const auto sound = objects.all;
+  for (const auto& [name, object] : sound) {
+    if (!name.starts_with("packs/") && !name.starts_with("layers/")) continue;
+    for (const std::string_view harm : {"changed", "cut", "rotten"}) {
+      objects.all = sound;
+      Objects::Object& harmed = objects.all[name];
+      rot(harmed);
+      if (harm == "changed") harmed.etag.reset();
+      if (harm == "cut") harmed.content = object.content.slice(0, object.content.size() - 1);
+      if (harm == "rotten") open()->verify();
+      EXPECT_TRUE(fails(Code::kStale, name, [&] { back_up(*repository, next); })) << harm;
+      harmed = object;
+      back_up(*repository, next);
+      EXPECT_THAT(objects.names("suspect/"), IsEmpty());
+    }
+  }
+}
+
+TEST_F(BucketTest, BackingUpAgainReplacesWhatIsDamagedAndMendsTheClones) {
+  const Snapshot& image = add("golden", nullptr, {0, kMiB});
+  const std::vector harmed{objects.names("packs/")[0], objects.names("layers/")[0]};
+  const Snapshot& clone = add("acme:d", &image, {0, kKiB});
+  for (const std::string& name : harmed) {
+    rot(objects.all[name]);
+    EXPECT_THAT(open()->verify().faults, SizeIs(1));
+    back_up(*repository, image);
+    EXPECT_TRUE(restores(*open(), clone));
+  }
+}
+
+TEST_F(BucketTest, BackupsComeUponRotThatNoListingShows) {
+  const Snapshot& first = add("d", nullptr, {0, kMiB});
+  const std::string pack = objects.names("packs/")[0];
+  rot(objects.all[pack]);
+  // It is large enough to read both of the older objects.
+  Snapshot second("d", 2, 0, &first);
+  second.point.set_size(kGiB);
+  const Source source{{{kMiB, 128 * kMiB}},
+                      [](auto /*ranges*/, std::span<uint8_t> to) { std::ranges::fill(to, 0); }};
+  EXPECT_TRUE(
+      fails(Code::kStale, pack, [&] { repository->write(second.point, key_of("d"), source); }));
+  EXPECT_FALSE(repository->is_whole(first.name()));
+}
+
+TEST_F(BucketTest, ACopyWithOtherETagsIsReadOnce) {
+  const Snapshot* last = &add("d", nullptr, {0, kMiB});
+  for (auto& [name, object] : objects.all) object.etag = "copied";
+  EXPECT_GT(cost_of([&] { last = &add("d", last, {0, kKiB}); }).bytes, kMiB);
+  EXPECT_LT(cost_of([&] { last = &add("d", last, {0, kKiB}); }).bytes, 8 * kKiB);
+  EXPECT_TRUE(restores(*open(), *last));
+}
+
 TEST_F(BucketTest, ALongBackupFailsIfAPackIsLostMeanwhile) {
   const Snapshot& first = add("d", nullptr, {0, 10 * kMiB}, 10 * kMiB);
   Snapshot second("d", 2, 10 * kMiB, &first);
@@ -483,7 +556,9 @@ TEST_F(BucketTest, BackingUpAgainPutsBackWhatIsLostAndMendsTheClones) {
   const Snapshot& clone = add("acme:d", &image, {0, kKiB}, 17 * kMiB);
   for (const std::string& name : lost) {
     objects.all.erase(name);
-    EXPECT_LT(cost_of([&] { back_up(*repository, image); }).bytes, 2 * kMiB);
+    std::atomic<uint64_t> read = 0;
+    repository->write(image.point, key_of("golden"), image.source(&read));
+    EXPECT_LT(read, 2 * kMiB);
     EXPECT_TRUE(restores(*open(), clone));
   }
 }
@@ -516,17 +591,23 @@ TEST_F(BucketTest, AServerThatIgnoresConditionsIsRefused) {
 TEST_F(BucketTest, ANoticeOfRemovalLastsAsLongAsTheDisksRecords) {
   const Snapshot& snapshot = add("acme:d", nullptr, {0, kKiB});
   const Series series = repository->series().at(0).series;
-  for (const bool is_removed : {true, false, true}) {
-    without_keys()->note_removals({{series, true, is_removed}});
+  // The third arrives late.
+  for (const auto& [order, fate, is_removed] : {std::tuple(uint64_t{1}, Fate::kRemoved, true),
+                                                {3, Fate::kHeld, false},
+                                                {2, Fate::kRemoved, false},
+                                                {4, Fate::kRemoved, true}}) {
+    without_keys()->add_notices({{.series = series, .fate = fate, .order = order}});
+    objects.now += kEightDays;
     repository->prune();
-    EXPECT_EQ(repository->series("acme").at(0).is_removed, is_removed);
+    EXPECT_EQ(repository->notices("acme").say_removed(series.disk, series.site), is_removed);
+    EXPECT_THAT(objects.names("notices/"), SizeIs(1));
   }
   repository->remove({snapshot.name()});
   for (int week = 0; week < 2; ++week) {
     objects.now += kEightDays;
     repository->prune();
   }
-  EXPECT_THAT(objects.names("removed/"), IsEmpty());
+  EXPECT_THAT(objects.names("notices/"), IsEmpty());
 }
 
 TEST_F(BucketTest, ASecondSiteGoesOnWithKeysOfItsOwn) {

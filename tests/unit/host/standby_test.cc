@@ -162,8 +162,36 @@ TEST_P(StandbyDisks, NeverReplaceAnOrdinaryDiskNorComeAfterPromotion) {
   EXPECT_EQ(try_command(admin::kBeginReceiving, beginning("d", 1)).error().code(), Code::kExists);
   EXPECT_EQ(client->read(0), 1);
   pb::BeginReceivingRequest request = beginning("s", 1);
-  request.set_follows(true);
+  request.set_follows("default");
   EXPECT_FALSE(try_command(admin::kBeginReceiving, request));
+}
+
+// Its last pass may overlap the promotion, and see the disk as the promotion has left it.
+TEST_P(StandbyDisks, AreNotChangedByAFollowerThatHasBeenStopped) {
+  receive_first();
+  const Writer promoter = begin(beginning("s", 2));
+  promoter.client->say_goodbye();
+  const auto is_refused = [&](const auto& method, const auto& request) {
+    const auto outcome = try_command(method, request);
+    return !outcome && std::string_view(outcome.error().what()).contains("not followed");
+  };
+  pb::RenameRequest rename;
+  rename.set_name("s");
+  rename.set_new_name("former");
+  rename.set_made_by(promoter.begun.incarnation());
+  EXPECT_TRUE(is_refused(admin::kRenameFollowed, rename));
+  pb::FinishReceivingRequest end;
+  end.set_name("s");
+  end.set_incarnation(promoter.begun.incarnation());
+  end.set_snapshot("early");
+  end.set_follows("default");
+  EXPECT_TRUE(is_refused(admin::kFinishReceiving, end));
+  pb::RemoveRequest removal;
+  removal.add_names("s");
+  removal.set_made_by(promoter.begun.incarnation());
+  EXPECT_THAT(command(admin::kRemoveFollowed, removal).outcomes(0).error(),
+              testing::HasSubstr("not followed"));
+  EXPECT_TRUE(finish("s", promoter, "p2"));
 }
 
 TEST_P(StandbyDisks, KeepWhatWasWrittenSinceThePointThatWentOut) {

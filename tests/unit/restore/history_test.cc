@@ -63,9 +63,22 @@ pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk,
   return point;
 }
 
-std::vector<std::string> present_names(const Listing& listing) {
+using enum bucket::Fate;
+
+bucket::Notice notice(uint64_t site, bucket::Fate fate, uint32_t generation = 0,
+                      uint64_t disk = 1) {
+  return {.series = {"default", site, disk << 32}, .fate = fate, .generation = generation};
+}
+
+bucket::Notices notices(std::initializer_list<bucket::Notice> all) {
+  bucket::Notices made;
+  for (const bucket::Notice& each : all) made.add(each);
+  return made;
+}
+
+std::vector<std::string> present_names(const Listing& listing, Sites sites = {kC}) {
   std::vector<std::string> names;
-  for (const auto& [id, disk] : disks_in(listing, {kC})) {
+  for (const auto& [id, disk] : disks_in(listing, sites)) {
     if (!disk.is_removed) names.push_back(disk.name);
   }
   return names;
@@ -87,17 +100,45 @@ TEST(History, LeavesOutFormerNames) {
 TEST(History, GivesANameToTheLastDiskThatHadItAndIsStillThere) {
   Listing listing{{named(point(kA, 1), "db", 1), named(point(kA, 2), "db", 2)}};
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db-00000001", "db"));
-  listing.removals = {{"default", kA, 2ULL << 32}};
+  listing.notices = notices({notice(kA, kRemoved, 0, 2)});
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
 }
 
 TEST(History, HeedsARemovalOnlyAtTheSiteOfTheNewestPoint) {
   Listing listing{
       {named(point(kA, 5), "db", 1), named(point(kB, 6, ancestry_after(point(kA, 5))), "db", 1)}};
-  listing.removals = {{"default", kA, 1ULL << 32}};
+  listing.notices = notices({notice(kA, kRemoved)});
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
-  listing.removals = {{"default", kB, 1ULL << 32}};
+  listing.notices = notices({notice(kB, kRemoved, 1)});
   EXPECT_THAT(present_names(listing), testing::IsEmpty());
+}
+
+TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
+  Listing listing{{named(point(kA, 5), "db", 1)}};
+  listing.notices = notices({notice(kA, kRemoved), notice(kB, kHeld, 1)});
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
+  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db"));
+  listing.notices = notices({notice(kA, kRemoved), notice(kB, kRemoved, 1)});
+  EXPECT_THAT(present_names(listing), testing::IsEmpty());
+  // B was lost, and A has taken the disk back.
+  const pb::RestorePoint at_b = named(point(kB, 6, ancestry_after(listing.points[0])), "db", 1);
+  listing.points.push_back(named(point(kA, 7, ancestry_after(at_b)), "db", 1));
+  listing.notices = notices({notice(kA, kRemoved, 2), notice(kB, kHeld, 1)});
+  EXPECT_THAT(present_names(listing), testing::IsEmpty());
+}
+
+TEST(History, HeedsTheRemovalOfASiteWithNoPointOnlyIfThatHasSucceededTheFirst) {
+  Listing listing{{named(point(kA, 5), "db", 1)}, {}, notices({notice(kB, kRemoved, 1)})};
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db")) << "a rehearsal";
+  listing.points.push_back(named(point(kB, 6), "new", 2));
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("new"));
+  for (const Sites sites : {Sites{}, Sites{kB}, Sites{kC, kA}}) {
+    EXPECT_THAT(present_names(listing, sites), testing::ElementsAre("db", "new"));
+  }
+  listing.points[0].mutable_position()->set_number(1);
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db", "new")) << "A has gone on";
+  listing.notices.add(notice(kA, kGivenUp));
+  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("new"));
 }
 
 TEST(History, NeverMixesTenantsOfOneNameUnasked) {

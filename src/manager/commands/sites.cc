@@ -1,0 +1,42 @@
+#include "manager/commands/sites.h"
+
+#include "protocol/meta/standby.h"
+#include "protocol/meta/tenants.h"
+
+namespace millpond::manager {
+
+Task<> leave_notice(Context& context, meta::Reader& reader, meta::Transaction& transaction,
+                    const pb::Disk& disk, pb::DiskNotice::Fate fate) {
+  // A standby is only a copy of the disk, and one that is gone has had its notice.
+  if (fate == pb::DiskNotice::REMOVED && (disk.has_standby() || disk.removed() || disk.trashed())) {
+    co_return;
+  }
+  if (fate == pb::DiskNotice::HELD && disk.ancestry().empty()) co_return;
+  const bool has_bucket = static_cast<bool>(context.announce_backups);
+  if (!has_bucket || disk.snapshots_taken() == 0) {
+    if (!has_bucket && disk.snapshots_taken() == 0) co_return;
+    if (!co_await reader.get(meta::last_backups() / disk.id())) co_return;
+  }
+  const meta::Takeover takeover =
+      meta::takeover_by(context.roster.records().cluster.id(), disk.ancestry());
+  pb::DiskNotice notice;
+  notice.set_tenant(std::string(meta::tenant_of(disk.name())));
+  notice.set_first_id(meta::first_id_of(disk));
+  notice.set_fate(fate);
+  notice.set_generation(takeover.generation);
+  notice.set_taken_at(takeover.number);
+  notice.set_order(reader.revision() + 1);
+  transaction.put(meta::disk_notices() / notice.first_id(), notice);
+}
+
+Task<> expect_following(meta::Reader& reader, meta::Transaction& transaction,
+                        std::string_view tenant) {
+  if (tenant.empty()) co_return;
+  const auto following = co_await reader.get(meta::followings() / tenant);
+  if (!following || following->record.has_ended()) {
+    throw Error(Code::kBusy, "tenant {} is not followed any more", tenant);
+  }
+  transaction.expect(meta::followings() / tenant, following->revision);
+}
+
+}  // namespace millpond::manager
