@@ -1,7 +1,7 @@
 # Two copies for writes that cannot be destaged
 
 [Recopying](bugs/logged-writes-stay-on-one-copy.md) left two cases on one copy: a record that rots in a log which keeps running, and logs that are full.
-Every figure is from the simulator.
+Figures are from the simulator unless it says otherwise.
 
 ## Rot
 
@@ -60,6 +60,9 @@ they would hold healthy hosts back after the log had emptied. They are never len
 
 The test that was expected to fail passes with the same load: 12 disks fill three logs of 20 MiB, and every acknowledged write is read back from the one log that is left. It also passes with a power cut of that node
 between. No batch overflows before the node is lost, and all are erased once the disks destage.
+
+The same was run once on real processes, with six disks. Guests wrote 20.6 MiB before all were stopped. Within 65 s of the loss the two other pools had grown by 4 and 8 MiB,
+and after `kill -9` of every node and host all of it was read back from the one log of 20 MiB and its pool.
 
 **What still limits it.** A copy needs room in the log or in the pool, so it waits while both are full, as a rebuild does. Without the metadata only the epoch's spare can take it.
 Plain records, from before 0.8.0, do not overflow, since the pool would not know to wipe them.
