@@ -213,6 +213,25 @@ TEST_P(Credentials, AnOwnerNumbersItsSnapshots) {
   EXPECT_TRUE(says(commit("own", miscount), "miscount"));
 }
 
+TEST_P(Credentials, AHostListsOnlyItselfAsAReaderAndOnlyOfWhatItWasGiven) {
+  snapshot("d@s");
+  const auto stored = [&] { return cluster.store().records(meta::snapshots(record().id())).at(0); };
+  const auto list = [&](const std::string& reader) {
+    pb::Snapshot changed = stored();
+    changed.add_read_on(reader);
+    pb::CommitRequest request;
+    put(request, meta::snapshots(changed.disk()) / changed.name(), changed);
+    return ask(kManager, cluster::kCommit, request);
+  };
+  EXPECT_TRUE(says(list("host2"), "has not been given"));
+  EXPECT_TRUE(says(list("host1"), "another host's readers"));
+  const std::unique_ptr<Client> reader = open(2, give("d@s"));
+  EXPECT_EQ(reader->read(0), 7);
+  EXPECT_EQ(stored().read_on_size(), 1);
+  reader->say_goodbye();
+  EXPECT_TRUE(eventually([&] { return stored().read_on().empty(); }));
+}
+
 TEST_P(Credentials, AHostTakesADeadHostsDiskOnProbation) {
   host(2).kill();
   ASSERT_TRUE(eventually([&] { return record("own").owner() != "host2"; }));
