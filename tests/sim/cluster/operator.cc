@@ -175,7 +175,10 @@ Target Operator::note_name(History::Attachment printed, std::optional<size_t> sn
   Target target{printed.disk, snapshot, printed.host};
   if (!printed.name.contains('~')) return target;
   auto& known = stage_.history.attachments;
-  const auto same = std::ranges::find(known, printed.name, &History::Attachment::name);
+  // During an upgrade, a snapshot has one name for all hosts.
+  const auto same = std::ranges::find_if(known, [&](const History::Attachment& each) {
+    return each.name == printed.name && (!snapshot || each.host == printed.host);
+  });
   target.attachment = same - known.begin();
   if (printed.kind == Kind::kRelayed && random_.chance(0.3)) target.route = kOverTcp;
   if (same == known.end()) known.push_back(std::move(printed));
@@ -471,7 +474,8 @@ Task<> Operator::remove_snapshot() {
   const Fate fate = co_await command(admin::kRemoveSnapshots, request, refusals);
   if (fate == Fate::kRefused) co_return;
   snapshots_.erase(snapshot);
-  if (fate != Fate::kDone || request.force() || asked != start) co_return;
+  // No reader is recorded during an upgrade.
+  if (fate != Fate::kDone || request.force() || asked != start || stage_.plan.upgrades) co_return;
   const History& history = stage_.history;
   for (const History::Session& session : history.sessions) {
     if (session.snapshot != snapshot || session.opened > start || session.closed < start) continue;

@@ -32,7 +32,8 @@ std::optional<Target> anothers_name(Stage& stage) {
     const auto named = std::ranges::find_if(history.snapshots, [&](const auto& each) {
       return given.name.starts_with(each.name + "~");
     });
-    if (named == history.snapshots.end() || stage.plan.hosts == 1) return std::nullopt;
+    if (named == history.snapshots.end() || stage.plan.hosts == 1 || stage.plan.upgrades)
+      return std::nullopt;
     target.snapshot = named - history.snapshots.begin();
   }
   if (target.snapshot || stage.random.chance(0.2)) {
