@@ -47,7 +47,7 @@ class Batch {
 
  private:
   Task<bool> step(bool& begun) {
-    meta::Reader reader = meta::Reader::certain(context_.meta);
+    meta::Reader reader(context_.meta);
     const auto present = co_await reader.get(key_);
     revision_ = present ? present->revision : 0;
     const bool mine = present && present->record.runner() == intent_;

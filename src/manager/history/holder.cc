@@ -27,6 +27,7 @@ Holder::Holder(Source& source, pb::Node node)
 template <class Request>
 Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> method,
                                     Request request) {
+  const Time deadline = env_.now() + kHolderTimeout;
   Result<pb::HistoryState> state =
       co_await attempt(source_.network.peer(node_.pool_address(), cluster::kQuietLane)
                            .call(method, request, kHolderTimeout));
@@ -39,6 +40,8 @@ Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> metho
     source_.on_fork("a node has other changes");
   }
   note_failure(code != Code::kBusy && code != Code::kStale);
+  // One that is only late still has what it had. Slow nodes seldom answer at the same time.
+  if (code != Code::kUnavailable || env_.now() < deadline) revision_ = 0;
   throw Error(state.error());
 }
 
@@ -46,7 +49,6 @@ void Holder::note_failure(bool is_lasting) {
   is_failing_ |= is_lasting;
   answers_ = !is_lasting;
   is_current_ = false;
-  revision_ = 0;
 }
 
 Task<> Holder::run() {
@@ -68,6 +70,7 @@ Task<> Holder::run() {
 
 Task<> Holder::bring_up_to_date() {
   const pb::HistoryState state = co_await call(cluster::kDescribeHistory, {});
+  revision_ = 0;
   if (state.has_sight()) co_await require_continued(state.sight());
   if (state.has_sight() && state.sight().leap() == source_.leap) {
     source_.has_found_copy = answers_ = true;
@@ -107,6 +110,7 @@ Task<> Holder::follow(pb::Sight from) {
       const pb::HistoryState state = co_await call(cluster::kDescribeHistory, {});
       if (meta::is_as_late(state.sight(), from)) continue;
       note_failure(/*is_lasting=*/false);
+      revision_ = 0;
       throw Error(Code::kStale, "it has lost its copy");
     }
     if (source_.feed.covers(revision_)) {

@@ -72,6 +72,8 @@ void WatchedStore::check_may_serve(uint64_t cluster) const {
 }
 
 Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
+  // A manager that is starting can soon answer. One who is refused comes back only after a pause.
+  if (cluster_.id() == 0 && last_read_ >= env_.now() - kOutage) co_await inspecting_.acquire();
   check_may_serve(request.cluster());
   const std::optional<Revision> trusted = trusted_;
   if (request.revision() != 0 && request.revision() < trusted) {
@@ -101,12 +103,16 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Only a node that refutes it sends this.
   const bool refutes = std::ranges::count(keys, meta::lineage_key().text) != 0;
   const bool changes_roster = std::ranges::any_of(keys, in_roster);
-  const bool changes = !keys.empty();
+  // A ticket that is lost only fails the commit that expects it.
+  const bool changes = !std::ranges::all_of(
+      keys, [](std::string_view key) { return key.starts_with(meta::tickets().text); });
   const bool waits = await_copy && (changes || !request.compares().empty());
   const bool needs_copy = request.needs_copy();
   const uint64_t history = ledger_.history();
   pb::Sight sight;
   sight.set_leap(leap());
+  const uint64_t stamp = request.puts().empty() ? 0 : meta::commit_of(request.puts(0));
+  const std::string stamped = stamp == 0 ? "" : request.puts(0).key();
   const Revision floor = highest_;
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
   // Commits can bring an old store up to the revision that it had, before any read sees it.
@@ -124,7 +130,18 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && !refutes) {
     sight.set_revision(reply->revision());
-    const bool has_copy = waits && co_await await_copy(sight, needs_copy);
+    Result<bool> copied = false;
+    if (waits) copied = co_await attempt(await_copy(sight, needs_copy));
+    // A repeat need wait only for the copy of it that was applied. Slow nodes always lag.
+    if (!copied && !reply->applied() && stamp != 0) {
+      meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
+      const std::optional<pb::Entry> entry = (co_await reader.get_entries({stamped})).front();
+      if (entry && meta::commit_of(*entry) == stamp) {
+        sight.set_revision(entry->revision());
+        copied = co_await await_copy(sight, needs_copy);
+      }
+    }
+    const bool has_copy = unwrap(copied);
     if (changes && is_shared_) {
       co_await record_change(reply->revision());
       sight = recorded_;

@@ -88,6 +88,7 @@ class Attempts {
       *give_up_ += excused;
     }
     if (now >= *give_up_) return std::nullopt;
+    if (manager_.empty()) return began_ + kRetryPause;
     return manager_is_gone ? began_ + kLeastBetweenAttempts : now + kRetryPause;
   }
 

@@ -1,6 +1,7 @@
 #include "protocol/meta/era.h"
 
 #include "protocol/meta/audit.h"
+#include "protocol/meta/retry.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::meta {
@@ -17,15 +18,17 @@ Task<Revision> current_era(Reader& reader, uint32_t calendar) {
   co_return era_at(calendar, era ? era->revision : 0);
 }
 
+// A late copy only ends one more era, so it needs no Transaction, nor the ticket for one.
 Task<Revision> start_era(Client client, uint32_t calendar) {
-  for (;;) {
-    Reader reader(client, Urgency::kUrgent);
-    Transaction transaction(client, Urgency::kUrgent);
-    expect_era(transaction, CommandEra{co_await current_era(reader, calendar)});
-    transaction.put(era_key(calendar), {});
-    const auto started = co_await attempt(transaction.commit());
-    if (started && *started) co_return era_at(calendar, **started);
-    if (!started && started.error().code() != Code::kUndecided) throw Error(started.error());
+  pb::CommitRequest request;
+  request.set_urgent(true);
+  pb::Entry& put = *request.add_puts();
+  put.set_key(era_key(calendar).text);
+  put.set_value(encode_value(0, pb::Ticket()));
+  for (Retry retry(client, Urgency::kUrgent);;) {
+    const Result<pb::CommitReply> reply = co_await attempt(client.store.commit(request));
+    if (reply) co_return era_at(calendar, reply->revision());
+    co_await retry.after(Error(Code::kUnavailable, "{}", reply.error().what()));
   }
 }
 
