@@ -212,6 +212,15 @@ uint64_t token_for(const Context& context, const pb::AttachRequest& request,
   return is_for_all ? meta::id_of(snapshot) : meta::token_on(request.host(), snapshot);
 }
 
+// An order would wait as long, but time out with no word of the cause.
+void put_off_if_waiting(Context& context, const pb::Disk& disk) {
+  try {
+    refuse_if_waiting(context, disk);
+  } catch (const Error& why) {
+    throw Error(Code::kUnavailable, "{}", why.what());
+  }
+}
+
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
                       pb::Outcome& outcome, bool& begun) {
   const pb::Disk seen = unwrap(wanted.seen);
@@ -244,6 +253,7 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
                        (!disk.migration().for_attachment() &&
                         meta::awaits_client_by_name(disk, co_await time_on(context, name))));
   if (!visits && wanted.reached.empty()) {
+    if (name == disk.owner() && !request.force()) put_off_if_waiting(context, disk);
     const auto attached = co_await try_bring(context, request, host, seen, reader, begun);
     if (!attached) co_return false;
     wanted.reached = name;
