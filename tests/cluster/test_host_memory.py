@@ -36,3 +36,13 @@ def test_a_host_commits_its_heap_beside_its_cache(make_cluster: Callable[..., Cl
     cluster.config.write_text(text.replace("[cluster]\n", "[cluster]\ncommit_memory = true\n"))
     cluster.restart_host()
     wait_until(lambda: peak_of_host(cluster) >= cache + heap, lambda: peak_of_host(cluster))
+
+
+def test_dev_up_finds_the_memory_committed_beside_small_logs(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    """It would otherwise wait for longer than a command is given."""
+    cluster = make_cluster(
+        hosts=1, host_memory="1G", node_cache="1280M", log_size="16M", commit_memory=True
+    )
+    assert peak_of_host(cluster) >= 256 * MIB

@@ -19,7 +19,7 @@ constexpr int kWrongUsage = 2;
 
 void define(CLI::App& app, Context& context) {
   app.footer(
-      examples_text({"dev up /tmp/pond", "--config /tmp/pond/millpond.toml status"}) +
+      examples_text({"dev up /var/tmp/pond", "--config /var/tmp/pond/millpond.toml status"}) +
       "\n\nExit status: 0 done, 1 refused or failed, 2 wrong usage, 3 may have been carried out.");
   app.set_version_flag("--version", "millpond " MILLPOND_VERSION, "Print the version and exit");
   app.add_option(

@@ -70,7 +70,7 @@ void add_merge(CLI::App& family, Context& context) {
 void add_sizing(CLI::App& family, Context& context) {
   auto& options = context.make<bench::Options>();
   CLI::App& command = add_command(family, "size", "Print the options of `dev up` that suit a storm",
-                                  {"dev up /tmp/pond $(millpond bench size --desktops 1800)"});
+                                  {"dev up /var/tmp/pond $(millpond bench size --desktops 1800)"});
   add_extent_options(command, options);
   auto& log_wraps = context.make<std::optional<uint32_t>>();
   command

@@ -110,21 +110,22 @@ void add_dev_commands(CLI::App& app, Context& context) {
   auto& layout = context.make<dev::Layout>();
   CLI::App& up_command =
       add("up", "Make a cluster, or start what is not running; larger counts grow it",
-          {"dev up /tmp/pond", "dev up /tmp/pond --nodes 5 --hosts 20 --log-size 256M"});
+          {"dev up /var/tmp/pond", "dev up /var/tmp/pond --nodes 5 --hosts 20 --log-size 256M"});
   add_layout(up_command, layout);
   add_json(up_command, context);
   up_command.callback([&] { up(context, dir, layout); });
 
-  CLI::App& ps = add("ps", "List the processes", {"dev ps /tmp/pond --json"});
+  CLI::App& ps = add("ps", "List the processes", {"dev ps /var/tmp/pond --json"});
   add_json(ps, context);
   ps.callback([&] { list(context, dir); });
 
   auto& name = context.make<std::string>();
-  CLI::App& start_command = add("start", "Start one process again", {"dev start /tmp/pond node0"});
+  CLI::App& start_command =
+      add("start", "Start one process again", {"dev start /var/tmp/pond node0"});
   add_operand(start_command, "NAME", name, "The process, as `dev ps` names it");
   start_command.callback([&] { start(dir, name); });
 
-  add("down", "Stop every process, and keep the data", {"dev down /tmp/pond"}).callback([&] {
+  add("down", "Stop every process, and keep the data", {"dev down /var/tmp/pond"}).callback([&] {
     dev::down(dir);
   });
 }

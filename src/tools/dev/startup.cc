@@ -97,6 +97,7 @@ class Watch {
         wanted = budget.blocks + budget.heap();
       } else if (process.role == "node") {
         wanted = config::find_own(config_, config_.nodes, "node", process.name).cache_bytes;
+        wanted -= wanted / 8;  // for segments' locations, and taken only as it fills
       }
       // The last tenth is given a moment, since not all of a setting is for the arena.
       for (uint64_t before = 0; env.now() < deadline; co_await env.sleep(kPollInterval)) {
