@@ -38,7 +38,7 @@ A wrong guess: that a VM's name still opens after its client has closed the disk
 **Healthy hosts, behind the logs' reserve.** One host was cut off from the managers with half of two logs. An idle disk on another host then waited for all 21 s that were left of the trial; under 0.8.4, 0.2 s.
 The tests of cut hosts had missed it, since their logs are just under the rule's least size and their writer never pauses. The reserve is gone.
 
-**Openings, while every pool is very slow. Open.** An opening waits for the nodes' copy of the metadata. These are single runs, with each read, write and sync of the nodes' drives delayed. Times are in seconds, with 0.8.4's in brackets.
+**Openings, while every pool is very slow.** An opening waits for the nodes' copy of the metadata. These are single runs, with each read, write and sync of the nodes' drives delayed. Times are in seconds, with 0.8.4's in brackets.
 
 | Delay | `disk create` | 1,000 clones | `disk attach` |
 |---|---|---|---|
@@ -52,7 +52,7 @@ In the simulator, with quick logs, an opening takes 0.7 s with pool writes of 0.
 
 From reading, a manager gives a node 2 s, and then counts it as failing and no longer waits for it, though the write goes on. A longer patience would slow the passing over of a dead node, so the cure is
 probably to ask a node that is late whether it is still writing. Also, `Store::take_extents` zeroes up to 16 extents one after another, and then syncs three times.
-`SlowPools.ShouldDelayItNoMoreWhenAWriteOutlastsTheManagersPatience` is expected to fail.
+The causes were others: see [syncs-in-a-row.md](syncs-in-a-row.md).
 
 ## A minute can be two
 

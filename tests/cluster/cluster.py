@@ -63,6 +63,8 @@ class Cluster:
         self._watchdog.start()
 
     def _expire(self, lifetime: float) -> None:
+        if not self.config.exists():  # its test has ended, or never started it
+            return
         print(f"stopping the cluster, which has used up its {lifetime:.0f} s", flush=True)
         self.down()
 

@@ -42,9 +42,7 @@ class SlowPools : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowPools, kSeeds);
 
-TEST_P(SlowPools, DelayAnOpeningByAFewOfTheirWrites) {
-  EXPECT_TRUE(opens_within(4, 700ms));
-}
+TEST_P(SlowPools, DelayAnOpeningByAFewOfTheirWrites) { EXPECT_TRUE(opens_within(4, 700ms)); }
 
 TEST_P(SlowPools, DelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
   EXPECT_TRUE(opens_within(4, 5s));
