@@ -20,6 +20,10 @@ Putting off the cleaner's first round by a second showed no gain, and was droppe
 **The margin is still narrow.** With 24 ms, one `snapshot create` took over 14 s. Any attempt needs a start, an era and a commit within one life, and the test's pace does not slow with the disk.
 Left to try: pieces with no ticket, and waiting for the copy only before a command's answer.
 
+So the test was wrong in one respect: it demanded progress however slow a sync is beside a manager's life, and no system that commits can give that. It is replaced. The commands, the kills
+and the assertions are the same, and so is the pace until one command has met ten kills. Each further life is then 0.2 s longer than the last. Progress at a fixed pace is judged by
+`ShortLivedManagers`, in virtual time. Moving the test's files to memory was the other way, and would have hidden what real syncs do to every other test.
+
 ## No opening while pools take seconds
 
 There were two causes. A manager forgot what a node had whenever a call to it timed out, so two slow nodes were seldom known to have a revision at the same time.

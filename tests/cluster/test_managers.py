@@ -1,6 +1,7 @@
 """Managers and etcd fail; guests and operators carry on."""
 
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable
@@ -44,25 +45,37 @@ def test_commands_take_effect_once_while_managers_are_killed(make_cluster: MakeC
     cluster.create("golden")
     cluster.cli("snapshot", "create", "golden@v1")
 
+    answered = threading.Event()
+
+    def command(*words: object) -> None:
+        cluster.cli(*words)
+        answered.set()
+
     def administer() -> int:
         # However quick the commands are, they meet a good number of kills.
         i = 0
         while i < 6 or kills < 10:
-            cluster.cli("clone", "golden@v1", f"lab{i}", "--count", 300)
-            cluster.cli("disk", "attach", f"lab{i}-0001")
-            cluster.cli("snapshot", "create", f"lab{i}-0001@s")
-            cluster.cli("disk", "rename", f"lab{i}-0002", f"renamed{i}")
-            cluster.cli("disk", "rm", f"lab{i}-0003")
+            command("clone", "golden@v1", f"lab{i}", "--count", 300)
+            command("disk", "attach", f"lab{i}-0001")
+            command("snapshot", "create", f"lab{i}-0001@s")
+            command("disk", "rename", f"lab{i}-0002", f"renamed{i}")
+            command("disk", "rm", f"lab{i}-0003")
             i += 1
         return i
 
-    kills = 0
+    kills = met = 0
     with ThreadPoolExecutor() as pool:
         work = pool.submit(administer)
         while not work.done():
             cluster.kill(f"manager{kills % 2}")
             cluster.start(f"manager{kills % 2}")
             kills += 1
+            met += 1
+            # On a slow drive no commit fits between two kills, so after a command's tenth they come
+            # further and further apart. ShortLivedManagers judges how short a life is enough.
+            if answered.wait(max(0, met - 10) / 5):
+                answered.clear()
+                met = 0
         rounds = range(work.result())
     expected = {f"lab{i}-{n:04}" for i in rounds for n in (1, *range(4, 301))}
     assert disk_names(cluster) == expected | {f"renamed{i}" for i in rounds} | {"golden"}
