@@ -64,5 +64,9 @@ between. No batch overflows before the node is lost, and all are erased once the
 The same was run once on real processes, with six disks. Guests wrote 20.6 MiB before all were stopped. Within 65 s of the loss the two other pools had grown by 4 and 8 MiB,
 and after `kill -9` of every node and host all of it was read back from the one log of 20 MiB and its pool.
 
+**Faults in a batch.** At first a start read each batch's table once. One wrong read erased the batch, and one failed read left it out, which lost acknowledged writes where it was
+the last copy. A lasting bad sector kept its room for good. A start now tries as it does for the pool's index, and then frees the batch. Rot and bad sectors in the data, a pool that was wiped,
+and a power cut during the erasure did no harm, on one seed each.
+
 **What still limits it.** A copy needs room in the log or in the pool, so it waits while both are full, as a rebuild does. Without the metadata only the epoch's spare can take it.
 Plain records, from before 0.8.0, do not overflow, since the pool would not know to wipe them.

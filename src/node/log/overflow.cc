@@ -16,19 +16,22 @@ constexpr uint64_t kMostOverflowQueued = 64 * kMiB;
 
 }  // namespace
 
-Task<> Overflow::load() {
-  for (const uint64_t batch : pool_.batches) {
+// A drive may give wrong bytes once. Nothing of a batch can be used without its table.
+Task<std::vector<Listing>> Overflow::read_table(uint64_t batch) {
+  for (int tries = 0; tries < 2; ++tries) {
     Result<Bytes> block = co_await attempt(pool_.read(batch, 0, kBlockBytes));
-    if (!block) {
-      spdlog::error("records that overflowed to the pool cannot be read: {}", block.error().what());
-      continue;
-    }
+    if (!block) break;
     const Window window(layout_, 0, std::move(*block));
     const std::optional<Header> header = window.batch_header(0);
-    auto listings = header ? window.batch_table(*header) : std::nullopt;
-    if (!listings) spdlog::error("records that overflowed to the pool are damaged");
-    add(batch, std::move(listings).value_or(std::vector<Listing>()));
+    if (auto listings = header ? window.batch_table(*header) : std::nullopt)
+      co_return std::move(*listings);
   }
+  spdlog::error("records that overflowed to the pool are lost: they depend on their other copy");
+  co_return {};
+}
+
+Task<> Overflow::load() {
+  for (const uint64_t batch : pool_.batches) add(batch, co_await read_table(batch));
 }
 
 void Overflow::add(uint64_t batch, std::vector<Listing> listings) {

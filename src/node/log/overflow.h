@@ -39,6 +39,7 @@ class Overflow {
   Task<> erase_released();
 
  private:
+  Task<std::vector<Listing>> read_table(uint64_t batch);
   Task<> write(std::span<const Append> appends);
   void add(uint64_t batch, std::vector<Listing> listings);
 

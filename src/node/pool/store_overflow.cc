@@ -47,7 +47,8 @@ Task<Bytes> Store::read_overflow(uint64_t batch, uint64_t offset, uint64_t size)
   for (const Run& run : location.runs) {
     const uint64_t skipped = std::min(offset, run.count * kBlockBytes);
     const uint64_t taken = std::min(size, run.count * kBlockBytes - skipped);
-    if (taken > 0) parts.push_back(co_await file_->read(run.first * kBlockBytes + skipped, taken));
+    const auto read = [&] { return file_->read(run.first * kBlockBytes + skipped, taken); };
+    if (taken > 0) parts.push_back(unwrap(co_await patiently(env_, read)));
     offset -= skipped;
     size -= taken;
   }

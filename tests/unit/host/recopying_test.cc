@@ -1,6 +1,7 @@
 // Logs are lost one after the other, while a disk cannot destage.
 #include <gmock/gmock.h>
 
+#include "node/log/format.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
@@ -198,6 +199,28 @@ class FullStuckLogs : public Site {
     EXPECT_TRUE(is_all_there);
   }
 
+  // Where in its pool the spare has begun batches.
+  std::vector<uint64_t> batches_of_spare() {
+    const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
+    const logstore::Layout layout{.secret =
+                                      std::ranges::find(all, spare->name(), &pb::Node::name)->id()};
+    std::vector<uint64_t> offsets;
+    for (const auto& [number, block] : spare->pool().save().blocks) {
+      if (!block.empty() && logstore::Window(layout, 0, block).batch_header(0))
+        offsets.push_back(number * kBlockBytes);
+    }
+    return offsets;
+  }
+
+  void expect_destage_to_free_the_pools() {
+    cluster.store().available = true;
+    EXPECT_TRUE(eventually([&] { return erased() == overflowed(); }, 2min));
+    for (size_t i = 0; i < kDisks; ++i) {
+      for (uint64_t at = 0; at < written[i]; at += kWriteBlocks) ASSERT_EQ(guests[i]->read(at), 1);
+      guests[i]->write(0, 2);
+    }
+  }
+
   std::vector<std::unique_ptr<Client>> guests;
   std::vector<uint64_t> written = std::vector<uint64_t>(kDisks);
   const ProbeCount overflowed{"log.overflowed"};
@@ -221,12 +244,29 @@ TEST_P(FullStuckLogs, KeepThoseRecordsThroughAPowerCut) {
 TEST_P(FullStuckLogs, GiveThePoolsTheirRoomBackOnceDisksDestage) {
   fill_logs_and_lose_one();
   EXPECT_EQ(erased(), 0);
-  cluster.store().available = true;
-  EXPECT_TRUE(eventually([&] { return erased() == overflowed(); }, 2min));
-  for (size_t i = 0; i < kDisks; ++i) {
-    for (uint64_t at = 0; at < written[i]; at += kWriteBlocks) ASSERT_EQ(guests[i]->read(at), 1);
-    guests[i]->write(0, 2);
-  }
+  expect_destage_to_free_the_pools();
+}
+
+TEST_P(FullStuckLogs, KeepThoseRecordsThoughAStartsFirstReadsGoWrong) {
+  fill_logs_and_lose_one();
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  restart(*spare, [&] {
+    spare->pool().misread_byte = batches_of_spare().at(0) + 100;
+    spare->pool().read_error_rate = 0.2;
+  });
+  world.run_for(kPatience);
+  spare->pool().read_error_rate = 0;
+  expect_every_write_in_the_spare();
+}
+
+TEST_P(FullStuckLogs, GiveTheRoomBackThoughBatchesHaveRottedOrCannotBeRead) {
+  fill_logs_and_lose_one();
+  const std::vector<uint64_t> batches = batches_of_spare();
+  spare->pool().bad_blocks.insert(batches.at(0) / kBlockBytes);
+  spare->pool().flip_bit(batches.at(1) + 100);
+  spare->pool().flip_bit(batches.at(2) + 2 * kBlockBytes);
+  restart(*spare);
+  expect_destage_to_free_the_pools();
 }
 
 }  // namespace
