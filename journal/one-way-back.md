@@ -49,4 +49,4 @@ A damaged copy on a node that was no longer a holder stayed marked for ever, and
 ## What remains
 
 - Writes can wait after a forced recovery, until `resume-deletion`, if the logs were nearly full.
-- The notes stay for clusters that have no copy yet, and for an etcd that others share.
+- The notes stay for clusters that have no copy yet.

@@ -36,8 +36,9 @@ function(install_unit role description)
 endfunction()
 
 install_unit(etcd "metadata member (etcd)" "PrivateDevices=yes" "ReadWritePaths=/etc/millpond/certs")
-# The manager itself may not write to /etc.
-install_unit(manager "manager" "PrivateDevices=yes" "ExecStartPre=-+millpond key pin")
+# The manager itself may write only its notes, which lie beside its certificate, and no master key.
+install_unit(manager "manager" "PrivateDevices=yes" "ExecStartPre=-+millpond key pin"
+             "ReadWritePaths=-/etc/millpond/certs")
 # The shell has a kill of its own. The program of that name is in procps, which may be missing.
 # A node that stops moves data from its log to its pool, and gives up by itself if that stalls.
 install_unit(node "storage node" "ExecReload=sh -c 'kill -HUP $MAINPID'" "CPUWeight=900"

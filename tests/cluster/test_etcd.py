@@ -1,6 +1,5 @@
 """etcd's releases, and its leader. Put another etcd first in $PATH to run any test with that."""
 
-import contextlib
 import itertools
 import json
 import os
@@ -14,7 +13,6 @@ import pytest
 
 from cluster import MILLPOND, Cluster, run, wait_until
 from test_health import volume  # noqa: F401
-from test_setup import Site
 
 
 def pose_as(version: str, folder: Path, cluster: Cluster) -> dict[str, str]:
@@ -142,40 +140,3 @@ def test_status_warns_of_a_lone_member_of_etcd(cluster: Cluster) -> None:
 def test_health_is_not_ok_with_two_members(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(etcd=2, hosts=1)
     wait_until(lambda: needs_every_member(cluster), "a verdict on etcd")
-
-
-def test_three_machines_with_one_member_are_not_ok_until_two_are_added(tmp_path: Path) -> None:
-    site = Site(tmp_path)
-    for number, name in enumerate("abc", 2):
-        site.addresses[name] = site.addresses[name].replace("127.0.0.1", f"127.0.0.{number}")
-    a = site.machines["a"]
-    a.cli("init", f"a={site.addresses['a']}", *site.options("a"))
-    for name in "bc":
-        site.join(name, "--address", site.addresses[name], "--lone-etcd")
-    with contextlib.ExitStack() as processes:
-        processes.enter_context(site.running("a", "etcd"))
-        with site.running("a", "manager"):
-            for role, name in itertools.product(("node", "host"), "abc"):
-                processes.enter_context(site.running(name, role))
-            wait_until(lambda: needs_every_member(a), "a verdict on etcd", timeout=30)
-            a.create("kept", "1M")
-
-            # The steps of docs/etcd.md.
-            for name in "bc":
-                host, port = site.addresses[name].split(":")
-                with a.config.open("a") as file:
-                    file.write(f"""
-[etcd.{name}]
-address = "{host}:{int(port) + 4}"
-peer_address = "{host}:{int(port) + 5}"
-dir = "{site.machines[name].dir}/data/etcd"
-""")
-            for name in "bc":
-                config = site.machines[name].config
-                config.rename(config.with_suffix(".old"))
-                site.join(name, "--address", site.addresses[name])
-                processes.enter_context(site.running(name, "etcd"))
-        processes.enter_context(site.running("a", "manager"))
-        a.wait_for_health("ok")
-        assert a.status()["problems"] == []
-        assert [disk["name"] for disk in a.json("disk", "ls")] == ["kept"]

@@ -13,7 +13,10 @@ import pytest
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from stored import SHAPE, become_one_before_encryption, derive_master_key
 
-OWN_ETCD = '[cluster]\netcd_endpoints = ["e:1"]\n[manager.m]\naddress = "m:1"\n'
+WITHOUT_MASTER_KEY = """
+etcd.e = {address = "e:1", peer_address = "e:2", dir = "etcd"}
+manager.m = {address = "m:1"}
+"""
 
 
 def restore(cluster: Cluster, key: str, status: int = 0) -> str:
@@ -94,9 +97,11 @@ def test_a_derived_master_key_outlasts_its_source(make_cluster: Callable[..., Cl
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_root_leaves_a_pinned_key_to_the_user_of_the_roles(tmp_path: Path) -> None:
-    (config := tmp_path / "millpond.toml").write_text(OWN_ETCD)
-    (tmp_path / "cluster.key").touch(0o600)
-    (tmp_path / "cluster.key").write_text(os.urandom(32).hex())
+    (config := tmp_path / "millpond.toml").write_text(WITHOUT_MASTER_KEY)
+    (tmp_path / "certs").mkdir()
+    for key in ("cluster.key", "certs/client.key"):
+        (tmp_path / key).touch(0o600)
+        (tmp_path / key).write_text(os.urandom(32).hex())
     run(MILLPOND, "--config", config, "key", "pin")
     os.chown(tmp_path / "cluster.key", 1, 1)
     run(MILLPOND, "--config", config, "key", "pin")

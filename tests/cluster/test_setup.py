@@ -41,8 +41,10 @@ class Site:
         result = self.machines["a"].cli("init", *founders, *self.options("a"), status=status)
         return result.stdout + result.stderr
 
-    def join(self, name: str, *options: object, status: int = 0) -> str:
-        invitation = self.machines["a"].cli("invite", name).stdout
+    def join(self, name: str, *options: object, status: int = 0, inviter: str = "a",
+             as_member: bool = False) -> str:
+        machine = f"{name}={self.addresses[name]}" if as_member else name
+        invitation = self.machines[inviter].cli("invite", machine).stdout
         command = [MILLPOND, "join", *self.options(name), *options]
         result = run(*command, input=invitation, env=self.machines[name].env, status=status)
         return result.stdout + result.stderr
@@ -156,14 +158,6 @@ def test_machines_whose_packets_leave_from_another_address_found_a_cluster(tmp_p
         site.machines["a"].wait_for_health("ok")
 
 
-def test_no_node_joins_unasked_while_one_machine_has_all_the_metadata(tmp_path: Path) -> None:
-    site = Site(tmp_path)
-    site.machines["a"].cli("init", f"a={site.addresses['a']}", *site.options("a"))
-    assert "etcd has one member" in site.join("b", "--address", site.addresses["b"], status=1)
-    assert not site.machines["b"].dir.exists()
-    site.join("b", "--address", site.addresses["b"], "--no-node")
-
-
 def test_certificates_hold_on_a_clock_that_is_behind(tmp_path: Path) -> None:
     Site(tmp_path).init()
     trusted = ssl.create_default_context(cafile=tmp_path / "a/certs/ca.crt")
@@ -177,7 +171,7 @@ def test_a_machine_gets_only_the_secrets_that_it_needs(tmp_path: Path) -> None:
     site.join("d", "--no-node")
     keys = {name: sorted(key.name for key in (tmp_path / name).rglob("*.key")) for name in "bd"}
     assert keys == {
-        "b": ["client.key", "cluster.key", "master.key", "member-b.key"],
+        "b": ["ca.key", "client.key", "cluster.key", "master.key", "member-b.key"],
         "d": [],
     }
     for name in "abd":
@@ -221,7 +215,7 @@ def test_a_server_with_ten_drives(tmp_path: Path) -> None:
     drives = [tmp_path / f"nvme{number}" for number in range(10)]
     told = a.cli("init", f"a={site.addresses['a']}", *site.options("a"), "--drives", *drives).stdout
     assert all(f"install -d -o millpond {drive}\n" in told for drive in drives)
-    site.join("b", "--address", site.addresses["b"], "--lone-etcd", "--drives", tmp_path / "only")
+    site.join("b", "--drives", tmp_path / "only", as_member=True)
     assert list(site.machines["b"].settings()["node"]) == ["b"]
 
     with contextlib.ExitStack() as processes:

@@ -142,7 +142,8 @@ NESTED = ".".join(["a"] * 100) + " = [\n{"
 )
 def test_an_absurd_configuration_is_refused(tmp_path: Path, line: str, cause: str) -> None:
     config = tmp_path / "millpond.toml"
-    start = '[cluster]\netcd_endpoints = ["127.0.0.1:1"]\n[manager.a]\naddress = "127.0.0.1:2"\n'
+    start = '[etcd.a]\naddress = "127.0.0.1:1"\npeer_address = "127.0.0.1:3"\ndir = "etcd"\n'
+    start += '[manager.a]\naddress = "127.0.0.1:2"\n'
     config.write_text(start + line + "\n")
     assert cause in run(MILLPOND, "--config", config, "disk", "ls", status=1).stderr
 

@@ -18,7 +18,6 @@ constexpr Duration kRollCallTimeout = 5s;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kImageTimeout = 1min;
 // It may be mostly other programs', and is held in memory twice over.
-constexpr uint64_t kLargestSharedImage = 512 * kMiB;
 constexpr int kComparedAtOnce = 4000;
 constexpr int kMostForeignKeys = 100;
 
@@ -215,37 +214,16 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
     if (!more) break;
     if (members.size() > 1) co_await env_.sleep(rest_ * page_time_.after(env_.now() - began));
   }
-  // An etcd that an operator runs may refuse this.
-  const auto key = (co_await attempt(find_outside_prefix(members.front()))).value_or(std::nullopt);
+  const auto key = co_await find_outside_prefix(members.front());
   if (key) co_return Split{{members}, record_named(*key)};
   co_return std::nullopt;
 }
 
-Task<std::string> Comparison::fetch_database(Member member) {
-  Gateway& gateway = gateways_[member.place];
-  if (options_.is_shared) {
-    wire::Status status;
-    status.ParseFromString(
-        co_await gateway.call("Maintenance/Status", "", kPageTimeout, Sending::kRepeatable));
-    if (status.database_bytes() > kLargestSharedImage) {
-      throw Error(Code::kInvalid, "its database has over {}", human_size(kLargestSharedImage));
-    }
-  }
-  co_return co_await gateway.call("Maintenance/Snapshot", "", kImageTimeout, Sending::kRepeatable);
-}
-
 // No other copy shows a lone member's revisions and erasures to be wrong.
 Task<std::optional<Comparison::Split>> Comparison::check_database(Member member) {
-  Result<std::string> reply = co_await attempt(fetch_database(member));
-  if (!reply && options_.is_shared) {
-    // It may refuse its file, but one that has stopped must be checked later.
-    co_await ask(member.place, false);
-    spdlog::warn("the revisions in etcd cannot be checked, so list three members of it: {}",
-                 reply.error().what());
-    sound_records_.reset();
-    co_return std::nullopt;
-  }
-  const auto find = [bytes = std::make_shared<std::string>(unwrap(std::move(reply))),
+  std::string reply = co_await gateways_[member.place].call("Maintenance/Snapshot", "",
+                                                            kImageTimeout, Sending::kRepeatable);
+  const auto find = [bytes = std::make_shared<std::string>(std::move(reply)),
                      prefix = options_.prefix] {
     wire::Image image;
     image.ParseFromString(std::exchange(*bytes, {}));

@@ -70,7 +70,6 @@ class Comparison {
   Task<pb::ReadReply> read(Member member, pb::ReadRequest request, std::string prefix);
   Task<std::optional<std::string>> find_outside_prefix(Member member);
   Task<std::optional<Split>> split_by_contents(Members members);
-  Task<std::string> fetch_database(Member member);
   Task<std::optional<Split>> check_database(Member member);
   Task<std::optional<Split>> split(Members members);
   Finding shared_damage(Members compared, const Split& damage) const;

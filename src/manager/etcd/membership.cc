@@ -27,7 +27,11 @@ Task<Membership::List> Membership::list() {
       list.members.push_back(
           {.id = member.at("ID"),
            .peer = member.at("peerURLs").at(0).get<std::string>().substr(kScheme.size()),
-           .is_learner = member.value("isLearner", false)});
+           .is_learner = member.value("isLearner", false),
+           .name = member.value("name", "")});
+      for (const json& url : member.value("clientURLs", json::array())) {
+        list.members.back().client = url.get<std::string>().substr(kScheme.size());
+      }
     }
   } catch (const std::exception& error) {
     throw Error(Code::kUnavailable, "etcd's list of members is malformed: {}", error.what());

@@ -11,6 +11,8 @@ class Membership {
     std::string id;
     std::string peer;  // "HOST:PORT"
     bool is_learner = false;
+    std::string name{};  // these two once it has run
+    std::string client{};
   };
   struct List {
     uint64_t cluster = 0;

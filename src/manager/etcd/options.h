@@ -17,7 +17,6 @@ struct Options {
   std::vector<std::string> endpoints;  // "HOST:PORT" of each member's client address
   Credentials credentials;
   std::string prefix = "millpond/";  // of every key
-  bool is_shared = false;            // an operator runs it, perhaps for other programs too
 };
 
 }  // namespace millpond::etcd

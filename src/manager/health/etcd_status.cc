@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/base/address.h"
+
 namespace millpond::manager {
 
 using pb::Problem;
@@ -40,10 +42,15 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
         "it does not answer, or has not caught up yet",
         "start it with `millpond etcd` or, if it has been replaced, run `etcdctl member remove`");
   }
-  if (members.size() == 2 && up == 2) {
-    add(status, Problem::DEGRADED, "no member of etcd may stop", "it has two, and needs both",
-        "add a third member");
-  }
+  if (members.empty() || members.size() > 2 || up < members.size()) return;
+  // Where `dev up` puts it, and no other machine could join it.
+  const std::string host(host_of(members.front().address));
+  const bool is_trial = members.size() == 1 && (host == "127.0.0.1" || host == "localhost");
+  add(status, is_trial ? Problem::WARNING : Problem::DEGRADED, "no member of etcd may stop",
+      members.size() == 1 ? "it has only one, so no disk can be opened while that is down or lost"
+                          : "it has two, and needs both",
+      "give three machines a member, a manager and the master key: `millpond invite NAME=ADDRESS` "
+      "here, and `millpond join` there. docs/etcd.md has the steps");
 }
 
 }  // namespace millpond::manager

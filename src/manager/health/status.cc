@@ -8,7 +8,6 @@
 #include "manager/health/backup_trouble.h"
 #include "manager/health/disk_status.h"
 #include "manager/health/etcd_status.h"
-#include "manager/health/metadata.h"
 #include "manager/health/node_status.h"
 #include "manager/health/overdue.h"
 #include "manager/health/problems.h"
@@ -153,8 +152,8 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,
         "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
-        "If most have new addresses, have lost their data or are damaged, run `millpond metadata "
-        "recover`");
+        "If it is one of two, set it up again with `millpond invite`. Then, or if most have new "
+        "addresses, have lost their data or are damaged, run `millpond metadata recover`");
   }
   if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
   status.set_copies(view.copies());
@@ -168,7 +167,6 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   add_managers(status);
   judge_keys(status, count ? count->first_key.disks : 0);
   judge_etcd_room(status, peers_);
-  judge_lone_member(status, context_.roster.records());
   judge_broken_link(status, context_.cleaner.broken_link());
   if (view.copies() != 0) {
     judge_storage(status, view, context_.liveness.last_pool_reports(), diagnoses,

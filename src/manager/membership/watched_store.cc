@@ -32,25 +32,10 @@ bool in_roster(std::string_view key) {
          key.starts_with(meta::groups().text);
 }
 
-// It does no harm if it is applied late, so it needs no Transaction.
-pb::CommitRequest commit_for_change(const meta::Versioned<pb::LastChanges>& changes,
-                                    const pb::LastChange& last) {
-  pb::CommitRequest request;
-  request.set_urgent(true);
-  pb::Compare& compare = *request.add_compares();
-  compare.set_key(meta::last_changes_key().text);
-  compare.set_revision(changes.revision);
-  pb::Entry& put = *request.add_puts();
-  put.set_key(compare.key());
-  put.set_value(meta::encode_value(0, meta::with_change(changes.record, last)));
-  return request;
-}
-
 // These say who holds the copy and whether etcd continues it, and so cannot wait for it.
 bool reads_only_roster(const pb::ReadRequest& request) {
   return std::ranges::all_of(request.ranges(), [](const pb::KeyRange& range) {
-    return in_roster(range.begin()) || range.begin() == meta::lineage_key().text ||
-           range.begin() == meta::last_changes_key().text;
+    return in_roster(range.begin()) || range.begin() == meta::lineage_key().text;
   });
 }
 
@@ -142,39 +127,9 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
       }
     }
     const bool has_copy = unwrap(copied);
-    if (changes && is_shared_) {
-      co_await record_change(reply->revision());
-      sight = recorded_;
-    }
-    if (changes && (is_shared_ || !has_copy)) co_await have_nodes_remember(std::move(sight));
+    if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);
-}
-
-// Commits that wait here share one record.
-Task<> WatchedStore::record_change(Revision revision) {
-  const Semaphore::Permit turn = co_await recording_.acquire();
-  while (recorded_.leap() != leap() || recorded_.last_change().revision() < revision) {
-    // Or each that waits would sit out a timeout of its own.
-    if (const auto reason = outage()) throw Error(Code::kUnavailable, "etcd: {}", *reason);
-    std::vector sights{seen_, recorded_};
-    Found found = co_await find();
-    co_await weigh(found, std::move(sights));
-    if (!trusted_ || found.lineage.record.leap() != leap() || found.revision < revision) {
-      throw Error(Code::kUnavailable, "the metadata has gone back in time");
-    }
-    pb::LastChange change = recorded_.last_change();
-    if (change.manager() == 0) change.set_manager(meta::new_id(env_));
-    change.set_revision(found.revision);
-    pb::CommitRequest request = commit_for_change(found.changes, change);
-    Keys keys{meta::last_changes_key().text};
-    const pb::CommitReply reply = co_await store_.commit(std::move(request));
-    ledger_.note(found.history, std::move(keys), reply);
-    if (!reply.applied()) continue;
-    recorded_.set_leap(found.lineage.record.leap());
-    recorded_.set_revision(reply.revision());
-    *recorded_.mutable_last_change() = change;
-  }
 }
 
 Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuery query) {
@@ -273,7 +228,6 @@ Task<WatchedStore::Found> WatchedStore::find() {
   request.set_urgent(true);
   request.add_ranges()->set_begin(meta::cluster_key().text);
   request.add_ranges()->set_begin(meta::lineage_key().text);
-  request.add_ranges()->set_begin(meta::last_changes_key().text);
   request.add_ranges()->set_begin(recovery_key().text);
   const pb::ReadReply reply = co_await read_and_compare(request);
   Found found;
@@ -287,9 +241,6 @@ Task<WatchedStore::Found> WatchedStore::find() {
     found.lineage = meta::Reader::decode<pb::Lineage>(entry);
   }
   for (const pb::Entry& entry : reply.results(2).entries()) {
-    found.changes = meta::Reader::decode<pb::LastChanges>(entry);
-  }
-  for (const pb::Entry& entry : reply.results(3).entries()) {
     pb::Recovery recovery;
     meta::decode_value(entry, recovery);
     found.is_being_filled = !recovery.done();
@@ -338,7 +289,7 @@ Task<bool> WatchedStore::is_refuted_by_nodes(const Found& found) {
   }
   if (has_leapt_ || another_manager_serves()) co_return false;
   std::erase_if(nodes, [this](const pb::Node& node) { return excused_.contains(node.name()); });
-  const bool by_notes = is_shared_ || !co_await reader.get(cluster::history_key());
+  const bool by_notes = !co_await reader.get(cluster::history_key());
   unheard_ = unheard_nodes(found.cluster.record, nodes, groups, sights, by_notes);
   if (unheard_.empty()) co_return false;
   probe("manager.waited_for_nodes");
@@ -390,7 +341,7 @@ void WatchedStore::trust(Found found) {
 
 Task<> WatchedStore::settle_cluster() {
   for (;;) {
-    std::vector sights{seen_, heard_, recorded_};
+    std::vector sights{seen_, heard_};
     const bool had_cluster = was_founded_ || cluster_.id() != 0 || heard_.revision() != 0;
     Found found = co_await find();
     const pb::Cluster& cluster = found.cluster.record;

@@ -30,15 +30,9 @@ namespace millpond::manager {
 // nothing until enough of them have, or another manager serves.
 class WatchedStore : public meta::Store {
  public:
-  // `is_shared`: other programs may raise the store's revision too. With `was_founded`, an empty
-  // store is never taken for a new cluster's.
-  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool is_shared, bool was_founded)
-      : env_(env),
-        store_(store),
-        copies_(copies),
-        is_shared_(is_shared),
-        was_founded_(was_founded),
-        mirror_(env) {}
+  // With `was_founded`, an empty store is never taken for a new cluster's.
+  WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool was_founded)
+      : env_(env), store_(store), copies_(copies), was_founded_(was_founded), mirror_(env) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
@@ -120,7 +114,6 @@ class WatchedStore : public meta::Store {
   // Throws kUnavailable if too few have answered.
   Task<bool> is_refuted_by_nodes(const Found& found);
   Task<> record_start(Found found);
-  Task<> record_change(Revision revision);
   void trust(Found found);
   void distrust();
   // The store needs a recovery, which leaps past `leap`.
@@ -131,7 +124,6 @@ class WatchedStore : public meta::Store {
   Env& env_;
   meta::Store& store_;
   uint32_t copies_;
-  bool is_shared_;
   bool was_founded_;
   meta::Mirror mirror_;
   RecentRecords recent_;
@@ -140,8 +132,6 @@ class WatchedStore : public meta::Store {
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then
   pb::Sight heard_;      // the latest that another process has told of
-  pb::Sight recorded_;   // when it last recorded a change of its own
-  Semaphore recording_{1};
   std::vector<std::string> unheard_;
   std::set<std::string> excused_;
   bool has_leapt_ = false;  // its next start waits for no node

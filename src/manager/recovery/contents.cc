@@ -30,8 +30,6 @@ Contents Contents::of(Entries entries, Revision revision) {
       meta::decode_value(entry, contents.cluster);
     } else if (entry.key() == meta::lineage_key().text) {
       contents.standing.lineage = meta::Reader::decode<pb::Lineage>(entry);
-    } else if (entry.key() == meta::last_changes_key().text) {
-      contents.standing.changes = meta::Reader::decode<pb::LastChanges>(entry);
     } else if (entry.key().starts_with(meta::nodes().text)) {
       meta::decode_value(entry, contents.nodes.emplace_back());
     }

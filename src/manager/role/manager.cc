@@ -160,7 +160,7 @@ class Manager {
 Manager::Manager(rpc::Network& network, meta::Store& store, const Options& options)
     : env_(network.env()),
       checksummed_(store),
-      store_(env_, rebased_, options.copies, options.shares_etcd, options.was_founded),
+      store_(env_, rebased_, options.copies, options.was_founded),
       meta_{env_, store_, std::nullopt, &store_.mirror()},
       liveness_(env_),
       recovery_(network, store, store_, liveness_),

@@ -26,7 +26,6 @@ struct Options {
   bool was_founded = false;
   std::function<void()> note_founded{};
   MasterKeySource master_key{};  // required
-  bool shares_etcd = false;      // it is the operator's, so it may have other clients
   uint64_t open_segments = 0;    // for tests: in place of cleaner::kOpenSegments
   bool has_bucket = true;        // for backups, in its configuration
   // See service.h. Each may add routes until it first suspends, and runs until it is cancelled.

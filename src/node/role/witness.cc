@@ -31,18 +31,11 @@ struct LevelNote {
   uint32_t checksum = 0;
 };
 
-// Releases before 0.8.2 leave zeros there.
-struct ChangeNote {
-  uint64_t manager = 0;
-  int64_t revision = 0;
-  uint64_t checksum = 0;  // of the whole, with this field zero
-};
-
 struct Notes {
   Note note;
   std::array<uint8_t, 392> unused;
   LevelNote level;
-  ChangeNote change;
+  std::array<uint8_t, 24> unused_too;
 };
 static_assert(sizeof(Notes) == 472);
 
@@ -50,13 +43,11 @@ Notes encode(const pb::Sight& sight) {
   Note note{sight.cluster(), sight.revision(), sight.start(), sight.start_number(), sight.leap()};
   note.checksum = checksum(bytes_of(note));
   const uint32_t level = sight.level();
-  ChangeNote change{sight.last_change().manager(), sight.last_change().revision()};
-  change.checksum = checksum(bytes_of(change));
-  return {note, {}, {level, checksum(bytes_of(level))}, change};
+  return {note, {}, {level, checksum(bytes_of(level))}, {}};
 }
 
 pb::Sight decode(const Bytes& block) {
-  auto [note, unused, level, change] = load<Notes>(block);
+  auto [note, unused, level, unused_too] = load<Notes>(block);
   const uint32_t stored = std::exchange(note.checksum, 0);
   pb::Sight sight;
   if (stored != checksum(bytes_of(note))) return sight;
@@ -66,10 +57,6 @@ pb::Sight decode(const Bytes& block) {
   sight.set_start_number(note.start_number);
   sight.set_leap(note.leap);
   if (level.checksum == checksum(bytes_of(level.level))) sight.set_level(level.level);
-  if (const uint64_t sum = std::exchange(change.checksum, 0); sum == checksum(bytes_of(change))) {
-    sight.mutable_last_change()->set_manager(change.manager);
-    sight.mutable_last_change()->set_revision(change.revision);
-  }
   return sight;
 }
 
@@ -91,9 +78,6 @@ pb::Sight Witness::sight() const {
   const pb::HistoryState copy = copy_.state();
   pb::Sight latest = sight_;
   if (!meta::is_as_late(sight_, copy.sight())) latest = copy.sight();
-  if (latest.leap() == sight_.leap() && sight_.has_last_change()) {
-    *latest.mutable_last_change() = sight_.last_change();
-  }
   latest.set_level(std::max(sight_.level(), copy.has_sight() ? meta::kCopyLevel : 0));
   if (!copy.damaged()) latest.set_copy_cluster(copy.cluster());
   return latest;
@@ -118,12 +102,9 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
   const auto has_it = [&] {
     return wanted.revision() == 0 || (is_kept_ && meta::is_as_late(sight_, wanted));
   };
-  // After the same start, a later revision continues an earlier one, and needs no look. In a
-  // shared store that holds only for the changes of one manager.
+  // After the same start, a later revision continues an earlier one, and needs no look.
   if (!has_it() && *cleared_ && !is_passing_ && wanted.start() != 0 &&
-      wanted.start() == sight_.start() &&
-      wanted.last_change().manager() == sight_.last_change().manager() &&
-      wanted.last_change().revision() >= sight_.last_change().revision()) {
+      wanted.start() == sight_.start()) {
     co_await keep(wanted, false);
   }
   if (!has_it()) {

@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "runtime/base/probe.h"
 
 namespace millpond::meta {
 namespace {
 
 constexpr int kStartsKept = 200;
-constexpr int kLastChangesKept = 64;
 
 }  // namespace
 
@@ -43,40 +40,11 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
   return (next != 0 ? next : lineage.revision) <= sight.revision();
 }
 
-pb::Sight Standing::sight() const {
-  pb::Sight now = sight_of(lineage.record, revision);
-  const auto& listed = changes.record.managers();
-  if (!listed.empty()) *now.mutable_last_change() = *listed.rbegin();
-  return now;
-}
-
-bool Standing::contradicts(const pb::Sight& earlier) const {
-  if (meta::contradicts(lineage, revision, earlier)) return true;
-  const pb::LastChange& seen = earlier.last_change();
-  const auto& listed = changes.record.managers();
-  const auto found = std::ranges::find(listed, seen.manager(), &pb::LastChange::manager);
-  return earlier.leap() == lineage.record.leap() &&
-         seen.revision() > (found == listed.end() ? changes.record.forgotten() : found->revision());
-}
-
 Task<Standing> read_standing(Reader& reader) {
-  const auto entries = co_await reader.get_entries({lineage_key().text, last_changes_key().text});
+  const auto lineage = co_await reader.get(lineage_key());
   Standing standing{.revision = reader.revision()};
-  if (entries[0]) standing.lineage = Reader::decode<pb::Lineage>(*entries[0]);
-  if (entries[1]) standing.changes = Reader::decode<pb::LastChanges>(*entries[1]);
+  if (lineage) standing.lineage = *lineage;
   co_return standing;
-}
-
-pb::LastChanges with_change(pb::LastChanges changes, const pb::LastChange& last) {
-  auto& listed = *changes.mutable_managers();
-  const auto own = std::ranges::find(listed, last.manager(), &pb::LastChange::manager);
-  if (own != listed.end()) listed.erase(own);
-  *listed.Add() = last;
-  if (listed.size() > kLastChangesKept) {
-    changes.set_forgotten(listed.begin()->revision());
-    listed.erase(listed.begin());
-  }
-  return changes;
 }
 
 // A leap ends with the first start.

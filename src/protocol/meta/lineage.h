@@ -4,10 +4,6 @@
 // manager records its start, and a Sight names the last start as well as a revision. A store that
 // continues a Sight has that start, and no later one at or before that revision.
 //
-// If other programs share the store, their commits can make up the revision before any start. There
-// each manager also records its last change before it answers, and a Sight names the latest. Only
-// that manager could make that up, and it looks first.
-//
 // Only a recovery makes good a store that has gone back. It begins a *leap*, and Sights from before
 // then prove nothing.
 #pragma once
@@ -18,7 +14,6 @@
 namespace millpond::meta {
 
 inline Key<pb::Lineage> lineage_key() { return {"lineage"}; }
-inline Key<pb::LastChanges> last_changes_key() { return {"changes"}; }
 inline Prefix<pb::Compared> compared() { return {"compared/"}; }  // by node
 
 // A leap moves the terms of disks and layers, and the versions of groups, to this. Each leap is
@@ -43,14 +38,14 @@ bool contradicts(const Versioned<pb::Lineage>& lineage, Revision revision, const
 // All that a Sight is made of and held against, as of one revision.
 struct Standing {
   Versioned<pb::Lineage> lineage;
-  Versioned<pb::LastChanges> changes;
   Revision revision = 0;
 
-  pb::Sight sight() const;
-  bool contradicts(const pb::Sight& earlier) const;
+  pb::Sight sight() const { return sight_of(lineage.record, revision); }
+  bool contradicts(const pb::Sight& earlier) const {
+    return meta::contradicts(lineage, revision, earlier);
+  }
 };
 Task<Standing> read_standing(Reader& reader);
-pb::LastChanges with_change(pb::LastChanges changes, const pb::LastChange& last);
 
 // Whether its last leap ended after that revision.
 bool has_leapt_since(const Versioned<pb::Lineage>& lineage, Revision revision);

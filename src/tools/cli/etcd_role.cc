@@ -25,6 +25,7 @@
 #include "tools/cli/roles.h"
 #include "tools/config/etcd_room.h"
 #include "tools/config/lasting.h"
+#include "tools/config/learnt_members.h"
 #include "tools/config/secrets.h"
 #include "tools/setup/etcd_release.h"
 #include "tools/setup/ownership.h"
@@ -38,15 +39,10 @@ constexpr Duration kBetweenQuestions = 500ms;
 
 Task<> readable(Env& env, int fd) { co_await os::wait_ready(env, fd, POLLIN); }
 
-// Exists once the member has voted. It lies outside the member's data, so that a member whose data
-// is lost does not take itself for the founder of a new, empty cluster.
-fs::path founded_mark(const etcd::MemberOptions& member) {
-  return fs::path(member.credentials.certificate).replace_extension(".founded");
-}
-
 Task<> promote(Env& env, etcd::MemberOptions member) {
   co_await etcd::await_member(env, member);
-  if (!fs::exists(founded_mark(member))) os::write_private_file(founded_mark(member), "");
+  const fs::path mark = config::founded_mark(member.credentials);
+  if (!fs::exists(mark)) os::write_private_file(mark, "");
 }
 
 bool has_manager_beside(const config::Config& config, const etcd::MemberOptions& member) {
@@ -103,19 +99,27 @@ Task<uint64_t> find_fresh_start(rpc::Network& network, const config::Config& con
 }
 
 Task<> await_fresh_start(rpc::Network& network, const config::Config& config,
-                         etcd::MemberOptions member, std::vector<etcd::MemberAddress> judges,
-                         uint64_t& id) {
+                         etcd::MemberOptions member, uint64_t& id) {
   while (id == 0) {
     co_await network.env().sleep(kBetweenQuestions);
-    id = co_await find_fresh_start(network, config, member, judges);
+    id = co_await find_fresh_start(network, config, member, member.members);
   }
 }
 
-// It goes by its own member alone, since the others may have started afresh already.
-Task<> end_for_recovery(rpc::Network& network, const config::Config& config,
-                        etcd::MemberOptions member, int process) {
-  uint64_t id = 0;
-  co_await await_fresh_start(network, config, member, {member.self()}, id);
+// It goes by its own member alone, since the others may have started afresh already. The cluster
+// may have grown since that one started.
+Task<> end_for_recovery(rpc::Network& network, config::Config config, etcd::MemberOptions member,
+                        int process) {
+  for (uint64_t id = 0; id == 0;) {
+    co_await network.env().sleep(kBetweenQuestions);
+    if (const std::string text = config::with_learnt_members(config.file, config.text);
+        text != config.text) {
+      config = config::parse(text, config.file, {.drives = false, .caches = false});
+      member.members = config.etcd_members.front().members;
+    }
+    const std::vector judges{member.self()};
+    id = co_await find_fresh_start(network, config, member, judges);
+  }
   spdlog::error("{} stops for `millpond metadata recover`: start it again", member.name);
   syscall(SYS_pidfd_send_signal, process, SIGKILL, nullptr, 0);
 }
@@ -165,7 +169,7 @@ Task<> prepare_etcd(rpc::Network& network, const config::Config& config, etcd::M
   uint64_t id = co_await find_fresh_start(network, config, member, member.members);
   if (id == 0) {
     co_await either(network.env(), prepare_as_usual(network, member, start),
-                    await_fresh_start(network, config, member, member.members, id));
+                    await_fresh_start(network, config, member, id));
   }
   if (id != 0) start = etcd::prepare_fresh_start(network.env(), member, id);
   start.arguments.insert(start.arguments.begin(), "etcd");
@@ -265,7 +269,7 @@ void run_etcd(Context& context, const std::string& name) {
   become_folders_owner(member);
   config::require_usable(member);
   setup::check_etcd(member);
-  member.founding = !fs::exists(founded_mark(member));
+  member.founding = !fs::exists(config::founded_mark(member.credentials));
   config::require_outlasting_boot(member.directory, context.config().file);
   make_parent(member.directory);
   const os::Descriptor closed_by_exec = fork_promoter(context, member);

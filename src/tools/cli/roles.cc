@@ -3,6 +3,7 @@
 
 #include "tools/cli/roles.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -21,19 +22,29 @@
 #include "runtime/os/heap.h"
 #include "runtime/os/log_sink.h"
 #include "runtime/os/os.h"
+#include "runtime/process/spawn.h"
 #include "tools/api/server.h"
 #include "tools/cli/node_role.h"
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/config/host_sizes.h"
 #include "tools/config/learnt_managers.h"
+#include "tools/config/secrets.h"
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
 #include "tools/restore/following.h"
+#include "tools/setup/new_members.h"
 
 namespace millpond::cli {
 namespace {
+
+[[noreturn]] void start_again() {
+  process::Command words = absl::StrSplit(os::read_file("/proc/self/cmdline"), '\0');
+  words.pop_back();
+  spdlog::default_logger()->flush();
+  process::become(words);
+}
 
 Task<> stop_request(Env& env) {
   spdlog::info("stopping on SIG{}", sigabbrev_np(co_await os::stop_signal(env)));
@@ -186,8 +197,7 @@ void run_manager(Context& context, const std::string& name) {
                                    .name = manager.name,
                                    .page_address = manager.page_address,
                                    .manager = manager.options.address};
-  const std::filesystem::path mark =
-      std::filesystem::path(config.etcd.credentials.certificate).replace_extension(".founded");
+  const std::filesystem::path mark = config::founded_mark(config.etcd.credentials);
   manager::Options options = manager.options;
   options.was_founded = std::filesystem::exists(mark);
   options.note_founded = [mark] { os::write_private_file(mark, ""); };
@@ -209,10 +219,14 @@ void run_manager(Context& context, const std::string& name) {
   std::ranges::transform(config.hosts, std::back_inserter(hosts), &host::Options::name);
   options.services.emplace_back(
       std::bind_front(restore::lead_following, config.backup, hosts, config.manager_addresses));
+  bool has_grown = false;
   run_monitored(context, monitored, [&](rpc::Network& network) {
-    return either(network.env(), serve_manager(network, config.etcd, options),
-                  serve_api(network, config, manager.api));
+    Env& env = network.env();
+    return either(env, setup::await_new_members(env, config, has_grown),
+                  either(env, serve_manager(network, config.etcd, options),
+                         serve_api(network, config, manager.api)));
   });
+  if (has_grown) start_again();
 }
 
 }  // namespace millpond::cli

@@ -163,8 +163,9 @@ void explain_invitations(const config::Config& config, const std::string& socket
   }
   if (others.empty()) {
     fmt::print(
-        "\nWith one machine named, the loss of its drive takes every disk, so this is only a "
-        "trial:\nnodes join it only with --lone-etcd. For data that matters, name three.\n");
+        "\nHealth is degraded until three machines have etcd, a manager and the master key.\n"
+        "So invite the next two as NAME=ADDRESS, and start them before you invite more.\n");
+    others.emplace_back("NAME=ADDRESS");
   }
   others.emplace_back("NAME");
   fmt::print("\nThen, on each other machine, with its name:\n");
@@ -202,8 +203,11 @@ void add_invite(CLI::App& app, Context& context) {
   auto& name = context.make<std::string>();
   CLI::App& command =
       add_command(app, "invite", "Print what a machine needs to join, including its keys",
-                  {"invite b | ssh b sudo millpond join"});
-  add_operand(command, "NAME", name, "The machine: one given to `init`, or a new name");
+                  {"invite b | ssh b sudo millpond join", "invite b=10.0.0.2 > invitation"});
+  add_operand(
+      command, "NAME", name,
+      "The machine: one given to `init`, or a new name. As NAME=ADDRESS it gets etcd, a manager "
+      "and the master key");
   auto& host_only = context.make<bool>();
   command.add_flag("--host-only", host_only,
                    "It only runs VMs: leave the cluster's key out of the invitation");
@@ -231,8 +235,6 @@ void add_join(CLI::App& app, Context& context) {
       .add_option("--address", address,
                   "This machine's; by default the one from which it reaches the managers")
       ->type_name("HOST[:PORT]");
-  command.add_flag("--lone-etcd", machine.takes_lone_etcd,
-                   "For a trial: join though etcd has one member, whose loss takes every disk");
   add_machine(command, machine);
   auto& only_keys = context.make<bool>();
   command.add_flag("--keys", only_keys,

@@ -17,6 +17,7 @@
 #include "runtime/os/cores.h"
 #include "runtime/os/files.h"
 #include "tools/config/lasting.h"
+#include "tools/config/learnt_members.h"
 #include "tools/config/limits.h"
 #include "tools/config/nodes.h"
 #include "tools/config/section.h"
@@ -48,9 +49,15 @@ class Loader {
     if (root.empty())
       root.refuse("", "the file sets nothing: `millpond init` or `join` writes one");
     const Section cluster = root.table("cluster");
+    if (cluster.has("etcd_endpoints")) {
+      cluster.refuse("etcd_endpoints",
+                     "Millpond now runs etcd itself. With release 0.8.4, stop the hosts and run "
+                     "`millpond metadata backup`. Then set up three members, and run `millpond "
+                     "metadata recover --from`: see \"Leaving your own etcd\" in docs/etcd.md");
+    }
     cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
-                   "etcd_endpoints", "etcd_ca_file", "etcd_cert_file", "etcd_key_file",
-                   "etcd_token", "keep_rebuild_room", "master_key_file"});
+                   "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token",
+                   "keep_rebuild_room", "master_key_file"});
     config_.file = file;
     config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
@@ -127,29 +134,19 @@ class Loader {
       config_.etcd.endpoints.push_back(members.back().client);
     }
     for (etcd::MemberOptions& member : config_.etcd_members) member.members = members;
-
-    if (cluster.has("etcd_endpoints") == !members.empty()) {
-      cluster.refuse("etcd_endpoints",
-                     "give either this list, for an etcd that you run, or an [etcd.NAME] table for "
-                     "each member that `millpond etcd` runs");
-    }
-    if (members.empty()) config_.etcd.endpoints = cluster.addresses("etcd_endpoints");
+    if (members.empty()) root.refuse("", "no member of etcd is listed: add an [etcd.NAME] table");
   }
 
-  // Only managers have the key to the cluster's own etcd, and it is never renewed. That to another
-  // etcd may be.
+  // Only managers have the key to etcd, and it is never renewed.
   void read_master_key(const Section& cluster) {
     config_.master_key.file = cluster.path("master_key_file", kMasterKeyFile);
     config_.master_key.cluster_key = config_.key_file;
-    if (cluster.has("master_key_file")) return;
-    config_.master_key.fallback =
-        config_.etcd_members.empty() ? config_.key_file : config_.etcd.credentials.key;
+    if (!cluster.has("master_key_file")) config_.master_key.fallback = config_.etcd.credentials.key;
   }
 
   void read_managers(const Section& root, const Section& cluster) {
     manager::Options shared;
     shared.master_key = std::bind_front(load_master_key, config_.master_key);
-    shared.shares_etcd = config_.etcd.is_shared = config_.etcd_members.empty();
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
     shared.keep_rebuild_room = cluster.flag("keep_rebuild_room", shared.keep_rebuild_room);
@@ -278,7 +275,7 @@ Config load(const fs::path& file, Examined examined) {
                 "{}. Name the cluster's millpond.toml with --config or $MILLPOND_CONFIG",
                 error.what());
   }
-  return parse(text, file, std::move(examined));
+  return parse(with_learnt_members(file, std::move(text)), file, std::move(examined));
 }
 
 Config parse(std::string_view text, const fs::path& file, Examined examined) {

@@ -21,6 +21,7 @@ namespace millpond::config {
 inline constexpr int kMinCopies = 2;
 inline constexpr int kMaxCopies = 3;
 inline constexpr size_t kMaxSocketPath = 107;
+inline constexpr const char* kUsualData = "/var/lib/millpond";
 inline constexpr const char* kUsualSocket = "/run/millpond/nbd.sock";
 
 struct Manager {
@@ -33,7 +34,7 @@ struct Manager {
 // Every path is absolute, and every list is in the order of the file.
 struct Config {
   std::filesystem::path file;
-  std::string text;     // of the file
+  std::string text;     // of the file, and the tables of learnt_members.h
   std::string machine;  // the one that the file is for
   std::string key_file;
   MasterKeyFiles master_key;
@@ -43,7 +44,7 @@ struct Config {
   etcd::Options etcd;
   std::optional<bucket::Options> backup;
 
-  std::vector<etcd::MemberOptions> etcd_members;  // none if the operator runs etcd
+  std::vector<etcd::MemberOptions> etcd_members;
   std::vector<Manager> managers;
   std::vector<node::Options> nodes;
   std::vector<host::Options> hosts;

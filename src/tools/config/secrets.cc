@@ -70,6 +70,10 @@ void require_usable(const etcd::MemberOptions& member) {
   }
 }
 
+fs::path founded_mark(const etcd::Credentials& holder) {
+  return fs::path(holder.certificate).replace_extension(".founded");
+}
+
 uint64_t next_serial() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
 std::string issue_credential(const Config& config, const std::string& host) {

@@ -25,4 +25,8 @@ std::string issue_credential(const Config& config, const std::string& host);
 // Twelve hexadecimal digits.
 std::string random_word();
 
+// Exists once the holder of that certificate has been part of the cluster. It lies outside etcd's
+// data, so that an etcd whose data is lost is not taken for a new cluster's.
+std::filesystem::path founded_mark(const etcd::Credentials& holder);
+
 }  // namespace millpond::config

@@ -104,19 +104,6 @@ std::string Section::checked_address(std::string_view key, std::string value,
   return value;
 }
 
-std::vector<std::string> Section::addresses(std::string_view key) const {
-  std::vector<std::string> values;
-  if (!has(key)) return values;
-  const toml::array* array = table_->get(key)->as_array();
-  if (array == nullptr || !array->is_homogeneous<std::string>()) {
-    refuse(key, R"(expected a list, such as ["10.0.0.1:2379", "10.0.0.2:2379"])");
-  }
-  for (const toml::node& element : *array) {
-    values.push_back(checked_address(key, element.ref<std::string>(), Wildcard::kRefused));
-  }
-  return values;
-}
-
 bool Section::flag(std::string_view key, bool fallback) const {
   if (!has(key)) return fallback;
   const auto value = table_->get(key)->value_exact<bool>();

@@ -41,7 +41,6 @@ class Section {
   // Whether it is "off", in any case, or false.
   bool is_off(std::string_view key) const;
   std::string address(std::string_view key, Wildcard wildcard = Wildcard::kRefused) const;
-  std::vector<std::string> addresses(std::string_view key) const;
   bool flag(std::string_view key, bool fallback) const;
   int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most) const;
   uint64_t size(std::string_view key, uint64_t fallback, uint64_t least = 0) const;

@@ -41,7 +41,9 @@ void replace_cluster_keys(const config::Config& config, const std::string& text)
   const bool runs_manager =
       std::ranges::count(config.managers, config.machine, &config::Manager::name) != 0;
   const bool has_master_key = runs_manager || exists(config.master_key.file);
-  if (has_master_key && config::load_master_key(config.master_key).is_on_every_machine) {
+  const bool changes =
+      !std::filesystem::exists(config.key_file) || os::read_file(config.key_file) != text;
+  if (changes && has_master_key && config::load_master_key(config.master_key).is_on_every_machine) {
     throw Error(Code::kInvalid,
                 "the master key comes from the cluster's key, whose old copies would go on giving "
                 "it. First replace the master key, with `millpond key replace`");

@@ -176,6 +176,10 @@ std::string Place::address(Port port) const {
   return fmt::format("{}:{}", host, first_port + static_cast<int>(port));
 }
 
+config::Member Place::member(const std::string& name) const {
+  return {{name, address(Port::kEtcd), address(Port::kEtcdPeer)}, address(Port::kManager)};
+}
+
 bool Place::is_this_machine() const {
   const os::Endpoint endpoint = resolve(host + ":0");
   return bind(datagram_socket(endpoint).get(), endpoint.get(), endpoint.size) == 0;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "tools/config/draft.h"
+#include "tools/config/learnt_members.h"
 
 namespace millpond::setup {
 
@@ -21,6 +22,7 @@ struct Place {
   static Place facing(const std::string& address);
 
   std::string address(Port port) const;
+  config::Member member(const std::string& name) const;
   bool is_this_machine() const;
   bool is_loopback() const;
 
@@ -35,7 +37,7 @@ void require_outward(const Place& own, const std::vector<Place>& managers);
 struct Machine {
   bool runs_node = true;
   bool runs_host = true;
-  std::filesystem::path data = "/var/lib/millpond";
+  std::filesystem::path data = config::kUsualData;
   std::filesystem::path log;
   std::filesystem::path pool;
   std::vector<std::filesystem::path> drives;  // in place of those two
@@ -44,7 +46,6 @@ struct Machine {
   std::string domain;
   std::filesystem::path socket = config::kUsualSocket;
   std::string socket_group;
-  bool takes_lone_etcd = false;  // its node may join a cluster whose etcd has one member
 };
 
 // Adds to `draft`, which has the tables that all machines share, those of this one.

@@ -21,11 +21,24 @@ constexpr int kInvitationVersion = 2;
 constexpr const char* kClusterKey = "cluster_key";
 constexpr const char* kCredential = "credential";
 constexpr const char* kCredentialFile = "host.credential";
+constexpr const char* kAuthorityKey = "authority_key";
+constexpr const char* kFounded = "founded";
+constexpr size_t kEnoughMembers = 3;
 
 struct Founder {
   std::string name;
   Place place;
 };
+
+Founder parse_founder(const std::string& text) {
+  const size_t equals = text.find('=');
+  if (equals == std::string::npos) {
+    throw Error(Code::kInvalid, "'{}' is not NAME=ADDRESS, such as a=10.0.0.1", text);
+  }
+  const std::string name = text.substr(0, equals);
+  meta::check_name(name);
+  return {name, Place::parse(text.substr(equals + 1))};
+}
 
 std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
   if (texts.size() % 2 == 0) {
@@ -35,18 +48,17 @@ std::vector<Founder> parse_founders(const std::vector<std::string>& texts) {
   }
   std::vector<Founder> founders;
   for (const std::string& text : texts) {
-    const size_t equals = text.find('=');
-    if (equals == std::string::npos) {
-      throw Error(Code::kInvalid, "'{}' is not NAME=ADDRESS, such as a=10.0.0.1", text);
+    Founder founder = parse_founder(text);
+    if (std::ranges::count(founders, founder.name, &Founder::name) != 0) {
+      throw Error(Code::kInvalid, "two machines are named {}", founder.name);
     }
-    const std::string name = text.substr(0, equals);
-    meta::check_name(name);
-    if (std::ranges::count(founders, name, &Founder::name) != 0) {
-      throw Error(Code::kInvalid, "two machines are named {}", name);
-    }
-    founders.push_back({name, Place::parse(text.substr(equals + 1))});
+    founders.push_back(std::move(founder));
   }
   return founders;
+}
+
+bool has_member(const config::Config& config, const std::string& name) {
+  return std::ranges::count(config.etcd_members, name, &etcd::MemberOptions::name) != 0;
 }
 
 // Where the secrets of the machine `name` are kept, by their names in an invitation.
@@ -66,6 +78,19 @@ std::map<std::string, fs::path> secrets_of(const config::Config& config, const s
   }
   for (const etcd::MemberOptions& member : config.etcd_members) {
     if (member.name == name) add("member", member.credentials);
+  }
+  return files;
+}
+
+// As above, of those that it gets only if the machine that invites it has them. With the first it
+// can invite members in turn, once that machine is lost.
+std::map<std::string, fs::path> extras_of(const config::Config& config, const std::string& name) {
+  std::map<std::string, fs::path> files;
+  if (has_member(config, name)) {
+    files[kAuthorityKey] = fs::path(config.etcd.credentials.authority).replace_extension(".key");
+  }
+  if (std::ranges::count(config.managers, name, &config::Manager::name) != 0) {
+    files[kFounded] = config::founded_mark(config.etcd.credentials);
   }
   return files;
 }
@@ -138,8 +163,7 @@ Error already_set_up(const fs::path& file) {
 
 bool runs_more_than_a_host(const config::Config& config, const std::string& name) {
   return std::ranges::count(config.managers, name, &config::Manager::name) != 0 ||
-         std::ranges::count(config.etcd_members, name, &etcd::MemberOptions::name) != 0 ||
-         (name == config.machine && !config.nodes.empty());
+         has_member(config, name) || (name == config.machine && !config.nodes.empty());
 }
 
 void require_only_host(const config::Config& config, const std::string& name) {
@@ -158,6 +182,49 @@ const std::string& credential_in(const Invitation& invitation) {
     throw not_an_invitation();
   }
   return found->second;
+}
+
+// Adds to `shared` the tables that the invitation gives, and returns the machine's name.
+std::string give_member(config::Draft& shared, const config::Config& config,
+                        const std::string& machine, bool host_only) {
+  if (!machine.contains('=')) {
+    meta::check_name(machine);
+    if (host_only || config.etcd_members.size() >= kEnoughMembers || has_member(config, machine)) {
+      return machine;
+    }
+    throw Error(Code::kInvalid,
+                "fewer than three machines have a member of etcd, a manager and the master key, so "
+                "{0} gets them, and they need its address: `millpond invite {0}=ADDRESS`. If you "
+                "have invited enough machines in that way, start them first",
+                machine);
+  }
+  const auto [name, place] = parse_founder(machine);
+  if (!has_member(config, name)) config::add_member(shared, place.member(name));
+  const config::Config grown = shared.parse();
+  const std::string listed =
+      config::find_own(grown, grown.etcd_members, "etcd", name).self().client;
+  if (host_of(listed) != host_of(place.address(Port::kEtcd))) {
+    throw Error(Code::kInvalid, "{} has its member of etcd at {}: correct {} first", name, listed,
+                config.file.string());
+  }
+  return name;
+}
+
+// The file of a machine that has joined already, with the members that it lacks. Nothing unless its
+// own is among them.
+std::optional<config::Draft> with_own_member(const config::Config& invited) {
+  config::Draft draft(invited.file, os::read_file(invited.file));
+  const std::string& name = invited.machine;
+  if (draft.parse().machine != name || draft.has("etcd", name) || !has_member(invited, name)) {
+    return std::nullopt;
+  }
+  for (const etcd::MemberOptions& member : invited.etcd_members) {
+    const auto manager = std::ranges::find(invited.managers, member.name, &config::Manager::name);
+    config::add_member(
+        draft, {member.self(), manager == invited.managers.end() ? "" : manager->options.address});
+    if (member.name == name) draft.set("etcd", name, {"dir", member.directory});
+  }
+  return draft;
 }
 
 }  // namespace
@@ -179,14 +246,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
              {"key_file", "cluster.key"},
              {"master_key_file", config::kMasterKeyFile, "only on managers' machines"},
              {"etcd_token", config::random_word()}});
-  for (const auto& [name, place] : founders) {
-    draft.add("etcd", name,
-              {{"address", place.address(Port::kEtcd)},
-               {"peer_address", place.address(Port::kEtcdPeer)},
-               {"dir", (Machine().data / "etcd").string()}});
-  }
-  for (const auto& [name, place] : founders)
-    draft.add("manager", name, {{"address", place.address(Port::kManager)}});
+  for (const auto& [name, place] : founders) config::add_member(draft, place.member(name));
   describe_machine(draft, self->name, self->place, machine);
   if (machine.runs_host) draft.set("host", self->name, {"credential_file", kCredentialFile});
 
@@ -204,11 +264,12 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   return config;
 }
 
-std::string invite(const config::Config& config, const std::string& name, bool host_only) {
-  meta::check_name(name);
-  config::Draft shared(config.file, os::read_file(config.file));
+std::string invite(const config::Config& own, const std::string& machine, bool host_only) {
+  config::Draft shared(own.file, own.text);
   shared.remove_all("node");
   shared.remove_all("host");
+  const std::string name = give_member(shared, own, machine, host_only);
+  const config::Config config = shared.parse();
   Invitation invitation{.name = name, .configuration = shared.text()};
   invitation.secrets[kCredential] = config::issue_credential(config, name);
   if (host_only) {
@@ -222,6 +283,9 @@ std::string invite(const config::Config& config, const std::string& name, bool h
   for (const auto& [key, path] : secrets_of(config, name, fs::exists(config.master_key.file))) {
     invitation.secrets[key] =
         key.ends_with("_key") ? os::read_private_file(path) : os::read_file(path);
+  }
+  for (const auto& [key, path] : extras_of(config, name)) {
+    if (fs::exists(path)) invitation.secrets[key] = os::read_file(path);
   }
   return nlohmann::json(invitation).dump(2);
 }
@@ -245,25 +309,25 @@ config::Config join(const fs::path& file, const std::string& invitation_text,
                 place.host);
   }
   describe_machine(draft, name, place, machine);
-  const bool takes_credential = has_credential && machine.runs_host;
+  bool takes_credential = has_credential && machine.runs_host;
   if (takes_credential) draft.set("host", name, {"credential_file", kCredentialFile});
-  if (fs::exists(file) && os::read_file(file) != draft.text()) throw already_set_up(file);
+  if (fs::exists(file) && os::read_file(file) != draft.text()) {
+    std::optional<config::Draft> enlarged = with_own_member(draft.parse());
+    if (!enlarged) throw already_set_up(file);
+    draft = std::move(*enlarged);
+    takes_credential = false;
+  }
 
   config::Config config = draft.parse();
   require_outward(place, managers_of(config));
-  // One node stores nothing, so this is where one drive would come to hold every disk's fate.
-  if (machine.runs_node && config.etcd_members.size() == 1 && !machine.takes_lone_etcd) {
-    throw Error(Code::kInvalid,
-                "etcd has one member, on {}, and with that one's drive every disk would be lost. "
-                "Name three machines in `millpond init`, or add two members as docs/etcd.md says. "
-                "For a trial, join with --lone-etcd",
-                config.etcd_members.front().name);
-  }
   std::map<std::string, fs::path> secrets =
       secrets_of(config, name, invitation.secrets.contains("master_key"));
   if (takes_credential && !runs_more_than_a_host(config, name)) secrets.erase(kClusterKey);
   for (const auto& [key, path] : secrets) {
     if (!invitation.secrets.contains(key)) throw not_an_invitation();
+  }
+  for (const auto& extra : extras_of(config, name)) {
+    if (invitation.secrets.contains(extra.first)) secrets.insert(extra);
   }
   const std::string credential = takes_credential ? credential_in(invitation) : "";
   os::create_directories(config.file.parent_path());

@@ -18,15 +18,16 @@ namespace millpond::setup {
 config::Config init(const std::filesystem::path& file, const std::vector<std::string>& machines,
                     int copies, const Machine& machine);
 
-// All that the machine `name` needs to join, secrets included: a credential for its host, the
-// cluster's key and, only if it runs them, the master key and the certificates of its manager and
-// its member of etcd. With `host_only` its one secret is the credential.
-std::string invite(const config::Config& config, const std::string& name, bool host_only = false);
+// All that `machine` needs to join, secrets included: a credential for its host, the cluster's key
+// and, only if it runs them, the master key and the certificates of its manager and its member of
+// etcd. With `host_only` its one secret is the credential. `machine` is NAME, or NAME=ADDRESS to
+// give it a member and a manager, as it must be while fewer than three have them.
+std::string invite(const config::Config& own, const std::string& machine, bool host_only = false);
 
 // Writes `file` and the secrets from an invitation. An empty `address` stands for the one in the
 // invitation, or else the one from which this machine reaches the managers. One that only runs a
-// host keeps no key but its credential. Joining again in the same way only renews that. Throws
-// kExists or kInvalid.
+// host keeps no key but its credential. Joining again in the same way only renews that. One that
+// has joined already, and is given a member, keeps its settings. Throws kExists or kInvalid.
 config::Config join(const std::filesystem::path& file, const std::string& invitation,
                     const std::string& address, Machine machine);
 

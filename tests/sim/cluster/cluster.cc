@@ -260,7 +260,6 @@ Task<> Cluster::run_role(Member& member) {
                              .was_founded = member.knows_cluster,
                              .note_founded = [&member] { member.knows_cluster = true; },
                              .master_key = std::bind_front(master_key_of, std::cref(member)),
-                             .shares_etcd = shares_store,
                              .open_segments = plan_.open_segments});
   }
 }

@@ -88,9 +88,6 @@ class Cluster {
   // It counts from the host's next connection.
   void issue_credential(const std::string& host, uint64_t serial = 1);
 
-  // For managers that start from now on: see manager::Options::shares_etcd.
-  bool shares_store = false;
-
  private:
   Task<> supervise(Member& member);
   Task<> run_role(Member& member);

@@ -106,7 +106,6 @@ Verdict run_scenario(uint64_t seed) {
   plan.loses_etcd = seed % 5 == 3;
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
-  stage.cluster.shares_store = seed % 6 == 1 && !plan.drill;
   stage.cluster.durable_writes();
   Operator people(stage);
   Nemesis nemesis(stage);

@@ -132,7 +132,8 @@ TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake("10.0.0.2", "0.0.0.0"), HasSubstr("line 12"));
   EXPECT_THAT(mistake("data/", "/dev/sdb"),
               HasSubstr("line 21: [node.a] pool: the log is there too"));
-  EXPECT_THAT(mistake("copies = 3", "etcd_endpoints = ['e:2379']"), HasSubstr("either this list"));
+  EXPECT_THAT(mistake("copies = 3", "etcd_endpoints = ['e:2379']"),
+              HasSubstr("metadata recover --from"));
 }
 
 TEST(Config, RefusesACacheWhereANodeStoresData) {

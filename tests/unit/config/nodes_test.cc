@@ -6,8 +6,10 @@ namespace millpond::config {
 namespace {
 
 Config with_tables(const std::string& tables) {
-  return parse("[cluster]\netcd_endpoints = ['e:1']\n[manager.m]\naddress = 'm:1'\n" + tables,
-               "/nowhere/millpond.toml");
+  return parse(
+      "[etcd.e]\naddress = 'e:1'\npeer_address = 'e:2'\ndir = 'e'\n[manager.m]\naddress = 'm:1'\n" +
+          tables,
+      "/nowhere/millpond.toml");
 }
 
 TEST(Nodes, TakeDrivesOfEveryKind) {

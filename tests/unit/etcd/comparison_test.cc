@@ -237,11 +237,10 @@ TEST(Copies, ADamagedRevisionDoesNotDenyACommit) { os::run(commit_on_a_damaged_r
 enum class Use : uint8_t { kRead, kListChanges, kCommit };
 
 // It has been checked, and then its key's last change takes the revision of the one before.
-Task<> use_a_lone_members_damaged_revision(Env& env, Use use, bool is_shared, bool is_compacted) {
+Task<> use_a_lone_members_damaged_revision(Env& env, Use use, bool is_compacted) {
   TestCluster cluster(env, 1);
   co_await cluster.start_all();
-  Options options = cluster.options();
-  options.is_shared = is_shared;
+  const Options options = cluster.options();
   const auto store = open_store(env, options);
   co_await read_patiently(env, *store, "key");
   const Revision first = (co_await store->commit(change("key", 0, "old"))).revision();
@@ -261,17 +260,13 @@ Task<> use_a_lone_members_damaged_revision(Env& env, Use use, bool is_shared, bo
     EXPECT_FALSE(co_await attempt(store->read(read)));
   }
 }
-void expect_refusal(Use use, bool is_shared = false, bool is_compacted = false) {
-  os::run([=](Env& env) {
-    return use_a_lone_members_damaged_revision(env, use, is_shared, is_compacted);
-  });
+void expect_refusal(Use use, bool is_compacted = false) {
+  os::run([=](Env& env) { return use_a_lone_members_damaged_revision(env, use, is_compacted); });
 }
 TEST(LoneRevision, ThatIsDamagedInUseIsNotRead) { expect_refusal(Use::kRead); }
 TEST(LoneRevision, ThatIsDamagedInUseHidesNoChange) { expect_refusal(Use::kListChanges); }
 TEST(LoneRevision, ThatIsDamagedInUseAdmitsNoLateCommit) { expect_refusal(Use::kCommit); }
-TEST(LoneRevision, IsCheckedInAnOperatorsEtcdThatHasCompactedIt) {
-  expect_refusal(Use::kRead, true, true);
-}
+TEST(LoneRevision, IsCheckedInAnEtcdThatHasCompactedIt) { expect_refusal(Use::kRead, true); }
 
 Task<> churn(Env& env, Options options) {
   const auto store = open_store(env, options);

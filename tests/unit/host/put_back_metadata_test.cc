@@ -58,18 +58,6 @@ class PutBackMetadata : public Site {
     world.run_for(3s);
     return cluster.store().save();
   }
-  void share_the_store() {
-    cluster.shares_store = true;
-    restart(*cluster.members(sim::Role::kManager)[0]);
-  }
-  void lose_a_command_of_a_shared_store_after(Duration wait) {
-    share_the_store();
-    Copy old = copy_when_detached();
-    create("last");
-    world.run_for(wait);
-    old.revision = cluster.store().revision() + 100;
-    restart_all_with(std::move(old));
-  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, PutBackMetadata, kSeeds);
 
@@ -283,38 +271,7 @@ TEST_P(PutBackMetadata, IsNotSuspectedForNodesThatWereRebuiltOrForOneMore) {
   open(0, "new")->write(0, 1);
 }
 
-TEST_P(PutBackMetadata, IsNoticedThoughAnotherClientOfEtcdMakesUpItsRevision) {
-  lose_a_command_of_a_shared_store_after(3s);
-  expect_alarm();
-  recover();
-  EXPECT_NE(record("last").id(), 0);
-}
-
-TEST_P(PutBackMetadata, IsNoticedThenIfItLacksOnlyTheLastMoment) {
-  lose_a_command_of_a_shared_store_after(0s);
-  expect_alarm();
-  EXPECT_FALSE(is_carried_out(admin::kListDisks));
-  recover();
-  EXPECT_NE(record("last").id(), 0);
-}
-
-TEST_P(PutBackMetadata, IsNoticedThenByAManagerThatRunsOnAndCommitsAtOnce) {
-  share_the_store();
-  Copy old = copy_when_detached();
-  create("last");
-  old.revision = cluster.store().revision() + 100;
-  cluster.store().put_back(std::move(old));
-  pb::CreateDiskRequest request;
-  request.set_name("next");
-  request.set_size(kMiB);
-  EXPECT_FALSE(is_carried_out(admin::kCreateDisk, request));
-  expect_alarm();
-  recover();
-  EXPECT_NE(record("last").id(), 0);
-}
-
-TEST_P(PutBackMetadata, IsNotSuspectedOfASharedStoreThatHasEverything) {
-  share_the_store();
+TEST_P(PutBackMetadata, IsNotSuspectedOfAStoreThatHasEverythingAfterManyStarts) {
   for (int i = 0; i < 70; ++i) {
     create(fmt::format("d{}", i));
     restart(*cluster.members(sim::Role::kManager)[0]);
