@@ -7,6 +7,7 @@
 #include "protocol/images/orders.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/nbd_client.h"
+#include "sim/cluster/tool.h"
 
 namespace millpond::sim {
 namespace {
@@ -40,8 +41,8 @@ Plan plan_for(const Settings& settings) {
 
 // Of each megabyte of a disk, through the last host, which takes no other part.
 Task<> transfer(Stage& stage, std::string disk, uint16_t command, uint64_t mib, uint32_t length) {
-  NbdClient client = co_await NbdClient::open(
-      stage.env, Cluster::socket_of(Cluster::host_name(stage.plan.hosts - 1)), disk, false);
+  NbdClient client =
+      co_await attach_and_open(stage, disk, Cluster::host_name(stage.plan.hosts - 1));
   Bytes data = Bytes::allocate(command == nbd::kCmdWrite ? length : 0);
   std::generate_n(data.mutable_data(), data.size(), std::ref(stage.random));
   for (uint64_t at = 0; at < mib * kMiB; at += kMiB) {

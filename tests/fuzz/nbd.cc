@@ -48,9 +48,6 @@ class StrictExport final : public nbd::Export {
 };
 
 struct StrictExports final : nbd::Exports {
-  Task<Names> list() override {
-    co_return std::make_shared<std::vector<std::string>>(std::vector<std::string>{"d", "d@s"});
-  }
   Task<nbd::ExportInfo> describe(std::string name, Peer /*peer*/) override {
     if (name != "d" && name != "d@s") throw Error(Code::kNotFound, "there is no {}", name);
     co_return nbd::ExportInfo{kSize, name == "d@s"};

@@ -8,24 +8,17 @@ from collections.abc import Iterator
 from .findings import Findings, Promise
 from .history import History, Life, latest_effect, printed_names
 from .holds import released_at
-from .record import (DONE, REFUSED, TOOL, UNANSWERED, UNATTACHED, UPGRADE, VM, Command, Connection,
-                     Shape)
+from .record import DONE, REFUSED, TOOL, UNANSWERED, UNATTACHED, VM, Command, Connection
 from .upkeep import may_be_silent
 
 
-def check_admissions(history: History, shape: Shape, findings: Findings) -> None:
-    """A disk's name is for one host. What 0.6.0 has printed or let in stays good in an upgrade."""
-    if shape.open_by_name:
-        return
+def check_admissions(history: History, findings: Findings) -> None:
+    """A disk's name is for one host."""
     printed = {(export, token, "" if "@" in export else host)
                for _, export, host, token in printed_names(history.commands) if token}
-    upgraded = any(fault.kind == UPGRADE for fault in history.faults)
-    links = [link for link in history.connections.values() if link.host]
-    old = {(link.export, link.token) for link in links
-           if upgraded and link.start < history.calm and not link.has_id}
-    for link in links:
+    for link in (link for link in history.connections.values() if link.host):
         host = "" if "@" in link.export else link.host
-        if (link.export, link.token, host) not in printed and (link.export, link.token) not in old:
+        if (link.export, link.token, host) not in printed:
             findings.check(Promise.ADMITTED, link.opened is None, "no command had printed", link)
 
 
@@ -37,7 +30,6 @@ class Attachments:
         self._commands = [command for command in history.commands if command.words[0] == "disk"
                           and [word.partition("@")[0] for word in command.words[2:3]]
                           == [lives[0].disk]]
-        self._restores = [fault for fault in history.faults if fault.kind == "restore"]
         self._prints: dict[str, list[Command]] = defaultdict(list)
         self._hosts: dict[str, str] = {}
         for command, export, host, token in printed_names(self._commands):
@@ -97,7 +89,6 @@ class Attachments:
                               and command.end < tried)
                 if _ends_all(command) and not spared or called_off:
                     yield command.end, command
-        yield from ((each.end, each) for each in self._restores if each.start > made.end)
         for link in own:
             if UNATTACHED in link.error and link.start > made.end:
                 yield link.end, link
@@ -142,8 +133,6 @@ class Attachments:
         commands = [command for command in self._commands if command.outcome != REFUSED
                     and command.start < by and last.start < latest_effect(command)]
         if any(map(_ends_all, commands)) or any(link.left and link.kind == VM for link in since):
-            return True
-        if any(last.start < restore.end and restore.start < by for restore in self._restores):
             return True
         others = [link for link in self._links if link.token != last.token and not link.refused
                   and link.start < by and last.start < link.end]

@@ -149,7 +149,7 @@ class Desk(threading.Thread):
         """The destination reads beside the source. It may write before the cancel, or too late."""
         host, destination = self._host(but=self.guests[-1].host), None
         if name := self._pond.migrate(self._disk, host, self._kind(VM, RELAYED)):
-            destination = self._start_guest(host, self._for_old_host(host, name), writing=False)
+            destination = self._start_guest(host, name, writing=False)
             time.sleep(self._rng.uniform(0, 1.5))
             destination.writing = self._rng.random() < 0.7
             time.sleep(self._rng.choice([0, 0.1, 0.7, 1.5]))
@@ -176,8 +176,7 @@ class Desk(threading.Thread):
         made_up = Name(secrets.token_hex(ID_DIGITS // 2), VM)
         host, name = self._rng.choice([(self._host(), Name()), (self._host(), made_up),
                                        *self._former[-1:] * 4, *self._former])
-        if len(name.token) in (0, ID_DIGITS):  # Two clients with one token of 0.6.0 take turns.
-            self._start_guest(host if self._rng.random() < 0.8 else self._host(), name, zombie=True)
+        self._start_guest(host if self._rng.random() < 0.8 else self._host(), name, zombie=True)
 
     def _disconnect(self) -> None:
         self._pond.command("disk", "disconnect", self._disk)
@@ -276,7 +275,7 @@ class Desk(threading.Thread):
     def _boot(self, host: str, *options: str, zombie: bool = False) -> None:
         """A guest that is given no name tries the plain one."""
         name = self._attach(host, *options)
-        self._start_guest(host, name or self._for_old_host(host, Name()), zombie=zombie or not name)
+        self._start_guest(host, name or Name(), zombie=zombie or not name)
 
     def _attach(self, host: str, *options: str) -> Name | None:
         return self._pond.attach(self._disk, host, self._kind(*KINDS), *options)
@@ -284,13 +283,6 @@ class Desk(threading.Thread):
     def _kind(self, *kinds: str) -> str:
         kind = self._rng.choices(kinds, [KINDS[kind] for kind in kinds])[0]
         return VM if kind == RELAYED and not self._pond.tunnels else kind
-
-    def _for_old_host(self, host: str, name: Name) -> Name:
-        """A token of 0.6.0 is good on any host, so one is asked for where that moves no disk."""
-        needs_one = self._pond.upgrading() and self._pond.is_remote(host) and not name.token
-        if not (needs_one and self.guests):
-            return name
-        return self._pond.attach(self._disk, self.guests[-1].host, RELAYED) or name
 
     def _start_guest(self, host: str, name: Name, writing: bool = True,
                      zombie: bool = False) -> Guest:

@@ -45,27 +45,17 @@ class DevPond(Pond):
 
     def make(self, nodes: int, options: list[str]) -> None:
         """Leaves it stopped. The last of the guests' hosts is reached over TLS."""
-        self._options = [*options, "--open-by-name", "false"]
-        has_setting = "--open-by-name" in self._dev("up", "--help", program=self.release)
-        self._dev("up", *(self._options if has_setting else options), "--nodes", str(nodes),
-                  program=self.release)
+        self._options = options
+        self._dev("up", *options, "--nodes", str(nodes), program=self.release)
         self._note_ports()
         self.outdated = set(self.names() if self.release else [])
         self.down()
         self._label_racks()
         hosts = self.names("host")[:GUESTS_HOSTS]
         self.hosts = {host: self.folder / "run" / f"{host}.sock" for host in hosts}
-        if self.is_redesigned():  # Or else it gives no tokens.
-            self._offer_tls(hosts[-1])
+        self._offer_tls(hosts[-1])
         self.tunnels = not self.release and bool(shutil.which("socat"))
         self.leave(self.names())
-
-    def is_redesigned(self) -> bool:
-        """Whether the program that makes the cluster has drives, shards, cache files and holds."""
-        return "--drives" in self._dev("up", "--help", program=self.release)
-
-    def upgrading(self) -> bool:
-        return bool(self.outdated)
 
     def add_node(self) -> str:
         """Makes a new one, which is stopped again."""
@@ -190,7 +180,7 @@ class DevPond(Pond):
             for name, table in self.tables(role).items():
                 addresses = [value for key, value in table.items() if key.endswith("address")]
                 self.ports[name] = [int(address.rpartition(":")[2]) for address in addresses]
-                if self.marked and role == "node" and self.is_redesigned():
+                if self.marked and role == "node":
                     first = FIRST_RUN + RUN * int(name.removeprefix("node"))
                     self.ports[name] = sorted({*self.ports[name], *range(first, first + RUN)})
                     if "address" not in table:

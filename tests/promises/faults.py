@@ -96,10 +96,10 @@ class Faults:
             nodes = [name for name in names if name.startswith("node")]
             pond.recorder.add(Fault(AWAY, nodes, start, time.monotonic()))
 
-    def _upgrade(self, count: int, role: str = "") -> None:
+    def _upgrade(self, count: int) -> None:
         """In any order."""
         pond = self._pond
-        names = sorted(pond.outdated.intersection(pond.names(role)))
+        names = sorted(pond.outdated.intersection(pond.names()))
         for name in self._rng.sample(names, min(count, len(names))):
             with self._down(self._rng.choice(["stop", "kill"]), [name]), self._noted(UPGRADE, []):
                 pond.outdated.remove(name)
@@ -300,7 +300,6 @@ class Faults:
         self._pond.recorder.add(Fault("absent", ["node"], self._absent_since, time.monotonic()))
 
     def _replace_log(self, drive: str) -> None:
-        self._upgrade(len(self._pond.outdated), "manager")  # One of 0.6.0 lacks the command.
         demand(self._pond, f"the log of {drive} can be replaced",
                lambda: self._pond.command("node", "replace", drive).outcome == DONE)
 

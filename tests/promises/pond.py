@@ -30,7 +30,7 @@ class Name(NamedTuple):
 
 
 def printed_token(command: Command) -> str | None:
-    """Of `disk attach` or `disk migrate`. A manager of 0.6.0 prints nothing for the second."""
+    """Of `disk attach` or `disk migrate`."""
     if command.outcome != DONE:
         return None
     return "".join(entry["export"] for entry in json.loads(command.output)).partition("~")[2]
@@ -52,10 +52,6 @@ class Pond:
     def tables(self, role: str) -> dict[str, dict[str, Any]]:
         """What the configuration says of each process of a role."""
         return dict(tomllib.loads(self.config.read_text()).get(role, {}))
-
-    def upgrading(self) -> bool:
-        """Whether a process still runs 0.6.0."""
-        return False
 
     def is_remote(self, host: str) -> bool:
         return not isinstance(self.hosts[host], Path)

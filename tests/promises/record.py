@@ -39,7 +39,7 @@ LITTER_LIFE = 40.0  # For how long a healthy cluster may keep an ended command's
 HOLD = 77.0  # For how long a client that has vanished may keep its disk.
 
 VM, TOOL, RELAYED = "vm", "tool", "relayed"  # The kinds of attachment.
-ID_DIGITS = 32  # Of an attachment. A snapshot's token, or one of 0.6.0, has fewer.
+ID_DIGITS = 32  # Of an attachment. A snapshot's token has fewer.
 
 ROLES = ("etcd", "manager", "node", "host")
 ENDING = ("kill", "kill all", "stop", "power loss")  # After these, a process is started again.
@@ -190,7 +190,6 @@ class Nap:
     forced: bool
     reset: bool
     wrote: bool
-    attached: float | None = None  # When its attachment was asked for.
 
 
 @dataclass
@@ -216,7 +215,6 @@ class Shape:
     copies: int
     nodes: int
     epoch: float = 0.0
-    open_by_name: bool = True
 
 
 Event = Connection | Request | Command | Fault | Demand | Storm | Nap | Cached | Sighting | Shape

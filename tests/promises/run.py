@@ -69,8 +69,7 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
     if plan.racks:
         pond.racks, shape = shape.nodes, Shape(shape.copies, NODES_A_RACK * shape.nodes)
     # With the node that is absent.
-    pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic(),
-                            open_by_name=False))
+    pond.recorder.add(Shape(shape.copies, shape.nodes + 1, time.time() - time.monotonic()))
     try:
         pond.make(shape.nodes, ["--copies", str(shape.copies), *_options(plan, pond, shape, rng)])
         network = Network(pond) if cuts else None
@@ -84,7 +83,7 @@ def run(plan: Plan, folder: Path, cuts: bool) -> None:
                 with _storming(pond, storms):
                     play_drills(site, pond, faults, rng, storms)
             else:
-                with _working(site, rng, True, *storms, holds=pond.is_redesigned()):
+                with _working(site, rng, True, *storms):
                     faults.play(plan.rounds)
             demand(pond, "all scattered segments settle", lambda: is_settled(pond))
             if plan.empty:
@@ -124,15 +123,14 @@ def time_only(pond: Pond, seed: int, seconds: float, nodes: int) -> None:
 def _elsewhere(pond: Pond, seed: int, rng: random.Random, seconds: float,
                nodes: int) -> Iterator[Site]:
     copies = tomllib.loads(pond.config.read_text())["cluster"]["copies"]
-    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic(), open_by_name=False))
+    pond.recorder.add(Shape(copies, nodes, time.time() - time.monotonic()))
     pond.faults_end = time.monotonic() + seconds
     with contextlib.suppress(Stuck), tempfile.TemporaryDirectory() as folder:
         yield Site(pond, draw_edges(rng), f"load{seed}-", Path(folder), pond.faults_end)
 
 
 @contextlib.contextmanager
-def _working(site: Site, rng: random.Random, imports: bool,
-             *storms: Storms, holds: bool = True) -> Iterator[None]:
+def _working(site: Site, rng: random.Random, imports: bool, *storms: Storms) -> Iterator[None]:
     """Operators work meanwhile. Faults must have been healed by the end."""
     threading.excepthook = lambda failure: site.pond.recorder.add(Demand(
         "the test's own threads run", 0, 0, False,
@@ -149,7 +147,7 @@ def _working(site: Site, rng: random.Random, imports: bool,
                   for n in range(ARCHIVISTS if imports else 0)]
     operators += [Watcher(site, rng.random())] * imports
     operators += [Sleeper(site, f"{site.prefix}nap{n}", rng.random())
-                  for n in range(SLEEPERS if holds else 0)]
+                  for n in range(SLEEPERS)]
     operators += [Classroom(site, f"{site.prefix}class{n}", rng.random())
                   for n in range(CLASSROOMS)]
     operators += [Customer(site, f"{site.prefix}customer", rng.random())]
@@ -205,8 +203,6 @@ def _options(plan: Plan, pond: DevPond, shape: Shape, rng: random.Random) -> lis
         --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
         --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}
         """.split()
-    if not pond.is_redesigned():
-        return options
     return [*options, "--drives", str(rng.choice([1, 2, 2])), "--host-cache", str(CACHE_BYTES)]
 
 

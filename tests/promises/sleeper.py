@@ -58,7 +58,6 @@ class Sleeper(threading.Thread):
         self._site, self._pond, self._rng = site, site.pond, random.Random(seed)
         self._sockets = {host: address for host, address in site.pond.hosts.items()
                          if isinstance(address, Path)}
-        self._attached = 0.0
 
     def run(self) -> None:
         for number in itertools.count():
@@ -70,7 +69,6 @@ class Sleeper(threading.Thread):
                        for disk in disks):
                 continue
             kinds = self._rng.choices([VM, RELAYED], [7, 3], k=len(disks))
-            self._attached = time.monotonic()
             names = {disk: name for disk, kind in zip(disks, kinds)
                      if (name := self._pond.attach(disk, host, kind))}
             if names:
@@ -118,6 +116,5 @@ class Sleeper(threading.Thread):
                     self._create(disk)
             self._pond.command("disk", "attach", disk, "--host", host)
         done = reset.outcome == DONE
-        nap = Nap(disk, host, reset.start, reset.end, bool(force), done, vm.writes(),
-                  self._attached)
+        nap = Nap(disk, host, reset.start, reset.end, bool(force), done, vm.writes())
         self._pond.recorder.add(nap)

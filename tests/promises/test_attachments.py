@@ -7,7 +7,7 @@ import pytest
 from .findings import Promise
 from .holds import LETTING_GO
 from .record import (CALM, DONE, ID_DIGITS, IN_USE, REFUSED, RELAYED, TOOL, UNANSWERED, UNATTACHED,
-                     UPGRADE, VM, Connection, Demand, Fault, Shape)
+                     UPGRADE, VM, Connection, Demand, Fault)
 from .stamp import ZERO
 from .story import Story, both
 
@@ -16,11 +16,11 @@ BUSY = "that name has a connection already"
 
 
 class Attached(Story):
-    """Its VM came by a printed name, to a host that opens nothing by a plain one."""
+    """Its VM came by a printed name."""
 
     def __init__(self, kind: str = VM) -> None:
         super().__init__()
-        self.events[0] = Shape(copies=2, nodes=3, open_by_name=False)
+        self.untold.clear()
         self.events.remove(self.vm)
         self.kinds: dict[str, str] = {}
         self.attach(FIRST, kind)
@@ -67,14 +67,12 @@ def test_snapshot_opens_by_its_plain_name(planted: bool) -> None:
     story.expect(Promise.ADMITTED, planted)
 
 
-@both
-def test_plain_name_opens_after_an_upgrade(planted: bool) -> None:
+def test_plain_name_opens_in_an_upgrade() -> None:
     story = Attached()
     story.close(story.vm)
-    link = story.come("")
-    calm = link.start + (-1 if planted else 1)
+    calm = story.come("").start + 1
     story.events += [Fault(UPGRADE, [], 0, 1), Demand(CALM, calm, calm, True)]
-    story.expect(Promise.ADMITTED, planted)
+    story.expect(Promise.ADMITTED, planted=True)
 
 
 @both
@@ -199,28 +197,6 @@ def test_attachment_is_lost_in_a_restart(planted: bool, kind: str) -> None:
     story.close(story.vm, dropped=True)
     story.command("disk detach a --force", REFUSED if planted else DONE)
     story.come(FIRST, refusal=UNATTACHED)
-    story.expect(Promise.HELD, planted)
-
-
-@both
-def test_name_opens_after_a_restore(planted: bool) -> None:
-    story = Attached()
-    story.close(story.vm, dropped=True)
-    story.events.append(Fault("restore", ["etcd0"], story.now(), story.now()))
-    story.come(FIRST, refusal="" if planted else UNATTACHED)
-    story.expect(Promise.BARRED, planted)
-
-
-@both
-@pytest.mark.parametrize("when", ["before it opened", "after its refusal"])
-def test_attachment_is_lost_with_no_restore_meanwhile(planted: bool, when: str) -> None:
-    story = Attached()
-    story.close(story.vm, dropped=True)
-    at = story.now()
-    story.come(FIRST, refusal=UNATTACHED)
-    if planted:
-        at = -1 if when == "before it opened" else story.now()
-    story.events.append(Fault("restore", ["etcd0"], at, at + 0.5))
     story.expect(Promise.HELD, planted)
 
 

@@ -385,7 +385,8 @@ def test_write_acknowledged_while_other_machines_had_no_power(planted: bool) -> 
     sent = story.write(story.vm, 1)
     start = 1000 + sent.start - SKEW * (1.1 if planted else 0.9)
     machines: list[Event] = [Fault("power loss", [f"node {name}"], start, 2000) for name in "ab"]
-    found = [promise for promise, _ in judge([story.events], machines).violations]
+    found = [promise for promise, _ in judge([story.events], machines).violations
+             if promise not in story.untold]
     assert found == [Promise.COPIES] * planted
 
 

@@ -25,13 +25,3 @@ def test_a_nap(start: float, forced: bool, reset: bool, wrote: bool, kept: bool)
     check_naps([Nap("d", "host0", start, start + 1, forced, reset, wrote)], [RESTART, *OTHERS],
                findings)
     assert [promise for promise, _ in findings.violations] == ([] if kept else [Promise.HELD])
-
-
-@pytest.mark.parametrize("attached, wrote, kept", [
-    (40, False, True), (40, True, False), (60, False, False)
-])
-def test_a_restore_ends_only_earlier_attachments(attached: float, wrote: bool, kept: bool) -> None:
-    findings = Findings()
-    check_naps([Nap("d", "host0", 70, 71, False, True, wrote, attached)],
-               [Fault("restore", ["etcd0"], 50, 51)], findings)
-    assert [promise for promise, _ in findings.violations] == ([] if kept else [Promise.HELD])

@@ -49,9 +49,10 @@ def test_remote_clients_close_comes_late(
 @pytest.mark.parametrize("host", ["host0", "host2"])
 def test_token_comes_back_after_another_has_written(planted: bool, host: str) -> None:
     story = tunnelled()
-    story.vm.end, story.vm.left = story.now(), not planted
-    story.write(taker := story.open("a", "host1"), 2)
-    taker.end = story.now()
+    story.vm.end, story.vm.left = story.now(), True
+    if planted:
+        story.write(taker := story.open("a", "host1"), 2)
+        taker.end = story.now()
     story.command(f"disk attach a --host {host}")
     story.open("a", host, token="old")
     story.expect(Promise.BARRED, planted)

@@ -15,12 +15,10 @@ UNUSED_STAY = 60.0  # For so long after its last client, a host keeps a disk.
 
 
 def check_naps(naps: list[Nap], faults: list[Fault], findings: Findings) -> None:
-    """Only force, a restore or a fault of its host or of nodes takes a VM's disk, for good."""
+    """Only force or a fault of its host or of nodes takes a VM's disk, for good."""
     for nap in naps:
         silenced = may_be_silent(nap.host, nap.start, nap.end, faults)
-        restored = any(fault.kind == "restore" and fault.start < nap.end
-                       and (nap.attached or nap.start) < fault.end for fault in faults)
-        findings.check(Promise.HELD, not nap.reset or nap.forced or silenced or restored,
+        findings.check(Promise.HELD, not nap.reset or nap.forced or silenced,
                        "was in use:", nap)
         findings.check(Promise.HELD, not (nap.reset and nap.wrote), "its old VM came back:", nap)
 

@@ -43,7 +43,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
             fences = ownership.fenced_at()
             for life in lives:
                 contents.check(life, fences)
-        check_admissions(history, shape, findings)
+        check_admissions(history, findings)
         check_errors(history, shape, findings)
         check_cache_files(history, only(Cached, events), findings)
         check_drills(history, findings)

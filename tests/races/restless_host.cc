@@ -27,7 +27,6 @@ Task<> run_host(Env& env, std::vector<std::string> words) {
                         .managers = {words.at(1)},
                         .address = words.at(3),
                         .socket = words.at(4),
-                        .open_by_name = true,
                         .memory_bytes = 32 * kMiB,
                         .cache_path = words.at(5),
                         .cache_bytes = 64 * kMiB,

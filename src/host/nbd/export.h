@@ -89,10 +89,7 @@ class Bitmap {
 // An Error's message reaches the client.
 class Exports {
  public:
-  using Names = std::shared_ptr<const std::vector<std::string>>;
-
   virtual ~Exports() = default;
-  virtual Task<Names> list() = 0;
   // What `open` would give. Attaches nothing.
   virtual Task<ExportInfo> describe(std::string name, Peer peer) = 0;
   virtual Task<std::unique_ptr<Opened>> open(std::string name, Peer peer) = 0;

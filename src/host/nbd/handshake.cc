@@ -104,9 +104,8 @@ class Handshake {
       case kOptAbort:
         option_exchange_.reply(kRepAck);
         throw Error(Code::kUnavailable, "the client left");
-      case kOptList:
+      case kOptList:  // of nothing, since each name is for one client
         Fields(kept()).end();
-        co_await list();
         break;
       case kOptInfo:
       case kOptGo:
@@ -135,14 +134,6 @@ class Handshake {
     co_await open(std::string(name.text()));
     stream_.write(Bytes::copy(bytes_of(details(terms_.info))));
     if ((client_flags_ & kNoZeroes) == 0) stream_.write(Bytes::zeros(kExportReplyPadding));
-  }
-
-  Task<> list() {
-    const Exports::Names names = co_await or_reject(exports_.list());
-    for (const std::string& name : *names) {
-      option_exchange_.reply(kRepServer, bytes_of(Big32(name.size())), name);
-      co_await option_exchange_.drain(kMaxUnsentBytes);
-    }
   }
 
   Task<> info_or_go(Fields fields) {

@@ -50,7 +50,6 @@ inline constexpr uint32_t kOptListMetaContext = 9;
 inline constexpr uint32_t kOptSetMetaContext = 10;
 
 inline constexpr uint32_t kRepAck = 1;
-inline constexpr uint32_t kRepServer = 2;
 inline constexpr uint32_t kRepInfo = 3;
 inline constexpr uint32_t kRepMetaContext = 4;
 inline constexpr uint32_t kRepError = 1U << 31;

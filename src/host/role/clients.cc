@@ -162,16 +162,12 @@ void Clients::tidy(pb::Disk& disk) const {
   const meta::LastRecord last = disks_.last_record(disk);
   meta::call_off_if_source_stayed(context_.env, disk, context_.host);
   tidy_connected(disk, last);
-  meta::Processes unpinned;
   std::vector<pb::Client> gone;
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
     const pb::Client& client = attachment.client();
     const Outcome outcome = outcome_of(disk.id(), attachment);
     if (!meta::is_live(disk, attachment)) {
-      // A pinned process may have hung up only because its host had stopped answering.
-      const bool is_needed =
-          client.has_process() && (outcome == Outcome::kStays || !has_exited(client));
-      if (!is_needed || !client.id().empty()) gone.push_back(client);
+      gone.push_back(client);
       continue;
     }
     if (outcome == Outcome::kStays) continue;
@@ -194,7 +190,6 @@ void Clients::tidy(pb::Disk& disk) const {
     }
     if (is_next || (outcome == Outcome::kLetsGo && !is_reused)) {
       gone.push_back(client);
-      if (client.has_process()) *unpinned.Add() = client.process();
       continue;
     }
     if (attachment.state() == pb::Attachment::ACTIVE) meta::make_idle(disk, attachment, last);
@@ -205,7 +200,6 @@ void Clients::tidy(pb::Disk& disk) const {
                                std::bind_front(meta::is_same, std::cref(attachment.client())));
   };
   meta::erase_attachments(disk, is_gone, last);
-  meta::unpin(disk, unpinned, context_.host);
 }
 
 OwnedDisks::Edit Clients::tidying(OwnedDisks::Edit edit) const {

@@ -91,7 +91,6 @@ Task<pb::Whereabouts> Dispatch::find_clients(pb::ClientsQuery query) {
     }));
   }
   pb::Whereabouts found;
-  found.set_unix_seconds(env.unix_seconds());
   for (const auto answer : co_await gather(env, std::move(searches))) found.add_answers(answer);
   if (query.reader().pid() == 0 || !first_.server) co_return found;
   found.set_drives(meta::shown_media(env, query.pid_file(), query.reader()));
@@ -136,10 +135,7 @@ Task<std::unique_ptr<nbd::Opened>> Dispatch::open(std::string name, Peer peer) {
       loop.tell([ticket](Loop& there) { there.drop_opening(ticket, std::nullopt); });
     }
   };
-  const auto open = [ticket, name, peer, went_back_at = first_.exports.went_back_at](Loop& loop) {
-    loop.exports.went_back_at = std::max(loop.exports.went_back_at, went_back_at);
-    return loop.open(ticket, name, peer);
-  };
+  const auto open = [ticket, name, peer](Loop& loop) { return loop.open(ticket, name, peer); };
   std::unique_ptr<nbd::Opened> opened = co_await loops_.on_loop_of(guess_disk(name), open);
   std::move(withdraw).Cancel();
   co_return opened;

@@ -14,7 +14,6 @@ class Dispatch : public nbd::Exports {
   rpc::Router& router() { return router_; }
 
   // Snapshots are served by the first loop.
-  Task<Names> list() override { return first_.exports.list(); }
   Task<nbd::ExportInfo> describe(std::string name, Peer peer) override;
   Task<std::unique_ptr<nbd::Opened>> open(std::string name, Peer peer) override;
   Task<std::vector<std::string>> list_bitmaps(std::string name, Peer peer) override {

@@ -5,8 +5,6 @@
 #include "host/role/pins.h"
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
-#include "protocol/meta/given.h"
-#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -54,73 +52,24 @@ pb::Snapshot with_sure_name(pb::Snapshot base, const pb::Snapshot& snapshot, con
               base.name(), snapshot.name(), caller.name.path.disk);
 }
 
-bool is_qemu(const Peer& peer) {
-  return peer.program.starts_with("qemu-") || peer.program == "kvm";
-}
-
 }  // namespace
 
-// Metadata that has gone back may have no record of a QEMU, which reconnects unasked.
-bool Exports::may_know_later_contents(const Peer& peer) const {
-  if (went_back_at == Time::min() || !is_qemu(peer)) return false;
-  return context_.env.now() - context_.env.age_of(peer.process).value_or(0s) < went_back_at;
-}
-
 Caller Exports::identify(const std::string& name, Peer peer) const {
-  const bool may_come_by_name = open_by_name_ && !may_know_later_contents(peer);
   return {.env = &context_.env,
           .host = context_.host,
           .peer = std::move(peer),
-          .name = meta::parse_export_name(name),
-          .may_come_by_name = may_come_by_name};
-}
-
-// One list is made at a time, for all who asked before it was begun.
-Task<Exports::Names> Exports::list() {
-  if (!open_by_name_) co_return std::make_shared<const std::vector<std::string>>();
-  if (!next_list_) next_list_ = std::make_shared<std::optional<Result<Names>>>();
-  const auto list = next_list_;
-  const Semaphore::Permit turn = co_await listing_.acquire();
-  if (list == next_list_) next_list_.reset();
-  if (!*list) list->emplace(co_await attempt(read_names()));
-  co_return unwrap(Result<Names>(**list));
-}
-
-Task<Exports::Names> Exports::read_names() {
-  probe("host.exports_listed");
-  meta::Reader reader(context_.meta);
-  std::map<DiskId, std::string> disks;
-  std::vector<std::string> names;
-  const std::function add_disk = [&](const pb::Disk& disk) {
-    if (!meta::is_gone(disk)) names.push_back(disks[disk.id()] = disk.name());
-  };
-  const std::function add_snapshot = [&](const pb::Snapshot& snapshot) {
-    names.push_back(disks[snapshot.disk()] + "@" + snapshot.name());
-  };
-  co_await from_metadata(context_.env, kLongPatience, reader.scan(meta::disks(), add_disk));
-  co_await from_metadata(context_.env, kLongPatience,
-                         reader.scan(meta::all_snapshots(), add_snapshot));
-  std::ranges::sort(names);
-  co_return std::make_shared<const std::vector<std::string>>(std::move(names));
+          .name = meta::parse_export_name(name)};
 }
 
 Task<nbd::ExportInfo> Exports::describe(std::string name, Peer peer) {
   const Caller caller = identify(name, std::move(peer));
   if (!caller.name.path.snapshot.empty()) {
-    co_return {.size = (co_await find_snapshot_for(caller, false)).size(), .read_only = true};
+    co_return {.size = (co_await find_snapshot_for(caller)).size(), .read_only = true};
   }
   pb::Disk disk = (co_await find_disk_for(caller)).record;
   const Places::Ref ref = disks_.ref(disk.id());
   clients_.tidy(disk);
-  // Where any name opens, anyone may ask about it.
-  const bool is_open_to_all = open_by_name_ && caller.name.id.empty() && caller.name.token == 0;
-  pb::Attachment attachment;
-  try {
-    attachment = find_for(disk, caller);
-  } catch (const Error&) {
-    if (!is_open_to_all) throw;
-  }
-  co_return export_info(disk, attachment);
+  co_return export_info(disk, find_for(disk, caller));
 }
 
 Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
@@ -129,7 +78,7 @@ Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
     co_return co_await despite_lost_races([&] { return open_disk(caller); });
   }
   auto snapshot = std::make_unique<SnapshotExport>(
-      context_, co_await despite_lost_races([&] { return find_snapshot_for(caller, true); }),
+      context_, co_await despite_lost_races([&] { return find_snapshot_for(caller); }),
       snapshots_changed_);
   co_await snapshot->open(readers_, caller.peer);
   co_return snapshot;
@@ -139,7 +88,7 @@ Task<std::vector<std::string>> Exports::list_bitmaps(std::string name, Peer peer
   std::vector<std::string> bases;
   if (!name.contains('@')) co_return bases;
   const Caller caller = identify(name, std::move(peer));
-  const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
+  const pb::Snapshot snapshot = co_await find_snapshot_for(caller);
   meta::Reader reader(context_.meta);
   for (const auto& other : co_await from_metadata(context_.env, kLongPatience,
                                                   reader.list(meta::snapshots(snapshot.disk())))) {
@@ -154,7 +103,7 @@ Task<std::unique_ptr<nbd::Bitmap>> Exports::open_bitmap(std::string name, std::s
                                                         Peer peer) {
   if (!name.contains('@')) co_return nullptr;
   const Caller caller = identify(name, std::move(peer));
-  const pb::Snapshot snapshot = co_await find_snapshot_for(caller, false);
+  const pb::Snapshot snapshot = co_await find_snapshot_for(caller);
   Result<pb::Snapshot> found = co_await attempt(find_base(caller, snapshot, std::move(base)));
   if (!found && found.error().code() == Code::kDenied) co_return nullptr;
   const pb::Snapshot earlier = unwrap(std::move(found));
@@ -183,7 +132,6 @@ Task<pb::Snapshot> Exports::find_base(Caller caller, pb::Snapshot snapshot, std:
   pb::Snapshot base = co_await find_snapshot_though_renamed(name);
   if (name.token != 0) co_return base;
   if (base.disk() == snapshot.disk()) co_return with_sure_name(std::move(base), snapshot, caller);
-  if (caller.may_come_by_name) co_return base;
   disk::SnapshotReader own(context_, std::move(snapshot));
   co_await own.open();
   if (own.view()->below.from(base.layer()) == map::Chain()) throw caller.refusal();
@@ -209,12 +157,8 @@ Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
 
 Task<Exports::Found> Exports::find_disk_for(const Caller& caller) {
   Result<Found> found = co_await attempt(find_disk(caller.name.path.disk));
-  if (!found && found.error().code() == Code::kNotFound && !caller.may_come_by_name) {
+  if (found ? found->record.withheld() : found.error().code() == Code::kNotFound) {
     throw caller.refusal();
-  }
-  if (found && found->record.withheld()) {
-    const bool is_plain = caller.may_come_by_name && caller.name.id.empty();
-    throw is_plain ? meta::not_given(found->record.name(), context_.host) : caller.refusal();
   }
   co_return unwrap(std::move(found));
 }
@@ -249,20 +193,14 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
   co_return unwrap(std::move(found));
 }
 
-// Of those that come by name, only QEMU is known to reconnect.
-Task<pb::Snapshot> Exports::find_snapshot_for(Caller caller, bool opens) {
+Task<pb::Snapshot> Exports::find_snapshot_for(Caller caller) {
   Env& env = context_.env;
   meta::ExportName name = caller.name;
   if (name.token == 0) {
     name.token = co_await from_metadata(env, kLongPatience, find_pin(context_.meta, caller));
   }
-  if (name.token == 0 && !caller.may_come_by_name) throw caller.refusal();
-  pb::Snapshot snapshot = co_await find_snapshot_though_renamed(name);
-  if (name.token == 0 && opens && is_qemu(caller.peer)) {
-    co_await from_metadata(env, kLongPatience,
-                           pin_for_caller(context_.meta, caller, meta::id_of(snapshot)));
-  }
-  co_return snapshot;
+  if (name.token == 0) throw caller.refusal();
+  co_return co_await find_snapshot_though_renamed(name);
 }
 
 // Only if its attachment is active for good, and nothing needs committing.
@@ -332,7 +270,6 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
       clients_.tidying([this, caller, silent, opener = std::weak_ptr(use)](pb::Disk& record) {
         const std::shared_ptr<Clients::Use> waiting = opener.lock();
         if (!waiting) throw Error(Code::kStale, "the client has left");
-        // A rename passes on to the name's next disk only the pins that it finds.
         if (record.name() != caller.name.path.disk)
           throw Error(Code::kStale, "it has been renamed");
         waiting->note_opening(record);

@@ -11,16 +11,14 @@ namespace millpond::host {
 class Exports : public nbd::Exports {
  public:
   Exports(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context, OwnedDisks& disks,
-          Clients& clients, bool open_by_name)
+          Clients& clients)
       : network_(network),
         uplink_(uplink),
         context_(context),
         disks_(disks),
         clients_(clients),
-        readers_(context),
-        open_by_name_(open_by_name) {}
+        readers_(context) {}
 
-  Task<Names> list() override;
   Task<nbd::ExportInfo> describe(std::string name, Peer peer) override;
   Task<std::unique_ptr<nbd::Opened>> open(std::string name, Peer peer) override;
   // A snapshot can be compared with SNAPSHOT of the same disk, with DISK@SNAPSHOT if it descends
@@ -33,7 +31,6 @@ class Exports : public nbd::Exports {
   // Makes the open snapshots look whether they still exist.
   void recheck_snapshots() { snapshots_changed_.notify_all(); }
 
-  Time went_back_at = Time::min();  // when the host last heard that the metadata had
   std::function<Task<>(DiskId)> fence_gone_clients;  // as nbd::Server's
 
  private:
@@ -43,14 +40,12 @@ class Exports : public nbd::Exports {
     bool from_memory = false;  // the metadata is out of reach
   };
 
-  bool may_know_later_contents(const Peer& peer) const;
   Caller identify(const std::string& name, Peer peer) const;
-  Task<Names> read_names();
   Task<Found> find_disk(std::string name, bool or_from_memory = true);
   Task<Found> find_disk_for(const Caller& caller);
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
   Task<pb::Snapshot> find_snapshot_though_renamed(meta::ExportName name);
-  Task<pb::Snapshot> find_snapshot_for(Caller caller, bool opens);
+  Task<pb::Snapshot> find_snapshot_for(Caller caller);
   Task<pb::Snapshot> find_base(Caller caller, pb::Snapshot snapshot, std::string text);
   bool opens_from_memory(pb::Disk disk, const Caller& caller) const;
   Task<std::shared_ptr<Clients::Use>> begin_use(const Caller& caller, Found& seen);
@@ -64,10 +59,7 @@ class Exports : public nbd::Exports {
   OwnedDisks& disks_;
   Clients& clients_;
   Readers readers_;
-  const bool open_by_name_;
   Condition snapshots_changed_;
-  Semaphore listing_;
-  std::shared_ptr<std::optional<Result<Names>>> next_list_;  // which has not been begun
 };
 
 }  // namespace millpond::host

@@ -50,7 +50,6 @@ class Host {
       tasks_.spawn(service({network_, context_.directory, context_.meta}, dispatch_.router()));
     }
     tasks_.spawn(start(stop));
-    tasks_.spawn(note_leaps());
     if (options_.note_learnt_managers) tasks_.spawn(note_learnt_managers());
     co_await stop.get();
     if (!first_.server) co_return;
@@ -60,31 +59,6 @@ class Host {
   }
 
  private:
-  Task<> note_leaps() {
-    cluster::Directory& directory = uplink_.directory();
-    while (directory.view().copies() == 0) co_await directory.changed().wait();
-    for (;; first_.exports.went_back_at = network_.env().now()) {
-      const uint32_t leap = directory.view().leap();
-      while (directory.view().leap() == leap) co_await directory.changed().wait();
-    }
-  }
-
-  // An earlier session heard of it no later than the first that registered under it.
-  Task<> recall_leap(pb::Host& record) {
-    meta::Reader reader(uplink_.meta(), meta::Urgency::kUrgent);
-    const auto lineage = co_await reader.get(meta::lineage_key());
-    if (!lineage || lineage->record.leap() == 0) co_return;
-    meta::Reader later(uplink_.meta(), meta::Urgency::kUrgent);
-    const auto old = co_await later.get(meta::hosts() / record.name());
-    Time heard = network_.env().now();
-    if (old && old->record.leap() == lineage->record.leap()) {
-      heard = std::min(heard, Time(Duration(old->record.leap_heard_at_ns())));
-    }
-    record.set_leap(lineage->record.leap());
-    record.set_leap_heard_at_ns(heard.time_since_epoch().count());
-    first_.exports.went_back_at = std::max(first_.exports.went_back_at, heard);
-  }
-
   Task<> note_learnt_managers() {
     // Until then it may be a second copy of a running host.
     while (!is_registered_) co_await registered_.wait();
@@ -153,12 +127,9 @@ class Host {
     record.set_session(context_.session);
     record.set_address(control->address());
     record.set_socket(options_.socket);
-    record.set_opens_by_name(options_.open_by_name);
     record.set_credential(network_.handshake().self().serial);
-    record.set_takes_detours(true);
     record.set_level(cluster::kOwnLevel);
     serve_control(std::move(control));
-    co_await recall_leap(record);
     co_await uplink_.register_host(record);
     tasks_.spawn(relay(uplink_.stay_registered(std::move(record)), stop));
     tasks_.spawn(usage_.run());

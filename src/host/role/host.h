@@ -21,10 +21,6 @@ struct Options {
   std::string address;  // for managers and other hosts
   std::string socket;   // for NBD clients
   std::string socket_group;
-  // Lets anyone who reaches the socket open any disk by its plain name, with no `disk attach`. It
-  // is off since a VM can then open its neighbour's disk, and a proxy can hide a second writer.
-  // Turn it on for one user's own cluster. See journal/attachments.md.
-  bool open_by_name = false;
   std::string remote_address;  // for NBD clients on other machines, or empty
   std::string remote_key_file;
   nbd::StartTls start_tls;  // with that key

@@ -46,10 +46,9 @@ Loop::Loop(rpc::Network& network, cluster::Uplink& uplink, std::shared_ptr<Commo
       disks(network, uplink, context, {*common_->places, index}),
       clients(context, disks),
       attaching(network, uplink, context, disks, clients),
-      exports(network, uplink, context, disks, clients, common_->options.open_by_name),
+      exports(network, uplink, context, disks, clients),
       orders(context, disks, clients, attaching, exports) {
-  // An attach leaves no sign of a client that will come by name.
-  if (!common_->options.open_by_name) disks.detach_unused(common_->options.unused_stay);
+  disks.detach_unused(common_->options.unused_stay);
   context.links.set_confirms_reads(common_->options.confirm_reads);
   context.links.watch_pool([this] { return context.pool.reach().can_write(); });
   if (index == 0) {

@@ -48,50 +48,16 @@ const pb::Attachment* find_named(const pb::Disk& disk, const Caller& caller) {
   return nullptr;
 }
 
-// One that has itself taken the disk to another host is pinned only on the host that it left.
-void check_not_pinned(const pb::Disk& disk, const Caller& caller) {
-  const bool has_another = std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& each) {
-    return meta::is_live(disk, each) && is_named_by(each, caller);
-  });
-  for (const pb::Attachment& pin : disk.attachments()) {
-    if (meta::is_live(disk, pin) || !is_named_by(pin, caller)) continue;
-    if ((has_another || pin.may_move()) && pin.client().host() != caller.host) continue;
-    probe("host.former_client_refused");
-    throw Error(Code::kDenied,
-                "the disk that {0} knew as {1} has been taken from it, reset, renamed or removed. "
-                "Start the client afresh, with what `millpond disk attach {1} --host {2}` prints",
-                meta::client_text(pin), disk.name(), caller.host);
-  }
-}
-
-pb::Attachment make_by_name(const pb::Disk& disk, const Caller& caller) {
-  if (!caller.may_come_by_name || caller.name.token != 0 || !caller.name.id.empty()) {
-    throw caller.refusal();
-  }
-  check_not_pinned(disk, caller);
-  pb::Attachment attachment;
-  attachment.set_state(pb::Attachment::IDLE);
-  attachment.set_incarnation(disk.intent());
-  attachment.mutable_client()->set_host(caller.host);
-  if (disk.migration().to() == caller.host &&
-      meta::awaits_client_by_name(disk, caller.env->unix_seconds())) {
-    attachment.set_migration(disk.migration().id());
-  }
-  return attachment;
-}
-
 // Its process must stand for the client.
 void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
                        const Caller& caller) {
   const Peer& peer = caller.peer;
-  const bool is_hidden = peer.program.empty() && meta::came_by_name(attachment);
   const bool is_proxy =
       std::ranges::count(kProxies, peer.program) != 0 ||
       (attachment.kind() == pb::Attachment::TOOL && peer.program == kStorageDaemon);
   // Only its import has that name, and a relayed attachment would outlive one that is killed.
-  const bool is_import =
-      meta::is_being_imported(disk) && peer.address.empty() && !meta::came_by_name(attachment);
-  if (!is_proxy && !is_hidden && (peer.process.pid != 0 || is_import)) return;
+  const bool is_import = meta::is_being_imported(disk) && peer.address.empty();
+  if (!is_proxy && (peer.process.pid != 0 || is_import)) return;
   probe("host.unseen_client_refused");
   const std::string who = !peer.address.empty() ? "a client at " + peer.address
                           : is_proxy            ? "a client behind " + peer.program
@@ -252,12 +218,13 @@ Error Caller::refusal() const {
           "client writes, and when its disk is taken, reset, renamed or removed. Start the client "
           "afresh, with what `millpond disk attach {0} --host {1}` prints{2}",
           path.snapshot.empty() ? path.disk : path.disk + "@" + path.snapshot, host,
-          is_plain ? ". A plain name needs libvirt's hook, or the host's `open_by_name`" : ""};
+          is_plain ? ". A plain name needs libvirt's hook" : ""};
 }
 
 pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {
   const pb::Attachment* found = find_named(disk, caller);
-  pb::Attachment attachment = found != nullptr ? *found : make_by_name(disk, caller);
+  if (found == nullptr) throw caller.refusal();
+  pb::Attachment attachment = *found;
   // A process stays the same client though it gives up its privileges, as QEMU can.
   const bool is_known = attachment.client().has_process() && caller.is_process_of(attachment);
   if (!is_known && !attachment.route().empty() && attachment.route() != route_of(caller.peer)) {
@@ -346,8 +313,7 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
     clear_the_way(disk, caller.host, !is_idle || own.is_lost(), silent, last);
   }
   check_room_for(disk, own, last);
-  auto* found = const_cast<pb::Attachment*>(find_named(disk, caller));
-  pb::Attachment& attachment = found != nullptr ? (*found = own) : meta::add_attachment(disk, own);
+  auto& attachment = const_cast<pb::Attachment&>(*find_named(disk, caller)) = own;
   if (attachment.route().empty()) attachment.set_route(route_of(caller.peer));
   attachment.clear_went_back();
   if (visits) attachment.clear_is_lost();
@@ -360,7 +326,6 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
   if (is_idle) {
     if (visits) {
       attachment.set_state(pb::Attachment::NEXT);
-      *disk.mutable_migration()->mutable_client() = own.client();
     } else {
       take_stamp(disk, attachment, *last);
       activate(disk, attachment, *last);

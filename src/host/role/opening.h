@@ -15,7 +15,6 @@ struct Caller {
   std::string host;
   Peer peer;
   meta::ExportName name;
-  bool may_come_by_name = false;
 
   // Whether it is a local program that is known to be no proxy, and never to reconnect.
   bool is_simple_tool() const;
@@ -32,8 +31,7 @@ bool has_exited(const Env& env, const pb::Client& client);
 using Silent = std::set<std::string>;
 
 // The caller's attachment, in its present state, but with the client that opening it would record.
-// One that its name would make is idle. Throws kDenied if there is none, and kBusy if it is for now
-// another process's.
+// Throws kDenied if there is none, and kBusy if it is for now another process's.
 pb::Attachment find_for(const pb::Disk& disk, const Caller& caller);
 bool takes_one_connection(const pb::Attachment& attachment);
 // Throws kBusy if another client on its host keeps `attachment` from being opened.

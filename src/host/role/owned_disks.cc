@@ -81,7 +81,7 @@ void check_meant(const pb::Disk& disk, const pb::MeantClients& meant) {
 void evict(pb::Disk& disk, const pb::DetachOrder& order, meta::LastRecord last) {
   if (order.has_meant()) check_meant(disk, order.meant());
   if (find_firm_writer(disk, last) != nullptr) last.reset();
-  order.for_good() ? meta::end_attachments(disk, {}, last) : meta::cut_off(disk, {}, last);
+  meta::end_attachments(disk, {}, last);
 }
 
 Task<> catch_up(std::shared_ptr<OwnedDisk> owned) { co_await attempt(owned->disk->refresh()); }
@@ -220,7 +220,7 @@ Task<> OwnedDisks::ask_absent_source(DiskId disk, uint64_t migration) {
 
 Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint64_t migration,
                                                                Promise<> unwanted) {
-  // An owner that gives way has done this. One that is silent, or of 0.6.0, has not.
+  // An owner that gives way has done this. One that is silent has not.
   const Edit finish = [this, migration](pb::Disk& record) {
     if (const pb::Attachment* source = meta::find_resumable_source(record, migration)) {
       throw source_is_silent(source->client().host());

@@ -60,15 +60,6 @@ Task<uint64_t> find_pin(meta::Client meta, Caller caller) {
   co_return 0;
 }
 
-Task<> pin_for_caller(meta::Client meta, Caller caller, uint64_t snapshot) {
-  const ProcessName& process = caller.peer.process;
-  pb::Attachment pin = make_pin(caller.host, snapshot);
-  *pin.mutable_client()->mutable_process() = meta::to_record(process);
-  const std::string name = fmt::format("{}{}.{}.{}", stem_of(caller.name.path, caller.host),
-                                       process.boot, process.pid, process.started);
-  co_await replace_pin(meta, name, std::move(pin));
-}
-
 Task<> pin_for_vm(meta::Client meta, std::string host, meta::Path path, std::string pid_file,
                   uint64_t snapshot) {
   pb::Attachment pin = make_pin(host, snapshot);

@@ -9,8 +9,6 @@ namespace millpond::host {
 
 // The id of the snapshot that the name is pinned to for the caller, or zero.
 Task<uint64_t> find_pin(meta::Client meta, Caller caller);
-// For a caller that has none.
-Task<> pin_for_caller(meta::Client meta, Caller caller, uint64_t snapshot);
 
 // For the process that `pid_file` will name. It replaces the pin of an earlier one.
 Task<> pin_for_vm(meta::Client meta, std::string host, meta::Path path, std::string pid_file,

@@ -33,7 +33,7 @@ Task<bool> try_allow(manager::Context& context, const pb::AllowRequest& request,
   const auto old = (co_await reader.get(key)).value_or(meta::Versioned<pb::Allowance>{});
   result = old.record;
   result.set_host(request.name());
-  if (request.patterns().empty() || (request.if_unset() && old.revision != 0)) co_return true;
+  if (request.patterns().empty()) co_return true;
   std::set<std::string> patterns(result.patterns().begin(), result.patterns().end());
   for (const std::string& text : request.patterns()) {
     if (request.remove()) {

@@ -63,7 +63,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     if (co_await reader.get(meta::disk_names() / path.disk)) throw meta::disk_exists(path.disk);
     meta::end_attachments(disk);
     disk.set_name(path.disk);
-    meta::take_name(transaction, disk, co_await reader.get(meta::pins() / path.disk));
+    meta::take_name(transaction, disk);
   }
   meta::give_up_name(transaction, source);
   disk.set_size(source.size());

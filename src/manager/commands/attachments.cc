@@ -94,11 +94,9 @@ Task<bool> take_for(Context& context, const pb::AttachRequest& request, const st
   co_return false;
 }
 
-// Nothing if the plain name will do, or libvirt's hook is to make one.
-std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request,
-                                                const pb::Host& host) {
-  const bool is_plain = request.for_libvirt() || (opens_by_name(host) && !request.needs_id());
-  if (is_plain && !request.token()) return std::nullopt;
+// Nothing if libvirt's hook is to make one.
+std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request) {
+  if (request.for_libvirt() && !request.token()) return std::nullopt;
   pb::NewAttachment attachment;
   attachment.set_kind(request.token() ? pb::Attachment::RELAYED : request.kind());
   attachment.set_must_write(request.kind() == pb::Attachment::VM);
@@ -109,9 +107,8 @@ std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request
 }
 
 Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRequest& request,
-                                            pb::Host target, const pb::Disk& seen,
+                                            std::string host, const pb::Disk& seen,
                                             meta::Reader& reader, bool& begun) {
-  const std::string& host = target.name();
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   const pb::Disk& disk = present.record;
   if (request.force() && !co_await take_for(context, request, host, seen, present, begun)) {
@@ -145,7 +142,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
   }
   order.set_forced(request.force());
   order.set_seen_term(seen.term());
-  if (const auto attachment = attachment_for(request, target)) {
+  if (const auto attachment = attachment_for(request)) {
     *order.mutable_attachment() = *attachment;
   }
   pb::Attached attached = co_await give_order(context, host, control::kAttach, order);
@@ -170,8 +167,8 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
   const pb::Disk& seen = *wanted.seen;
   const std::string& host = target.name();
   // With no attachment, nothing else would let the host take the disk again.
-  const bool is_by_name = !attachment_for(request, target);
-  const std::string given_to = !is_by_name                      ? seen.given_to()
+  const bool is_for_hook = !attachment_for(request);
+  const std::string given_to = !is_for_hook                     ? seen.given_to()
                                : must_be_given(context, target) ? host
                                                                 : "";
   if (seen.attachments().empty() && seen.given_to() == given_to) co_return true;
@@ -185,9 +182,8 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
     wanted.planned = std::exchange(wanted.reached, {});
     co_return false;
   }
-  co_return co_await try_change(context, present, [&](pb::Disk& record) {
-    meta::unpin(record, request.askers(), host);
-    if (is_by_name) record.set_given_to(given_to);
+  co_return !is_for_hook || co_await try_change(context, present, [&](pb::Disk& record) {
+    record.set_given_to(given_to);
   });
 }
 
@@ -248,13 +244,10 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   }
   // A migrating disk moves when it is written.
   const bool visits = name == disk.migration().to() && !request.force() &&
-                      !attachment_for(request, host) &&
-                      (meta::find_next(disk) != nullptr ||
-                       (!disk.migration().for_attachment() &&
-                        meta::awaits_client_by_name(disk, co_await time_on(context, name))));
+                      !attachment_for(request) && meta::find_next(disk) != nullptr;
   if (!visits && wanted.reached.empty()) {
     if (name == disk.owner() && !request.force()) put_off_if_waiting(context, disk);
-    const auto attached = co_await try_bring(context, request, host, seen, reader, begun);
+    const auto attached = co_await try_bring(context, request, name, seen, reader, begun);
     if (!attached) co_return false;
     wanted.reached = name;
     wanted.attached = *attached;
@@ -306,7 +299,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   if (!force && !co_await check_unused(context, reader, disk)) co_return false;
   if (!force) require_no_waiting_client(disk);
   if (!disk.owner().empty() && force) {
-    const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kCutOff;
+    const Clients clients = has_changed_hands(disk, seen) ? Clients::kSpare : Clients::kEnd;
     outcome.set_warning(co_await release_by_force(context, disk, clients, begun));
     co_return !outcome.warning().empty();
   }
@@ -316,7 +309,7 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   }
   co_return co_await try_change(context, present, [&](pb::Disk& record) {
     if (!force) return;
-    meta::cut_off(record, seen_in(seen));
+    meta::end_attachments(record, seen_in(seen));
     if (record.given_to() == seen.given_to()) record.clear_given_to();
   });
 }

@@ -145,8 +145,6 @@ pb::MeantClients present_clients(const pb::Disk& disk) {
   return meant;
 }
 
-bool opens_by_name(const pb::Host& host) { return host.opens_by_name(); }
-
 void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name) {
   if (export_name != outcome.name()) outcome.set_export_name(export_name);
   outcome.set_host(host.name());
@@ -186,12 +184,6 @@ Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery quer
   }
   co_await run_all(context.env(), std::move(questions), kParallelHosts);
   co_return sightings;
-}
-
-Task<int64_t> time_on(Context& context, std::string host) {
-  const Result<pb::Whereabouts> answer = co_await ask_briefly(context, std::move(host), {});
-  const bool has_said = answer && answer->unix_seconds() != 0;
-  co_return has_said ? answer->unix_seconds() : context.env().unix_seconds();
 }
 
 Task<> forget_pins(Context& context, std::function<bool()> is_mine) {

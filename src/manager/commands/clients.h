@@ -28,8 +28,6 @@ bool has_changed_hands(const pb::Disk& disk, const pb::Disk& seen);
 // For an order, so that a client which comes while that is on its way is spared too.
 pb::MeantClients present_clients(const pb::Disk& disk);
 
-// Whether any client of the host may open a disk by its plain name.
-bool opens_by_name(const pb::Host& host);
 // Fills in how a client reaches `export_name` on `host`.
 void give_directions(pb::Outcome& outcome, const pb::Host& host, const std::string& export_name);
 // An empty name passes.
@@ -42,9 +40,6 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
 // For each entry, what its host says. Nothing for a host that does not answer soon.
 using Sighting = std::optional<pb::Whereabouts::Answer>;
 Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery query);
-
-// The Unix time by the host's clock, or by this manager's if the host does not say soon.
-Task<int64_t> time_on(Context& context, std::string host);
 
 // Runs for ever. While `is_mine`, drops the pins that are in no disk's record, once their processes
 // have exited.

@@ -98,7 +98,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());
-  meta::take_name(transaction, disk, co_await reader.get(meta::pins() / disk.name()));
+  meta::take_name(transaction, disk);
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();

@@ -43,7 +43,7 @@ Task<std::map<LayerId, std::string>> present_origins(Context& context, meta::Rea
   co_return origins;
 }
 
-pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage, int64_t now) {
+pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage) {
   pb::DiskInfo info;
   info.set_name(disk.name());
   info.set_id(disk.id());
@@ -61,10 +61,8 @@ pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage, int
   info.set_loss(disk.loss());
   info.set_doubtful(disk.doubtful_term() != 0);
   const pb::Migration& migration = disk.migration();
-  if (migration.for_attachment() || meta::find_next(disk) != nullptr ||
-      meta::awaits_client_by_name(disk, now)) {
+  if (meta::find_destination(disk, migration.id()) != nullptr)
     info.set_migrating_to(migration.to());
-  }
   for (const pb::Attachment& attachment : disk.attachments()) {
     (*info.add_clients()->mutable_attachment() = attachment)
         .set_state(meta::state_of(disk, attachment));
@@ -190,7 +188,7 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   Parents parents(reader);
   for (size_t i = 0; i < page.disks.size(); ++i) {
     pb::DiskInfo& info = *list.add_disks();
-    info = describe(page.disks[i], usage[i], context.env().unix_seconds());
+    info = describe(page.disks[i], usage[i]);
     set_lag(info, page.disks[i], backups[i], context.env().unix_seconds());
     co_await parents.update(info, origins[page.disks[i].origin_layer()]);
   }
@@ -205,7 +203,7 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   const Time found = context.env().now();
   cleaner::DiskUsage usage;
   if (!request.brief()) usage = co_await usage_of(context, disk.id(), found);
-  pb::DiskInfo info = describe(disk, usage, context.env().unix_seconds());
+  pb::DiskInfo info = describe(disk, usage);
   if (!request.brief()) {
     const auto backup = co_await reader.get(meta::last_backups() / disk.id());
     set_lag(info, disk, backup, context.env().unix_seconds());

@@ -56,12 +56,6 @@ Task<meta::Versioned<pb::Disk>> finish_if_moved(Context& context, pb::Disk seen)
   throw Error(Code::kStale, "the last migration has been finished");
 }
 
-bool is_in_use_on(const pb::Disk& disk, const std::function<bool(const std::string&)>& hosts) {
-  return std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& attachment) {
-    return meta::is_in_use(disk, attachment) && hosts(attachment.client().host());
-  });
-}
-
 bool is_for_relayed(const pb::MigrateRequest& request, const pb::Disk& disk) {
   const auto is_relayed = [&](const pb::Attachment& source) {
     return meta::is_active(disk, source) && source.role() == pb::Attachment::WRITER &&
@@ -70,31 +64,17 @@ bool is_for_relayed(const pb::MigrateRequest& request, const pb::Disk& disk) {
   return request.token() || std::ranges::any_of(disk.attachments(), is_relayed);
 }
 
-// Nothing if the destination is to come by a name that is not recorded.
-std::optional<pb::Attachment::Kind> kind_for(const pb::MigrateRequest& request,
-                                             const pb::Disk& disk, const pb::Host& host) {
-  if (request.incoming_only()) return std::nullopt;
-  if (is_for_relayed(request, disk)) return pb::Attachment::RELAYED;
-  if (opens_by_name(host) && !request.needs_id()) return std::nullopt;
-  return pb::Attachment::VM;
-}
-
-void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const pb::Host& host,
-           int64_t now_there) {
-  const uint64_t id = request.intent().id();
-  const auto is_there = [&](const std::string& name) { return name == host.name(); };
+void begin(Env& env, pb::Disk& disk, const pb::MigrateRequest& request, const std::string& host) {
   meta::cancel_migration(disk);
-  if (const auto kind = kind_for(request, disk, host)) {
-    if (is_in_use_on(disk, is_there)) {
-      throw Error(Code::kBusy, "disk {} is in use on {} already: name another host", disk.name(),
-                  host.name());
-    }
-    return meta::begin_migration(disk, id, meta::new_attachment(env, host.name(), *kind));
+  const auto is_there = [&](const pb::Attachment& attachment) {
+    return meta::is_in_use(disk, attachment) && attachment.client().host() == host;
+  };
+  if (std::ranges::any_of(disk.attachments(), is_there)) {
+    throw Error(Code::kBusy, "disk {} is in use on {} already: name another host", disk.name(),
+                host);
   }
-  const bool is_elsewhere = is_in_use_on(disk, std::not_fn(is_there));
-  if (is_in_use_on(disk, is_there) || (is_there(disk.owner()) && !is_elsewhere)) return;
-  meta::begin_migration_by_name(disk, id, host.name(), now_there);
-  disk.mutable_migration()->set_for_attachment(request.incoming_only());
+  const auto kind = is_for_relayed(request, disk) ? pb::Attachment::RELAYED : pb::Attachment::VM;
+  meta::begin_migration(disk, request.intent().id(), meta::new_attachment(env, host, kind));
 }
 
 Task<bool> try_cancel(Context& context, pb::Disk seen) {
@@ -113,7 +93,6 @@ Task<bool> try_cancel(Context& context, pb::Disk seen) {
 
 Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::Disk seen,
                        pb::Outcome& outcome) {
-  const int64_t now_there = co_await time_on(context, request.host());
   const pb::Disk asked = (co_await finish_if_moved(context, seen)).record;
   const auto next = co_await find_next_in_use(context, asked, request.host());
   // A host that is asked commits the record.
@@ -132,26 +111,18 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
     throw Error(Code::kBusy, "another command changed disk {} meanwhile; look at it and try again",
                 disk.name());
   }
-  if (!is_done && next && !meta::came_by_name(*next)) {
+  if (!is_done && next) {
     throw Error(
         Code::kBusy,
         "disk {0} is still migrating to {1}. If its VM has moved there, quit the source. To "
         "cut the destination off, run `millpond disk migrate {0} --cancel`",
         disk.name(), next->client().host());
   }
-  const bool under_way = next && next->client().host() == request.host();
-  if (!is_done && !under_way) begin(context.env(), disk, request, host, now_there);
-  meta::unpin(disk, request.askers(), host.name());
+  if (!is_done) begin(context.env(), disk, request, host.name());
   if (!disk.given_to().empty()) disk.set_given_to(host.name());
   const pb::Attachment* destination = meta::find_destination(disk, disk.migration().id());
-  if (is_done && destination == nullptr && kind_for(request, disk, host)) {
-    throw left_open(meta::migration_over(disk));
-  }
-  std::string name = disk.name();
-  if (destination != nullptr && destination->client().host() == host.name()) {
-    name = meta::export_name(disk, *destination);
-  }
-  give_directions(outcome, host, name);
+  if (destination == nullptr) throw left_open(meta::migration_over(disk));
+  give_directions(outcome, host, meta::export_name(disk, *destination));
   co_return co_await try_change(context, present, [&](pb::Disk& record) { record = disk; });
 }
 

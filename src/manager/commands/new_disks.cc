@@ -28,15 +28,10 @@ Task<Receipts> read_receipts(meta::Reader& reader, const NewDisks& new_disks) {
 
 Task<bool> commit_piece(meta::Client client, const NewDisks& new_disks, const pb::Layer* parent,
                         const Piece& piece, const meta::Transaction& guard, uint32_t tenant) {
-  std::vector<meta::Key<pb::Pins>> keys;
-  keys.reserve(piece.names.size());
-  for (const std::string& name : piece.names) keys.push_back(meta::pins() / name);
-  meta::Reader reader(client);
-  const auto formers = co_await reader.get_all(std::move(keys));
   meta::Transaction transaction(client);
   transaction.include(guard);
   pb::Receipt receipt;
-  for (auto former = formers.begin(); const std::string& name : piece.names) {
+  for (const std::string& name : piece.names) {
     pb::Disk disk = new_disks.prototype;
     disk.set_id(meta::new_id(client.env));
     disk.set_name(name);
@@ -44,7 +39,7 @@ Task<bool> commit_piece(meta::Client client, const NewDisks& new_disks, const pb
     disk.set_created(client.env.unix_seconds());
     const pb::Layer layer = meta::new_layer(client.env, disk, parent);
     disk.set_layer(layer.id());
-    meta::take_name(transaction, disk, *former++);
+    meta::take_name(transaction, disk);
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
     if (disk.made_temporary()) meta::mark_temporary(transaction, disk.intent(), disk);

@@ -197,7 +197,7 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   if (revision == 0) {
     charge = co_await context.quotas->charge(reader, transaction, tenant, {request.size(), 1});
     disk.set_tenant(charge.tenant);
-    meta::take_name(transaction, disk, co_await reader.get(meta::pins() / disk.name()));
+    meta::take_name(transaction, disk);
   } else if (!resumes) {
     charge = co_await context.quotas->charge_growth(reader, transaction, disk, request.size());
     co_await drop_partial_point(reader, transaction, disk);

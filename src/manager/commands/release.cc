@@ -23,9 +23,9 @@ pb::DetachOrder detach_order(const pb::Disk& disk, Clients clients) {
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_overtaken(clients == Clients::kSpare);
-  order.set_force(clients == Clients::kCutOff || clients == Clients::kEnd);
+  order.set_force(clients == Clients::kEnd);
   if (order.force()) *order.mutable_meant() = present_clients(disk);
-  order.set_for_good(clients == Clients::kEnd);
+  order.set_for_good(order.force());
   order.set_term(disk.term());
   return order;
 }
@@ -43,7 +43,7 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
   disk.set_removed(true);
   disk.set_made_temporary(true);
   disk.clear_attachments();
-  meta::take_name(transaction, disk, std::nullopt);
+  meta::take_name(transaction, disk);
   meta::mark_temporary(transaction, disk.intent(), disk);
   transaction.put(meta::disks() / disk.id(), disk);
 }

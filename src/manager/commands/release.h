@@ -17,8 +17,7 @@ Task<bool> rescue(Context& context, pb::Disk disk);
 enum class Clients : uint8_t {
   kRefuse,  // with kBusy
   kSpare,   // likewise, though the command was forced: the disk has changed hands since it began
-  kCutOff,
-  kEnd,  // the contents are about to change, and the client must not reconnect to them
+  kEnd,     // it is cut off, and never reconnects
 };
 
 // One step towards a disk with no owner. Returns whether that step was the owner's letting go.

@@ -75,7 +75,7 @@ Task<bool> try_restore(Context& context, const Trashed& seen, const std::string&
     co_await meta::forget_stops_in_snapshots(context.meta, disk->record.id());
     disk->record.clear_stopped_vms();
   }
-  meta::take_name(transaction, disk->record, co_await reader.get(meta::pins() / name));
+  meta::take_name(transaction, disk->record);
   transaction.put(meta::receipt(intent), {});
   co_return co_await commit_with_disk(transaction, *disk);
 }

@@ -18,9 +18,6 @@ class Reservations {
   uint64_t renew(const pb::RoomRequest& request, Space::Room room, Time now);
   // What a host has appended since it last released anything.
   uint64_t& unreleased(SessionId session, Time now);
-  // One of 0.8.2 or earlier, which asks for no room.
-  void note_older_host(Time now) { older_host_until_ = now + 10min; }
-  bool has_older_host(Time now) const { return now < older_host_until_; }
 
  private:
   struct Reservation {
@@ -34,7 +31,6 @@ class Reservations {
   uint64_t bytes_ = 0;  // of all
   absl::flat_hash_map<SessionId, Reservation> unreleased_;
   Time next_sweep_;
-  Time older_host_until_ = Time::min();
 };
 
 }  // namespace millpond::logstore

@@ -145,7 +145,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
     pb::Figures figures;
     *figures.mutable_log() = report();
     figures.mutable_log()->clear_renewals();
-    figures.set_all_hosts_poll(!reservations_.has_older_host(env_.now()));
+    figures.set_all_hosts_poll(true);
     return cluster::stamped(env_, std::move(figures));
   });
   router_.on(log::kStillHere, [this](const ConnectionPtr& from, const pb::StillHere& here) {
@@ -327,8 +327,6 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
     const bool is_barred = stranded > 0 && has_had_its_part(request.session(), held);
     const Space::Room room = is_barred ? Space::Room() : writer_.room();
     reply.set_room(reservations_.renew(request.room(), room, now));
-  } else {
-    reservations_.note_older_host(now);
   }
   // Requests for room alone come just after a burst, and would show the governor only the peaks.
   const bool is_for_room = request.has_room() && request.disks().empty() && request.weight() > 0;

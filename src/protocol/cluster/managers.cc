@@ -143,8 +143,6 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_cluster(directory_.view().cluster());
   pulse.set_leap(directory_.view().leap());
   pulse.set_groups_tag(groups_tag_);
-  pulse.set_takes_changed_groups(true);
-  pulse.set_takes_changed_nodes(true);
   pulse.set_may_rest(manager.gist != 0);
   rpc::Caller& peer = network_.peer(manager.address, kUrgentLane);
   const Time asked = network_.env().now();

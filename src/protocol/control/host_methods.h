@@ -54,9 +54,6 @@ inline constexpr rpc::Method<pb::VmOrder, pb::Done> kUnplugFromVm{0x0529, rpc::k
 // The VM `running` has stopped with no save, and has not migrated. Carries out `disk on-stop`,
 // unless a save of it has been vouched for, or another has run since.
 inline constexpr rpc::Method<pb::VmOrder, pb::Done> kEndVm{0x052a, rpc::kToHosts};
-// Only hosts before 0.8.1 serve this. They take any memory of a stopped VM for a save, unless its
-// stamp has a lower serial than `resumes`.
-inline constexpr rpc::Method<pb::VmOrder, pb::Done> kVoidStamps{0x052f, rpc::kToHosts};
 // To the host of a migration's source. Returns once all of the VM's disks are its destination's.
 // Throws kBusy while the source may run, or if none of them ever will be.
 inline constexpr rpc::Method<pb::DetachOrder, pb::Done> kHandOverVm{

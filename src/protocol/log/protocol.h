@@ -21,7 +21,7 @@ constexpr uint64_t room_for(uint64_t data_bytes) { return data_bytes + kBlockByt
 // record. A record may arrive more than once, and out of order.
 inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301, rpc::kFromCheckedHosts};
 inline constexpr size_t kBootIdBytes = 16;
-// The same, with the record's data packed: see packing.h. Only for a node that says it unpacks.
+// The same, with the record's data packed: see packing.h.
 inline constexpr rpc::Notice<rpc::Raw> kAppendPacked{0x0320, rpc::kFromCheckedHosts};
 
 enum class Verdict : uint64_t {

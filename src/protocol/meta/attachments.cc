@@ -9,7 +9,6 @@
 #include "protocol/meta/migration.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
-#include "runtime/base/mix.h"
 
 namespace millpond::meta {
 namespace {
@@ -22,8 +21,7 @@ constexpr ptrdiff_t kMostAwaited = 256;
 void retire(pb::Disk& disk, pb::Attachment& attachment, LastRecord last) {
   const bool writes = attachment.role() == pb::Attachment::WRITER;
   if (writes || is_active(disk, attachment)) note_stop(disk, attachment, last);
-  // A host of 0.6.0 marks a source that it has ended with the migration too.
-  if (attachment.state() <= pb::Attachment::IDLE && is_pending(disk, attachment.migration())) {
+  if (is_pending(disk, attachment.migration())) {
     disk.mutable_migration()->clear_to();
   }
   attachment.clear_migration();
@@ -180,14 +178,9 @@ void make_idle(pb::Disk& disk, pb::Attachment& attachment, LastRecord last) {
 }
 
 void end_attachments(pb::Disk& disk, const AttachmentFilter& doomed, LastRecord last) {
-  for (pb::Attachment* attachment : select(disk, doomed)) {
-    retire(disk, *attachment, last);
-    const bool has_token = attachment->client().token() != 0;
-    attachment->set_state(has_token ? pb::Attachment::ENDED_TOKEN : pb::Attachment::ENDED);
-  }
+  erase_attachments(disk, doomed, last);
   remove_if(disk, [&](const pb::Attachment& attachment) {
-    return !is_live(disk, attachment) && !attachment.client().id().empty() &&
-           attachment.role() != pb::Attachment::WRITER;
+    return !is_live(disk, attachment) && attachment.role() != pb::Attachment::WRITER;
   });
 }
 
@@ -197,57 +190,6 @@ void erase_attachments(pb::Disk& disk, const AttachmentFilter& doomed, LastRecor
     attachment->clear_client();
   }
   remove_if(disk, [](const pb::Attachment& attachment) { return !attachment.has_client(); });
-}
-
-void cut_off(pb::Disk& disk, const AttachmentFilter& doomed, LastRecord last) {
-  const auto may_return = [&](const pb::Attachment& attachment) {
-    return came_by_name(attachment) && state_of(disk, attachment) != pb::Attachment::NEXT;
-  };
-  for (pb::Attachment* attachment : select(disk, doomed)) {
-    if (may_return(*attachment) && is_active(disk, *attachment)) make_idle(disk, *attachment, last);
-  }
-  const auto ends = [&](const pb::Attachment& attachment) {
-    return (!doomed || doomed(attachment)) && !may_return(attachment);
-  };
-  end_attachments(disk, ends, last);
-}
-
-pb::Pins pins_of(const pb::Disk& disk) {
-  pb::Pins pins;
-  pins.set_name(disk.name());
-  for (const pb::Attachment& attachment : disk.attachments()) {
-    if (came_by_name(attachment) && attachment.client().has_process()) {
-      pb::Attachment& pin = *pins.add_attachments() = attachment;
-      pin.set_state(pb::Attachment::ENDED);
-      pin.clear_may_move();
-    }
-  }
-  return pins;
-}
-
-void inherit(pb::Disk& disk, const pb::Pins& pins) {
-  for (const pb::Attachment& pin : pins.attachments()) {
-    if (find_attachment(disk, pin.client()) == nullptr) *disk.add_attachments() = pin;
-  }
-}
-
-void unpin(pb::Disk& disk, const Processes& processes, const std::string& host) {
-  const auto is_theirs = [&](const pb::Attachment& attachment) {
-    return !is_live(disk, attachment) && is_among(attachment.client(), processes);
-  };
-  erase_attachments(disk, [&](const pb::Attachment& attachment) {
-    return is_theirs(attachment) && attachment.client().host() == host;
-  });
-  for (pb::Attachment* pin : select(disk, is_theirs)) pin->set_may_move(true);
-}
-
-uint64_t make_token(const pb::Disk& disk, uint32_t chance) {
-  const uint64_t upper = uint64_t{std::max(chance, 1U)} << 32;
-  return upper | static_cast<uint32_t>(mix(mix(disk.id(), disk.intent()), upper));
-}
-
-bool token_fits(const pb::Disk& disk, uint64_t token) {
-  return make_token(disk, token >> 32) == token;
 }
 
 }  // namespace millpond::meta

@@ -3,9 +3,7 @@
 // reconnects only at its next request. All active attachments of a disk are on one host.
 //
 // Only that host can see a client let go or exit, so whoever finds an attachment in the way asks
-// it. If it is silent, the attachment may be ended. One that has ended never returns. If its client
-// came by the disk's plain name, it stays as a pin for as long as that client may run, and follows
-// the name to the next disk that has it.
+// it. If it is silent, the attachment may be ended. One that has ended never returns.
 #pragma once
 
 #include <functional>
@@ -38,7 +36,7 @@ std::string client_text(const pb::Attachment& attachment);
 // An idle one, with a fresh id. `add_attachment` puts it in a record.
 pb::Attachment new_attachment(Env& env, const std::string& host, pb::Attachment::Kind kind);
 pb::Attachment::Kind kind_of(const pb::Attachment& attachment);
-// It has neither an id nor a token.
+// It has neither an id nor a token: a host of 0.8.4 has recorded it for a process that runs on.
 bool came_by_name(const pb::Attachment& attachment);
 std::string export_name(const pb::Disk& disk, const pb::Attachment& attachment);
 
@@ -66,20 +64,8 @@ bool may_have_written(const pb::Attachment& attachment, LastRecord last);
 pb::Attachment& add_attachment(pb::Disk& disk, pb::Attachment attachment);
 // For an active one.
 void make_idle(pb::Disk& disk, pb::Attachment& attachment, LastRecord last);
-// These also end the migration of one that is next. The second leaves no pins.
+// These also end the migration of one that is next. The first also drops any that had ended.
 void end_attachments(pb::Disk& disk, const AttachmentFilter& doomed = {}, LastRecord last = {});
 void erase_attachments(pb::Disk& disk, const AttachmentFilter& doomed, LastRecord last = {});
-// For a forced detach, after which only a client that came by name may return.
-void cut_off(pb::Disk& disk, const AttachmentFilter& doomed = {}, LastRecord last = {});
-
-// Of a disk whose attachments have ended: those whom the next disk of its name must keep out.
-pb::Pins pins_of(const pb::Disk& disk);
-void inherit(pb::Disk& disk, const pb::Pins& pins);
-// Lets them come by name on `host`. They stay out of the other hosts that they have left.
-void unpin(pb::Disk& disk, const Processes& processes, const std::string& host);
-
-// A token of 0.6.0 is `chance` and a check that ties it to the disk's present incarnation.
-uint64_t make_token(const pb::Disk& disk, uint32_t chance);
-bool token_fits(const pb::Disk& disk, uint64_t token);
 
 }  // namespace millpond::meta

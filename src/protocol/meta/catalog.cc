@@ -145,16 +145,11 @@ bool is_being_imported(const pb::Disk& disk) {
          local_name(tenant_of(disk.name()), disk.name()).starts_with("importing-");
 }
 
-void take_name(Transaction& transaction, pb::Disk& disk,
-               const std::optional<Versioned<pb::Pins>>& former) {
+void take_name(Transaction& transaction, const pb::Disk& disk) {
   pb::DiskRef ref;
   ref.set_disk(disk.id());
   transaction.expect(disk_names() / disk.name(), 0);
   transaction.put(disk_names() / disk.name(), ref);
-  transaction.expect(pins() / disk.name(), former ? former->revision : 0);
-  if (!former) return;
-  inherit(disk, former->record);
-  transaction.erase(pins() / disk.name());
 }
 
 void mark_temporary(Transaction& transaction, uint64_t intent, const pb::Disk& disk,
@@ -176,8 +171,6 @@ void list_as_owned(Transaction& transaction, const pb::Disk& disk) {
 
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
-  const pb::Pins former = pins_of(disk);
-  if (!former.attachments().empty()) transaction.put(pins() / disk.name(), former);
   // Clones share an intent, and commits that change one key cannot share a batch.
   if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
 }

@@ -53,10 +53,9 @@ pb::Layer new_layer(Env& env, DiskId disk, const pb::Layer* parent);
 // The same, and billed to the disk's tenant.
 pb::Layer new_layer(Env& env, const pb::Disk& disk, const pb::Layer* parent);
 
-// Has `transaction` give `disk` the name in its record, which it expects to be free. The disk
-// inherits `former`, the name's entry among pins(). The caller puts the record.
-void take_name(Transaction& transaction, pb::Disk& disk,
-               const std::optional<Versioned<pb::Pins>>& former);
+// Has `transaction` give `disk` the name in its record, which it expects to be free. The caller
+// puts the record.
+void take_name(Transaction& transaction, const pb::Disk& disk);
 
 bool is_being_imported(const pb::Disk& disk);
 

@@ -5,15 +5,6 @@
 namespace millpond::meta {
 namespace {
 
-pb::Migration& renew(pb::Disk& disk, uint64_t id, const std::string& host) {
-  cancel_migration(disk);
-  pb::Migration& migration = *disk.mutable_migration();
-  migration.Clear();
-  migration.set_id(id);
-  migration.set_to(host);
-  return migration;
-}
-
 bool may_have_stayed(const Env& env, const pb::Attachment& source) {
   const pb::Process& vm = source.client().process();
   return vm.boot() != env.boot() || env.read_pid_file(stay_file(source.pid_file())) == vm.pid();
@@ -39,13 +30,7 @@ bool admits(const pb::Disk& disk, uint64_t migration) {
   return is_pending(disk, migration) || find_destination(disk, migration) != nullptr;
 }
 
-bool awaits_client_by_name(const pb::Disk& disk, int64_t now) {
-  const pb::Migration& migration = disk.migration();
-  return !migration.to().empty() && !migration.for_attachment() && !migration.has_client() &&
-         now <= migration.lapses_there();
-}
-
-// A writer follows the writer. Where clients come by name, that may not have shown itself yet.
+// A writer follows the writer. One that came by name may not have shown itself yet.
 bool may_be_source(const pb::Attachment& active, const pb::Attachment& next) {
   return next.role() == pb::Attachment::READER || active.role() == pb::Attachment::WRITER ||
          active.is_backing() ||
@@ -95,14 +80,13 @@ uint32_t shown_media(const Env& env, const std::string& pid_file, const pb::Proc
 }
 
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination) {
-  renew(disk, migration, destination.client().host()).set_for_attachment(true);
+  cancel_migration(disk);
+  pb::Migration& begun = *disk.mutable_migration() = {};
+  begun.set_id(migration);
+  begun.set_to(destination.client().host());
+  begun.set_for_attachment(true);
   destination.set_migration(migration);
   add_attachment(disk, std::move(destination));
-}
-
-void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,
-                             int64_t now_there) {
-  renew(disk, migration, host).set_lapses_there(now_there + kSecondsToComeByName);
 }
 
 void cancel_migration(pb::Disk& disk) {

@@ -5,9 +5,6 @@
 
 namespace millpond::meta {
 
-// How long a destination that comes by the disk's plain name has to open it.
-inline constexpr int64_t kSecondsToComeByName = 120;
-
 inline bool is_pending(const pb::Disk& disk, uint64_t migration) {
   return migration != 0 && disk.migration().id() == migration && !disk.migration().to().empty();
 }
@@ -18,8 +15,6 @@ const pb::Attachment* find_destination(const pb::Disk& disk, uint64_t migration)
 const pb::Attachment* find_next(const pb::Disk& disk);
 // Whether the destination of `migration` may read the disk.
 bool admits(const pb::Disk& disk, uint64_t migration);
-// Whether a client may still become the destination by the disk's name, at that Unix time there.
-bool awaits_client_by_name(const pb::Disk& disk, int64_t now);
 // Whether `next` may be following that one.
 bool may_be_source(const pb::Attachment& active, const pb::Attachment& next);
 // Whether a client that `next` is to follow may still be using the disk.
@@ -46,10 +41,8 @@ inline std::string media_link(const std::string& pid_file) { return pid_file + "
 // Zero unless it is current.
 uint32_t shown_media(const Env& env, const std::string& pid_file, const pb::Process& vm);
 
-// All three call off any earlier migration.
+// Both call off any earlier migration.
 void begin_migration(pb::Disk& disk, uint64_t migration, pb::Attachment destination);
-void begin_migration_by_name(pb::Disk& disk, uint64_t migration, const std::string& host,
-                             int64_t now_there);
 void cancel_migration(pb::Disk& disk);
 inline void call_off(pb::Disk& disk, uint64_t migration) {
   if (is_pending(disk, migration)) cancel_migration(disk);

@@ -78,7 +78,7 @@ Processes vms_of(const pb::Disk& disk) {
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
   if (attachment.incarnation() != disk.intent()) return;
   Processes processes = stopped_vms(disk, last);
-  // One that came by name may be a VM that has run since 0.6.0.
+  // One that came by name may be a VM.
   const bool may_be_vm = kind_of(attachment) != pb::Attachment::TOOL ||
                          (came_by_name(attachment) && may_have_written(attachment, last));
   const pb::Process& vm = vm_of(attachment);

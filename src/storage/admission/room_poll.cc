@@ -37,20 +37,18 @@ Task<> RoomPoll::poll() {
   probe("admission.polled_nodes");
   const Time asked = network_.env().now();
   pb::ClusterView view = directory_.view();
-  Findings findings;
+  uint64_t growth = 0;  // of all the pools
   std::vector<Task<>> calls;
   for (pb::NodeView& node : *view.mutable_nodes()) {
-    if (node.up()) calls.push_back(refresh(node, findings));
+    if (node.up()) calls.push_back(refresh(node, growth));
   }
   co_await run_all(network_.env(), std::move(calls));
-  // A host of an earlier release would keep its whole part, however much the others took.
-  if (!findings.all_hosts_poll) co_return;
-  view.set_stored_bytes(view.stored_bytes() + findings.growth / view.copies());
+  view.set_stored_bytes(view.stored_bytes() + growth / view.copies());
   guard_.note_poll(view, asked);
 }
 
 // A view also counts what a rebuild has been promised, so no pool is taken to have gained room.
-Task<> RoomPoll::refresh(pb::NodeView& node, Findings& findings) {
+Task<> RoomPoll::refresh(pb::NodeView& node, uint64_t& growth) {
   const auto ask = [this](const std::string& address) {
     return attempt(
         network_.peer(address, cluster::kQuietLane).call(cluster::kFigures, {}, kPollTimeout));
@@ -63,8 +61,7 @@ Task<> RoomPoll::refresh(pb::NodeView& node, Findings& findings) {
   if (!node.up()) co_return;
   node.set_log_debt_bytes(log->log().debt_bytes());
   const uint64_t used = std::max(node.pool_used_bytes(), pool->pool().used_bytes());
-  findings.all_hosts_poll &= log->all_hosts_poll();
-  findings.growth += used - node.pool_used_bytes();
+  growth += used - node.pool_used_bytes();
   node.set_pool_used_bytes(used);
   node.set_pool_capacity_bytes(std::min(node.pool_capacity_bytes(), pool->pool().capacity_bytes()));
 }

@@ -18,14 +18,9 @@ class RoomPoll {
            std::function<bool()> has_disks);
 
  private:
-  struct Findings {
-    uint64_t growth = 0;  // of all the pools
-    bool all_hosts_poll = true;
-  };
-
   Task<> run();
   Task<> poll();
-  Task<> refresh(pb::NodeView& node, Findings& findings);
+  Task<> refresh(pb::NodeView& node, uint64_t& growth);
 
   rpc::Network& network_;
   const cluster::Directory& directory_;

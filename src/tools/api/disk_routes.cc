@@ -167,7 +167,6 @@ Task<Json> migrate_disks(Call& call) {
   pb::MigrateRequest request;
   request.set_host(call.text("host"));
   request.set_token(call.flag("relayed"));
-  request.set_needs_id(true);
   return call.run_for_each(admin::kMigrate, request);
 }
 

@@ -88,9 +88,13 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
                   "Whether caches take all their memory at the start; default false")
       ->type_name("BOOL");
   command
-      .add_option("--open-by-name", layout.open_by_name,
-                  "Whether any disk opens by its plain name, with no `disk attach`; default false")
-      ->type_name("BOOL");
+      .add_option_function<bool>("--open-by-name",
+                                 [](bool is_on) {
+                                   if (is_on)
+                                     throw Error(Code::kInvalid, "--open-by-name: {}",
+                                                 config::kNoPlainNames);
+                                 })
+      ->group("");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");
 }

@@ -209,7 +209,6 @@ void add_attach(CLI::App& family, Context& context) {
 void add_migrate(CLI::App& family, Context& context) {
   auto& names = context.make<Names>();
   auto& request = context.make<pb::MigrateRequest>();
-  request.set_needs_id(true);
   CLI::App& command =
       add_command(family, "migrate", "Let a running VM's disks follow it to another host",
                   {"disk migrate alice --to host1 --qemu", "disk migrate alice --cancel"});

@@ -227,7 +227,7 @@ class Loader {
     host.socket_group = section.text("socket_group", "");
     if (section.has("credential_file"))
       config_.credential_files[host.name] = section.path("credential_file");
-    host.open_by_name = section.flag("open_by_name", false);
+    if (section.flag("open_by_name", false)) section.refuse("open_by_name", kNoPlainNames);
     if (section.has("remote_address")) {
       host.remote_address = own_address(section, "remote_address");
       host.remote_key_file = section.path("remote_key_file");

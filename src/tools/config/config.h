@@ -24,6 +24,10 @@ inline constexpr size_t kMaxSocketPath = 107;
 inline constexpr const char* kUsualData = "/var/lib/millpond";
 inline constexpr const char* kUsualSocket = "/run/millpond/nbd.sock";
 
+inline constexpr const char* kNoPlainNames =
+    "opening by name has been removed. Turn it off, and give each client the name that `millpond "
+    "disk attach` prints: see the changelog's upgrade steps for 0.9.0";
+
 struct Manager {
   std::string name;
   manager::Options options;

@@ -149,13 +149,7 @@ class Planner {
 
   // New hosts get their share of the machine, or what the first host has if that is less.
   void plan_hosts() {
-    bool open_by_name = layout_.open_by_name.value_or(false);
     for (const host::Options& host : old_.hosts) {
-      if (!layout_.open_by_name && draft_.has("host", host.name, "open_by_name")) {
-        open_by_name = host.open_by_name;
-      } else {
-        draft_.set("host", host.name, {"open_by_name", open_by_name});
-      }
       adjust("host", host.name, "memory", layout_.host_memory_bytes, host.memory_bytes);
       if (layout_.host_cache_bytes) set_cache(host.name, *layout_.host_cache_bytes);
     }
@@ -174,7 +168,6 @@ class Planner {
                  {{"address", ports_.take()},
                   {"metrics_address", ports_.take()},
                   {"socket", socket_for(name)},
-                  {"open_by_name", open_by_name},
                   {"credential_file", name + ".credential"},
                   {"memory", exact_size(layout_.host_memory_bytes.value_or(memory))}});
       set_cache(name, layout_.host_cache_bytes.value_or(cache));

@@ -23,7 +23,6 @@ struct Layout {
   std::optional<uint64_t> host_memory_bytes;
   std::optional<uint64_t> host_cache_bytes;  // zero for none
   std::optional<bool> commit_memory;
-  std::optional<bool> open_by_name;
   std::optional<Duration> repair_delay;
 };
 

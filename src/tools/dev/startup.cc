@@ -3,7 +3,6 @@
 #include "host/disk/budget.h"
 #include "manager/etcd/roll_call.h"
 #include "protocol/admin/client.h"
-#include "protocol/admin/credentials.h"
 #include "protocol/admin/recovery.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/files.h"
@@ -61,7 +60,6 @@ class Watch {
       if (is_whole() || (status_.health() == "degraded" && !can_be_ok)) break;
       co_await network.env().sleep(kPollInterval);
     }
-    co_await allow_every_name(network);
   }
 
   const std::string& waiting_for() const { return waiting_for_; }
@@ -105,18 +103,6 @@ class Watch {
         if (resident >= wanted || (resident >= wanted / 10 * 9 && resident == before)) break;
         before = resident;
       }
-    }
-  }
-
-  Task<> allow_every_name(rpc::Network& network) {
-    admin::Client client(network, config_.manager_addresses);
-    for (const host::Options& host : config_.hosts) {
-      if (!host.open_by_name || !config_.credential_files.contains(host.name)) continue;
-      pb::AllowRequest request;
-      request.set_name(host.name);
-      request.add_patterns("*");
-      request.set_if_unset(true);
-      co_await client.call(admin::kAllowHost, std::move(request));
     }
   }
 

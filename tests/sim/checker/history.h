@@ -179,7 +179,7 @@ struct History {
 
   int copies = 2;
   bool pool_may_fill = false;
-  bool open_by_name = true;
+  bool names_attachments = true;           // a test of the checker may leave out how clients came
   std::deque<Interval> full_file_systems;  // until the hosts can know that there is room again
   std::deque<Interval> faults;             // in the order of their starts
   std::deque<Disk> disks;

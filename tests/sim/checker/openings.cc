@@ -25,7 +25,7 @@ class Openings {
   // What is wrong with it, if anything is.
   std::string_view objection_to(const History::Session& session) const {
     const History::Attachment* own = history_.attachment_of(session.client);
-    if (own == nullptr) return history_.open_by_name ? "" : "was opened with no attachment";
+    if (own == nullptr) return history_.names_attachments ? "was opened with no attachment" : "";
     if (own->host != session.host) return "was opened by an attachment of another host";
     if (own->kind == History::Attachment::kSnapshot) return "";
     if (was_ended_by_command(history_, *own, session.dialled) || was_replaced(*own, session)) {

@@ -86,7 +86,7 @@ class Excuses {
     };
     return std::ranges::any_of(history_.commands, forces) || had_company(time, [&](size_t other) {
              const History::Attachment* its = history_.attachment_of(other);
-             if (its == nullptr) return history_.open_by_name;
+             if (its == nullptr) return false;
              return its == own_ || (its->migration && history_.may_write_from(other) < time.end);
            });
   }

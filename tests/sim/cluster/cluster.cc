@@ -237,7 +237,6 @@ Task<> Cluster::run_role(Member& member) {
                           .memory_bytes = plan_.host_bytes,
                           .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
                           .cache_bytes = plan_.host_cache_bytes};
-    options.open_by_name = plan_.open_by_name;
     options.confirm_reads = plan_.confirm_reads;
     options.unused_stay = plan_.unused_stay;
     options.loops = {

@@ -5,6 +5,7 @@
 #include "protocol/admin/methods.h"
 #include "protocol/admin/tenants.h"
 #include "protocol/meta/tenants.h"
+#include "sim/cluster/tool.h"
 
 namespace millpond::sim {
 namespace {
@@ -59,8 +60,7 @@ Task<> Crowd::make_image() {
   disk.set_name("image");
   disk.set_size(kImageBytes);
   co_await stage_.admin.call(admin::kCreateDisk, disk);
-  NbdClient client = co_await NbdClient::open(stage_.env, Cluster::socket_of(Cluster::host_name(0)),
-                                              "image", false);
+  NbdClient client = co_await attach_and_open(stage_, "image", Cluster::host_name(0));
   // The image does not compress, so a read takes its full size of caches and links.
   Bytes noise = Bytes::allocate(kMiB);
   for (uint64_t at = 0; at < noise.size(); at += kVariedBytes) {
@@ -95,8 +95,7 @@ Task<> Crowd::add(Habit habit) {
 }
 
 Task<> Crowd::open(Desktop& desktop, std::string disk, size_t host) {
-  desktop.client = co_await NbdClient::open(
-      stage_.env, Cluster::socket_of(Cluster::host_name(host)), std::move(disk), false);
+  desktop.client = co_await attach_and_open(stage_, std::move(disk), Cluster::host_name(host));
 }
 
 void Crowd::start() {

@@ -29,7 +29,6 @@ Task<> create_disks(Stage& stage) {
 }
 
 Task<Target> name_for_guest(Stage& stage, Operator& people, size_t disk, size_t host) {
-  if (stage.plan.open_by_name) co_return Target{.disk = disk, .host = host};
   const std::optional<Target> target = co_await people.attach(disk, host, false);
   if (!target) throw Error(Code::kUnavailable, "d{} cannot be attached to host{}", disk, host);
   co_return *target;

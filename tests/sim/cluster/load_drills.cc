@@ -8,6 +8,7 @@
 #include "runtime/base/probe.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/crowd.h"
+#include "sim/cluster/tool.h"
 
 namespace millpond::sim {
 namespace {
@@ -477,7 +478,7 @@ Task<> serve_again(Stage& stage, std::string name) {
     const std::vector<pb::Disk> disks = stage.cluster.store().records(meta::disks());
     owner = std::ranges::find(disks, name, &pb::Disk::name)->owner();
   }
-  NbdClient client = co_await NbdClient::open(stage.env, Cluster::socket_of(owner), name, false);
+  NbdClient client = co_await attach_and_open(stage, name, owner);
   client.send({.command = nbd::kCmdRead, .length = kBlockBytes}, {});
   CHECK((co_await client.receive()).error == 0);
 }

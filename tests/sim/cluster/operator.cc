@@ -133,12 +133,11 @@ Task<> Operator::start_client(TaskGroup& group, size_t disk, size_t host, bool f
   const bool by_libvirt = random_.chance(stage_.plan.libvirt_share);
   const Kind kind =
       random_.chance(0.2) ? Kind::kRelayed : random_.one_of({Kind::kVm, Kind::kVm, Kind::kTool});
-  const bool needs_name = !by_libvirt && (!stage_.plan.open_by_name || kind == Kind::kRelayed);
   Target target{.disk = disk, .host = host};
-  if (needs_name || force || random_.chance(0.3)) {
+  if (!by_libvirt || force || random_.chance(0.3)) {
     const std::optional<Target> given =
         co_await attach(disk, host, force, by_libvirt ? std::nullopt : std::optional(kind));
-    if (needs_name && !given) co_return;
+    if (!by_libvirt && !given) co_return;
     target = given.value_or(target);
   }
   if (stage_.calm) co_return;
@@ -216,7 +215,6 @@ Task<std::optional<Target>> Operator::attach(size_t disk, size_t host, bool forc
 
 Task<std::optional<Target>> Operator::attach_snapshot(size_t snapshot, size_t host) {
   const History::Snapshot& wanted = stage_.history.snapshots[snapshot];
-  if (stage_.plan.open_by_name) co_return Target{wanted.disk, snapshot, host};
   pb::AttachRequest request;
   request.add_names(wanted.name);
   request.set_host(Cluster::host_name(host));
@@ -401,7 +399,6 @@ Task<std::optional<Target>> Operator::allow_migration(size_t disk, std::optional
   request.add_names(stage_.history.disks[disk].name);
   if (host) request.set_host(Cluster::host_name(*host));
   request.set_token(host && random_.chance(0.2));
-  request.set_needs_id(stage_.history.migrations.size() % 2 == 0);
   const size_t index = stage_.history.migrations.size();
   History::Migration& record = stage_.history.migrations.emplace_back(
       History::Migration{disk, host, {.start = stage_.tick()}});
@@ -434,11 +431,8 @@ Task<> Operator::migrate() {
   if (!target || stage_.calm) co_return;
   const Duration copying = random_.chance(0.2) ? 0ms : random_.between(0ms, 2s);
   // Two clients with one relayed name would pass for each other.
-  const bool is_relayed =
-      target->attachment && stage_.history.attachments[*target->attachment].kind == Kind::kRelayed;
+  const bool is_relayed = stage_.history.attachments[*target->attachment].kind == Kind::kRelayed;
   const uint64_t connections = is_relayed ? 1 : random_.one_of({1, 1, 1, 2});
-  if (connections > 1 && !target->attachment && random_.chance(0.7))
-    target->machine = std::make_shared<Machine>(stage_, *target);
   for (uint64_t i = 0; i < connections; ++i) {
     tasks_.spawn(live(stage_, *target, stage_.env.now() + copying));
   }

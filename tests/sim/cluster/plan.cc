@@ -55,9 +55,9 @@ Plan Plan::draw(Random& random) {
     plan.more_thread_pairs = random.one_of({0, 1});
   }
   plan.host_cache_bytes = random.one_of({0, 3, 16}) * kMiB;
-  plan.open_by_name = random.chance(0.25);
-  plan.libvirt_share = plan.open_by_name ? 0 : random.one_of({0.0, 0.3, 0.9});
-  plan.allows_all = plan.open_by_name || plan.libvirt_share > 0;
+  plan.allows_all = random.chance(0.25);
+  plan.libvirt_share = plan.allows_all ? 0 : random.one_of({0.0, 0.3, 0.9});
+  plan.allows_all |= plan.libvirt_share > 0;
   plan.stranger_gap = random.one_of<Duration>({100ms, 1s, 5s});
   if (random.chance(plan.drill ? 0.4 : 0.15)) {
     plan.racks = static_cast<int>(random.between(plan.copies + 1, 4));
@@ -79,10 +79,9 @@ std::string Plan::describe() const {
   return fmt::format(
       "{} copies on {} nodes with {} drives each, {} hosts, {} managers; logs of {} MiB, pools of "
       "{} MiB, hosts of {} "
-      "MiB; destage limit {}; repair after {} s; {} streams of faults for {} ms{}{}",
+      "MiB; destage limit {}; repair after {} s; {} streams of faults for {} ms{}",
       copies, nodes, 1 + more_drives, hosts, managers, log_bytes / kMiB, pool_bytes / kMiB,
       host_bytes / kMiB, destage_limit, repair_delay / 1s, fault_streams, chaos / 1ms,
-      open_by_name ? "; disks open by name" : "",
       racks == 0 ? "" : fmt::format("; {} racks", racks));
 }
 

@@ -36,7 +36,6 @@ struct Plan {
   Duration repair_delay;
   bool pool_may_fill;
   bool keeps_rebuild_room = true;
-  bool open_by_name = true;
   bool confirm_reads = true;
   Duration unused_stay = 1min;
   bool has_credentials = true;  // each host, in place of the cluster's key

@@ -28,9 +28,7 @@ struct Stage {
   const Plan& plan;
   Random& random = world.random();
   Cluster cluster{world, plan};
-  History history{.copies = plan.copies,
-                  .pool_may_fill = plan.pool_may_fill,
-                  .open_by_name = plan.open_by_name};
+  History history{.copies = plan.copies, .pool_may_fill = plan.pool_may_fill};
 
   // Every actor runs on this process, which no fault touches.
   Process& process = world.process("users");

@@ -10,7 +10,7 @@ namespace {
 
 std::optional<Target> plain_name(Stage& stage) {
   const History& history = stage.history;
-  if (history.open_by_name || history.disks.empty()) return std::nullopt;
+  if (history.disks.empty()) return std::nullopt;
   Target target{.disk = stage.random.below(history.disks.size()),
                 .host = stage.random.below(stage.plan.hosts)};
   if (!history.snapshots.empty() && stage.random.chance(0.3)) {

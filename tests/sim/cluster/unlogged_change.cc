@@ -21,12 +21,11 @@ std::optional<Record> record_as_of(const MemoryStore& store, const std::string& 
   return record;
 }
 
-// Those that hosts make unasked are for a plain name, or for libvirt's hook.
+// Those that hosts make unasked are for libvirt's hook.
 bool gains_ordered_attachment(const pb::Disk& before, const pb::Disk& after) {
   return std::ranges::any_of(after.attachments(), [&](const pb::Attachment& each) {
     const auto is_it = [&](const auto& old) { return old.client().id() == each.client().id(); };
-    return !each.client().id().empty() && each.pid_file().empty() &&
-           std::ranges::none_of(before.attachments(), is_it);
+    return each.pid_file().empty() && std::ranges::none_of(before.attachments(), is_it);
   });
 }
 

@@ -147,6 +147,13 @@ TEST(Config, HasHostsConfirmReadsByDefault) {
   EXPECT_TRUE(Draft(kFile, kSample).parse().hosts[0].confirm_reads);
 }
 
+TEST(Config, RefusesOpeningByNameOnlyWhereItIsOn) {
+  EXPECT_THAT(mistake("[host.a]", "[host.a]\nopen_by_name = true"), HasSubstr("upgrade steps"));
+  Draft off(kFile, kSample);
+  off.set("host", "a", {"open_by_name", false});
+  EXPECT_EQ(off.parse().hosts.size(), 1);
+}
+
 TEST(Config, GivesAHostThatSystemdRunsACacheFile) {
   EXPECT_EQ(Draft(kFile, kSample).parse().hosts[0].cache_path, "");
   setenv("STATE_DIRECTORY", "/var/lib/millpond", 1);

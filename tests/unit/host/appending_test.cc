@@ -21,7 +21,7 @@ TEST_P(Appending, AWriteIsNotReadBeforeItsSecondCopy) {
 // Only such a host answers a read while two of its logs are silent.
 class AppendingUnconfirmed : public Site {
  protected:
-  AppendingUnconfirmed() : Site(256 * kMiB, 4 * kMiB, true, /*confirm_reads=*/false) {}
+  AppendingUnconfirmed() : Site(256 * kMiB, 4 * kMiB, /*confirm_reads=*/false) {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, AppendingUnconfirmed, kSeeds);
 

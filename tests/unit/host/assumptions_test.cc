@@ -8,8 +8,7 @@ namespace {
 
 class Assumptions : public Site {
  protected:
-  explicit Assumptions(bool confirm_reads = true)
-      : Site(256 * kMiB, 4 * kMiB, true, confirm_reads) {}
+  explicit Assumptions(bool confirm_reads = true) : Site(256 * kMiB, 4 * kMiB, confirm_reads) {}
 
   // Meanwhile another host takes the disk, and writes.
   void stop_the_clock() {

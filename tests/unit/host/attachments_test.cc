@@ -9,8 +9,6 @@ constexpr auto kTool = pb::Attachment::TOOL;
 
 class Attachments : public ClientsSite {
  protected:
-  Attachments() : ClientsSite(/*open_by_name=*/false) {}
-
   void expect_ended(const std::string& name, const ProcessName& process) {
     for (const size_t index : {0, 1, 2}) {
       EXPECT_FALSE(try_open(index, name, process));

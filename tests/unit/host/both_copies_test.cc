@@ -215,9 +215,9 @@ TEST_P(BothCopies, ALossThatOnlyAMarkShowsCanBeAccepted) {
   ASSERT_TRUE(is_down_for_a_loss());
   accept_loss();
   const sim::Program fresh(wires);
-  EXPECT_EQ(open(1, "d", fresh.name())->read(0), 1);
+  EXPECT_EQ(open_as_tool(1, "d", fresh.name())->read(0), 1);
   crash([] {});
-  EXPECT_EQ(open(1, "d", fresh.name())->read(0), 1) << "the mark has ended with its epoch";
+  EXPECT_EQ(open_as_tool(1, "d", fresh.name())->read(0), 1) << "the mark has ended with its epoch";
 }
 
 TEST_P(BothCopies, NodesWaitForALateMountAndSoItHidesNoWrite) {

@@ -108,13 +108,13 @@ TEST_P(Checking, AfterItABadRecordInALogIsNeededNoMore) {
   EXPECT_EQ(open(1)->read_bytes(0).text(), noise(1).text());
 }
 
-// Sixteen disks whose pools are slow to read. The first block of "d" is lost.
+// Many disks, whose pools are slow to read. The first block of "d" is lost.
 class LongCheck : public Checking {
  protected:
   LongCheck() {
     client->write_bytes(0, noise(1, 64 * kBlockBytes));
     pb::DetachRequest others;
-    for (int i = 0; i < 16; ++i) {
+    for (int i = 0; i < 32; ++i) {
       others.add_names(fmt::format("other{}", i));
       create(others.names(i));
       open(i % 3, others.names(i))->write_bytes(0, noise(2 + i, 16 * kBlockBytes));
@@ -393,7 +393,8 @@ TEST_P(Checking, AcceptingALossKeepsWhatHasComeBack) {
   world.run_for(1min);
   ASSERT_NE(record().loss(), "");
   accept_loss();
-  EXPECT_EQ(open(1, "d", sim::Program(wires).name())->read_bytes(0).text(), noise(1).text());
+  EXPECT_EQ(open_as_tool(1, "d", sim::Program(wires).name())->read_bytes(0).text(),
+            noise(1).text());
 }
 
 TEST_P(Checking, AMapThatIsOutOfReachIsNamedWithoutAWait) {

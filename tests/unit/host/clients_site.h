@@ -17,10 +17,11 @@ class ClientsSite : public Site {
  protected:
   using Process = std::unique_ptr<sim::Program>;
 
-  explicit ClientsSite(bool open_by_name = true) : Site(256 * kMiB, 4 * kMiB, open_by_name) {
+  explicit ClientsSite(pb::Attachment::Kind kind = pb::Attachment::VM) {
     client.reset();
     world.run_for(100ms);
-    vms_name = name_for(pb::Attachment::VM, 0);
+    vms_name = kind == pb::Attachment::TOOL ? attach(0) : name_for(kind, 0);
+    given(0).clear();
     client = open(0, vms_name, vm->name());
     client->write(0, 1);
     snapshot("d@s");
@@ -64,11 +65,9 @@ class ClientsSite : public Site {
     request.set_force(force);
     return run(admin::kReset, request);
   }
-  std::string migrate(size_t to, bool incoming_only = false) {
-    pb::MigrateRequest request;
-    request.set_incoming_only(incoming_only);
-    request.set_host(host(to).name());
-    return run(admin::kMigrate, request);
+  std::string migrate(size_t to) {
+    nexts_name = name_of_next(to);
+    return refusal;
   }
   void remove() {
     ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
@@ -95,7 +94,6 @@ class ClientsSite : public Site {
   std::string name_of_next(size_t to) {
     pb::MigrateRequest request;
     request.set_host(host(to).name());
-    request.set_needs_id(true);
     return printed(admin::kMigrate, request, "d");
   }
   template <class Request>
@@ -106,7 +104,7 @@ class ClientsSite : public Site {
     refusal = outcome.error();
     return outcome.export_name().empty() && refusal.empty() ? name : outcome.export_name();
   }
-  // Stores what 0.6.0 would have.
+  // Stores it, as an earlier release might have.
   void plant(const pb::Disk& disk) {
     pb::CommitRequest commit;
     pb::Entry& put = *commit.add_puts();
@@ -130,10 +128,9 @@ class ClientsSite : public Site {
     EXPECT_THAT(run(admin::kAttach, elsewhere), in_use);
     for (const size_t other : {1, 2}) {
       EXPECT_FALSE(try_open(other, "d", newcomer()));
-      EXPECT_THAT(refusal, plan.open_by_name ? in_use : HasSubstr("no attachment"));
+      EXPECT_THAT(refusal, HasSubstr("no attachment"));
     }
-    const auto twin =
-        open(0, plan.open_by_name ? "d" : name_for(pb::Attachment::TOOL, 0), newcomer());
+    const auto twin = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
     EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
     ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
     EXPECT_THAT(run(admin::kRemoveDisks), in_use);
@@ -144,6 +141,7 @@ class ClientsSite : public Site {
 
   Process vm = start();
   std::string vms_name;
+  std::string nexts_name;  // that the last `migrate` printed
 
  private:
   std::vector<Process> newcomers_;

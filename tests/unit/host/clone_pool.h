@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/cluster/tool.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -157,10 +158,8 @@ class ClonePool {
     }
   }
   Task<sim::NbdClient> connect(int host, std::string name) {
-    const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(host));
-    co_return co_await sim::NbdClient::open(
-        co_await world.wires().connect(stage.process, socket, sim::kOldProgram), name,
-        /*structured=*/true);
+    return sim::attach_and_open(stage, std::move(name), sim::Cluster::host_name(host),
+                                /*structured=*/true);
   }
 
   uint64_t pieces_ = 0;

@@ -56,6 +56,14 @@ class Credentials : public Site {
     admin::require_success(outcomes);
     return outcomes.outcomes(0).export_name().empty() ? name : outcomes.outcomes(0).export_name();
   }
+  // As libvirt's hook does on host2.
+  Result<pb::VmAttached> start_vm(const std::string& disk) {
+    pb::VmOrder start;
+    start.set_name(disk);
+    start.set_pid_file("/run/vm.pid");
+    return world.run(stage.process,
+                     attempt(stage.network.peer("host2:1").call(control::kAttachVm, start, 5s)));
+  }
   void detach_own(bool force) {
     pb::DetachRequest request;
     request.add_names("own");
@@ -408,7 +416,8 @@ TEST_P(Credentials, AHostGetsOnlyTheKeysOfItsChains) {
   EXPECT_TRUE(gets_key_of("golden"));
   EXPECT_FALSE(gets_key_of("d"));
   snapshot("d@s");
-  EXPECT_FALSE(try_open(2, "d@s"));
+  const uint64_t id = meta::id_of(cluster.store().records(meta::snapshots(record().id())).at(0));
+  EXPECT_FALSE(try_open(2, meta::with_token("d@s", id)));
   EXPECT_FALSE(gets_key_of("d"));
   EXPECT_EQ(open(2, give("d@s"))->read(0), 7);
 }
@@ -428,28 +437,26 @@ TEST_P(Credentials, AHostTakesOnlyWhatItIsGiven) {
 
   create("lab-1");
   create("other");
-  EXPECT_FALSE(try_open(2, "lab-1"));
-  EXPECT_TRUE(refusal.contains("millpond disk attach lab-1 --host host2")) << refusal;
+  EXPECT_TRUE(says(start_vm("lab-1"), "millpond disk attach lab-1 --host host2"));
   allow("lab-*");
-  EXPECT_TRUE(try_open(2, "lab-1"));
-  EXPECT_FALSE(try_open(2, "other"));
+  EXPECT_TRUE(start_vm("lab-1"));
+  EXPECT_TRUE(says(start_vm("other"), "has not been given"));
 }
 
 TEST_P(Credentials, ADiskStaysGivenUntilItIsTakenBack) {
   own->say_goodbye();
+  pb::AttachRequest xml;
+  xml.add_names("own");
+  xml.set_host("host2");
+  xml.set_for_libvirt(true);
+  admin::require_success(command(admin::kAttach, xml));
   pb::ResetRequest reset;
   reset.add_names("own");
   admin::require_success(command(admin::kReset, reset));
   detach_own(/*force=*/false);
-  pb::VmOrder start;
-  start.set_name("own");
-  start.set_pid_file("/run/vm.pid");
-  rpc::Caller& hook = stage.network.peer("host2:1");
-  EXPECT_TRUE(says(world.run(stage.process, attempt(hook.call(control::kAttachVm, start, 5s))),
-                   "it was done"));
+  EXPECT_TRUE(start_vm("own"));
   detach_own(/*force=*/true);
-  EXPECT_TRUE(says(world.run(stage.process, attempt(hook.call(control::kAttachVm, start, 5s))),
-                   "has not been given"));
+  EXPECT_TRUE(says(start_vm("own"), "has not been given"));
 }
 
 TEST_P(Credentials, AnOwnerChangesOnlyWhatIsItsToChange) {
@@ -605,7 +612,6 @@ TEST_P(Credentials, AMigrationsDestinationGetsTheKeys) {
   pb::MigrateRequest request;
   request.add_names("d");
   request.set_host("host2");
-  request.set_needs_id(true);
   const pb::Outcomes outcomes = command(admin::kMigrate, request);
   admin::require_success(outcomes);
   const auto destination = try_open(2, outcomes.outcomes(0).export_name());
@@ -659,8 +665,7 @@ TEST_P(Credentials, ALogAsksForAGrant) {
 TEST_P(Credentials, AFormerOwnerReleasesNothing) {
   const pb::Disk disk = read_disk("own");
   own->say_goodbye();
-  give("own", "host1");
-  own = open(1, "own");
+  own = open(1, give("own", "host1"));
   delay_destage(5s);
   own->write(0, 2);
   release_everything_of(disk);

@@ -64,7 +64,7 @@ TEST_P(DamagedMetadata, AChangedRecordIsNotServed) {
   const auto listed = try_command(admin::kListDisks, {});
   ASSERT_FALSE(listed);
   EXPECT_THAT(listed.error().what(), testing::HasSubstr(key + " is damaged"));
-  EXPECT_EQ(try_open(0), nullptr);
+  EXPECT_EQ(try_reconnect(0), nullptr);
 }
 
 TEST_P(DamagedMetadata, NothingIsDeletedWhileALayerIsMissing) {

@@ -10,9 +10,7 @@ namespace {
 // Leases alone must suffice while clocks run, so only the later seeds confirm reads.
 class Fencing : public Site {
  protected:
-  Fencing() : Site(256 * kMiB, 4 * kMiB, true, /*confirm_reads=*/GetParam() > 3) {
-    client->write(0, 1);
-  }
+  Fencing() : Site(256 * kMiB, 4 * kMiB, /*confirm_reads=*/GetParam() > 3) { client->write(0, 1); }
 
   // As early as can be. The old owner is to be out of the manager's reach.
   void take_over() {
@@ -117,9 +115,9 @@ TEST_P(FormerClients, LastsUntilAnAttach) {
   wires.isolate(host(0));
   open(1)->write(0, 1);
   wires.rejoin(host(0));
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   world.run_for(5s);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
 }
@@ -137,10 +135,10 @@ TEST_P(FormerClients, AStoppingHostHandsADiskOnlyToItsOwnClient) {
   TaskGroup healing(stage.env);
   healing.spawn(after(100ms, [&] { wires.heal_all(); }));
   const sim::Program other(wires);
-  EXPECT_FALSE(try_open(1, "d", other.name()));
+  EXPECT_FALSE(try_open_as_tool(1, "d", other.name()));
   open(1)->write(0, 2);
   world.run_for(10s);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
 }
 
 TEST_P(FormerClients, OutlastsAnAttachThatWasOrderedBeforeIt) {
@@ -153,7 +151,7 @@ TEST_P(FormerClients, OutlastsAnAttachThatWasOrderedBeforeIt) {
   world.run_for(5s);
   rpc::Caller& old_owner = stage.network.peer(host(0).name() + ":1");
   world.run(stage.process, old_owner.call(control::kAttach, late, kPatience));
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
 }
 
 TEST_P(FormerClients, KeepsAClientThatAResetCutOffFromTheNewContents) {
@@ -165,7 +163,7 @@ TEST_P(FormerClients, KeepsAClientThatAResetCutOffFromTheNewContents) {
   reset.set_snapshot("d@s");
   reset.set_force(true);
   admin::require_success(command(admin::kReset, reset));
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
 }
@@ -181,7 +179,7 @@ TEST_P(FormerClients, KeepsAFrozenHostsClientFromADiskThatWasRolledBack) {
   command(admin::kRollback, rollback);
   host(0).resume();
   world.run_for(2s);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
 }
@@ -198,7 +196,7 @@ TEST_P(FormerClients, KeepsARestartedHostsClientFromADiskThatWasRolledBack) {
   EXPECT_FALSE(try_command(admin::kRollback, rollback));
   detach(/*force=*/true);
   command(admin::kRollback, rollback);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 1);
 }
@@ -219,7 +217,7 @@ TEST_P(FormerClients, KeepsARestartedHostsClientFromAnImportedBackup) {
   EXPECT_FALSE(try_command(admin::kAdopt, adopt));
   detach(/*force=*/true);
   command(admin::kAdopt, adopt);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   attach(0);
   EXPECT_EQ(open(0)->read(0), 2);
 }
@@ -231,10 +229,7 @@ TEST_P(FormerClients, RefusesAnOpenThatEndsAfterAMigration) {
     const std::string name = fmt::format("e{}", lead / 1ms);
     create(name);
     const std::unique_ptr<Client> source = open(0, name);
-    pb::MigrateRequest migrate;
-    migrate.add_names(name);
-    migrate.set_host(host(1).name());
-    admin::require_success(command(admin::kMigrate, migrate));
+    allow_migration(1, name);
     const std::unique_ptr<Client> visitor = open(1, name);
     // Its write reaches the owner some time after this, and the open may come before or after.
     wires.cut(host(0), host(1));
@@ -242,7 +237,7 @@ TEST_P(FormerClients, RefusesAnOpenThatEndsAfterAMigration) {
     TaskGroup healing(stage.env);
     healing.spawn(after(300ms, [this] { wires.heal_all(); }));
     world.run_for(lead);
-    if (const std::unique_ptr<Client> latecomer = try_open(0, name)) {
+    if (const std::unique_ptr<Client> latecomer = try_open(0, given(0, name))) {
       EXPECT_EQ(record(name).attachments(0).state(), pb::Attachment::ACTIVE) << name;
     } else {
       ++refused;
@@ -254,10 +249,7 @@ TEST_P(FormerClients, RefusesAnOpenThatEndsAfterAMigration) {
 }
 
 TEST_P(FormerClients, SparesASourceWhoseDestinationLeftBeforeItWasHeard) {
-  pb::MigrateRequest migrate;
-  migrate.add_names("d");
-  migrate.set_host(host(1).name());
-  admin::require_success(command(admin::kMigrate, migrate));
+  allow_migration(1);
   std::unique_ptr<Client> visitor = open(1);
   wires.cut(host(0), host(1));
   visitor->send_write(0, 2);
@@ -281,10 +273,10 @@ TEST_P(FormerClients, SparesAHostWhoseDiskNobodyElseUsed) {
 
 TEST_P(FormerClients, HoldsOnAHostThatCannotAsk) {
   wires.cut(host(0), manager());
-  EXPECT_TRUE(try_open(0));
+  EXPECT_TRUE(try_reconnect(0));
   wires.isolate(host(0));
   open(1)->write(0, 1);
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
 }
 
 TEST_P(FormerClients, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
@@ -297,7 +289,7 @@ TEST_P(FormerClients, AHostThatCannotAskOpensNoDiskUnderANameThatItHasLost) {
   rpc::Caller& owner = stage.network.peer(host(0).name() + ":1");
   world.run(stage.process, owner.call(control::kForgetName, order, kPatience));
   wires.cut(host(0), manager());
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   EXPECT_EQ(client->read(0), 1);
 }
 
@@ -324,7 +316,7 @@ TEST_P(FormerClients, NorAfterARenameThatItNeverHeardOf) {
   };
   command(admin::kRename, rename);
   create("d");
-  EXPECT_FALSE(try_open(0));
+  EXPECT_FALSE(try_reconnect(0));
   cluster.store().on_commit = nullptr;
 }
 
@@ -333,15 +325,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FormerProcesses, kSeeds);
 
 TEST_P(FormerProcesses, AnOldOneIsRefusedByEveryHostOfItsMachineUntilItAsks) {
   attach(1, /*force=*/true);
-  EXPECT_FALSE(try_open(1, "d", vm->name()));
-  EXPECT_THAT(refusal, HasSubstr("taken from it"));
+  EXPECT_FALSE(try_open(1, vms_name, vm->name()));
+  EXPECT_THAT(refusal, HasSubstr("no attachment"));
   attach(0);
-  EXPECT_FALSE(try_open(2, "d", vm->name()));
-  pb::AttachRequest request;
-  request.set_host(host(1).name());
-  *request.add_askers() = meta::to_record(vm->name());
-  ASSERT_EQ(run(admin::kAttach, request), "");
-  open(1, "d", vm->name())->write(0, 3);
+  for (const size_t index : {0, 2}) EXPECT_FALSE(try_open(index, vms_name, vm->name()));
+  open_as_tool(1, "d", vm->name())->write(0, 3);
 }
 
 TEST_P(FormerProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
@@ -351,17 +339,18 @@ TEST_P(FormerProcesses, NorDoesItGetTheNextDiskOfThatNameThere) {
   attach(1, /*force=*/true);
   remove();
   command(admin::kCreateDisk, request);
-  EXPECT_FALSE(try_open(1, "d", vm->name()));
+  for (const size_t index : {0, 1}) EXPECT_FALSE(try_open(index, vms_name, vm->name()));
 }
 
 TEST_P(FormerProcesses, OneThatTookItsDiskAlongMayOpenItAgain) {
   ASSERT_EQ(migrate(1), "");
+  given(1, "d", vm->name()) = nexts_name;
   for (const size_t index : {1, 1, 2, 2}) {
     if (index == 2 && record().owner() == host(1).name()) {
-      client = open(1, "d", vm->name());
+      client = open_as_tool(1, "d", vm->name());
       host(1).kill();
     }
-    client = open(index, "d", vm->name());
+    client = open_as_tool(index, "d", vm->name());
     client->write(0, 3);
     client->say_goodbye();
     world.run_for(1s);

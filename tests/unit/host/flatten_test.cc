@@ -145,7 +145,7 @@ TEST_P(Flatten, CopiesWhatAResetBringsBackIntoView) {
   remove_image();
   EXPECT_EQ(final_layers().size(), 1U);
   const sim::Program next(wires);
-  expect_image_from(0, *open(2, "c", next.name()));
+  expect_image_from(0, *open_as_tool(2, "c", next.name()));
 }
 
 // Were it a clone still, a reset could go back to a layer that the cleaner is dropping.

@@ -15,17 +15,21 @@ class Force : public ClientsSite {
     cluster.store().latency = {5ms, 5ms};
     manager().network_delay = 5ms;
     int spared = 0;
-    for (Duration lead = 0ms; lead < 300ms; lead += 5ms) {
+    for (Duration lead = 0ms; lead < 500ms; lead += 5ms) {
       stop_vm();
       world.run_for(1s);
       attach(0);
       Condition ended;
       std::optional<Result<pb::Outcomes>> answer;
+      // It has begun, but is slow enough for the VM to get a name and open it.
+      request.mutable_intent()->set_revision(cluster.store().revision());
       TaskGroup commanding(stage.env);
-      commanding.spawn(deliver(stage.admin.call(method, request), answer, ended));
+      commanding.spawn(after(200ms, [&] {
+        commanding.spawn(deliver(stage.admin.call(method, request), answer, ended));
+      }));
       world.run_for(lead);
       vm = start();
-      client = try_open(0, "d", vm->name());
+      client = try_open_as_tool(0, "d", vm->name());
       const bool wrote = client && client->succeeds(client->send_write(0, 3));
       ASSERT_TRUE(eventually([&] { return answer.has_value(); }));
       if (!wrote) continue;
@@ -48,7 +52,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Force, kSeeds);
 
 TEST_P(Force, IsNotHeldUpByAVisitorThatHasGone) {
   ASSERT_EQ(migrate(1), "");
-  auto visitor = open(1, "d", newcomer());
+  auto visitor = open(1, nexts_name, newcomer());
   snapshot("d@now");
   world.run_for(2s);
   visitor->say_goodbye();
@@ -65,7 +69,7 @@ TEST_P(Force, AnAttachEndsTheAttachmentThoughTheDiskIsOnItsWayAlready) {
   for (Duration lead = 0ms; lead < 400ms; lead += 20ms) {
     stop_vm();
     vm = start();
-    client = open(0, "d", vm->name());
+    client = open_as_tool(0, "d", vm->name());
     client->write(0, 3);
     restart_host(0);
     pb::AttachOrder order;
@@ -77,7 +81,7 @@ TEST_P(Force, AnAttachEndsTheAttachmentThoughTheDiskIsOnItsWayAlready) {
     request.set_host(host(1).name());
     request.set_force(true);
     if (!run(admin::kAttach, request).empty()) continue;
-    EXPECT_FALSE(try_open(0, "d", vm->name())) << lead / 1ms;
+    EXPECT_FALSE(try_open(0, given(0, "d", vm->name()), vm->name())) << lead / 1ms;
   }
 }
 

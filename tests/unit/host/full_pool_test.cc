@@ -133,10 +133,7 @@ TEST_P(WhollyFullPool, AZeroingThatFreesBlocksGoesOnWhenNoRoomComes) {
 // EPERM would say that it has changed nothing.
 TEST_P(FullPool, ATrimThatIsPartlyDoneIsNotDeniedByAMigration) {
   fill_up();
-  pb::MigrateRequest migration;
-  migration.add_names("full");
-  migration.set_host(host(1).name());
-  admin::require_success(command(admin::kMigrate, migration));
+  allow_migration(1, "full");
   const auto visitor = open(1, "full");
   for (const sim::Member* node : nodes()) delay_writes(node->log(), 200ms);
   const Client::Ticket trim = full->send_trim(512, kMiB);

@@ -12,6 +12,7 @@
 #include "runtime/base/mix.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/nbd_client.h"
+#include "sim/cluster/tool.h"
 #include "storage/pool/unpacking.h"
 #include "unit/probe_count.h"
 
@@ -54,9 +55,7 @@ class Images : public testing::Test {
   }
   sim::Member& host(size_t index) { return *stage.cluster.members(sim::Role::kHost)[index]; }
   sim::NbdClient open(size_t index, const std::string& disk) {
-    return world.run(
-        stage.process,
-        sim::NbdClient::open(stage.env, sim::Cluster::socket_of(host(index).name()), disk, false));
+    return world.run(stage.process, sim::attach_and_open(stage, disk, host(index).name()));
   }
   Bytes request(sim::NbdClient& client, uint16_t kind, uint64_t block, uint32_t blocks,
                 Bytes data = {}) {

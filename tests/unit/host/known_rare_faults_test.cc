@@ -27,10 +27,7 @@ TEST_P(KnownStorageFaults, ACopyIsMendedThoughItsFileSystemHasJustFilled) {
   EXPECT_EQ(report.mended(), 1);
 }
 
-class KnownAbsenceFaults : public ClientsSite {
- protected:
-  KnownAbsenceFaults() : ClientsSite(/*open_by_name=*/false) {}
-};
+class KnownAbsenceFaults : public ClientsSite {};
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownAbsenceFaults, testing::Values(1));
 
 // `host ls` calls a draining host drained once it has neither disks nor clients.

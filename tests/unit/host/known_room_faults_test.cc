@@ -63,8 +63,13 @@ class OwingLogs : public KnownRoomFaults {
     world.run_for(rest);
     for (sim::Member* node : nodes()) node->pool().full = true;
   }
+  // The pools are slow at first, so the logs take these before anyone knows that they do not fit.
   // With luck in their placement, the first writes that have to wait fit after all.
   void write_more_than_fits() {
+    const sim::Latency usual = first->pool().write_latency;
+    delay_destage(300ms);
+    fill(20 * kMiB);
+    for (sim::Member* node : nodes()) node->pool().write_latency = usual;
     for (int tries = 0; tries < 3; ++tries) {
       while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
       world.run_for(1min);

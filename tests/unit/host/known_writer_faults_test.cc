@@ -8,7 +8,7 @@ namespace {
 
 class KnownWriterFaults : public ClientsSite {
  protected:
-  KnownWriterFaults() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
+  KnownWriterFaults() { stop_vm(); }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownWriterFaults, testing::Values(1));
 

@@ -311,7 +311,7 @@ TEST_P(LateOrders, ABarCanBeLiftedAfterItsDetachWasCalledOff) {
   ASSERT_NE(failure_of(admin::kAttach, request, 0s), "");
   delay_destage(200us);
   world.run_for(1min);
-  ASSERT_FALSE(try_open(0));
+  ASSERT_FALSE(try_reconnect(0));
   EXPECT_EQ(record().owner(), host(0).name());
   attach(0);
   EXPECT_EQ(open(0)->read(0), 2);
@@ -339,24 +339,24 @@ TEST_P(LateOrders, AResetThatIsCutShortAtAnyPointStillBarsItsClientsHost) {
     TaskGroup faults(stage.env);
     faults.spawn(after(delay, end_era));
     admin::require_success(command(admin::kReset, request));
-    ASSERT_FALSE(try_open(0)) << delay / 1ms;
+    ASSERT_FALSE(try_reconnect(0)) << delay / 1ms;
     attach(0);
   }
 }
 
 TEST_P(LateOrders, NoOwnerGivesWayToVisitorsThatHaveLeft) {
-  pb::MigrateRequest request;
-  request.add_names("d");
-  request.set_host(host(1).name());
-  admin::require_success(command(admin::kMigrate, request));
+  allow_migration(1);
   const pb::Disk before = record();
-  std::array visitors{open(1), open(1)};
+  std::optional<sim::Program> qemu(wires);
+  auto visitor = open(1, given(1), qemu->name());
   wires.cut(host(0), host(1));
-  for (const auto& visitor : visitors)
-    ASSERT_FALSE(visitor->succeeds(visitor->send_write(0, 2), 100ms));
-  visitors = {};
+  const std::array writes{visitor->send_write(0, 2), visitor->send_write(1, 2)};
+  for (const Client::Ticket write : writes) ASSERT_FALSE(visitor->succeeds(write, 100ms));
+  visitor.reset();
   world.run_for(2s);
   wires.heal_all();
+  world.run_for(10s);
+  qemu.reset();
   expect_undisturbed(before);
 }
 

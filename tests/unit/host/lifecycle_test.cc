@@ -40,7 +40,7 @@ class Lifecycle : public ClientsSite {
     request.set_name("acme");
     command(admin::kCreateTenant, request);
     create("acme:golden");
-    const auto guest = open(1, "acme:golden", newcomer());
+    const auto guest = open_as_tool(1, "acme:golden", newcomer());
     guest->write(0, 7);
     guest->say_goodbye();
     snapshot("acme:golden@v1");
@@ -97,7 +97,7 @@ TEST_P(Lifecycle, TheTrashFreesTheNameAndKeepsWritesThatWereOnlyInTheLog) {
   host(0).kill();
   delay_destage(1ms);
   EXPECT_THAT(command(admin::kListDisks, {}).disks(), IsEmpty());
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  EXPECT_FALSE(try_open_as_tool(1, "d", newcomer()));
   create("d");
   EXPECT_EQ(bring_back().error().code(), Code::kExists);
   ASSERT_EQ(run(admin::kRemoveDisks), "");
@@ -105,8 +105,8 @@ TEST_P(Lifecycle, TheTrashFreesTheNameAndKeepsWritesThatWereOnlyInTheLog) {
   world.run_for(1min);
   ASSERT_TRUE(bring_back());
   ASSERT_TRUE(bring_back("old", id));
-  EXPECT_EQ(open(1, "d", newcomer())->read(0), 0);
-  EXPECT_EQ(open(1, "old", newcomer())->read(0), 2);
+  EXPECT_EQ(open_as_tool(1, "d", newcomer())->read(0), 0);
+  EXPECT_EQ(open_as_tool(1, "old", newcomer())->read(0), 2);
   EXPECT_EQ(trashed(), 0);
 }
 
@@ -115,7 +115,7 @@ TEST_P(Lifecycle, ADiskComesBackAtOnceToTheOwnerThatStillHasIt) {
   stop_vm();
   remove();
   ASSERT_TRUE(bring_back());
-  const auto guest = open(0, "d", newcomer());
+  const auto guest = open_as_tool(0, "d", newcomer());
   world.run_for(30s);
   EXPECT_EQ(guest->read(0), 2);
 }
@@ -228,7 +228,7 @@ TEST_P(Lifecycle, ARefusedErasureRemovesNothing) {
     EXPECT_THAT(refusal, HasSubstr("is protected"));
     ASSERT_EQ(protect(name, false), "");
   }
-  const auto guest = open(2, "acme:other", newcomer());
+  const auto guest = open_as_tool(2, "acme:other", newcomer());
   EXPECT_FALSE(erase_acme());
   EXPECT_THAT(refusal, HasSubstr("in use"));
   EXPECT_EQ(open(2, "acme:golden@v1")->read(0), 7);

@@ -51,7 +51,7 @@ class SeveralLoops : public ClientsSite {
     detach(/*force=*/true);
     world.run_for(50s);
     world.run(stage.process, sim::check_copies(stage));
-    return open(2, "d", newcomer());
+    return open_as_tool(2, "d", newcomer());
   }
 
   std::optional<size_t> wanted;  // for "d"
@@ -97,7 +97,7 @@ TEST_P(SeveralLoops, AMigrationsSourceStaysRefusedWhenItsDiskComesBackAndMoves) 
   EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
   client->say_goodbye();
   ASSERT_TRUE(moves_to(2));
-  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
+  EXPECT_EQ(open_as_tool(0, "d", newcomer())->read(0), 3);
 }
 
 TEST_P(SeveralLoops, AStreamNamesNoSegmentTwice) {
@@ -140,7 +140,7 @@ TEST_P(SeveralLoops, NoEpochIsNamedTwice) {
 
 TEST_P(SeveralLoops, AnAttachmentHoldsAfterAMove) {
   ASSERT_TRUE(moves_to(2));
-  const auto twin = open(0, "d", newcomer());
+  const auto twin = open_as_tool(0, "d", newcomer());
   ASSERT_TRUE(moves_to(1));
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
@@ -156,10 +156,10 @@ TEST_P(SeveralLoops, ADiskStaysWhileAnOrderWaitsForItsClient) {
   for (const size_t loop : {2, 0, 1}) {
     wanted = loop;
     EXPECT_THAT(rename("d", "other"), HasSubstr("in use on host0"));
-    EXPECT_FALSE(try_open(1, "d", vm->name()));
+    EXPECT_FALSE(try_open(1, vms_name, vm->name()));
     world.run_for(1s);
     wanted = (loop + 2) % 3;
-    EXPECT_FALSE(try_open(1, "d", vm->name()));
+    EXPECT_FALSE(try_open(1, vms_name, vm->name()));
     client->write(0, 5);
   }
   EXPECT_EQ(record().term(), before.term());
@@ -182,7 +182,7 @@ TEST_P(SeveralLoops, WithoutManagersADiskStaysServesAndOpensAgain) {
 
 TEST_P(SeveralLoops, AStuckLoopIsNotHiddenFromFailover) {
   create("sound");
-  const auto neighbour = open(0, "sound", newcomer());
+  const auto neighbour = open_as_tool(0, "sound", newcomer());
   ASSERT_TRUE(moves_to(2));
   client->write(0, 6);
   world.run_for(3s);
@@ -202,7 +202,7 @@ TEST_P(SeveralLoops, AStuckLoopIsNotHiddenFromFailover) {
 
 TEST_P(SeveralLoops, ALoopThatStallsBrieflyDisturbsNoOther) {
   create("other");
-  const auto other = open(0, "other", newcomer());
+  const auto other = open_as_tool(0, "other", newcomer());
   world.run_for(3s);
   host(0).stuck_thread = "loop1";
   for (int i = 0; i < 100; ++i) {
@@ -216,13 +216,13 @@ TEST_P(SeveralLoops, ALoopThatStallsBrieflyDisturbsNoOther) {
 
 TEST_P(SeveralLoops, ClonesOnAllLoopsFetchTheirImageOnce) {
   create("golden");
-  const auto builder = open(2, "golden", newcomer());
+  const auto builder = open_as_tool(2, "golden", newcomer());
   ASSERT_TRUE(builder->succeeds(builder->send_write(0, 4, 32)));
   snapshot("golden@v1");
   std::vector<std::unique_ptr<Client>> clones;
   for (const std::string name : {"a", "b", "c"}) {
     make_clone("golden@v1", name);
-    clones.push_back(open(0, name, newcomer()));
+    clones.push_back(open_as_tool(0, name, newcomer()));
   }
   const pb::CacheReport before = figures().host().cache();
   for (const auto& clone : clones) clone->send_read(0, 32 * kBlockBytes);
@@ -236,10 +236,10 @@ TEST_P(SeveralLoops, ClonesOnAllLoopsFetchTheirImageOnce) {
 
 TEST_P(SeveralLoops, ACloneOnAFurtherLoopReadsItsImageWithoutAManager) {
   create("golden");
-  open(2, "golden", newcomer())->write(5, 4);
+  open_as_tool(2, "golden", newcomer())->write(5, 4);
   snapshot("golden@v1");
   make_clone("golden@v1", "a");
-  const auto clone = open(0, "a", newcomer());
+  const auto clone = open_as_tool(0, "a", newcomer());
   manager().kill();
   const ProbeCount passed_on("cache.read_through_first_loop");
   EXPECT_EQ(clone->read(5), 4);

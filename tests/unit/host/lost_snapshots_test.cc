@@ -116,7 +116,7 @@ TEST_P(LostSnapshots, ALossIsAcceptedOnlyOnceAllThatWasMadeFromThemHasGone) {
   reset("other", "d@sound");
   EXPECT_EQ(objection(), "");
   for (const char* name : {"d", "d@sound", "other"}) {
-    EXPECT_EQ(open(1, name, sim::Program(wires).name())->read(0), 1);
+    EXPECT_EQ(open_as_tool(1, name, sim::Program(wires).name())->read(0), 1);
   }
 }
 

@@ -13,18 +13,18 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Migrating, kSeeds);
 TEST_P(Migrating, IsRetriedAfterTheDestinationsMachineFails) {
   ASSERT_EQ(migrate(1), "");
   Process doomed = start();
-  const auto first_try = open(1, "d", doomed->name());
+  const auto first_try = open(1, nexts_name, doomed->name());
   host(1).kill();
   doomed.reset();
   restart_host(1);
   ASSERT_EQ(migrate(1), "");
-  open(1, "d", newcomer())->write(0, 3);
+  open(1, nexts_name, newcomer())->write(0, 3);
 }
 
 TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
   const Bytes right = client->read_bytes(0);
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   int flips = 0;
   host(1).on_received = [&](Bytes bytes) {
     if (bytes.text().contains(right.text()) && flips++ == 0) bytes.mutable_data()[1000] ^= 8;
@@ -37,7 +37,7 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnCostsOnlyAnotherTry) {
 TEST_P(Migrating, DamagedGreetingsCostAReadThatIsPassedOnOnlyTime) {
   const Bytes right = client->read_bytes(0);
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   cluster.handshake().failures = 10;
   EXPECT_NO_THROW(EXPECT_TRUE(moved->read_bytes(0) == right));
   EXPECT_EQ(cluster.handshake().failures, 0);
@@ -45,15 +45,16 @@ TEST_P(Migrating, DamagedGreetingsCostAReadThatIsPassedOnOnlyTime) {
 
 TEST_P(Migrating, AStrangerDoesNotPassForTheDestination) {
   const std::string next = name_of_next(1);
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  EXPECT_FALSE(try_open_as_tool(1, "d", newcomer()));
   open(1, next, newcomer())->write(0, 3);
 }
 
 TEST_P(Migrating, ARepeatedCommandLeavesADestinationAlone) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
-  ASSERT_EQ(migrate(1), "");
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  const auto moved = open(1, nexts_name, newcomer());
+  const std::string name = nexts_name;
+  EXPECT_THAT(migrate(1), HasSubstr("still migrating to host1"));
+  EXPECT_FALSE(try_open(1, name, newcomer()));
   moved->write(0, 3);
 }
 
@@ -71,14 +72,14 @@ TEST_P(Migrating, ReachesAHostThatLostTheDiskToAFailover) {
   source.set_incarnation(disk.intent());
   plant(disk);
   ASSERT_EQ(migrate(0), "");
-  const auto moved = open(0, "d", newcomer());
+  const auto moved = open(0, nexts_name, newcomer());
   client = open(owner, "d", vm->name());
   moved->write(0, 3);
 }
 
 TEST_P(Migrating, TheDiskFollowsOnceTheSourceHasGone) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   world.run_for(5s);
   EXPECT_EQ(record().owner(), host(0).name());
   stop_vm();
@@ -90,10 +91,10 @@ TEST_P(Migrating, TheDiskFollowsOnceTheSourceHasGone) {
 
 TEST_P(Migrating, ItStaysWithASourceThatIsOnlyAway) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   restart_host(0);
   world.run_for(5s);
-  open(0, "d", vm->name())->write(0, 3);
+  open(0, vms_name, vm->name())->write(0, 3);
   EXPECT_EQ(moved->read(0), 3);
 }
 
@@ -101,7 +102,7 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnIsNotServed) {
   const Bytes right = Bytes::copy(std::string(kBlockBytes, 'x'));
   client->write_bytes(0, right);
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   // A flip after the message's own check is staged as one that the check passes.
   bool flipped = false;
   host(1).on_received = [&](Bytes body) {
@@ -118,7 +119,7 @@ TEST_P(Migrating, ABitThatFlipsInAReadThatIsPassedOnIsNotServed) {
 
 TEST_P(Migrating, ForceCutsOffAnIdleDestination) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   detach(/*force=*/true);
   EXPECT_TRUE(eventually([&] { return !moved->is_open(); }, 2s));
 }
@@ -126,17 +127,14 @@ TEST_P(Migrating, ForceCutsOffAnIdleDestination) {
 // The source's host dies as the source is killed, and so never sees it go.
 TEST_P(Migrating, ASecondStartOnTheOldHostIsRefusedAndDoesNotHang) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   restart_host(0);
   stop_vm();
-  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer()));
   EXPECT_THAT(refusal, HasSubstr("in use on host1"));
 }
 
-class MigratingVm : public ClientsSite {
- protected:
-  MigratingVm() : ClientsSite(/*open_by_name=*/false) {}
-};
+class MigratingVm : public ClientsSite {};
 INSTANTIATE_TEST_SUITE_P(Seeds, MigratingVm, kSeeds);
 
 // A process that exits closes its sockets first.
@@ -208,9 +206,9 @@ class MigratingBesideAReader : public ClientsSite {
   void begin(Peer other = {.program = "python3"}) {
     stop_vm();
     world.run_for(5s);
-    reader = open(0, "d", newcomer(std::move(other)));
+    reader = open_as_tool(0, "d", newcomer(std::move(other)));
     vm = start(qemu());
-    client = open(0, "d", vm->name());
+    client = open(0, name_for(pb::Attachment::VM, 0), vm->name());
     moved = open(1, name_of_next(1), newcomer(qemu()));
   }
   void finish() {
@@ -225,9 +223,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MigratingBesideAReader, kSeeds);
 TEST_P(MigratingBesideAReader, ASecondStartIsRefusedOnceTheSourceHasGone) {
   begin();
   stop_vm();
-  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer(qemu())));
   world.run_for(5s);
-  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer(qemu())));
   moved->write(0, 3);
 }
 
@@ -257,8 +255,8 @@ TEST_P(MigratingBesideAReader, ThatIsAVmTheSourceKeepsTheDiskWhenThatGoes) {
 TEST_P(MigratingBesideAReader, ThatIsAVmNoLaterVmWrites) {
   begin(qemu());
   finish();
-  EXPECT_EQ(reader->read(0), 2);
-  EXPECT_FALSE(try_open(0, "d", newcomer(qemu())));
+  EXPECT_FALSE(reader->succeeds(reader->send_write(0, 9)));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer(qemu())));
   EXPECT_EQ(moved->read(0), 2);
   moved->write(0, 3);
 }
@@ -271,13 +269,12 @@ TEST_P(MigratingBesideAReader, ThatIsAVmTheNextMigrationLeavesTheVmItsDisk) {
   EXPECT_TRUE(moved->is_open() && moved->succeeds(moved->send_read(0)));
 }
 
-TEST_P(MigratingBesideAReader, AfterALateCancelOnlyASecondStartWrites) {
+TEST_P(MigratingBesideAReader, ALateCancelLetsNoSecondStartIn) {
   begin();
   finish();
-  ASSERT_EQ(run(admin::kMigrate, {}), "");
-  open(0, "d", newcomer(qemu()))->write(0, 3);
-  EXPECT_FALSE(moved->succeeds(moved->send_write(0, 9)));
-  EXPECT_FALSE(moved->is_open());
+  EXPECT_THAT(run(admin::kMigrate, {}), HasSubstr("has already moved to host1"));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer(qemu())));
+  moved->write(0, 9);
 }
 
 TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
@@ -286,7 +283,7 @@ TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
   for (uint64_t block = 1; block < kDiskBlocks / 4; block += 64)
     client->succeeds(client->send_write(block, 2, 64));
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   const Client::Ticket trim = moved->send_trim(0, kBlockBytes);
   // Each read has the old owner open the disk again.
   const auto deadline = world.now() + 30s;
@@ -300,35 +297,12 @@ TEST_P(Migrating, EndsThoughTheLogCannotBeDestaged) {
   EXPECT_FALSE(client->succeeds(client->send_write(0, 3)));
 }
 
-TEST_P(Migrating, AnUnusedLeaveLapsesInTimeThoughTheOwnerRestarts) {
-  host(1).clock_lead = -1h;
-  ASSERT_EQ(migrate(1), "");
-  world.run_for(100s);
-  restart_host(0);
-  client = open(0, "d", vm->name());
-  world.run_for(30s);
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
-  EXPECT_THAT(refusal, HasSubstr("in use on host0"));
-}
-
-TEST_P(Migrating, ALeaveOutlastsARestartOfTheOwnerWithinItsTime) {
+TEST_P(Migrating, ADestinationsNameOutlastsARestartOfTheOwner) {
   host(1).clock_lead = 1h;
   ASSERT_EQ(migrate(1), "");
   restart_host(0);
   world.run_for(100s);
-  open(1, "d", newcomer())->write(0, 3);
-}
-
-TEST_P(Migrating, NeedsNoClocksThatAgree) {
-  host(1).clock_lead = 1h;
-  ASSERT_EQ(migrate(1), "");
-  world.run_for(100s);
-  open(1, "d", newcomer())->write(0, 3);
-  host(2).clock_lead = -1h;
-  client = open(1, "d", newcomer());
-  ASSERT_EQ(migrate(2), "");
-  world.run_for(meta::kSecondsToComeByName * 1s + 1s);
-  EXPECT_FALSE(try_open(2, "d", newcomer()));
+  open(1, nexts_name, newcomer())->write(0, 3);
 }
 
 }  // namespace

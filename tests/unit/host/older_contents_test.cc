@@ -7,8 +7,6 @@ namespace {
 
 class OlderContents : public ClientsSite {
  protected:
-  explicit OlderContents(bool open_by_name = false) : ClientsSite(open_by_name) {}
-
   // Every process runs on.
   void go_back_to(sim::MemoryStore::Copy copy) {
     host::go_back_to(stage, std::move(copy));
@@ -123,32 +121,6 @@ TEST_P(OlderContents, AreTakenOverUnaskedSoThatHealthTellsOfALoss) {
   EXPECT_NE(command(admin::kStatus, {}).health(), "ok");
   ASSERT_TRUE(eventually([&] { return !record().loss().empty(); }));
   accept_loss();
-}
-
-class OlderContentsByName : public OlderContents {
- protected:
-  OlderContentsByName() : OlderContents(/*open_by_name=*/true) {}
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, OlderContentsByName, kSeeds);
-
-TEST_P(OlderContentsByName, AreKeptFromAQemuThatTheOlderMetadataLacks) {
-  stop_vm();
-  detach();
-  sim::MemoryStore::Copy old = cluster.store().save();
-  const Peer qemu{.program = "qemu-system-x86"};
-  const ProcessName& running = newcomer(qemu);
-  client = open(0, "d", running);
-  client->write(0, 3);
-  go_back_to(std::move(old));
-  expect_shut_out(0, "d", running);
-  EXPECT_EQ(open(0, "d", newcomer(qemu))->read(0), 2);
-
-  restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", running));
-  const ProcessName& later = newcomer(qemu);
-  restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", running));
-  EXPECT_TRUE(try_open(0, "d", later));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ constexpr auto kTool = pb::Attachment::TOOL;
 
 class OpeningRaces : public ClientsSite {
  protected:
-  OpeningRaces() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
+  OpeningRaces() { stop_vm(); }
 
   Task<> open_and_keep(std::string name, ProcessName as) {
     auto stream =
@@ -93,15 +93,12 @@ TEST_P(OpeningRaces, ForceEndsAToolsNameThatIsLetGoMeanwhile) {
   }
 }
 
-class OpeningRacesByName : public ClientsSite {};
-INSTANTIATE_TEST_SUITE_P(Seeds, OpeningRacesByName, kSeeds);
-
-TEST_P(OpeningRacesByName, AMigrationBackToTheSourcesHostLetsNoSecondWriterIn) {
-  ASSERT_EQ(migrate(1), "");
-  const auto destination = open(1, "d", newcomer());
-  ASSERT_EQ(migrate(0), "");
-  const auto twin = open(0, "d", newcomer());
-  EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
+TEST_P(OpeningRaces, AMigrationBackToTheSourcesHostLetsNoSecondWriterIn) {
+  client = open(0, name_for(pb::Attachment::VM, 0), newcomer());
+  const auto destination = open(1, name_of_next(1), newcomer());
+  EXPECT_THAT(migrate(0), HasSubstr("still migrating to host1"));
+  const auto twin = try_open_as_tool(0, "d", newcomer());
+  EXPECT_FALSE(twin && twin->succeeds(twin->send_write(0, 3)));
   client->write(0, 4);
 }
 

@@ -524,14 +524,14 @@ TEST_P(RestoredMetadata, ThatIsOnlyTriedFreesNoWriteThatANewerBackupNeeds) {
   ++afresh.pid;
   // Logs that have turned over cannot show that nothing came after what they have kept.
   for (const char* name : {"d", "e"}) {
-    ASSERT_FALSE(try_open(0, name, afresh));
+    ASSERT_FALSE(try_open_as_tool(0, name, afresh));
     pb::AcceptLossRequest request;
     request.set_name(name);
     command(admin::kAcceptLoss, request);
   }
   ++afresh.pid;
-  EXPECT_EQ(open(0, "d", afresh)->read(2), 6);
-  EXPECT_EQ(open(0, "e", afresh)->read(0), 7);
+  EXPECT_EQ(open_as_tool(0, "d", afresh)->read(2), 6);
+  EXPECT_EQ(open_as_tool(0, "e", afresh)->read(0), 7);
 }
 
 TEST_P(RestoredMetadata, TakesWritesBesideThoseThatItKeepsAndFreesThemOnceItIsAccepted) {

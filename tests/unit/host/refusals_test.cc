@@ -1,6 +1,7 @@
 // A plain refusal means that nothing was done. One that follows some of the work must say so.
 #include <gmock/gmock.h>
 
+#include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/receipts.h"
 #include "unit/host/site.h"
@@ -96,8 +97,15 @@ TEST_P(Refusals, OfAnAttachThatHadMovedTheDiskAreLeftOpen) {
   // The answer is lost, the idle disk moves on, and the command is repeated.
   wires.cut(stage.process, manager());
   world.run_for(3s);
+  pb::AttachOrder order;  // of another command, which does reach the manager
+  order.set_disk(record().id());
+  order.set_term(record().term());
+  order.set_seen_term(record().term());
+  order.mutable_attachment();
+  const pb::Attached printed = world.run(
+      stage.process, stage.network.peer("host2:1").call(control::kAttach, order, kPatience));
   const sim::Program program(wires);
-  const std::unique_ptr<Client> other = open(2, "d", program.name());
+  const std::unique_ptr<Client> other = open(2, printed.export_name(), program.name());
   wires.heal_all();
   EXPECT_THAT(refusal_of(attached), is_open_refusal("in use on host2"));
 }

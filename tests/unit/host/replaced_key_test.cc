@@ -211,7 +211,7 @@ TEST_P(ReplacedKey, WritesUnderTheNewOneOutlastMetadataFromBeforeIt) {
   keeper.master_key = sim::second_master_key();
   ASSERT_TRUE(eventually([&] { return keystore().tenant() != 0; }));
   const sim::Program afresh(wires, {.program = "guest"});
-  EXPECT_EQ(open(1, "e", afresh.name())->read(0), 3);
+  EXPECT_EQ(open_as_tool(1, "e", afresh.name())->read(0), 3);
 }
 
 }  // namespace

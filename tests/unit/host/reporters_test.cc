@@ -168,6 +168,10 @@ TEST_P(Reporters, ADiskMovesWithin3SecondsThoughTheChosenHostsPortIsClosed) {
 
 TEST_P(Reporters, AHostThatWasReplacedDuringAPauseStops) {
   create("e");
+  open(0, "e")->say_goodbye();
+  pb::DetachRequest release;
+  release.add_names("e");
+  admin::require_success(command(admin::kDetach, release));
   // What stops a role is otherwise a failure of the simulation.
   cluster.members(sim::Role::kHost)[0]->damaged = true;
   host(0).pause();
@@ -177,7 +181,7 @@ TEST_P(Reporters, AHostThatWasReplacedDuringAPauseStops) {
   host(0).resume();
   world.run_for(5s);
 
-  const std::unique_ptr<Client> late = try_open(0, "e");
+  const std::unique_ptr<Client> late = try_open(0, given(0, "e"));
   EXPECT_EQ(late, nullptr);
   EXPECT_EQ(record("e").owner(), "");
   namesake.kill();

@@ -7,8 +7,6 @@ namespace {
 
 class Resting : public ClientsSite {
  protected:
-  Resting() : ClientsSite(/*open_by_name=*/false) {}
-
   void stop_hosts() {
     for (sim::Member* member : cluster.members(sim::Role::kHost)) member->stop.set();
     ASSERT_TRUE(eventually([&] { return record().epochs().rbegin()->has_end(); }));

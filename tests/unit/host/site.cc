@@ -7,11 +7,12 @@
 #include "runtime/base/mix.h"
 
 #include "sim/cluster/audit.h"
+#include "sim/cluster/tool.h"
 
 namespace millpond::host {
 namespace {
 
-sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name, bool confirm_reads,
+sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads,
                      bool keeps_rebuild_room = true) {
   sim::Plan plan{};
   plan.keeps_rebuild_room = keeps_rebuild_room;
@@ -23,7 +24,6 @@ sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name,
   plan.cache_bytes = kMiB;
   plan.host_bytes = 64 * kMiB;
   plan.repair_delay = 1min;
-  plan.open_by_name = open_by_name;
   plan.confirm_reads = confirm_reads;
   return plan;
 }
@@ -113,17 +113,17 @@ int Client::read(uint64_t block) {
   return *data.data();
 }
 
-Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool open_by_name, bool confirm_reads)
-    : Site(quiet_plan(pool_bytes, log_bytes, open_by_name, confirm_reads)) {}
+Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads)
+    : Site(quiet_plan(pool_bytes, log_bytes, confirm_reads)) {}
 
 Site::Site(Pools pools, uint64_t log_bytes)
-    : Site(quiet_plan(pools.bytes, log_bytes, true, true, pools.keep_rebuild_room)) {}
+    : Site(quiet_plan(pools.bytes, log_bytes, true, pools.keep_rebuild_room)) {}
 
 Site::Site(const sim::Plan& wanted) : world(GetParam()), plan(wanted) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");
-  client = open(0, plan.open_by_name ? "d" : attach(0));
+  client = open(0);
   world.run_for(2s);
   const pb::Epoch epoch = record().epochs().at(0);
   first = member_of(epoch.members().at(0).node());
@@ -177,14 +177,19 @@ void Site::make_clone(const std::string& snapshot, const std::string& name) {
 }
 
 std::string Site::attach(size_t host, bool force) {
-  pb::AttachRequest request;
-  request.add_names("d");
+  return given(host) = world.run(
+             stage.process,
+             sim::name_for_tool(stage, "d", sim::Cluster::host_name(host), sim::kOldProgram, force),
+             kPatience);
+}
+
+void Site::allow_migration(size_t host, const std::string& disk) {
+  pb::MigrateRequest request;
+  request.add_names(disk);
   request.set_host(sim::Cluster::host_name(host));
-  request.set_force(force);
-  *request.add_askers() = meta::to_record(sim::kOldProgram);
-  const pb::Outcomes outcomes = command(admin::kAttach, request);
+  const pb::Outcomes outcomes = command(admin::kMigrate, request);
   admin::require_success(outcomes);
-  return outcomes.outcomes(0).export_name().empty() ? "d" : outcomes.outcomes(0).export_name();
+  given(host, disk) = outcomes.outcomes(0).export_name();
 }
 
 void Site::detach(bool force) {
@@ -221,11 +226,41 @@ std::unique_ptr<Client> Site::try_open(size_t host, const std::string& name,
   return connection ? std::make_unique<Client>(stage, std::move(*connection)) : nullptr;
 }
 
+std::unique_ptr<Client> Site::try_open_as_tool(size_t host, const std::string& name,
+                                               const ProcessName& as) {
+  if (name.contains('~')) return try_open(host, name, as);
+  std::string& own = given(host, name, as);
+  const pb::Disk disk = record(name);
+  const auto is_own = [&](const pb::Attachment& each) {
+    return meta::is_live(disk, each) && meta::export_name(disk, each) == own;
+  };
+  if (std::ranges::none_of(disk.attachments(), is_own)) {
+    Task<std::string> attaching =
+        sim::name_for_tool(stage, name, sim::Cluster::host_name(host), as);
+    const Result<std::string> printed =
+        world.run(stage.process, attempt(with_timeout(stage.env, kPatience, std::move(attaching))));
+    if (!printed) {
+      refusal = printed.error().what();
+      return nullptr;
+    }
+    own = *printed;
+  }
+  return try_open(host, own, as);
+}
+
+std::unique_ptr<Client> Site::require(std::unique_ptr<Client> opened, size_t host,
+                                      const std::string& name) const {
+  if (opened) return opened;
+  throw sim::Failure(fmt::format("{} does not open on host {}: {}", name, host, refusal));
+}
+
 std::unique_ptr<Client> Site::open(size_t host, const std::string& name, const ProcessName& as) {
-  std::unique_ptr<Client> opened = try_open(host, name, as);
-  if (!opened)
-    throw sim::Failure(fmt::format("{} does not open on host {}: {}", name, host, refusal));
-  return opened;
+  return require(try_open(host, name, as), host, name);
+}
+
+std::unique_ptr<Client> Site::open_as_tool(size_t host, const std::string& name,
+                                           const ProcessName& as) {
+  return require(try_open_as_tool(host, name, as), host, name);
 }
 
 void Site::restart(sim::Member& node, const std::function<void()>& meanwhile) {

@@ -67,7 +67,7 @@ class Site : public testing::TestWithParam<int> {
   static constexpr uint64_t kDiskBlocks = 1024;
 
   explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB,
-                bool open_by_name = true, bool confirm_reads = true);
+                bool confirm_reads = true);
   // Unless told to, these keep no room back for a rebuild, like a cluster that was too full for
   // that.
   struct Pools {
@@ -104,10 +104,30 @@ class Site : public testing::TestWithParam<int> {
   pb::RecoverReply recover() { return unwrap(try_recover()); }
 
   // Gives nothing if the host refuses, or has not answered in time.
-  std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d",
-                                   const ProcessName& as = sim::kOldProgram);
-  std::unique_ptr<Client> open(size_t host, const std::string& name = "d",
-                               const ProcessName& as = sim::kOldProgram);
+  std::unique_ptr<Client> try_open(size_t host, const std::string& name, const ProcessName& as);
+  std::unique_ptr<Client> open(size_t host, const std::string& name, const ProcessName& as);
+  // As a script, which keeps the name that it was given for that disk on that host, and runs `disk
+  // attach` when it has none that still lasts. `name` may also be a printed one.
+  std::unique_ptr<Client> try_open_as_tool(size_t host, const std::string& name,
+                                           const ProcessName& as);
+  std::unique_ptr<Client> open_as_tool(size_t host, const std::string& name, const ProcessName& as);
+  std::unique_ptr<Client> try_open(size_t host, const std::string& name = "d") {
+    return try_open_as_tool(host, name, sim::kOldProgram);
+  }
+  std::unique_ptr<Client> open(size_t host, const std::string& name = "d") {
+    return open_as_tool(host, name, sim::kOldProgram);
+  }
+  // Runs `disk migrate`, and gives such a script on `host` what that prints.
+  void allow_migration(size_t host, const std::string& disk = "d");
+  // With the name that it has, as QEMU does.
+  std::unique_ptr<Client> try_reconnect(size_t host) {
+    return try_open(host, given(host), sim::kOldProgram);
+  }
+  // The last that such a script was given, though it may have ended.
+  std::string& given(size_t host, const std::string& disk = "d",
+                     const ProcessName& as = sim::kOldProgram) {
+    return given_[{host, disk, as.pid}];
+  }
 
   // To spawn, for a fault in the middle of a call that runs the world.
   Task<> after(Duration delay, std::function<void()> fault) {
@@ -141,6 +161,10 @@ class Site : public testing::TestWithParam<int> {
 
   sim::Member* member_of(NodeId node);
   Task<sim::NbdClient> connect(size_t host, std::string name, ProcessName as);
+  std::unique_ptr<Client> require(std::unique_ptr<Client> opened, size_t host,
+                                  const std::string& name) const;
+
+  std::map<std::tuple<size_t, std::string, uint32_t>, std::string> given_;
 };
 
 inline const auto kSeeds = testing::Range(1, 4);

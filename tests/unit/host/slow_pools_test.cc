@@ -11,6 +11,14 @@ class SlowPools : public Site {
  protected:
   SlowPools() { create("other"); }
 
+  // The disk is left with no owner.
+  void get_a_name() {
+    open(1, "other")->say_goodbye();
+    pb::DetachRequest request;
+    request.add_names("other");
+    admin::require_success(command(admin::kDetach, request));
+  }
+
   // Each try hangs up after kPatience.
   bool opens_within(int writes, Duration each_write) {
     delay_destage(each_write);
@@ -23,7 +31,7 @@ class SlowPools : public Site {
   Task<> open_once() {
     const std::string socket = sim::Cluster::socket_of(sim::Cluster::host_name(1));
     co_await sim::NbdClient::open(co_await wires.connect(stage.process, socket, sim::kOldProgram),
-                                  "other", /*structured=*/true);
+                                  given(1, "other"), /*structured=*/true);
   }
   bool opens_at_one_try_within(int writes, Duration each_write) {
     delay_destage(each_write);
@@ -52,6 +60,7 @@ TEST_P(SlowPools, DelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
 }
 
 TEST_P(SlowPools, DelayItNoMoreWhileOtherRecordsKeepChanging) {
+  get_a_name();
   TaskGroup changes(stage.env);
   changes.spawn(keep_changing_a_record());
   EXPECT_TRUE(opens_at_one_try_within(4, 10s));

@@ -175,10 +175,7 @@ TEST_P(Takeover, AHoleBelowTheMarkKeepsTheDiskDownUntilItIsAccepted) {
 }
 
 TEST_P(Takeover, AMigrationsDestinationWaitsWhileTheDiskIsDown) {
-  pb::MigrateRequest request;
-  request.add_names("d");
-  request.set_host(host(1).name());
-  command(admin::kMigrate, request);
+  allow_migration(1);
   const auto destination = open(1);
   client->write(0, 1);
   restart(*cluster.members(sim::Role::kHost)[0], [&] {

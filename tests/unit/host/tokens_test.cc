@@ -5,10 +5,12 @@
 namespace millpond::host {
 namespace {
 
+constexpr uint64_t kOldToken = 0x7'0000'0007;
+
 // The disk has no client, and `name` is that of a relayed attachment.
 class Tokens : public ClientsSite {
  protected:
-  Tokens() : ClientsSite(/*open_by_name=*/false) {
+  Tokens() {
     stop_vm();
     name = name_with_token(0);
   }
@@ -29,7 +31,7 @@ class Tokens : public ClientsSite {
     pb::Disk disk = record();
     pb::Attachment& old = *disk.add_attachments();
     old.mutable_client()->set_host(host(0).name());
-    old.mutable_client()->set_token(meta::make_token(disk, 7));
+    old.mutable_client()->set_token(kOldToken);
     old.set_role(pb::Attachment::WRITER);
     old.set_incarnation(disk.intent());
     plant(disk);
@@ -227,7 +229,7 @@ TEST_P(Tokens, OneOfTheLastReleaseWaitsForARelayedWriterToLetGo) {
   pb::Disk disk = record();
   pb::Attachment& old = *disk.add_attachments();
   old.mutable_client()->set_host(host(0).name());
-  old.mutable_client()->set_token(meta::make_token(disk, 7));
+  old.mutable_client()->set_token(kOldToken);
   old.set_state(pb::Attachment::IDLE);
   old.set_incarnation(disk.intent());
   plant(disk);
@@ -237,7 +239,7 @@ TEST_P(Tokens, OneOfTheLastReleaseWaitsForARelayedWriterToLetGo) {
 }
 
 TEST_P(Tokens, OneOfTheLastReleaseThatIsNotRecordedOpensNothing) {
-  EXPECT_FALSE(try_open(0, meta::with_token("d", meta::make_token(record(), 7)), remote()));
+  EXPECT_FALSE(try_open(0, meta::with_token("d", kOldToken), remote()));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ class VmOrders : public ClientsSite {
     std::shared_ptr<void> pid_file{};  // which libvirt removes after its hook
   };
 
-  VmOrders() : ClientsSite(/*open_by_name=*/false) { stop_vm(); }
+  VmOrders() { stop_vm(); }
 
   static pb::VmOrder order_for(size_t index, const std::string& name = "d") {
     pb::VmOrder order;

@@ -25,11 +25,8 @@ TEST_F(HandshakeTest, ClosesOnBadMagic) {
   EXPECT_TRUE(client.is_closed());
 }
 
-TEST_F(HandshakeTest, ListsTheExports) {
-  EXPECT_THAT(
-      RawClient(world).ask(kOptList),
-      ElementsAre(FieldsAre(kRepServer, counted("disk")), FieldsAre(kRepServer, counted("frozen")),
-                  FieldsAre(kRepServer, counted("other")), FieldsAre(kRepAck, "")));
+TEST_F(HandshakeTest, ListsNoExports) {
+  EXPECT_THAT(RawClient(world).ask(kOptList), ElementsAre(FieldsAre(kRepAck, "")));
 }
 
 TEST_F(HandshakeTest, InfoDescribesWithoutOpening) {

@@ -108,13 +108,6 @@ class MemoryExport final : public Export {
 
 class MemoryExports final : public Exports {
  public:
-  Task<Names> list() override {
-    std::vector<std::string> names;
-    names.reserve(disks.size());
-    for (const auto& [name, disk] : disks) names.push_back(name);
-    co_return std::make_shared<const std::vector<std::string>>(std::move(names));
-  }
-
   Task<ExportInfo> describe(std::string name, Peer /*peer*/) override { co_return find(name).info; }
 
   Task<std::unique_ptr<Opened>> open(std::string name, Peer /*peer*/) override {

@@ -95,7 +95,7 @@ class Story {
   Tick tick() { return now_ += 10'000'000; }
   Interval moment() { return {tick(), tick()}; }
 
-  History history;
+  History history{.names_attachments = false};
 
  private:
   Tick now_ = 0;
@@ -182,12 +182,11 @@ TEST_F(ClientsTest, NoAttachLetsTheOldClientBack) {
   EXPECT_EQ(verdict(), kOneWriter);
 }
 
-// The hosts open no disk by its plain name.
 class AttachmentsTest : public testing::Test, public Story {
  protected:
   using Kind = History::Attachment::Kind;
 
-  AttachmentsTest() { history.open_by_name = false; }
+  AttachmentsTest() { history.names_attachments = true; }
 
   size_t give(Kind kind, size_t host = 0) {
     history.attachments.push_back({0, host, kind, "d0~id", moment()});

@@ -1,48 +1,60 @@
-// Clients that open disks by their plain names, and keep them or stay out across their connections.
-#include "protocol/meta/keys.h"
-#include "protocol/meta/migration.h"
+// Clients with a tool's attachment, which keep their disks or stay out across their connections.
 #include "unit/host/clients_site.h"
 
 namespace millpond::host {
 namespace {
 
-class ByName : public ClientsSite {};
-INSTANTIATE_TEST_SUITE_P(Seeds, ByName, kSeeds);
+class Tools : public ClientsSite {
+ protected:
+  Tools() : ClientsSite(pb::Attachment::TOOL) { given(0, "d", vm->name()) = vms_name; }
 
-TEST_P(ByName, OutlastsARestartOfTheHost) {
+  // Another process, with a name of its own that it has yet to open.
+  void start_vm_afresh() {
+    vm = start();
+    given(0, "d", vm->name()) = vms_name = attach(0);
+  }
+  bool has_attachment(const sim::Program& process) {
+    return std::ranges::any_of(record().attachments(), [&](const pb::Attachment& each) {
+      return each.client().process().pid() == process.name().pid;
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Tools, kSeeds);
+
+TEST_P(Tools, OutlastsARestartOfTheHost) {
   restart_host(0);
   expect_in_use();
 }
 
-TEST_P(ByName, OutlastsAnOrderlyStop) {
+TEST_P(Tools, OutlastsAnOrderlyStop) {
   cluster.members(sim::Role::kHost)[0]->stop.set();
   ASSERT_TRUE(eventually([&] { return !client->is_open(); }));
   restart_host(0, 200ms);
   expect_in_use();
 }
 
-TEST_P(ByName, OutlastsAFailoverThatServedNobody) {
+TEST_P(Tools, OutlastsAFailoverThatServedNobody) {
   restart_host(0, 10s);
   ASSERT_NE(record().owner(), host(0).name());
   expect_in_use();
 }
 
-TEST_P(ByName, EndsWithAProcessThatExitsUnseen) {
+TEST_P(Tools, EndsWithAProcessThatExitsUnseen) {
   restart_host(0);
   stop_vm();
   EXPECT_THAT(info().clients(), testing::IsEmpty());
   EXPECT_EQ(reset(), "");
-  open(0, "d", newcomer())->write(0, 3);
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, OfAToolAndAVmThatBeginToWriteAtOnceOnlyOneWins) {
+TEST_P(Tools, OfAToolAndAVmThatBeginToWriteAtOnceOnlyOneWins) {
   cluster.store().latency = {20ms, 20ms};
   for (Duration lead = 0ms; lead < 100ms; lead += 10ms) {
     stop_vm();
     world.run_for(1s);
     const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
     vm = start();
-    client = open(0, "d", vm->name());
+    client = open_as_tool(0, "d", vm->name());
     const Client::Ticket vms = client->send_write(0, 4);
     world.run_for(lead);
     const Client::Ticket tools = tool->send_write(0, 3);
@@ -52,23 +64,23 @@ TEST_P(ByName, OfAToolAndAVmThatBeginToWriteAtOnceOnlyOneWins) {
 }
 
 // The host does not watch a connection while its opening waits for etcd.
-TEST_P(ByName, EndsWithAProcessWhoseConnectionSeemsOpen) {
+TEST_P(Tools, EndsWithAProcessWhoseConnectionSeemsOpen) {
   restart_host(0);
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   vm.reset();
-  const auto next = open(0, "d", newcomer());
+  const auto next = open_as_tool(0, "d", newcomer());
   next->write(0, 3);
   EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
 }
 
-TEST_P(ByName, EndsWhenItsClientHangsUp) {
+TEST_P(Tools, EndsWhenItsClientHangsUp) {
   client.reset();
   EXPECT_EQ(reset(), "");
-  EXPECT_EQ(open(0, "d", vm->name())->read(0), 1);
+  EXPECT_EQ(open_as_tool(0, "d", vm->name())->read(0), 1);
 }
 
-TEST_P(ByName, LastsWhileAnyConnectionDoes) {
-  const auto second = open(0, "d", vm->name());
+TEST_P(Tools, LastsWhileAnyConnectionDoes) {
+  const auto second = open_as_tool(0, "d", vm->name());
   second->write(1, 1);
   client.reset();
   world.run_for(1s);
@@ -76,7 +88,7 @@ TEST_P(ByName, LastsWhileAnyConnectionDoes) {
   expect_in_use();
 }
 
-TEST_P(ByName, IsShownWithItsConnection) {
+TEST_P(Tools, IsShownWithItsConnection) {
   ASSERT_EQ(info().clients_size(), 1);
   EXPECT_EQ(info().clients(0).attachment().client().process().pid(), vm->name().pid);
   EXPECT_TRUE(info().clients(0).connected());
@@ -86,30 +98,27 @@ TEST_P(ByName, IsShownWithItsConnection) {
   EXPECT_FALSE(info().clients(0).has_connected());
 }
 
-TEST_P(ByName, CostsNoCommitBeyondTheClaim) {
+TEST_P(Tools, CostsNoCommitBeyondItsOpening) {
   create("e");
+  const std::string name = name_for(pb::Attachment::TOOL, 1, "e");
   world.run_for(1s);
-  int commits = 0;
-  cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
-    commits += record("e").owner().empty() ? 0 : 1;
+  int64_t commits = 0;
+  cluster.store().on_commit = [&](const pb::CommitRequest& commit) {
+    const auto is_its = [key = (meta::disks() / record("e").id()).text](const pb::Entry& put) {
+      return put.key() == key;
+    };
+    commits += std::ranges::count_if(commit.puts(), is_its);
   };
-  const auto opened = open(1, "e", newcomer());
+  const auto opened = open(1, name, newcomer());
   manager().pause();
   EXPECT_TRUE(opened->succeeds(opened->send_write(0, 1), 100ms));
   EXPECT_EQ(commits, 1);
   cluster.store().on_commit = nullptr;
 }
 
-TEST_P(ByName, AProcessThatIsHiddenOrMadeToBeSharedNeedsAToken) {
-  for (const char* program : {"", "qemu-storage-da"}) {
-    EXPECT_FALSE(try_open(0, "d", newcomer({.program = program})));
-    EXPECT_THAT(refusal, HasSubstr("disk attach d --host host0 --token"));
-  }
-}
-
-TEST_P(ByName, ASecondVmOnOneHostNeverWrites) {
+TEST_P(Tools, ASecondVmOnOneHostNeverWrites) {
   const ProcessName& name = newcomer();
-  auto twin = open(0, "d", name);
+  auto twin = open_as_tool(0, "d", name);
   EXPECT_EQ(twin->read(0), 2);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
   client->write(1, 1);
@@ -117,40 +126,40 @@ TEST_P(ByName, ASecondVmOnOneHostNeverWrites) {
   world.run_for(1s);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
   restart_host(0);
-  twin = open(0, "d", name);
+  twin = open_as_tool(0, "d", name);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
   EXPECT_EQ(twin->read(0), 2);
 }
 
-TEST_P(ByName, AReaderThatCameFirstKeepsNobodyFromWriting) {
+TEST_P(Tools, AReaderThatCameFirstKeepsNobodyFromWriting) {
   stop_vm();
   const ProcessName& watcher = newcomer();
-  auto reader = open(0, "d", watcher);
+  auto reader = open_as_tool(0, "d", watcher);
   vm = start();
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   client->write(0, 3);
   EXPECT_EQ(reader->read(0), 3);
   restart_host(0);
-  reader = open(0, "d", watcher);
+  reader = open_as_tool(0, "d", watcher);
   EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
-  open(0, "d", vm->name())->write(0, 5);
+  open_as_tool(0, "d", vm->name())->write(0, 5);
 }
 
-TEST_P(ByName, NorDoesItAfterARestartOfTheHost) {
+TEST_P(Tools, NorDoesItAfterARestartOfTheHost) {
   stop_vm();
   const ProcessName& watcher = newcomer();
-  auto reader = open(0, "d", watcher);
+  auto reader = open_as_tool(0, "d", watcher);
   restart_host(0);
   vm = start();
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   client->write(0, 3);
-  reader = open(0, "d", watcher);
+  reader = open_as_tool(0, "d", watcher);
   EXPECT_FALSE(reader->succeeds(reader->send_write(0, 4)));
 }
 
 // The host dies as it commits the attachment: with the disk here, detached, and still to be
 // recovered.
-TEST_P(ByName, NorDoesAnOpeningThatWasNeverAnswered) {
+TEST_P(Tools, NorDoesAnOpeningThatWasNeverAnswered) {
   const std::array<std::function<void()>, 3> preparations{[] {}, [&] { detach(/*force=*/true); },
                                                           [&] {
                                                             attach(1, /*force=*/true);
@@ -163,198 +172,160 @@ TEST_P(ByName, NorDoesAnOpeningThatWasNeverAnswered) {
     const Process unanswered = start();
     TaskGroup killer(stage.env);
     cluster.store().on_commit = [&](const pb::CommitRequest& /*commit*/) {
-      if (meta::find_attachment(record(), meta_client(*unanswered)) == nullptr) return;
+      if (!has_attachment(*unanswered)) return;
       killer.spawn(after(0ns, [&] { host(0).kill(); }));
     };
-    ASSERT_FALSE(try_open(0, "d", unanswered->name()));
+    ASSERT_FALSE(try_open_as_tool(0, "d", unanswered->name()));
     cluster.store().on_commit = nullptr;
     killer.cancel();
     restart_host(0);
-    ASSERT_NE(meta::find_attachment(record(), meta_client(*unanswered)), nullptr);
+    ASSERT_TRUE(has_attachment(*unanswered));
     vm = start();
-    client = open(0, "d", vm->name());
+    client = open_as_tool(0, "d", vm->name());
     client->write(0, 3);
   }
 }
 
 // It opens the disk while a write of the client before it is numbered, and that is then lost.
-TEST_P(ByName, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
+TEST_P(Tools, AWriterIsKnownThoughItsRecordTakesALostOnesNumber) {
   for (sim::Member* node : nodes()) wires.cut(host(0), node->process);
   client->send_write(0, 9);
   world.run_for(10ms);
   stop_vm();
   vm = start();
+  given(0, "d", vm->name()) = vms_name;
   TaskGroup killer(stage.env);
   killer.spawn(after(100ms, [&] { host(0).kill(); }));
-  ASSERT_FALSE(try_open(0, "d", vm->name()));
-  ASSERT_NE(meta::find_attachment(record(), meta_client(*vm)), nullptr);
+  ASSERT_FALSE(try_open_as_tool(0, "d", vm->name()));
+  ASSERT_TRUE(has_attachment(*vm));
   restart(*cluster.members(sim::Role::kHost)[0], [&] {
     // The dead host's sockets would still deliver the write.
     for (sim::Member* node : nodes()) wires.reset_connections(node->process);
     wires.heal_all();
   });
   world.run_for(3s);
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   ASSERT_EQ(client->read(0), 2);
   client->write(0, 2);
   restart_host(0);
   expect_in_use();
 }
 
-TEST_P(ByName, NoClientIsServedWhoseAttachmentCannotBeStored) {
+TEST_P(Tools, NoClientIsServedWhoseAttachmentCannotBeStored) {
+  const std::string name = name_for(pb::Attachment::TOOL, 0);
   manager().pause();
-  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_FALSE(try_open(0, name, newcomer()));
   EXPECT_THAT(refusal, HasSubstr("no manager or etcd answers"));
-  open(0, "d", vm->name())->write(0, 3);
+  open_as_tool(0, "d", vm->name())->write(0, 3);
   client.reset();
   world.run_for(100ms);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
 }
 
-TEST_P(ByName, AClientThatComesDuringAShortOutageWaitsForItsAttachment) {
+TEST_P(Tools, AClientThatComesDuringAShortOutageWaitsForItsAttachment) {
   stop_vm();
   world.run_for(100ms);
+  start_vm_afresh();
   manager().pause();
   TaskGroup ending(stage.env);
   ending.spawn(after(4s, [&] { manager().resume(); }));
-  vm = start();
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   client->write(0, 2);
   restart_host(0);
   expect_in_use();
 }
 
-TEST_P(ByName, AVmThatLostItsDiskStaysOutAfterAnAttach) {
+TEST_P(Tools, AVmThatLostItsDiskStaysOutAfterAnAttach) {
   host(0).kill();
-  open(1, "d", newcomer())->write(0, 3);
+  open_as_tool(1, "d", newcomer())->write(0, 3);
   restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  EXPECT_THAT(refusal, HasSubstr("taken from it"));
-  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  EXPECT_THAT(refusal, HasSubstr("no attachment"));
+  EXPECT_EQ(open_as_tool(0, "d", newcomer())->read(0), 3);
   attach(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  open(0, "d", newcomer())->write(0, 4);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  open_as_tool(0, "d", newcomer())->write(0, 4);
 }
 
-TEST_P(ByName, AForcedAttachTakesItOnItsOwnHostToo) {
+TEST_P(Tools, AForcedAttachTakesItOnItsOwnHostToo) {
   attach(0, /*force=*/true);
   EXPECT_TRUE(eventually([&] { return !client->is_open(); }));
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  open(0, "d", newcomer())->write(0, 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, AForcedDetachOnlyMakesItIdle) {
-  detach(/*force=*/true);
-  client = open(0, "d", vm->name());
-  client->write(0, 3);
-  detach(/*force=*/true);
-  open(0, "d", newcomer())->write(0, 4);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-}
-
-TEST_P(ByName, OfTwoThatComeBackAtOnceOnlyOneEverWrites) {
-  cluster.store().latency = {20ms, 20ms};
-  for (Duration lead = 0ms; lead < 300ms; lead += 10ms) {
-    stop_vm();
-    vm = start();
-    client = open(0, "d", vm->name());
-    client->write(0, 2);
-    const Process twin = start();
-    detach(/*force=*/true);
-    auto other = open(0, "d", twin->name());
-    Client::Ticket write = 0;
-    TaskGroup writing(stage.env);
-    writing.spawn(after(lead, [&] { write = other->send_write(0, 3); }));
-    client = try_open(0, "d", vm->name());
-    world.run_for(1s);
-    if (!other->succeeds(write)) continue;
-    other.reset();
-    EXPECT_FALSE(client && client->succeeds(client->send_write(0, 4))) << lead / 1ms;
-  }
-}
-
-TEST_P(ByName, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
+TEST_P(Tools, OneThatComesBackWithoutTheMetadataIsStillTheOnlyWriter) {
   manager().pause();
   wires.reset_connections(host(0));
-  client = open(0, "d", vm->name());
+  client = open_as_tool(0, "d", vm->name());
   client->write(0, 2);
   manager().resume();
   world.run_for(10s);
   expect_in_use();
 }
 
-TEST_P(ByName, AClientThatWasRefusedAWriteNeverWrites) {
+TEST_P(Tools, AClientThatWasRefusedAWriteNeverWrites) {
   const ProcessName& name = newcomer();
-  auto twin = open(0, "d", name);
+  auto twin = open_as_tool(0, "d", name);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
   stop_vm();
   world.run_for(1s);
   restart_host(0);
-  twin = open(0, "d", name);
+  twin = open_as_tool(0, "d", name);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 3)));
 }
 
 // It may have read what the other went on to change.
-TEST_P(ByName, AClientThatSawAnotherWriteNeverWrites) {
-  const auto twin = open(0, "d", newcomer());
+TEST_P(Tools, AClientThatSawAnotherWriteNeverWrites) {
+  const auto twin = open_as_tool(0, "d", newcomer());
   client->write(0, 3);
   stop_vm();
   world.run_for(1s);
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
 }
 
-TEST_P(ByName, AFormerClientStaysOutOfTheNextDiskOfThatName) {
+TEST_P(Tools, AFormerClientStaysOutOfTheNextDiskOfThatName) {
   ASSERT_EQ(reset(/*force=*/true), "");
   remove();
   world.run_for(3min);
   create("d");
   attach(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  open(0, "d", newcomer())->write(0, 3);
-  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
+TEST_P(Tools, SoDoesOneWhoseHostWasDownWhenItsDiskWasRemoved) {
   host(0).kill();
   world.run_for(5s);
   remove();
   create("e");
   ASSERT_EQ(rename("e", "d"), "");
   restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
 }
 
-TEST_P(ByName, AFormerClientIsForgottenOnceItExits) {
-  ASSERT_EQ(reset(/*force=*/true), "");
-  remove();
-  ASSERT_THAT(cluster.store().records(meta::pins()), testing::SizeIs(1));
-  stop_vm();
-  world.run_for(2min);
-  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
-}
-
-TEST_P(ByName, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
+TEST_P(Tools, AVmWhoseDiskWasRenamedGetsNoOtherByTheOldName) {
   detach(/*force=*/true);
   ASSERT_EQ(rename("d", "e"), "");
   create("d");
   attach(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  open(0, "d", newcomer())->write(0, 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, NorDoesItGetItsOwnOtherDisk) {
+TEST_P(Tools, NorDoesItGetItsOwnOtherDisk) {
   create("new");
-  const auto second_drive = open(0, "new", vm->name());
+  const auto second_drive = open_as_tool(0, "new", vm->name());
   second_drive->write(0, 7);
   detach(/*force=*/true);
   ASSERT_EQ(rename("d", "old"), "");
   EXPECT_THAT(rename("new", "d"), HasSubstr("in use on host0"));
   restart_host(0);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  EXPECT_EQ(open(0, "new", vm->name())->read(0), 7);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  EXPECT_EQ(open_as_tool(0, "new", vm->name())->read(0), 7);
 }
 
-TEST_P(ByName, ASnapshotsReaderGetsNoOtherByItsName) {
+TEST_P(Tools, ASnapshotsReaderGetsNoOtherByItsName) {
   const std::string name = name_with_token(0, "d@s");
   EXPECT_EQ(open(0, name)->read(0), 1);
   ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
@@ -364,7 +335,7 @@ TEST_P(ByName, ASnapshotsReaderGetsNoOtherByItsName) {
   EXPECT_EQ(open(0, name_with_token(0, "d@s"))->read(0), 2);
 }
 
-TEST_P(ByName, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
+TEST_P(Tools, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
   stop_vm();
   const std::string name = name_with_token(0, "d@s");
   ASSERT_EQ(rename("d", "old"), "");
@@ -374,163 +345,152 @@ TEST_P(ByName, ASnapshotsReaderFindsItAfterItsDiskIsRenamed) {
   EXPECT_EQ(open(0, name)->read(0), 1);
 }
 
-TEST_P(ByName, AQemuGetsNoOtherSnapshotByAPlainName) {
-  Process reader = start({.program = "qemu-system-x86"});
-  EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
-  restart_host(0);
-  world.run_for(2min);
-  EXPECT_EQ(open(0, "d@s", reader->name())->read(0), 1);
-  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
-  snapshot("d@s");
-  EXPECT_FALSE(try_open(0, "d@s", reader->name()));
-  EXPECT_THAT(refusal, HasSubstr("another snapshot"));
-  EXPECT_EQ(open(0, name_with_token(0, "d@s"), reader->name())->read(0), 2);
-  EXPECT_EQ(open(0, "d@s", start({.program = "qemu-img"})->name())->read(0), 2);
-  reader.reset();
-  world.run_for(2min);
-  EXPECT_THAT(cluster.store().records(meta::pins()), testing::IsEmpty());
-}
-
-TEST_P(ByName, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
+TEST_P(Tools, AForcedAttachTakesItThoughItsHostRestartsMeanwhile) {
   host(0).kill();
   TaskGroup starting(stage.env);
   starting.spawn(after(300ms, [&] { cluster.start(*cluster.members(sim::Role::kHost)[0]); }));
   attach(0, /*force=*/true);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  open(0, "d", newcomer())->write(0, 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, OutlastsTheClosingOfASecondDriveOfItsQemu) {
+TEST_P(Tools, OutlastsTheClosingOfASecondDriveOfItsQemu) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   client->write(0, 3);
   restart_host(0);
-  open(0, "d", qemu)->say_goodbye();
+  open_as_tool(0, "d", qemu)->say_goodbye();
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   client->flush();
   client->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(ByName, OutlastsTheClosingOfAWritableSecondDrive) {
+TEST_P(Tools, OutlastsTheClosingOfAWritableSecondDrive) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   for (const bool writes : {false, true}) {
     restart_host(0);
-    auto second = open(0, "d", qemu);
+    auto second = open_as_tool(0, "d", qemu);
     writes ? second->write(0, 3) : second->flush();
     second->say_goodbye();
     second.reset();
     EXPECT_THAT(reset(), HasSubstr("in use on host0"));
   }
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   client->flush();
   client->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(ByName, OutlastsThatTooIfTheFirstDriveHasWritten) {
+TEST_P(Tools, OutlastsThatTooIfTheFirstDriveHasWritten) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   client->write(0, 3);
   restart_host(0);
-  const auto second = open(0, "d", qemu);
+  const auto second = open_as_tool(0, "d", qemu);
   second->flush();
   second->say_goodbye();
   EXPECT_THAT(reset(), HasSubstr("in use on host0"));
 }
 
-TEST_P(ByName, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
+TEST_P(Tools, EndsWhenAQemuThatOnlyReadClosesItAfterARestart) {
   stop_vm();
   const ProcessName& qemu = newcomer({.program = "qemu-system-x86"});
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   restart_host(0);
-  client = open(0, "d", qemu);
+  client = open_as_tool(0, "d", qemu);
   client->say_goodbye();
   EXPECT_EQ(reset(), "");
 }
 
-TEST_P(ByName, TheLastOfTwoClientsWritesWithoutTheMetadata) {
+TEST_P(Tools, TheLastOfTwoClientsWritesWithoutTheMetadata) {
+  stop_vm();
+  vm = start();
+  client = open(0, name_for(pb::Attachment::VM, 0), vm->name());
+  client->write(0, 2);
   const ProcessName& next = newcomer();
-  const auto last = open(0, "d", next);
+  const auto last = open_as_tool(0, "d", next);
   stop_vm();
   world.run_for(1s);
   manager().pause();
   EXPECT_TRUE(last->succeeds(last->send_write(0, 3), 100ms));
   manager().resume();
   restart_host(0);
-  const auto twin = open(0, "d", newcomer());
+  const auto twin = open_as_tool(0, "d", newcomer());
   EXPECT_FALSE(twin->succeeds(twin->send_write(0, 4)));
-  open(0, "d", next)->write(0, 5);
+  open_as_tool(0, "d", next)->write(0, 5);
 }
 
-TEST_P(ByName, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
-  const auto reader = open(0, "d", newcomer());
+TEST_P(Tools, AReaderThatIsLeftAloneKeepsNobodyFromWriting) {
+  const auto reader = open_as_tool(0, "d", newcomer());
   stop_vm();
   world.run_for(1s);
   restart_host(0);
-  open(0, "d", newcomer())->write(0, 3);
+  open_as_tool(0, "d", newcomer())->write(0, 3);
 }
 
-TEST_P(ByName, AVmThatMovedWhileSuspendedKeepsItsDisk) {
+TEST_P(Tools, AVmThatMovedWhileSuspendedKeepsItsDisk) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   stop_vm();
   world.run_for(1h);
   EXPECT_THAT(reset(), HasSubstr("in use on host1"));
-  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  EXPECT_FALSE(try_open_as_tool(0, "d", newcomer()));
   EXPECT_EQ(moved->read(0), 2);
   moved->write(0, 3);
 }
 
-TEST_P(ByName, AVmThatMovesTwiceWithoutWritingKeepsItsDisk) {
+TEST_P(Tools, AVmThatMovesTwiceWithoutWritingKeepsItsDisk) {
   ASSERT_EQ(migrate(1), "");
   const ProcessName& second = newcomer();
-  auto moved = open(1, "d", second);
+  const std::string name = nexts_name;
+  auto moved = open(1, name, second);
   stop_vm();
   ASSERT_EQ(migrate(2), "");
-  const auto third = open(2, "d", newcomer());
+  const auto third = open(2, nexts_name, newcomer());
   EXPECT_EQ(moved->read(0), 2);
-  EXPECT_EQ(open(1, "d", second)->read(0), 2);
+  wires.reset_connections(host(1));
+  EXPECT_EQ(open(1, name, second)->read(0), 2);
   third->write(0, 3);
 }
 
-TEST_P(ByName, AMigrationsSourceTakesANewVmButNotTheOldOne) {
+TEST_P(Tools, AMigrationsSourceTakesANewVmButNotTheOldOne) {
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   moved->write(0, 3);
   host(1).kill();
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
-  EXPECT_EQ(open(0, "d", newcomer())->read(0), 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
+  EXPECT_EQ(open_as_tool(0, "d", newcomer())->read(0), 3);
 }
 
-TEST_P(ByName, ASourceThatHangsUpAndLivesOnStaysOut) {
+TEST_P(Tools, ASourceThatHangsUpAndLivesOnStaysOut) {
   ASSERT_EQ(migrate(1), "");
-  open(1, "d", newcomer())->write(0, 3);
+  open(1, nexts_name, newcomer())->write(0, 3);
   client.reset();
   world.run_for(1s);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
 }
 
-TEST_P(ByName, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
+TEST_P(Tools, AMigrationFindsAVmWhoseDiskAFailoverHasMoved) {
   restart_host(0, 10s);
   const size_t owner = record().owner() == host(1).name() ? 1 : 2;
   ASSERT_EQ(migrate(owner), "");
-  open(owner, "d", newcomer())->write(0, 3);
-  EXPECT_FALSE(try_open(0, "d", vm->name()));
+  open(owner, nexts_name, newcomer())->write(0, 3);
+  EXPECT_FALSE(try_open(0, vms_name, vm->name()));
 }
 
-TEST_P(ByName, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
+TEST_P(Tools, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
   pb::LimitsRequest limits;
   limits.set_name("d");
   limits.set_bytes_per_second(64 * kKiB);
   command(admin::kSetLimits, limits);
   ASSERT_EQ(migrate(1), "");
-  const auto moved = open(1, "d", newcomer());
+  const auto moved = open(1, nexts_name, newcomer());
   const Duration start = world.now();
   for (int read = 0; read < 3; ++read)
     ASSERT_TRUE(moved->succeeds(moved->send_read(0, 256 * kKiB)));
@@ -538,24 +498,16 @@ TEST_P(ByName, AMigrationsDestinationPaysOnceForEachReadOfALimitedDisk) {
   EXPECT_LT(world.now() - start, 13s);
 }
 
-TEST_P(ByName, AMigrationThatNobodyUsesLapses) {
+TEST_P(Tools, AMigrationIsForOneClient) {
   ASSERT_EQ(migrate(1), "");
-  world.run_for(meta::kSecondsToComeByName * 1s + 1s);
-  EXPECT_EQ(info().migrating_to(), "");
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
-  client->write(0, 3);
-}
-
-TEST_P(ByName, AMigrationIsForOneClient) {
-  ASSERT_EQ(migrate(1), "");
-  open(1, "d", start()->name())->read(0);
-  EXPECT_FALSE(try_open(1, "d", newcomer()));
+  open(1, nexts_name, start()->name())->read(0);
+  EXPECT_FALSE(try_open(1, nexts_name, newcomer()));
   client->write(0, 3);
   ASSERT_EQ(migrate(1), "");
-  open(1, "d", newcomer())->write(0, 4);
+  open(1, nexts_name, newcomer())->write(0, 4);
 }
 
-TEST_P(ByName, AResetNeitherWipesNorShrinksUnasked) {
+TEST_P(Tools, AResetNeitherWipesNorShrinksUnasked) {
   create("home");
   pb::ResetRequest request;
   request.set_snapshot("d@s");
@@ -571,6 +523,44 @@ TEST_P(ByName, AResetNeitherWipesNorShrinksUnasked) {
   EXPECT_EQ(record("home").size(), grow.size());
   EXPECT_EQ(run(admin::kReset, request, "home"), "");
   EXPECT_EQ(record("home").size(), record().size());
+}
+
+// The VM is one that a host of 0.8.4 let in by the disk's plain name.
+class CameByName : public Tools {
+ protected:
+  CameByName() {
+    restart(*cluster.members(sim::Role::kHost)[0], [&] {
+      pb::Disk disk = record();
+      ASSERT_EQ(disk.attachments_size(), 1);
+      disk.mutable_attachments(0)->mutable_client()->clear_id();
+      plant(disk);
+    });
+    world.run_for(3s);
+    vms_name = "d";
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CameByName, kSeeds);
+
+TEST_P(CameByName, KeepsItsDiskFromAllOthers) {
+  EXPECT_FALSE(try_open(0, "d", newcomer()));
+  expect_in_use();
+}
+
+TEST_P(CameByName, MigratesAndNeverReturns) {
+  client = open(0, "d", vm->name());
+  open(1, name_of_next(1), newcomer())->write(0, 3);
+  EXPECT_FALSE(client->succeeds(client->send_write(0, 4)));
+  for (const size_t index : {0, 1}) EXPECT_FALSE(try_open(index, "d", vm->name()));
+}
+
+TEST_P(CameByName, StaysOutAfterAForcedDetach) {
+  detach(/*force=*/true);
+  EXPECT_FALSE(try_open(0, "d", vm->name()));
+}
+
+TEST_P(CameByName, LetsGoByExiting) {
+  stop_vm();
+  EXPECT_EQ(reset(), "");
 }
 
 }  // namespace
