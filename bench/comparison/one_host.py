@@ -10,12 +10,13 @@ import tempfile
 import time
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
-from typing import Callable, ContextManager, Iterator, Sequence
+from typing import Callable, Iterator, Sequence
 
 from procfs import task
 
-from .fio import fio
+from .fio import BLOCK, Result, fio, like_real_files
 from .stores import FioTarget, Millpond
 from .tools import MIB, Failure, run
 
@@ -27,89 +28,137 @@ MARKED: dict[str, object] = {
     "verify_state_save": 0,
 }
 STREAM: dict[str, object] = {"bs": "1M", "iodepth": 16}
+# Each block once at most, and always in the same order, so that reads can follow writes.
+SCATTERED: dict[str, object] = {"bs": BLOCK, "random_generator": "lfsr", "randseed": 1}
+CACHED_BYTES = 32 * MIB
+QEMU_DEPTH = 16
+ROLES = ["host", "node"]
+HEADING = ["", "Speed", "p50, µs", "p99, µs", "p99/p50", "CPU, µs a request: fio", "Hosts", "Nodes"]
 
 
 class OneHost(Millpond):
-    FIO_HOSTS = 1
+    """Disks are filled through one host, and then measured through the other."""
 
-    def with_room_for(self, size: int) -> ContextManager[None]:
-        """Like the bare files, the pools have been written once, and need no new space."""
-        self.written_bytes = size * 3 // 4
-        return self.running()
+    FIO_HOSTS = 2
 
-    def cpu_seconds(self, role: str) -> float:
-        pids = [pid for name, pid in self.processes().items() if name.startswith(role)]
-        return sum(task(pid).cpu_seconds for pid in pids)
+    def host_for(self, name: str) -> str:
+        return "host1" if name in self.detached or "-" in name else "host0"
 
 
 @dataclass
 class Trial:
     """With no store it measures bare files, each write durable."""
 
-    store: OneHost | None
+    store: Millpond | None
     scratch: Path
     size: int
+    seconds: float
+    most_depth: int
+    marked: dict[str, object]
+    names: list[str] = field(default_factory=list)  # of the disks in use
+    pids: dict[str, int] = field(default_factory=dict)
     lines: list[str] = field(default_factory=list)
 
     @contextmanager
-    def disks(self, count: int, size: int) -> Iterator[list[FioTarget]]:
+    def disks(self, count: int, size: int, room: int) -> Iterator[list[FioTarget]]:
+        """Like the bare files, the pools have been written once, for `room` bytes of data."""
+        self.names = [f"disk{i}" for i in range(count)]
         if self.store:
-            with self.store.with_room_for(count * size):
-                yield [self.store.create(f"disk{i}", size) for i in range(count)]
+            self.store.written_bytes = room * 3 // 4
+            with self.store.running():
+                self.pids = self.store.processes()
+                yield [self.store.create(name, size) for name in self.names]
             return
         with tempfile.TemporaryDirectory(dir=self.scratch) as folder:
             direct = ["--ioengine=libaio", "--direct=1", "--sync=dsync", f"--size={size}"]
-            files = [[*direct, f"--filename={folder}/{i}"] for i in range(count)]
+            files = [[*direct, f"--filename={folder}/{name}"] for name in self.names]
             fio(files, {}, rw="write", **STREAM)
             yield files
 
+    def fill(self, disks: list[FioTarget], is_marked: bool) -> None:
+        """What is to be overwritten has no marks, or a lost write would pass the check."""
+        marks = self.marked if is_marked else {}
+        fio(disks, {}, rw="write", do_verify=0, **STREAM, **marks)
+
+    def reopen(self, disks: list[FioTarget]) -> list[FioTarget]:
+        return self.store.reopen(self.names) if self.store else disks
+
     def cpu_seconds(self) -> list[float]:
-        return [self.store.cpu_seconds(role) if self.store else 0 for role in ("host", "node")]
+        return [
+            sum(task(pid).cpu_seconds for name, pid in self.pids.items() if name.startswith(role))
+            for role in ROLES
+        ]
 
     def note(self, row: str, figure: str, *details: float) -> None:
-        cells = [row, figure, *(f"{detail:,.1f}" for detail in details), *[""] * (4 - len(details))]
-        self.lines.append(f"| {' | '.join(cells)} |")
+        cells = [row, figure, *(f"{detail:,.1f}" for detail in details)]
+        self.lines.append(f"| {' | '.join(cells + [''] * (len(HEADING) - len(cells)))} |")
         print(self.lines[-1], file=sys.stderr)
 
-    def time(self, row: str, disks: Sequence[FioTarget], **how: object) -> None:
+    def time(self, row: str, disks: Sequence[FioTarget], depth: int, **how: object) -> Result:
+        """The CPU of writes includes the work that they leave for later."""
+        depth, is_read = min(depth, self.most_depth), "read" in str(how["rw"])
         before = self.cpu_seconds()
-        result = fio(disks, {}, do_verify=int("read" in str(how["rw"])), **MARKED, **how)
-        spent = zip(self.cpu_seconds(), before)
-        cpu = [(now - then) * 1e6 / result.requests for now, then in spent]
+        result = fio(disks, {}, iodepth=depth, do_verify=int(is_read), **self.marked, **how)
+        if self.store and not is_read:
+            self.store.finish_writes(self.names)
+        spent = [result.cpu_seconds, *(now - then for now, then in zip(self.cpu_seconds(), before))]
         figure = f"{result.per_second:,.0f} a second"
-        if how["bs"] != "4k":
+        if how["bs"] != BLOCK:
             figure = f"{result.mib_per_second:,.0f} MiB/s"
-        self.note(row, figure, result.p50_ms * 1000, result.p99_ms * 1000, *cpu)
+        latencies = result.p50_ms * 1000, result.p99_ms * 1000, result.p99_ms / result.p50_ms
+        cpu = (seconds * 1e6 / result.requests for seconds in spent)
+        self.note(f"{row}, {len(disks)}×{depth}", figure, *latencies, *cpu)
+        return result
 
-    def small_writes(self, row: str, count: int, depth: int, size: int) -> None:
-        with self.disks(count, size // count) as disks:
-            self.time(row, disks, rw="randwrite", bs="4k", iodepth=depth)
-            fio(disks, {}, rw="read", **STREAM, **MARKED)
+    def scattered(self) -> dict[str, object]:
+        return SCATTERED | {"runtime": f"{self.seconds * 1000:.0f}ms"}
+
+    def time_writes(self, row: str, disks: list[FioTarget], depth: int) -> None:
+        written = self.time(row, disks, depth, rw="randwrite", **self.scattered()).requests_by_job
+        parts = [[*disk, f"--io_size={n * BLOCK}"] for disk, n in zip(self.reopen(disks), written)]
+        read = fio(parts, {}, rw="randread", iodepth=64, **SCATTERED, **self.marked).requests_by_job
+        if read != written:
+            raise Failure(f"{written} blocks were written, and {read} checked")
 
 
-def eight_disks(trial: Trial) -> None:
-    trial.small_writes("4 KiB writes, eight disks at depth 16", 8, 16, trial.size // 2)
+def small_writes(count: int, depth: int, trial: Trial) -> None:
+    size = trial.size // 4 if depth == 1 else trial.size
+    with trial.disks(count, size // count, room=size * 2) as disks:
+        trial.fill(disks, is_marked=False)
+        trial.time_writes("4 KiB writes", trial.reopen(disks), depth)
 
 
-def deep_writes(trial: Trial) -> None:
-    trial.small_writes("4 KiB writes at depth 128", 1, 128, trial.size // 2)
+def first_writes(trial: Trial) -> None:
+    if trial.store is None:
+        return
+    with trial.disks(1, trial.size // 8, room=trial.size * 9 // 8) as image:
+        trial.fill(image, is_marked=False)
+        clones = trial.store.clone(trial.names[0], "clone", 8)
+        trial.names = trial.store.clone_names("clone", 8)
+        trial.time_writes("4 KiB first writes to clones", clones, 16)
 
 
-def single_writes(trial: Trial) -> None:
-    trial.small_writes("4 KiB writes, one at a time", 1, 1, trial.size // 64)
+def uncached_reads(count: int, depth: int, trial: Trial) -> None:
+    with trial.disks(count, trial.size // count, room=trial.size) as disks:
+        trial.fill(disks, is_marked=True)
+        disks = trial.reopen(disks)
+        trial.time("4 KiB uncached reads", disks, depth, rw="randread", **trial.scattered())
+
+
+def cached_reads(trial: Trial) -> None:
+    with trial.disks(1, CACHED_BYTES, room=CACHED_BYTES) as disks:
+        trial.fill(disks, is_marked=True)
+        disks = trial.reopen(disks)
+        fio(disks, {}, rw="randread", iodepth=16, loops=2, **SCATTERED, **trial.marked)
+        for depth in (1, 128):
+            how = trial.scattered() | {"io_size": "1T"}
+            trial.time("4 KiB cached reads", disks, depth, rw="randread", **how)
 
 
 def sequential(trial: Trial) -> None:
-    with trial.disks(1, trial.size) as disks:
-        trial.time("Sequential writes", disks, rw="write", **STREAM)
-        trial.time("Sequential reads", disks, rw="read", **STREAM)
-
-
-def small_reads(trial: Trial) -> None:
-    with trial.disks(1, trial.size) as disks:
-        fio(disks, {}, rw="write", do_verify=0, **STREAM, **MARKED)
-        row = "4 KiB reads at depth 64, each block once"
-        trial.time(row, disks, rw="randread", bs="4k", iodepth=64)
+    with trial.disks(1, trial.size * 2, room=trial.size * 2) as disks:
+        trial.time("1 MiB sequential writes", disks, 16, rw="write", bs="1M")
+        trial.time("1 MiB sequential reads", trial.reopen(disks), 16, rw="read", bs="1M")
 
 
 def import_and_export(trial: Trial) -> None:
@@ -121,22 +170,26 @@ def import_and_export(trial: Trial) -> None:
 
     if trial.store is None:
         return
-    with trial.store.with_room_for(trial.size):
+    with trial.disks(0, 0, room=trial.size):
         file = trial.scratch / "disk.raw"
         plain = [[f"--filename={file}", f"--size={trial.size}", "--bs=1M"]]
-        fio(plain, {}, rw="write", do_verify=0, end_fsync=1, **MARKED)
+        fio(plain, {}, rw="write", do_verify=0, end_fsync=1, **trial.marked)
         time_copy("Import", trial.store.import_file, file)
         file.unlink()
         time_copy("Export", trial.store.export_file, file)
-        fio(plain, {}, rw="read", **MARKED)
+        fio(plain, {}, rw="read", **trial.marked)
         file.unlink()
 
 
-ROWS = {
-    "eight-disks": eight_disks,
-    "deep-writes": deep_writes,
-    "single-writes": single_writes,
-    "small-reads": small_reads,
+ROWS: dict[str, Callable[[Trial], None]] = {
+    "deep-writes": partial(small_writes, 1, 128),
+    "deep-reads": partial(uncached_reads, 1, 128),
+    "eight-writes": partial(small_writes, 8, 16),
+    "eight-reads": partial(uncached_reads, 8, 16),
+    "clones": first_writes,
+    "single-writes": partial(small_writes, 1, 1),
+    "single-reads": partial(uncached_reads, 1, 1),
+    "cached-reads": cached_reads,
     "sequential": sequential,
     "import-export": import_and_export,
 }
@@ -148,26 +201,44 @@ def parse_arguments() -> argparse.Namespace:
     add("program", help="the path of millpond, or `bare` for files with nothing in between")
     add("--rows", nargs="+", choices=ROWS, default=list(ROWS), metavar="ROW", help=", ".join(ROWS))
     add("--scratch", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for all files")
-    add("--data-mib", type=int, default=2048, help="of a disk; less for 4 KiB writes (2048)")
+    add("--data-mib", type=int, default=1024, help="of a row; twice that if sequential (1024)")
+    add("--seconds", type=float, default=2, help="at most, of 4 KiB requests (2)")
+    add("--compressible", action="store_true", help="data compresses as real files do")
+    add("--qemu", action="store_true", help=f"a disk has {QEMU_DEPTH} requests in flight at most")
+    add("--no-confirm-reads", action="store_true", help="hosts have `confirm_reads = false`")
     add("--dev", default="", metavar="FLAGS", help="more flags of `dev up`, with their values")
     return parser.parse_args()
+
+
+def trial_in(folder: Path, arguments: argparse.Namespace) -> Trial:
+    # Small caches, so that reads reach the nodes' files.
+    layout = ["--host-memory", "1G", "--host-cache", "0", "--node-cache", "64M"]
+    store = OneHost(Path(arguments.program).resolve(), folder, 0, layout + arguments.dev.split())
+    store.confirm_reads = not arguments.no_confirm_reads
+    marked = dict(MARKED)
+    if arguments.compressible:
+        (folder / "pattern").write_bytes(like_real_files(MIB))
+        marked["verify_pattern"] = f"'{folder}/pattern'"
+    return Trial(
+        store=None if arguments.program == "bare" else store,
+        scratch=folder,
+        size=arguments.data_mib * MIB,
+        seconds=arguments.seconds,
+        most_depth=QEMU_DEPTH if arguments.qemu else sys.maxsize,
+        marked=marked,
+    )
 
 
 def main() -> int:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that clusters are stopped
-    # Small caches, so that reads reach the nodes' files.
-    layout = ["--host-memory", "1G", "--node-cache", "64M", *arguments.dev.split()]
     with tempfile.TemporaryDirectory(dir=arguments.scratch) as folder:
-        store = OneHost(Path(arguments.program).resolve(), Path(folder), 0, layout)
-        is_bare = arguments.program == "bare"
-        trial = Trial(None if is_bare else store, Path(folder), arguments.data_mib * MIB)
+        trial = trial_in(Path(folder), arguments)
         try:
             for row in arguments.rows:
                 ROWS[row](trial)
         except (Failure, KeyboardInterrupt) as failure:
             print(f"one-host: {str(failure) or 'interrupted'}", file=sys.stderr)
             return 1
-    print("| | Speed | p50, µs | p99, µs | Host's CPU, µs a request | Nodes' |")
-    print("|---" * 6 + "|", *trial.lines, sep="\n")
+    print(f"| {' | '.join(HEADING)} |", "|---" * len(HEADING) + "|", *trial.lines, sep="\n")
     return 0

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import shutil
 import signal
 import time
 from abc import ABC, abstractmethod
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, ContextManager, Iterator, Sequence
@@ -86,7 +88,9 @@ class Millpond(Store):
         self.written_bytes = written_bytes  # of each pool, before the cluster starts
         self.dir = scratch / "pond"
         self.env = {"MILLPOND_CONFIG": str(self.dir / "millpond.toml")}
+        self.confirm_reads = True
         self.attached = 0
+        self.detached: set[str] = set()
 
     def cli(self, *words: object) -> str:
         return run(self.binary, *words, env=self.env)
@@ -100,10 +104,12 @@ class Millpond(Store):
         flags = [*size, *self.layout]
         size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()
+        self.detached.clear()
         try:
             self.cli("dev", "up", self.dir, *size)
-            self.wait_for_logs()
             self.write_pools()
+            self.configure_hosts()
+            self.wait_for_logs()
             yield
         finally:
             if Path(self.env["MILLPOND_CONFIG"]).exists():
@@ -120,13 +126,20 @@ class Millpond(Store):
                 time.sleep(0.1)
 
     def write_pools(self) -> None:
-        """Writes zeros over each empty pool, past its superblocks, as is done for Ceph."""
-        if self.written_bytes == 0:
+        """Writes zeros over each empty pool, past its superblocks, as is done for Ceph.
+
+        The nodes stay up: with no disks they write nothing there, and a restart makes them busy.
+        """
+        with ThreadPoolExecutor() as threads:
+            pools = self.dir.glob("node*/pool")
+            list(threads.map(lambda pool: write_zeros(pool, MIB, self.written_bytes), pools))
+
+    def configure_hosts(self) -> None:
+        if self.confirm_reads:
             return
-        self.cli("dev", "down", self.dir)
-        for pool in self.dir.glob("node*/pool"):
-            write_zeros(pool, MIB, self.written_bytes)
-        self.cli("dev", "up", self.dir)
+        file = Path(self.env["MILLPOND_CONFIG"])
+        file.write_text(re.sub(r"\[host\..*\n", r"\g<0>confirm_reads = false\n", file.read_text()))
+        self.restart_hosts()
 
     def processes(self) -> dict[str, int]:
         listed: list[dict[str, Any]] = json.loads(self.cli("dev", "ps", self.dir, "--json"))
@@ -135,10 +148,12 @@ class Millpond(Store):
     def storm_command(self) -> list[str]:
         return [str(self.client), "bench", "storm"]
 
-    def attach(self, name: str) -> FioTarget:
+    def host_for(self, name: str) -> str:
         self.attached += 1
-        host = f"host{self.attached % self.FIO_HOSTS}"
-        uri = self.cli("disk", "attach", name, "--host", host).strip()
+        return f"host{self.attached % self.FIO_HOSTS}"
+
+    def attach(self, name: str) -> FioTarget:
+        uri = self.cli("disk", "attach", name, "--host", self.host_for(name)).strip()
         return ["--ioengine=nbd", f"--uri={uri}"]
 
     def create(self, name: str, size: int, for_clones: bool = False) -> FioTarget:
@@ -153,6 +168,11 @@ class Millpond(Store):
 
     def finish_writes(self, names: Sequence[str]) -> None:
         self.cli("disk", "detach", *names)
+
+    def reopen(self, names: Sequence[str]) -> list[FioTarget]:
+        self.finish_writes(names)
+        self.detached.update(names)
+        return [self.attach(name) for name in names]
 
     def import_file(self, name: str, file: Path) -> None:
         self.cli("disk", "import", name, file)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import json
+import os
 import re
 import signal
 import sys
@@ -66,10 +67,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--floor", type=Path, help="the floor's source; without it there is no floor")
     add("--seconds", type=int, default=10, help="of each storm (10)")
     add("--dev-up", default="", metavar="FLAGS", help="to replace those from `bench size`")
+    add("--no-confirm-reads", action="store_true", help="hosts have `confirm_reads = false`")
     add("--written-mib", type=int, default=0, help="of each pool, written beforehand (0)")
     add("--ceph", type=Path, metavar="SCRIPT", help="storm its cluster; --program is rbd-storm")
     add("--ceph-order", type=int, default=14, help="objects have 2^N bytes (14)")
-    add("--scratch", type=Path, default=Path("/var/tmp"), help="on the test disk (/var/tmp)")
+    add("--scratch", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for all files")
     add("--out", type=Path, help="a file for the whole reports, one to a line")
     return parser.parse_args()
 
@@ -154,7 +156,9 @@ def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]
     floor = build_floor(arguments.floor, scratch) if arguments.floor else None
     program = arguments.program.resolve()
     written, layout = arguments.written_mib * MIB, arguments.dev_up.split()
-    store: Store = Millpond(program, scratch, written, layout, arguments.client)
+    pond = Millpond(program, scratch, written, layout, arguments.client)
+    pond.confirm_reads = not arguments.no_confirm_reads
+    store: Store = pond
     if arguments.ceph:
         store = Ceph(arguments.ceph, program, scratch, 6, arguments.ceph_order)
     for storm in arguments.storms:
