@@ -2,33 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "host/disk/log_holders.h"
 #include "host/disk/recopying.h"
-#include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
 #include "storage/cleaner/rewrite.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::disk {
-namespace {
-
-// Records that have lost a copy wait no longer for their destage to begin, whatever else is to do.
-constexpr Duration kLongestSpread = 20s;
-
-// Whether a takeover would find every record, and so has no need of this host's memory.
-bool has_witnesses(const appender::Links& links, const pb::Disk& disk) {
-  const auto is_lost = [&](const pb::Member& member) {
-    const pb::NodeView* view = links.directory().node(member.node());
-    return view == nullptr || view->node().boot() != member.boot() ||
-           !links.responsive(member.node());
-  };
-  return std::ranges::all_of(disk.epochs(), [&](const pb::Epoch& epoch) {
-    return std::ranges::count_if(epoch.members(), is_lost) < links.copies();
-  });
-}
-
-}  // namespace
 
 Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
@@ -84,10 +64,7 @@ void Disk::begin_serving() {
                                  .fenced = [this] { ownership_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Ownership::end, &ownership_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); }});
-  // Recovered records may have lost a copy along with their host.
-  tasks_.spawn(destage_in_turn(tail_.last(), context_.env.now() + kLongestSpread));
-  tasks_.spawn(keep_epoch_current());
-  tasks_.spawn(keep_recopying(context_, ownership_, [this] { return tail_.last(); }));
+  epochs_.emplace(context_, ownership_, tail_, destager_, *appender_);
   if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }
 
@@ -213,12 +190,14 @@ void Disk::on_destaged() {
     ownership_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }
   turnstile_.note_destaged(tail_.destaged(), destager_.backlog());
+  if (epochs_) epochs_->on_progress();
   progress_.notify_all();
 }
 
 void Disk::on_end() {
   turnstile_.close();
   if (appender_) appender_->stop();
+  if (epochs_) epochs_->on_progress();
   progress_.notify_all();
 }
 
@@ -291,181 +270,9 @@ Task<> Disk::amend(const Ownership::Lock& lock, std::function<void(pb::Disk&)> c
   }
 }
 
-bool Disk::is_drained() const {
-  return appender_->numbered() == appender_->acknowledged() && !destager_.has_work();
-}
-
-Task<bool> Disk::settle() {
-  if (destager_.has_work()) destager_.hurry();
-  co_await boots_.finish();
-  co_return is_drained();
-}
-
-Task<> Disk::end_epochs() {
-  const Ownership::Lock lock = co_await ownership_.lock();
-  const absl::Cleanup leave = [this] { abandon(); };
-  // A snapshot's cut may count on a record that has yet to be acknowledged.
-  if (appender_->numbered() != appender_->acknowledged()) co_return;
-  // The next owner will wait for no lease, so this one ends first.
-  appender_->stop();
-  const auto edit = [end = appender_->acknowledged()](pb::Disk& disk, meta::Transaction&) {
-    for (pb::Epoch& epoch : *disk.mutable_epochs()) {
-      if (!epoch.has_end()) epoch.set_end(end);
-    }
-  };
-  co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit);
-  probe("disk.epochs_ended");
-}
-
-Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host) {
-  Env& env = context_.env;
-  // A takeover costs a lease. One that loses its claim to a commit of the destage asks again.
-  const Time slow_at =
-      env.now() + (env.now() < found_slow_to_leave_ + log::kLease ? 0s : log::kLease);
-  leaving_ = true;
-  const absl::Cleanup stay = [this] { leaving_ = ownership_.has_ended(); };
-  if (!for_host) co_await boots_.finish();
-  const auto edit = [&](pb::Disk& disk, meta::Transaction& transaction) {
-    meta::check_not_withdrawn(disk, withdrawals);
-    meta::expect_era(transaction, era);
-    disk.set_term(disk.term() + 1);
-    disk.clear_owner();
-    disk.clear_owner_session();
-    disk.clear_epochs();
-    transaction.erase(meta::owned_by(context_.host) / disk.id());
-    pb::Layer layer = stack_.filling().record;
-    meta::next_term(layer);
-    // No pointer is left in any log, and none will be numbered.
-    layer.set_straight_term(layer.term());
-    layer.clear_straight_floor();
-    stack_.put_filling(transaction, layer);
-  };
-  for (;;) {
-    while (!is_drained()) {
-      ownership_.check();
-      if (const std::optional<Error> obstacle = destager_.obstacle()) {
-        probe("disk.detach_obstructed");
-        throw Error(Code::kNoSpace, "disk {} stays on {}, since its log cannot be destaged: {}",
-                    record().name(), context_.host, obstacle->what());
-      }
-      if (for_host && env.now() >= slow_at && has_witnesses(context_.links, record())) {
-        probe("disk.left_with_its_tail");
-        found_slow_to_leave_ = env.now();
-        throw Error(Code::kNoSpace, "disk {} is slow to destage", record().name());
-      }
-      destager_.hurry();
-      co_await progress_.wait_until(env.now() + 500ms);
-    }
-    const Ownership::Lock lock = co_await ownership_.lock();
-    // A snapshot may have slipped in.
-    if (!is_drained()) continue;
-    if (co_await ownership_.commit(lock, meta::Urgency::kUrgent, edit)) {
-      ownership_.end(Error(Code::kStale, "disk {} has been detached", record().name()));
-      co_return;
-    }
-    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
-    co_await meta::check_era(reader, era);
-    ownership_.end(
-        Error(Code::kUndecided, "a layer of disk {} changed under its owner", record().name()));
-    ownership_.check();
-  }
-}
-
 Task<> Disk::await_cuts(Time deadline) {
   while (!record().cuts().empty() && !has_ended() && co_await progress_.wait_until(deadline)) {
   }
-}
-
-Task<> Disk::keep_epoch_current() {
-  while (!ownership_.has_ended()) {
-    if (appender_->wants_new_epoch()) {
-      co_await attempt(replace_epoch());
-    } else {
-      co_await context_.links.log_set_changed().wait();
-    }
-  }
-}
-
-// Whether too few of its epoch's members are left to take a write.
-bool Disk::lacks_logs() const {
-  const auto is_left = [this](const pb::Member& member) {
-    return std::ranges::count(context_.links.log_set(), member.boot(), &pb::Member::boot) != 0;
-  };
-  return std::ranges::count_if(appender_->epoch().members(), is_left) < context_.links.copies();
-}
-
-// A disk whose client waits, or would have to, needs no turn.
-Task<RecoveryTurns::Turn> Disk::turn_to_replace_epoch() {
-  constexpr Duration kNoticeableWait = 50ms;
-  pb::Disk moved = record();
-  *moved.add_epochs()->mutable_members() = context_.links.log_set();
-  const bool is_whole = keeps_copies(tail_, moved, context_.links.copies());
-  Time looked = context_.env.now();
-  Seq numbered = appender_->numbered();
-  const auto cannot_wait = [&] {
-    if (lacks_logs() || !context_.links.outdated(appender_->epoch().members())) return true;
-    if (context_.env.now() < looked + kNoticeableWait) return false;
-    looked = context_.env.now();
-    return appender_->acknowledged() < std::exchange(numbered, appender_->numbered());
-  };
-  using Need = RecoveryTurns::Need;
-  co_return co_await context_.recovery.take(is_whole ? Need::kOther : Need::kLostCopy, cannot_wait);
-}
-
-// Between the two commits both epochs are open, so a takeover would search both.
-Task<> Disk::replace_epoch() {
-  const RecoveryTurns::Turn turn = co_await turn_to_replace_epoch();
-  const Ownership::Lock lock = co_await ownership_.lock();
-  if (!appender_->wants_new_epoch()) co_return;
-  probe("disk.epoch_replaced");
-  context_.links.count_epoch_change(appender_->epoch().members());
-  const bool is_wedged = !context_.links.outdated(appender_->epoch().members());
-  const pb::Epoch next = ownership_.draft_epoch();
-  const auto begin = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
-    *disk.add_epochs() = next;
-  };
-  const meta::Urgency urgency = lacks_logs() ? meta::Urgency::kUrgent : meta::Urgency::kNormal;
-  co_await ownership_.commit(lock, urgency, begin);
-  ownership_.check();
-
-  appender_->use_epoch(next);
-  const Seq end = appender_->acknowledged();
-  const bool is_whole = !is_wedged && keeps_copies(tail_, record(), context_.links.copies());
-  const auto end_previous = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
-    if (is_whole) mark_needless_members(disk);
-    disk.mutable_epochs(disk.epochs_size() - 2)->set_end(end);
-  };
-  co_await ownership_.commit(lock, meta::Urgency::kNormal, end_previous);
-  if (!is_whole) tasks_.spawn(restore_copies(end));
-}
-
-// An old epoch's records may be down to one copy, and destage is the log's usual repair. If all the
-// disks of a dead node did that at once, their guests would wait behind it. So busy ones take
-// turns, and one whose turn finds the host's writes queueing draws another.
-Task<> Disk::restore_copies(Seq through) {
-  constexpr double kBytesASecond = 512 * kKiB;
-  Env& env = context_.env;
-  const Duration spread = std::min(
-      from_seconds(static_cast<double>(context_.tails.used) / kBytesASecond), kLongestSpread);
-  const Time latest = env.now() + kLongestSpread;
-  const auto draw = [&](Duration within) {
-    return std::min(env.now() + Duration(env.random() % (within.count() + 1)), latest);
-  };
-  Time turn = draw(spread);
-  for (Seq seen = 0; env.now() < turn && std::exchange(seen, tail_.last()) != tail_.last();) {
-    co_await env.sleep_until(std::min(turn, env.now() + 1s));
-    if (env.now() >= turn && context_.links.has_queue())
-      turn = draw(std::max(latest - env.now(), 0ns));
-  }
-  co_await destage_in_turn(through, latest);
-}
-
-Task<> Disk::destage_in_turn(Seq through, Time latest) {
-  const auto is_over = [&] { return tail_.destaged() >= through || ownership_.has_ended(); };
-  const RecoveryTurns::Turn turn = co_await context_.recovery.take(
-      RecoveryTurns::Need::kLostCopy, [&] { return is_over() || context_.env.now() >= latest; });
-  if (tail_.destaged() < through) destager_.hurry();
-  while (!is_over()) co_await progress_.wait();
 }
 
 }  // namespace millpond::disk

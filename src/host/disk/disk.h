@@ -7,6 +7,7 @@
 #include "host/appender/appender.h"
 #include "host/disk/arrival.h"
 #include "host/disk/destager.h"
+#include "host/disk/epochs.h"
 #include "host/disk/reading.h"
 #include "host/disk/shared_cut.h"
 #include "host/disk/snapshot_reader.h"
@@ -147,12 +148,6 @@ class Disk {
   void on_destaged();
   void on_acknowledged(log::Record record, appender::Holders holders);
   void on_end();
-  Task<> keep_epoch_current();
-  bool lacks_logs() const;
-  Task<RecoveryTurns::Turn> turn_to_replace_epoch();
-  Task<> replace_epoch();
-  Task<> destage_in_turn(Seq through, Time latest);
-  Task<> restore_copies(Seq through);
 
   Context& context_;
   const bool needs_recovery_;
@@ -174,6 +169,7 @@ class Disk {
   Boots boots_{context_, ownership_, stack_, std::bind_front(&Disk::store_boot_list, this)};
   Reading reading_;
   std::optional<appender::Appender> appender_;
+  std::optional<Epochs> epochs_;
   Condition
       progress_;  // a record was acknowledged, a batch destaged, or a pause or the ownership ended
   TaskGroup tasks_;
