@@ -104,6 +104,32 @@ def test_a_known_proxy_gets_no_tools_name(strict: Cluster, clients: Clients) -> 
     assert "--token" in clients.vm(strict.attach("d"), clients.socat()).refusal
 
 
+def test_a_reader_behind_a_proxy_keeps_its_snapshot_through_a_restart(
+    strict: Cluster, clients: Clients
+) -> None:
+    strict.cli("snapshot", "create", "d@s")
+    reader = clients.vm(strict.attach("d@s"), clients.socat(forks=True), delay=60, read_only=True)
+    assert reader.does("read -P 0")
+    strict.restart_host()
+    assert "a client behind socat, which may reconnect" in strict.refused("snapshot", "rm", "d@s")
+    assert reader.does("read -P 0")
+    reader.quit()
+    wait_until(lambda: strict.cli("snapshot", "rm", "d@s", status=None).returncode == 0, "its end")
+
+
+@pytest.mark.xfail(strict=True, raises=Unmet, reason="it looks like a drive that is reconnecting")
+def test_a_reader_that_closes_its_snapshot_after_a_restart_lets_go(
+    strict: Cluster, clients: Clients
+) -> None:
+    strict.cli("snapshot", "create", "d@s")
+    reader = clients.vm(strict.attach("d@s"), delay=60, read_only=True)
+    assert reader.does("read -P 0")
+    strict.restart_host()
+    reader.close()
+    if "may reconnect" in strict.cli("snapshot", "rm", "d@s", status=None).stderr:
+        raise Unmet
+
+
 def test_a_process_that_vms_share_gets_no_tools_name(strict: Cluster) -> None:
     drive = (f"driver=nbd,node-name=d,server.type=unix,server.path={strict.socket()},"
              f"export={strict.attach('d')}")

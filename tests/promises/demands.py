@@ -83,7 +83,8 @@ def remove_all(pond: Pond, prefix: str, force: bool = False) -> bool:
     for name in names or []:
         if force and "@" not in name:
             pond.command("disk", "detach", name, "--force")
-        pond.command("snapshot" if "@" in name else "disk", "rm", name)
+        forced = ["--force"] if force and "@" in name else []
+        pond.command("snapshot" if "@" in name else "disk", "rm", name, *forced)
     return names == []
 
 

@@ -53,7 +53,7 @@ void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
                        const Caller& caller) {
   const Peer& peer = caller.peer;
   const bool is_proxy =
-      std::ranges::count(kProxies, peer.program) != 0 ||
+      is_known_proxy(peer.program) ||
       (attachment.kind() == pb::Attachment::TOOL && peer.program == kStorageDaemon);
   // Only its import has that name, and a relayed attachment would outlive one that is killed.
   const bool is_import = meta::is_being_imported(disk) && peer.address.empty();
@@ -193,6 +193,8 @@ std::string printable(std::string text) {
   std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
   return text;
 }
+
+bool is_known_proxy(std::string_view program) { return std::ranges::count(kProxies, program) != 0; }
 
 bool has_exited(const Env& env, const pb::Client& client) {
   return client.has_process() && !env.age_of(meta::from_record(client.process()));

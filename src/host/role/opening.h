@@ -25,6 +25,7 @@ struct Caller {
 
 // A process chooses its own name, and a record holds only valid text.
 std::string printable(std::string text);
+bool is_known_proxy(std::string_view program);
 bool has_exited(const Env& env, const pb::Client& client);
 
 // Hosts that cannot answer for their clients.

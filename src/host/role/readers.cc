@@ -26,9 +26,10 @@ bool takes_over(const Env& env, const pb::Attachment& fresh, const pb::Attachmen
 }
 
 Error is_being_read(const std::string& path, const pb::Attachment& reader, bool connected) {
-  const std::string who = reader.client().has_process() ? meta::client_text(reader)
-                          : reader.route().empty()      ? "an unknown process"
-                                                        : "a client at " + reader.route();
+  const std::string who = reader.client().has_process()      ? meta::client_text(reader)
+                          : is_known_proxy(reader.program()) ? "a client behind " + reader.program()
+                          : reader.route().empty()           ? "an unknown process"
+                                                             : "a client at " + reader.route();
   return {Code::kBusy,
           "snapshot {0} is in use on {1} by {2}{3}. Stop that client first, or cut it off with "
           "`millpond snapshot rm {0} --force`",
@@ -50,7 +51,8 @@ Readers::Use::Use(Readers& readers, const pb::Snapshot& snapshot, const Peer& pe
   attachment_.set_route(peer.address);
   attachment_.set_program(printable(peer.program));
   if (peer.socket != 0) attachment_.add_sockets(peer.socket);
-  if (peer.process.pid != 0)
+  // A proxy may exit with its connection, though its client comes back.
+  if (peer.process.pid != 0 && !is_known_proxy(peer.program))
     *attachment_.mutable_client()->mutable_process() = meta::to_record(peer.process);
   readers.present_[name_].uses[attachment_.client().id()] = this;
 }

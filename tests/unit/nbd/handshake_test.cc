@@ -147,6 +147,17 @@ TEST_F(HandshakeTest, BlockStatusNeedsTheLastSelectionToBeForTheSameExport) {
   }
 }
 
+TEST_F(HandshakeTest, ABitmapIsNeverOfAnotherExportOfItsName) {
+  RawClient client(world);
+  client.ask(kOptStructuredReply);
+  const std::string choice = RawClient::querying("disk", "qemu:dirty-bitmap:base");
+  ASSERT_EQ(client.ask(kOptSetMetaContext, choice).size(), 2);
+  ++disk.info.id;
+  EXPECT_EQ(client.verdict(kOptGo, RawClient::naming("disk")), kRepErrUnknown);
+  client.ask(kOptSetMetaContext, choice);
+  EXPECT_EQ(client.verdict(kOptGo, RawClient::naming("disk")), kRepAck);
+}
+
 TEST_F(HandshakeTest, ASilentClientIsDroppedOnlyDuringTheHandshake) {
   RawClient idle = open();
   RawClient silent(world);

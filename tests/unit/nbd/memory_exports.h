@@ -115,9 +115,22 @@ class MemoryExports final : public Exports {
     co_return std::make_unique<MemoryExport>(find(name));
   }
 
+  Task<std::unique_ptr<Bitmap>> open_bitmap(std::string name, std::string /*base*/,
+                                            Peer /*peer*/) override {
+    auto bitmap = std::make_unique<AllChanged>();
+    bitmap->export_id = find(name).info.id;
+    co_return bitmap;
+  }
+
   std::map<std::string, MemoryDisk> disks;
 
  private:
+  struct AllChanged : Bitmap {
+    Task<std::vector<Run>> changes(uint64_t /*offset*/, uint64_t length) override {
+      co_return std::vector{Run{.length = length}};
+    }
+  };
+
   MemoryDisk& find(const std::string& name) {
     if (!disks.contains(name)) throw Error(Code::kNotFound, "there is no disk {}", name);
     return disks.at(name);
