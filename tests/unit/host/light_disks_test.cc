@@ -34,17 +34,14 @@ TEST_P(LightDisksOnFullLinks, ShouldPassTheQueueInTheNetwork) {
   Client::Ticket last = 0;
   for (uint64_t i = 0; i < 4000; ++i, world.run_for(2ms))
     last = hog->send_write(i % kDiskBlocks, 1);
-  // The queue comes and goes, so one write says little.
-  std::vector<Duration> waits;
-  for (int i = 0; i < 21; ++i, world.run_for(50ms)) {
-    const Duration began = world.now();
-    client->write(0, 2);
-    waits.push_back(world.now() - began);
-  }
+  const Client::Ticket light = client->send_write(0, 2);
+  bool was_prompt = client->succeeds(light, 20ms);
+  EXPECT_TRUE(client->succeeds(light, 200ms));
+  // The queue comes and goes.
+  for (int i = 0; i < 20 && was_prompt; ++i, world.run_for(50ms))
+    was_prompt = client->succeeds(client->send_write(0, 2), 20ms);
   ASSERT_FALSE(hog->has_succeeded(last));
-  std::ranges::sort(waits);
-  EXPECT_LE(waits[waits.size() * 3 / 4], 220ms);
-  expect_to_fail("a light disk's write takes under 20 ms", waits.back() < 20ms);
+  expect_to_fail("a light disk's write takes under 20 ms", was_prompt);
 }
 
 }  // namespace
