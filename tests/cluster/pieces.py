@@ -12,9 +12,12 @@ def spoil_every_copy(cluster: Cluster, length: int = 4096) -> None:
     spoiled = 0
     for path in cluster.dir.glob("node*/pool*"):
         with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
-            if (at := pool.find(wanted)) >= 0:
+            at = pool.find(wanted)
+            spoiled += at >= 0
+            # A destage that was tried twice has left the block in a dead segment too.
+            while at >= 0:
                 wanted = pool[at : at + 24]  # with its MAC
                 pool[at + 2000] ^= 0x10
-                pool.flush()
-                spoiled += 1
+                at = pool.find(wanted, at + 1)
+            pool.flush()
     assert spoiled == 2
