@@ -49,8 +49,8 @@ void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member
   add(status, is_trial ? Problem::WARNING : Problem::DEGRADED, "no member of etcd may stop",
       members.size() == 1 ? "it has only one, so no disk can be opened while that is down or lost"
                           : "it has two, and needs both",
-      "give three machines a member, a manager and the master key: `millpond invite NAME=ADDRESS` "
-      "here, and `millpond join` there. docs/etcd.md has the steps");
+      "add members on other machines until there are three: `millpond invite NAME=ADDRESS` here, "
+      "and `millpond join` there. docs/etcd.md has the steps");
 }
 
 }  // namespace millpond::manager
