@@ -24,7 +24,8 @@ The record in etcd that was rejected then is now taken. Its two faults have cure
 Notices are never overwritten, since nothing compares them again, and a late put must not undo a later one. The manager no longer lists every record to find removals.
 
 A site that takes a disk over says so at once, so the old site's removal does not count. The reverse is harder: a rehearsal also restores disks and removes them, and the bucket cannot tell it from a successor.
-So a removal at a site with no point of the disk counts only if the old site was demoted, or the reader has the new site's key and the old one has not gone on. Every doubt keeps the disk.
+So a removal at a site with no point of the disk counts only if the reader has the new site's key and the old one has not gone on. Every doubt keeps the disk.
+At first the old site's demotion was enough too. But a demotion does not say who takes over, and a rehearsal's notice stays for good: on real processes, `backup rm --removed` after a demotion took every point of a live disk that a rehearsal had once removed.
 The price is that a rehearsal which can write, and is destroyed with its disks, keeps them from counting as removed.
 
 ## A follower's last pass

@@ -12,10 +12,11 @@ from typing import Any
 import pytest
 from cluster import MIB, PATIENCE, assert_same, wait_until
 from s3 import Server
+from test_restore import OpenBug, require
 from test_second_site import Sites
 
 SIZE = 256 * 1024
-REMOVED, HELD = "-0", "-2"  # how a notice's name ends
+REMOVED, GIVEN_UP, HELD = "-0", "-1", "-2"  # how a notice's name ends
 
 
 class Pair:
@@ -306,6 +307,66 @@ def test_a_disk_removed_before_its_new_site_has_backed_it_up_stays_removed(pair:
     pair.first.cli(*early, "backup", "promote")
     names = [disk["name"] for disk in pair.first.json(*early, "disk", "ls")]
     assert names == ["db"]
+
+
+def test_a_disk_that_a_rehearsal_once_removed_outlasts_its_sites_demotion(pair: Pair) -> None:
+    first = pair.first
+    new_tenant(pair, "drilled")
+    pair.add("drilled:db")
+    pair.restore("drilled")
+    pair.second.cli("disk", "rm", "drilled:db")
+    pair.wait_for_notices("drilled", REMOVED, 1)
+    data = pair.change("drilled:db")
+    drilled = ("--tenant", "drilled", "backup")
+    first.cli("disk", "detach", "drilled:db")
+    first.cli(*drilled, "follow", "--demote", *pair.second_key)
+    pair.wait_for_notices("drilled", GIVEN_UP, 1)
+    first.cli(*drilled, "rm", "--removed")
+    assert len(first.json(*drilled, "ls")) == 2
+    pair.restore("drilled")
+    assert pair.contents("drilled") == {"db": data}
+    first.cli(*drilled, "promote")
+    assert_same(first.read("drilled:db"), data)
+
+
+open_bug = pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
+
+
+@open_bug
+def test_a_disk_removed_at_a_new_site_that_has_no_points_stays_removed(pair: Pair) -> None:
+    new_tenant(pair, "bare")
+    for name in ("db", "gone"):
+        pair.add(f"bare:{name}")
+    pair.restore("bare")
+    pair.second.cli("disk", "rm", "bare:gone")
+    pair.wait_for_notices("bare", REMOVED, 1)
+    pair.restore("bare")
+    require(list(pair.disks("bare")) == ["db"], "the removed disk has come back")
+
+
+@open_bug
+def test_a_rehearsal_keeps_no_disk_from_counting_as_removed(pair: Pair) -> None:
+    """To the bucket, a rehearsal that says no more is as one that has been destroyed."""
+    new_tenant(pair, "tried")
+    pair.add("tried:db")
+    pair.restore("tried")
+    pair.wait_for_notices("tried", HELD, 1)
+    pair.first.cli("disk", "rm", "tried:db")
+    pair.wait_for_notices("tried", REMOVED, 1)
+    require(pair.first.json("backup", "ls", "tried:db")[0]["disk_removed"], "it counts as held")
+
+
+@open_bug
+def test_a_lost_notice_of_removal_is_written_again(pair: Pair) -> None:
+    new_tenant(pair, "unsaid")
+    pair.add("unsaid:gone")
+    pair.first.cli("disk", "rm", "unsaid:gone")
+    pair.add("unsaid:db")  # a backup ends only once its site's notices are in the bucket
+    (notice,) = pair.bucket.objects("notices/unsaid/")
+    pair.bucket.delete(notice)
+    pair.add("unsaid:later")
+    pair.restore("unsaid")
+    require("gone" not in pair.disks("unsaid"), "the removed disk has come back")
 
 
 def test_a_tenant_gets_nothing_of_an_earlier_one_of_its_name(pair: Pair) -> None:

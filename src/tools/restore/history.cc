@@ -53,23 +53,20 @@ const pb::RestorePoint* last_named(const Points& points,
 }
 
 // `last` is its site's last point of the disk. Another site may have taken the disk over, and have
-// no point of it yet. That one's removal counts if the first has given the disk up, or if it is
-// among `heirs` and the first has not gone on.
+// no point of it yet. That one's removal counts only if it is among `heirs` and the first has not
+// gone on. That the first has given the disk up does not say to whom.
 bool is_removed(const pb::RestorePoint& last, const bucket::Notices& notices,
                 const std::set<uint64_t>& heirs) {
   const bucket::Notice* own = notices.find(last.disk_id(), site_of(&last));
-  bool is_held = own == nullptr || own->fate == bucket::Fate::kHeld;
+  if (own != nullptr && own->fate == bucket::Fate::kHeld) return false;
   bool was_removed = own != nullptr && own->fate == bucket::Fate::kRemoved;
   for (const auto& [site, notice] : notices.of(last.disk_id())) {
     if (site == site_of(&last) || notice.generation < generation_of(last)) continue;
     if (notice.fate == bucket::Fate::kHeld) return false;
     if (notice.fate != bucket::Fate::kRemoved || notice.generation == generation_of(last)) continue;
-    was_removed = true;
-    if (own == nullptr && heirs.contains(site) && last.position().number() <= notice.taken_at) {
-      is_held = false;
-    }
+    was_removed |= heirs.contains(site) && last.position().number() <= notice.taken_at;
   }
-  return was_removed && !is_held;
+  return was_removed;
 }
 
 // The other sites whose history a cluster takes: those whose key it has been given. A rehearsal,

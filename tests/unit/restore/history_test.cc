@@ -137,8 +137,18 @@ TEST(History, HeedsTheRemovalOfASiteWithNoPointOnlyIfThatHasSucceededTheFirst) {
   }
   listing.points[0].mutable_position()->set_number(1);
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db", "new")) << "A has gone on";
-  listing.notices.add(notice(kA, kGivenUp));
-  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("new"));
+}
+
+TEST(History, TakesNoRehearsalsRemovalForThatOfADemotedSitesSuccessor) {
+  Listing listing{{named(point(kA, 5), "db", 1)}};
+  listing.notices = notices({notice(kA, kGivenUp), notice(kB, kRemoved, 1)});
+  for (const Sites sites : {Sites{}, Sites{kA}, Sites{kB}, Sites{kC}}) {
+    EXPECT_THAT(present_names(listing, sites), testing::ElementsAre("db"));
+  }
+  listing.points.push_back(named(point(kB, 6), "new", 2));
+  EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("new"));
+  listing.points[0].mutable_position()->set_number(1);
+  EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("db", "new")) << "A went on";
 }
 
 TEST(History, NeverMixesTenantsOfOneNameUnasked) {
