@@ -54,3 +54,18 @@ Under that break the pools should find their segments hollow, so `EXPECT_EQ(holl
 Of the 150 listed breaks that name a test of hosts, 20 were run, and 3 of them were missed. None was run at af31295, so one may have been missed before.
 CI checks only that each break still applies. So `tests/rules/break-rules` should be run whole on a quiet machine: more may have gone blind.
 Two of three writes of the hog in `tests/promises` compress, and whether it still fills the pool in its time was not tried.
+
+## Short-lived managers, slow pools and notices
+
+A model that wrote none of them read the tests that 672f0943, 8d0a9b88 and 40a0b76b changed.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `test_commands_take_effect_once_while_managers_are_killed` gave each life after a command's tenth 0.2 s more | The old test was wrong in one respect: no system commits between two kills if syncs are slow enough. But the new one was weaker. It slowed on a quick drive too, so a manager that needed a second for any reason would have passed. And `ShortLivedManagers` ran only one of its five commands | Lives grow by eight measured syncs, so on a quick drive the pace is the old one. `ShortLivedManagers.CarryOutEachKindOfCommandOnce` runs all five at a fixed pace, with the same assertion |
+| `SlowPools.Should…Patience` became a passing test at 5 s and an expected failure at 30 s | Weaker: nothing judged 10 s any more | The workload and bound are back, as an expected failure over 64 seeds together, of which 38 miss it. The other two stay. Trials one after another in one world missed it only twice in 72, so they would not have been stable |
+| `History.HeedsTheRemovalOfASiteWithNoPoint…`, new | It demanded [a loss](bugs/backups-took-absence-for-removal.md#only-a-notice-removes): that any site's removal counts once the first is demoted | That case demands the opposite, and has a test on real processes |
+| A clone's backup may make 13 requests, not 11 | Looser, by the two that the new check makes. Its bound on bytes is the same | |
+| `BackingUpAgainPutsBackWhatIsLost…` bounds what is read from the disk, not what goes to and from the bucket | As strict about what is sent again. It no longer bounds reads of the bucket, which the check of damage now makes | |
+| `test_a_removed_disk_comes_back_only_if…` removes the disk at both sites first | The promise changed on purpose. The old assertion is still made, after a new one | |
+| The other tests of notices, and the break `bucket-whole-base` | The same cases in the new forms | |
+| `tests/fixtures/bucket-1` was made again | 0.8.4 wrote no buckets, so nothing released is left untested | |

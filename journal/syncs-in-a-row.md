@@ -21,7 +21,7 @@ Putting off the cleaner's first round by a second showed no gain, and was droppe
 Left to try: pieces with no ticket, and waiting for the copy only before a command's answer.
 
 So the test was wrong in one respect: it demanded progress however slow a sync is beside a manager's life, and no system that commits can give that. It is replaced. The commands, the kills
-and the assertions are the same, and so is the pace until one command has met ten kills. Each further life is then 0.2 s longer than the last. Progress at a fixed pace is judged by
+and the assertions are the same, and so is the pace until one command has met ten kills. Each further life is then eight of the drive's syncs longer than the last. Progress at a fixed pace is judged by
 `ShortLivedManagers`, in virtual time. Moving the test's files to memory was the other way, and would have hidden what real syncs do to every other test.
 
 ## No opening while pools take seconds
@@ -35,4 +35,4 @@ And a commit that was sent again waited for etcd's latest revision, which kept m
 | 5 s | 1.4 to 2.5. It had taken 52 s, 56 s and over 180 s |
 | 10 s | 1.2 to 5.2 for a client that waits. One that hangs up after 20 s took about 30 on two seeds |
 
-What is left has `SlowPools.ShouldSoonLetInAClientThatHangsUpAndTriesAgain`. Nodes then pass for stalled and sound by turns, and each turn is a new epoch, whose commit the client's leaving and its next opening wait behind.
+What is left has `SlowPoolsOnEverySeed.ShouldDelayItNoMoreWhenAWriteOutlastsTheManagersPatience`, at 10 s, and `SlowPools.ShouldSoonLetInAClientThatHangsUpAndTriesAgain`, at 30 s. Nodes then pass for stalled and sound by turns, and each turn is a new epoch, whose commit the client's leaving and its next opening wait behind.

@@ -40,6 +40,12 @@ def test_any_one_manager_serves_alone(make_cluster: MakeCluster) -> None:
     assert disk_names(cluster) == {"a", "b"}
 
 
+def sync_once(path: Path) -> None:
+    with path.open("ab", buffering=0) as file:
+        file.write(bytes(4096))
+        os.fsync(file.fileno())
+
+
 def test_commands_take_effect_once_while_managers_are_killed(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(managers=2)
     cluster.create("golden")
@@ -71,9 +77,13 @@ def test_commands_take_effect_once_while_managers_are_killed(make_cluster: MakeC
             cluster.start(f"manager{kills % 2}")
             kills += 1
             met += 1
-            # On a slow drive no commit fits between two kills, so after a command's tenth they come
-            # further and further apart. ShortLivedManagers judges how short a life is enough.
-            if answered.wait(max(0, met - 10) / 5):
+            # On a slow drive no commit fits between two kills. So after a command's tenth, each
+            # life is eight of this drive's syncs longer than the last, which on a quick one is
+            # nothing. ShortLivedManagers judges how few syncs are enough.
+            for _ in range(8 * (met - 10)):
+                if not answered.is_set():
+                    sync_once(cluster.dir / "pace")
+            if answered.is_set():
                 answered.clear()
                 met = 0
         rounds = range(work.result())

@@ -119,7 +119,9 @@ Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads)
 Site::Site(Pools pools, uint64_t log_bytes)
     : Site(quiet_plan(pools.bytes, log_bytes, true, pools.keep_rebuild_room)) {}
 
-Site::Site(const sim::Plan& wanted) : world(GetParam()), plan(wanted) {
+Site::Site(Seed seed) : Site(quiet_plan(256 * kMiB, 4 * kMiB, true), seed.number) {}
+
+Site::Site(const sim::Plan& wanted, int seed) : world(seed), plan(wanted) {
   world.run(stage.process, sim::await_health(stage));
   world.run_for(2s);
   create("d");

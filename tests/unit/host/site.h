@@ -75,6 +75,11 @@ class Site : public testing::TestWithParam<int> {
     bool keep_rebuild_room = false;
   };
   explicit Site(Pools pools, uint64_t log_bytes = 4 * kMiB);
+  // For a test that judges many seeds together.
+  struct Seed {
+    int number = 0;
+  };
+  explicit Site(Seed seed);
 
   sim::Process& host(size_t index) { return cluster.members(sim::Role::kHost)[index]->process; }
   sim::Process& manager() { return cluster.members(sim::Role::kManager)[0]->process; }
@@ -157,7 +162,7 @@ class Site : public testing::TestWithParam<int> {
   sim::Member* spare = nullptr;
 
  private:
-  explicit Site(const sim::Plan& wanted);
+  explicit Site(const sim::Plan& wanted, int seed = GetParam());
 
   sim::Member* member_of(NodeId node);
   Task<sim::NbdClient> connect(size_t host, std::string name, ProcessName as);

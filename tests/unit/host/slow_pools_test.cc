@@ -1,5 +1,7 @@
 // Pools that are slow, but do write, beside logs that are quick. An opening waits for the nodes'
 // copy of the metadata, which is in the pools.
+#include <ranges>
+
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
@@ -9,7 +11,7 @@ namespace {
 
 class SlowPools : public Site {
  protected:
-  SlowPools() { create("other"); }
+  explicit SlowPools(int seed = GetParam()) : Site(Seed{seed}) { create("other"); }
 
   // The disk is left with no owner.
   void get_a_name() {
@@ -52,7 +54,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SlowPools, kSeeds);
 
 TEST_P(SlowPools, DelayAnOpeningByAFewOfTheirWrites) { EXPECT_TRUE(opens_within(4, 700ms)); }
 
-TEST_P(SlowPools, DelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
+TEST_P(SlowPools, DelayItNoMoreWhenAWriteTakesFiveSeconds) {
   EXPECT_TRUE(opens_within(4, 5s));
   delay_destage(1ms);
   world.run_for(1min);
@@ -64,6 +66,29 @@ TEST_P(SlowPools, DelayItNoMoreWhileOtherRecordsKeepChanging) {
   TaskGroup changes(stage.env);
   changes.spawn(keep_changing_a_record());
   EXPECT_TRUE(opens_at_one_try_within(4, 10s));
+}
+
+class PoolsOfTenSeconds : public SlowPools {
+ public:
+  explicit PoolsOfTenSeconds(int seed) : SlowPools(seed) {}
+
+  bool opens_in_time() {
+    const bool has_opened = opens_within(4, 10s);
+    delay_destage(1ms);
+    world.run_for(1min);
+    open(1, "other")->write(0, 1);
+    return has_opened;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// It holds on some seeds, and any change of timing chooses others.
+TEST(SlowPoolsOnEverySeed, ShouldDelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
+  const auto opens = [](int seed) { return PoolsOfTenSeconds(seed).opens_in_time(); };
+  expect_to_fail("an opening waits for a few writes of the pools",
+                 std::ranges::all_of(std::views::iota(1, 65), opens));
 }
 
 // Its leaving takes commits too, and so does the next opening.
