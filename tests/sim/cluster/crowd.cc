@@ -88,41 +88,69 @@ Task<> Crowd::add(Habit habit) {
   std::vector<Task<>> openings;
   openings.reserve(kept.disks);
   for (size_t i = 0; i < kept.disks; ++i) {
-    openings.push_back(open(desktops_.emplace_back(kept), disk_name(kept.name, i),
-                            kept.host.value_or(i % stage_.plan.hosts)));
+    const size_t host =
+        kept.hosts.empty() ? i % stage_.plan.hosts : kept.hosts[i % kept.hosts.size()];
+    openings.push_back(open(desktops_.emplace_back(kept, disk_name(kept.name, i)), host));
   }
   co_await run_all(stage_.env, std::move(openings), kOpenedAtOnce);
 }
 
-Task<> Crowd::open(Desktop& desktop, std::string disk, size_t host) {
-  desktop.client = co_await attach_and_open(stage_, std::move(disk), Cluster::host_name(host));
+Task<> Crowd::open(Desktop& desktop, size_t host) {
+  desktop.client = co_await attach_and_open(stage_, desktop.disk, Cluster::host_name(host));
 }
 
 void Crowd::start() {
-  for (Desktop& desktop : desktops_) {
-    tasks_.spawn(receive(desktop));
-    if (desktop.habit.reads > 0) tasks_.spawn(send(desktop, kReads, desktop.habit.reads));
-    if (desktop.habit.writes > 0) tasks_.spawn(send(desktop, kWrites, desktop.habit.writes));
-  }
+  for (Desktop& desktop : desktops_) start(desktop);
 }
 
-Task<> Crowd::send(Desktop& desktop, Kind kind, double rate) {
+void Crowd::start(Desktop& desktop) {
+  TaskGroup& tasks = desktop.tasks.emplace(stage_.env);
+  tasks.spawn(receive(desktop));
+  if (desktop.habit.reads > 0) tasks.spawn(send(desktop, kReads, desktop.habit.reads));
+  if (desktop.habit.writes > 0) tasks.spawn(send(desktop, kWrites, desktop.habit.writes));
+}
+
+Task<> Crowd::restart(std::string habit, std::vector<size_t> hosts) {
+  std::vector<Task<>> restarts;
+  for (Desktop& desktop : desktops_) {
+    if (desktop.habit.name == habit)
+      restarts.push_back(restart(desktop, stage_.random.pick(hosts)));
+  }
+  co_await run_all(stage_.env, std::move(restarts));
+}
+
+Task<> Crowd::restart(Desktop& desktop, size_t host) {
+  desktop.tasks.reset();
+  desktop.due.clear();
+  desktop.in_flight = {};
+  co_await open(desktop, host);
+  submit(desktop, kWrites, stage_.world.now());
+  const uint64_t first_write = desktop.cookies;
+  start(desktop);
+  while (desktop.due.contains(first_write)) co_await desktop.answered.wait();
+}
+
+void Crowd::submit(Desktop& desktop, Kind kind, Duration due) {
   const uint32_t bytes = kind == kReads ? kBlockBytes : desktop.habit.write_bytes;
   const uint64_t first = kind == kReads ? 0 : kImageDataBytes / bytes;
   const uint64_t end = (kind == kReads ? kImageDataBytes : kImageBytes) / bytes;
+  ++desktop.in_flight[kind];
+  desktop.due[++desktop.cookies] = {due, kind};
+  desktop.client->send(
+      {.command = kind == kReads ? nbd::kCmdRead : nbd::kCmdWrite,
+       .cookie = desktop.cookies,
+       .offset = stage_.random.between(first, end - 1) * bytes,
+       .length = bytes},
+      kind == kReads ? Bytes() : data_.slice(desktop.habit.compresses ? kVariedBytes : 0, bytes));
+}
+
+Task<> Crowd::send(Desktop& desktop, Kind kind, double rate) {
   for (Duration due = stage_.world.now();;) {
     const double chance = std::ldexp(static_cast<double>(stage_.random() | 1), -64);
     due += from_seconds(-std::log(chance) / rate);
     if (due > stage_.world.now()) co_await stage_.env.sleep(due - stage_.world.now());
     while (desktop.in_flight[kind] >= desktop.habit.depth) co_await desktop.answered.wait();
-    ++desktop.in_flight[kind];
-    desktop.due[++desktop.cookies] = {due, kind};
-    desktop.client->send(
-        {.command = kind == kReads ? nbd::kCmdRead : nbd::kCmdWrite,
-         .cookie = desktop.cookies,
-         .offset = stage_.random.between(first, end - 1) * bytes,
-         .length = bytes},
-        kind == kReads ? Bytes() : data_.slice(desktop.habit.compresses ? kVariedBytes : 0, bytes));
+    submit(desktop, kind, due);
   }
 }
 

@@ -16,9 +16,9 @@ struct Habit {
   double reads = 0;
   uint32_t write_bytes = kBlockBytes;  // reads are of one block
   int depth = 16;
-  std::optional<size_t> host = std::nullopt;  // else they are dealt to all
-  bool compresses = false;                    // to a quarter
-  uint32_t tenant_weight = 0;  // if set, the name has a tenant, which is made with this weight
+  std::vector<size_t> hosts{};  // to which they are dealt; none means all
+  bool compresses = false;      // to a quarter
+  uint32_t tenant_weight = 0;   // if set, the name has a tenant, which is made with this weight
 };
 
 // What one kind of request did in a stretch of time. A latency counts from when it was due.
@@ -36,11 +36,13 @@ class Crowd {
  public:
   enum Kind : uint8_t { kReads, kWrites };
 
-  explicit Crowd(Stage& stage) : stage_(stage), tasks_(stage.env) {}
+  explicit Crowd(Stage& stage) : stage_(stage) {}
 
   // Makes the disks and opens them.
   Task<> add(Habit habit);
   void start();
+  // As a platform does once their hosts are dead: on any of `hosts`. Ends when each has written.
+  Task<> restart(std::string habit, std::vector<size_t> hosts);
   // Of the requests that were answered between two true times.
   Tally tally(std::string_view habit, Kind kind, Duration from, Duration to) const;
 
@@ -54,16 +56,21 @@ class Crowd {
   };
   struct Desktop {
     const Habit& habit;
+    std::string disk;
     std::optional<NbdClient> client;
     std::map<uint64_t, std::pair<Duration, Kind>> due;  // by cookie
     uint64_t cookies = 0;
     std::array<int, 2> in_flight{};
     Condition answered;
     std::vector<Answer> answers;
+    std::optional<TaskGroup> tasks;
   };
 
   Task<> make_image();
-  Task<> open(Desktop& desktop, std::string disk, size_t host);
+  Task<> open(Desktop& desktop, size_t host);
+  void start(Desktop& desktop);
+  Task<> restart(Desktop& desktop, size_t host);
+  void submit(Desktop& desktop, Kind kind, Duration due);
   Task<> send(Desktop& desktop, Kind kind, double rate);
   Task<> receive(Desktop& desktop);
 
@@ -71,7 +78,6 @@ class Crowd {
   Bytes data_;
   std::deque<Habit> habits_;
   std::deque<Desktop> desktops_;
-  TaskGroup tasks_;
 };
 
 }  // namespace millpond::sim

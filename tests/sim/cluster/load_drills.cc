@@ -86,6 +86,13 @@ class Trial {
   }
 
   Member& node(size_t index) { return *stage.cluster.members(Role::kNode).at(index); }
+  // The bytes that have come to all nodes.
+  double intake() {
+    uint64_t bytes = 0;
+    for (const Member* node : stage.cluster.members(Role::kNode))
+      bytes += node->process.downlink.carried();
+    return static_cast<double>(bytes);
+  }
   Duration now() const { return world.now() - start_; }
   void run_until(Duration time) {
     while (now() < time) {
@@ -101,6 +108,9 @@ class Trial {
   }
   double speed(std::string_view habit, Duration from, Duration to) const {
     return static_cast<double>(writes(habit, from, to).latencies.size()) / in_seconds(to - from);
+  }
+  Task<> restart(std::string habit, std::vector<size_t> hosts) {
+    return crowd_.restart(std::move(habit), std::move(hosts));
   }
   pb::ClusterStatus status() {
     return world.run(stage.process, stage.admin.call(admin::kStatus, admin::health_request()));
@@ -396,20 +406,16 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies) {
   Plan plan = busy_plan(kNodes, 2 * kNodes, kLogBytes);
   plan.repair_delay = 1h;
   Trial trial(score, plan, {{"desktop", kDisks, load * carried / kDisks}, {"light", kLight, 1, 2}});
-  const auto intake = [&] {
-    uint64_t bytes = 0;
-    for (size_t i = 0; i < kNodes; ++i) bytes += trial.node(i).process.downlink.carried();
-    return static_cast<double>(bytes);
-  };
   for (size_t i = 0; i < kNodes; ++i) trial.node(i).process.downlink.speed = kLinkSpeed;
   const double moves_before = moves();
   trial.run_until(kFrom);
-  const double intake_before = intake();
+  const double intake_before = trial.intake();
   if (one_dies) trial.node(0).process.kill();
   trial.run_until(kTo);
   const double speed = trial.speed("desktop", kFrom, kTo) + trial.speed("light", kFrom, kTo);
   score.at_most("the nodes' intake, as a multiple of two copies",
-                (intake() - intake_before) / in_seconds(kTo - kFrom) / speed / kTwoCopies, 1.2);
+                (trial.intake() - intake_before) / in_seconds(kTo - kFrom) / speed / kTwoCopies,
+                1.2);
   score.at_least("writes a second, as a part of what is asked and carried",
                  speed / carried / std::min(load, 1.0), 0.9);
   score.at_least("Jain's index", trial.writes("desktop", kFrom, kTo).fairness(), 0.98);
@@ -451,15 +457,10 @@ Wrapped wrap_logs(Score& score, const Means& means) {
         std::make_shared<Medium>(static_cast<uint64_t>(speed),
                                  from_seconds(static_cast<double>(means.request_bytes) / speed));
   }
-  const auto intake = [&] {
-    uint64_t bytes = 0;
-    for (size_t i = 0; i < kNodes; ++i) bytes += trial.node(i).process.downlink.carried();
-    return static_cast<double>(bytes);
-  };
-  const double before = intake();
+  const double before = trial.intake();
   trial.run_until(kTo);
   const double speed = trial.speed("desktop", 0s, kTo);
-  return {speed / kAsked, (intake() - before) / in_seconds(kTo) / speed / kBlockBytes,
+  return {speed / kAsked, (trial.intake() - before) / in_seconds(kTo) / speed / kBlockBytes,
           in_ms(trial.writes("desktop", kTo / 2, kTo).percentile(0.99))};
 }
 
@@ -487,7 +488,7 @@ void drill_takeover(Score& score) {
   constexpr int kNodes = 4;
   constexpr size_t kLost = 30;
   Habit lost = asking("lost", kLost, 1, kNodes);
-  lost.host = 0;
+  lost.hosts = {0};
   Trial trial(score, busy_plan(kNodes, 6, kLogBytes), {lost, asking("hog", 60, 2, kNodes)});
   trial.run_until(40s);
   trial.stage.cluster.members(Role::kHost).front()->process.kill();
@@ -499,6 +500,87 @@ void drill_takeover(Score& score) {
   }
   trial.world.run(trial.stage.process, run_all(trial.stage.env, std::move(guests)));
   score.at_most("seconds until all the host's disks serve", in_seconds(trial.now() - 40s), 3);
+}
+
+// The disks that still count on a log of `rack`.
+size_t disks_short_of_a_copy(Stage& stage, int rack) {
+  std::set<NodeId> lost;
+  for (const pb::Node& node : stage.cluster.store().records(meta::nodes())) {
+    if (node.domain() == fmt::format("rack{}", rack)) lost.insert(node.id());
+  }
+  const auto is_lost = [&](const pb::Member& member) {
+    return !member.needless() && lost.contains(member.node());
+  };
+  return std::ranges::count_if(stage.cluster.store().records(meta::disks()), [&](const auto& disk) {
+    return std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+      return std::ranges::any_of(epoch.members(), is_lost);
+    });
+  });
+}
+
+struct RackTargets {
+  double wait_ms;
+  Duration restored;
+};
+
+// One rack of four loses power with etcd's leader, 50 s into a storm whose tails are all in the
+// logs. Nodes' links were `fill` full, or have no limit. After 2 s a platform starts the rack's
+// desktops on hosts of its own choice.
+void drill_rack(Score& score, double fill, const RackTargets& targets) {
+  constexpr int kNodes = 8;
+  constexpr int kRack = 1;
+  constexpr size_t kDesktopsAHost = 4;
+  constexpr Duration kLoss = 50s;
+  Plan plan = busy_plan(kNodes, 2 * kNodes, 2 * kGiB);
+  plan.managers = 3;
+  plan.racks = 4;
+  plan.pool_bytes = 16 * kGiB;
+  plan.cache_bytes = 16 * kMiB;
+  plan.host_bytes = kGiB;
+  plan.repair_delay = 75s;
+  Habit lost{.name = "lost", .writes = 52, .reads = 15, .compresses = true};
+  Habit survivors = lost;
+  survivors.name = "survivor";
+  for (int host = 0; host < plan.hosts; ++host) {
+    Habit& habit = host % plan.racks == kRack ? lost : survivors;
+    habit.hosts.push_back(host);
+    habit.disks += kDesktopsAHost;
+  }
+  Trial trial(score, plan, {survivors, lost});
+  Cluster& cluster = trial.stage.cluster;
+
+  trial.run_until(10s);
+  const double before = trial.intake();
+  trial.run_until(20s);
+  const double usual = (trial.intake() - before) / 10 / kNodes;
+  for (const Member* node : cluster.members(Role::kNode)) {
+    for (Link* link : {&node->process.uplink, &node->process.downlink}) {
+      link->speed = fill == 0 ? 0 : static_cast<uint64_t>(usual / fill);
+      link->is_shallow = true;
+    }
+  }
+  trial.run_until(kLoss);
+  for (Member* member : cluster.members_of_rack(kRack)) {
+    member->process.cut_power();
+    trial.world.wires().isolate(member->process);
+  }
+  cluster.store().leaderless_until = trial.world.now() + 1500ms;
+  trial.run_until(kLoss + 2s);
+  trial.world.run(trial.stage.process, trial.restart("lost", survivors.hosts));
+  score.at_most("seconds until the last lost desktop has written", in_seconds(trial.now() - kLoss),
+                3);
+
+  const Duration end = kLoss + plan.repair_delay;
+  while (trial.now() < end && disks_short_of_a_copy(trial.stage, kRack) > 0) {
+    trial.run_until(trial.now() + 1s);
+  }
+  score.at_most("seconds until every tail has its copies", in_seconds(trial.now() - kLoss),
+                in_seconds(targets.restored));
+  trial.run_until(trial.now() + 5s);
+  for (const auto& [kind, tally] : {std::pair("write", &Trial::writes), {"read", &Trial::reads}}) {
+    score.at_most(fmt::format("survivors' longest {} in ms", kind),
+                  in_ms((trial.*tally)("survivor", kLoss, trial.now()).longest()), targets.wait_ms);
+  }
 }
 
 // Each of the first three asks for more than all that the pools take.
@@ -553,6 +635,9 @@ Drills all_drills() {
        [](Score& score) { drill_wrapping(score, {100, 16, 32 * kKiB}, 4.2, 20); }},
       {"wrap-both", [](Score& score) { drill_wrapping(score, {1.4, 5}, 2.6, 5000); }},
       {"takeover", drill_takeover},
+      {"rack", [](Score& score) { drill_rack(score, 0, {50, 10s}); }},
+      {"rack-0.2", [](Score& score) { drill_rack(score, 0.2, {50, 60s}); }},
+      {"rack-0.4", [](Score& score) { drill_rack(score, 0.4, {100, 70s}); }},
       {"killed", stopped(kill_node)},
       {"frozen", stopped([](World&, Member& node) { node.process.pause(); })},
       {"cut-off", stopped([](World& world, Member& node) { world.wires().isolate(node.process); })},
