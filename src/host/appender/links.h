@@ -47,8 +47,9 @@ class Links {
   // The number of the last renewal that has been sent to any log.
   uint64_t renewals() const { return shared_.renewals; }
   // Whether each read waits for renewals that were sent after it came.
-  bool confirms_reads() const { return confirms_reads_; }
-  void set_confirms_reads(bool confirms) { confirms_reads_ = confirms; }
+  bool confirms_reads() const { return shared_.confirms_reads; }
+  // Before its first disk: logs do not wait out the leases of a host that does.
+  void set_confirms_reads(bool confirms) { shared_.confirms_reads = confirms; }
   int copies() const { return static_cast<int>(directory().view().copies()); }
 
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of
@@ -118,7 +119,6 @@ class Links {
 
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
-  bool confirms_reads_ = true;
   bool rests_ = false;
   std::vector<const pb::NodeView*> ranked_;
   uint64_t ranked_edition_ = 0;  // of the directory

@@ -196,6 +196,7 @@ Task<> NodeLink::send_confirmation(std::shared_ptr<Condition> answered) {
 pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
   request.set_session(shared_.session);
+  request.set_confirms_reads(shared_.confirms_reads);
   request.set_weight(shared_.credits.weight());
   request.set_hears_manager(env().now() - kManagerSilence < shared_.directory.confirmed_at() &&
                             shared_.reaches_pool());

@@ -43,6 +43,7 @@ class NodeLink {
     Condition news;           // a node has been heard from after a silence, or under a new boot id
     Condition room_promised;
     bool lacks_logs = false;
+    bool confirms_reads = true;
     std::function<bool()> reaches_pool = [] { return true; };
     // Since when a segment has waited with none stored; kNever if none waits.
     std::function<Time()> pool_stalled_since = [] { return kNever; };

@@ -34,6 +34,8 @@ class Disk {
   const pb::Disk& record() const { return ownership_.record(); }
   Revision revision() const { return ownership_.revision(); }
   bool has_lease() const { return appender_->has_lease(); }
+  // Ends once a read that came now could be answered. A lease alone shows nothing.
+  Task<> confirm() { return appender_->wait_for_lease(); }
   // Its tail belongs to snapshots that a rollback has left behind, and the ownership ends once they
   // are destaged. Until then it must serve requests only by the next five calls.
   bool is_on_detour() const { return detour_ != 0; }

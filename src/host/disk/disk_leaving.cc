@@ -50,9 +50,14 @@ Task<> Disk::end_epochs() {
 
 Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host) {
   Env& env = context_.env;
-  // A takeover costs a lease. One that loses its claim to a commit of the destage asks again.
-  const Time slow_at =
-      env.now() + (env.now() < found_slow_to_leave_ + log::kLease ? 0s : log::kLease);
+  // A tail that is long, or would first have to be fetched, is quicker taken over than destaged.
+  // But from a host that does not confirm its reads, a takeover costs a lease.
+  const bool is_costly =
+      tail_.written_bytes() > kMiB || appender_->inherited_or_destaged() > tail_.destaged();
+  // A takeover that loses its claim to a commit of the destage asks again.
+  const bool is_slow = (is_costly && context_.links.confirms_reads()) ||
+                       env.now() < found_slow_to_leave_ + log::kLease;
+  const Time slow_at = env.now() + (is_slow ? 0s : log::kLease);
   leaving_ = true;
   const absl::Cleanup stay = [this] { leaving_ = ownership_.has_ended(); };
   if (!for_host) co_await boots_.finish();

@@ -144,9 +144,11 @@ Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   auto found =
       co_await attempt(from_metadata(context_.env, patience, meta::find_disk(reader, name)));
   if (!found && found.error().code() == Code::kUnavailable && or_from_memory) {
-    // Only the lease shows that nobody has taken the disk meanwhile.
+    // Only the logs show that nobody has taken the disk meanwhile.
     const std::shared_ptr<OwnedDisk> here = disks_.find(name);
-    if (here && here->disk->has_lease()) {
+    if (here && here->disk->has_lease() &&
+        co_await attempt(with_timeout(context_.env, kShortPatience, here->disk->confirm())) &&
+        disks_.find(name) == here) {
       probe("host.opened_without_metadata");
       co_return {here->disk->record(), here->disk->revision(), true};
     }

@@ -13,9 +13,11 @@ bool Fences::is_fenced(DiskId disk, uint32_t term) const {
   return lowest != lowest_term_.end() && term < lowest->second;
 }
 
-bool Fences::grant(DiskId disk, uint32_t term, Time now) {
+bool Fences::grant(DiskId disk, uint32_t term, Time now, bool confirms_reads) {
   if (is_fenced(disk, term)) return false;
   Leases& leases = leases_[disk];
+  leases.renewed = now;
+  if (confirms_reads) return true;
   if (term > leases.latest_term) {
     leases.earlier_until = std::max(leases.earlier_until, leases.latest_until);
     leases.latest_term = term;
@@ -41,9 +43,8 @@ std::vector<DiskId> Fences::leased() const {
 }
 
 void Fences::forget_expired(Time now) {
-  absl::erase_if(leases_, [now](const auto& disk) {
-    return std::max(disk.second.latest_until, disk.second.earlier_until) < now;
-  });
+  absl::erase_if(leases_,
+                 [now](const auto& disk) { return disk.second.renewed + log::kLease < now; });
 }
 
 }  // namespace millpond::logstore

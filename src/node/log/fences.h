@@ -17,8 +17,9 @@ class Fences {
   explicit Fences(Time start);
 
   bool is_fenced(DiskId disk, uint32_t term) const;
-  // Grants a lease from `now`, unless the term is fenced.
-  bool grant(DiskId disk, uint32_t term, Time now);
+  // Grants a lease from `now`, unless the term is fenced. That of a host which confirms its reads
+  // ends with a fence, so it is not waited out.
+  bool grant(DiskId disk, uint32_t term, Time now, bool confirms_reads);
   // Fences every term below `successor`, and returns when the last of their leases runs out.
   Time fence(DiskId disk, uint32_t successor);
   // Those with a lease that has not been forgotten.
@@ -31,6 +32,7 @@ class Fences {
     uint32_t latest_term = 0;
     Time latest_until;
     Time earlier_until;
+    Time renewed;
   };
 
   Time unknown_until_;

@@ -337,7 +337,9 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   if (!yields) tenants_.answer(now, request, reply);
   reply.set_light_rate(yields ? 0 : granted.light_rate);
   for (const pb::Ownership& ownership : request.disks()) {
-    if (!fences_.grant(ownership.disk(), ownership.term(), now)) *reply.add_fenced() = ownership;
+    if (!fences_.grant(ownership.disk(), ownership.term(), now, request.confirms_reads())) {
+      *reply.add_fenced() = ownership;
+    }
   }
   for (const pb::Mark& mark : request.marks()) writer_.submit(mark);
   co_return reply;

@@ -1,6 +1,7 @@
 // What is still promised when a machine's clock or memory misleads it.
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/keys.h"
+#include "sim/cluster/tool.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -51,6 +52,27 @@ TEST_P(Assumptions, AHostWhoseClockStoodStillAnswersNothing) {
   wires.rejoin(host(0));
   EXPECT_FALSE(client->succeeds(read));
   EXPECT_FALSE(client->has_succeeded(status));
+}
+
+// It falls back on its memory after a second without a manager.
+TEST_P(Assumptions, NorDoesItOpenTheDiskFromItsMemory) {
+  wires.cut(host(0), manager());
+  client.reset();
+  bool is_taken = false;
+  const auto take = [&]() -> Task<> {
+    co_await stage.env.sleep(900ms);
+    host(0).pause();
+    host(0).set_drift(-0.999);
+    wires.isolate(host(0));
+    co_await sim::name_for_tool(stage, "d", host(1).name(), sim::kOldProgram, /*force=*/true);
+    is_taken = true;
+    host(0).set_drift(0);
+    host(0).resume();
+  };
+  TaskGroup meanwhile(stage.env);
+  meanwhile.spawn(take());
+  EXPECT_FALSE(try_reconnect(0));
+  EXPECT_TRUE(is_taken);
 }
 
 TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {

@@ -55,7 +55,13 @@ TEST_P(Recovery, AnOrderWhoseRecordsAreOutOfDateStillTakesItsDisk) {
   EXPECT_EQ(record().size(), grown.size());
 }
 
-TEST_P(Recovery, ATakeoverTimesItsPhases) {
+class UnconfirmedRecovery : public Site {
+ protected:
+  UnconfirmedRecovery() : Site(256 * kMiB, 4 * kMiB, /*confirm_reads=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnconfirmedRecovery, kSeeds);
+
+TEST_P(UnconfirmedRecovery, ATakeoverTimesItsPhases) {
   host(0).kill();
   attach(1, /*force=*/true);
   const pb::Host taker = cluster.store().records(meta::hosts()).at(1);
@@ -80,6 +86,40 @@ TEST_P(Recovery, ADiskThatIsSlowToDestageIsHandedOverWithItsTail) {
   EXPECT_LT(stage.env.now() - began, 2500ms);
   EXPECT_EQ(record().destaged(), 0);
   EXPECT_EQ(open(1)->read(0), 1);
+}
+
+class Handovers : public Site {
+ protected:
+  Handovers() : Site(256 * kMiB, 64 * kMiB) {
+    spare_metadata_copies(nodes());
+    delay_destage(15s);
+  }
+
+  Duration time_to_attach(size_t host) {
+    const Time began = stage.env.now();
+    attach(host);
+    return stage.env.now() - began;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Handovers, kSeeds);
+
+TEST_P(Handovers, ALongTailChangesHostsWithNoWait) {
+  for (uint64_t block = 0; block < 512; block += 32) {
+    ASSERT_TRUE(client->succeeds(client->send_write(block, 1, 32)));
+  }
+  client->say_goodbye();
+  EXPECT_LT(time_to_attach(1), 200ms);
+  EXPECT_EQ(open(1)->read(511), 1);
+}
+
+TEST_P(Handovers, SoDoesAShortOneThatWasTakenOver) {
+  client->write(0, 1);
+  host(0).kill();
+  ASSERT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
+  world.run_for(500ms);
+  const size_t third = record().owner() == host(1).name() ? 2 : 1;
+  EXPECT_LT(time_to_attach(third), 200ms);
+  EXPECT_EQ(open(third)->read(0), 1);
 }
 
 TEST_P(Recovery, ATailThatOnlyItsHostHasIsDestagedBeforeAHandover) {

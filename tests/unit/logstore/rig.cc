@@ -130,8 +130,9 @@ pb::SurveyReply Rig::survey(DiskId disk, uint32_t successor, Seq after) {
   return world.run(host, ask_survey(disk, successor, after));
 }
 
-pb::RenewReply Rig::renew(DiskId disk, uint32_t term, SessionId session) {
+pb::RenewReply Rig::renew(DiskId disk, uint32_t term, SessionId session, bool confirms_reads) {
   pb::RenewRequest request;
+  request.set_confirms_reads(confirms_reads);
   request.set_session(session);
   pb::Ownership& ownership = *request.add_disks();
   ownership.set_disk(disk);

@@ -50,7 +50,8 @@ class Rig {
 
   Task<pb::SurveyReply> ask_survey(DiskId disk, uint32_t successor, Seq after = 0);
   pb::SurveyReply survey(DiskId disk, uint32_t successor = 1, Seq after = 0);
-  pb::RenewReply renew(DiskId disk, uint32_t term, SessionId session = 1);
+  pb::RenewReply renew(DiskId disk, uint32_t term, SessionId session = 1,
+                       bool confirms_reads = false);
   // In one renewal, each as its epoch's last acknowledged record.
   void state_marks(const std::vector<Name>& marks);
   // The records that come back, each checked against what make_record() gives.

@@ -1,3 +1,4 @@
+#include "node/log/fences.h"
 #include "rig.h"
 #include "unit/probe_count.h"
 
@@ -154,6 +155,27 @@ TEST_F(ServiceTest, ASurveyWaitsForTheLeasesThatItFences) {
   renew(1, 2);
   EXPECT_LT(time_of([&] { survey(1, 2); }), 20ms);
   EXPECT_GT(time_of([&] { survey(1, 3); }), log::kLease - 50ms);
+}
+
+TEST_F(ServiceTest, ASurveyWaitsForNoLeaseOfAHostThatConfirmsItsReads) {
+  renew(1, 1, 1, /*confirms_reads=*/true);
+  EXPECT_LT(time_of([&] { survey(1, 2); }), 20ms);
+  EXPECT_EQ(renew(1, 1, 1, /*confirms_reads=*/true).fenced_size(), 1);
+
+  renew(2, 1);
+  renew(2, 2, 2, /*confirms_reads=*/true);
+  EXPECT_GT(time_of([&] { survey(2, 3); }), log::kLease - 50ms) << "an earlier owner's counts";
+}
+
+// A recovery of the metadata fences those of which it finds no record.
+TEST(Fences, ListTheDisksOfAHostThatConfirmsItsReadsToo) {
+  const Time now = Time() + 1h;
+  Fences fences{Time()};
+  fences.grant(1, 1, now, /*confirms_reads=*/true);
+  fences.forget_expired(now + log::kLease / 2);
+  EXPECT_THAT(fences.leased(), ElementsAre(1));
+  fences.forget_expired(now + 2 * log::kLease);
+  EXPECT_TRUE(fences.leased().empty());
 }
 
 TEST_F(ServiceTest, ASurveyWaitsOneLeaseAfterAStart) {
