@@ -108,14 +108,14 @@ def main() -> None:
         print(" " * 24 + "".join(f"  {name}" for name in COLUMNS))
     for label in ("clear", "TLS"):
         with tempfile.TemporaryDirectory() as folder, scratch_cluster() as cluster:
-            if label == "TLS":
-                cluster.env["MILLPOND_ENCRYPT"] = "1"
+            tls = str(label == "TLS").lower()
             if options.what == "counts":
                 cluster.env["MILLPOND_COUNTS"] = folder
-                cluster.up(log_size="256M")
+                cluster.up(log_size="256M", tls=tls)
                 count_requests(cluster, label, Path(folder))
             else:
-                cluster.up(log_size="512M", hosts=1, host_memory=options.host_memory, host_cache=0)
+                cluster.up(log_size="512M", hosts=1, host_memory=options.host_memory, host_cache=0,
+                           tls=tls)
                 keep_busy(cluster, label, options)
 
 

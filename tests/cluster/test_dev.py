@@ -75,7 +75,8 @@ def test_growing(cluster: Cluster) -> None:
     before = pids(cluster)
     with cluster.config.open("a") as file:
         file.write("# a note\n")
-    cluster.up(nodes=4, hosts=3)
+    cluster.up(nodes=4, hosts=3, tls="true")
+    assert cluster.settings()["cluster"]["encrypt_locally"] is True
     assert before.items() <= pids(cluster).items()
     status = cluster.status()
     assert [len(status["nodes"]), len(status["hosts"])] == [4, 3]

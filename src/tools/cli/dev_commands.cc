@@ -84,6 +84,10 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
   add_size(command, "--host-cache", layout.host_cache_bytes,
            "Each host's file of images' blocks, or 0 for none; default its share of the disk");
   command
+      .add_option("--tls", layout.tls,
+                  "Whether connections are encrypted, as between machines; default false")
+      ->type_name("BOOL");
+  command
       .add_option("--commit-memory", layout.commit_memory,
                   "Whether caches take all their memory at the start; default false")
       ->type_name("BOOL");

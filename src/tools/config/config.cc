@@ -55,14 +55,15 @@ class Loader {
                      "`millpond metadata backup`. Then set up three members, and run `millpond "
                      "metadata recover --from`: see \"Leaving your own etcd\" in docs/etcd.md");
     }
-    cluster.allow({"machine", "key_file", "copies", "encrypt", "commit_memory", "repair_delay",
-                   "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token",
+    cluster.allow({"machine", "key_file", "copies", "encrypt", "encrypt_locally", "commit_memory",
+                   "repair_delay", "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token",
                    "keep_rebuild_room", "master_key_file"});
     config_.file = file;
     config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
     config_.key_file = cluster.path("key_file", "cluster.key");
     if (!cluster.flag("encrypt", true)) config_.encryption = tls::Encryption::kNever;
+    if (cluster.flag("encrypt_locally", false)) config_.encryption = tls::Encryption::kAlways;
 
     if (root.has("backup")) config_.backup = read_backup(root.table("backup"));
     if (!examined_.cluster && !root.has("cluster") && !root.has("manager")) {

@@ -82,6 +82,7 @@ class Planner {
       require_unchanged("--managers", layout_.managers, old_.managers.size());
     }
     if (layout_.commit_memory) draft_.set("cluster", "", {"commit_memory", *layout_.commit_memory});
+    if (layout_.tls) draft_.set("cluster", "", {"encrypt_locally", *layout_.tls});
     if (layout_.repair_delay) {
       draft_.set("cluster", "", {"repair_delay", fmt::format("{}ms", *layout_.repair_delay / 1ms)});
     }

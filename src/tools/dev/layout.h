@@ -23,6 +23,7 @@ struct Layout {
   std::optional<uint64_t> host_memory_bytes;
   std::optional<uint64_t> host_cache_bytes;  // zero for none
   std::optional<bool> commit_memory;
+  std::optional<bool> tls;
   std::optional<Duration> repair_delay;
 };
 

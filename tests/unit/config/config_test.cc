@@ -78,6 +78,13 @@ TEST(Config, TakesNoSizeOrSwitchForAPath) {
   EXPECT_THAT(mistake("data/", "off"), HasSubstr("[node.a] log: expected a path"));
 }
 
+TEST(Config, CanEncryptWithinOneMachine) {
+  std::string text(kSample);
+  const std::string_view table = "[cluster]\n";
+  text.insert(text.find(table) + table.size(), "encrypt_locally = true\n");
+  EXPECT_EQ(parse(text, kFile).encryption, tls::Encryption::kAlways);
+}
+
 TEST(Config, FillsEachRolesOptions) {
   const Config config = parse(kSample, kFile);
   EXPECT_EQ(config.key_file, "/nowhere/cluster.key");
