@@ -16,9 +16,11 @@ from typing import Callable, Iterator, Sequence
 
 from procfs import task
 
+from .conditions import Conditions, add_conditions
 from .fio import BLOCK, Result, fio, like_real_files
-from .stores import FioTarget, Millpond
+from .stores import FioTarget, Millpond, Store
 from .tools import MIB, Failure, run
+from .vitastor import Vitastor
 
 # Each block carries its place and its checksum, so reads of any size can check it.
 MARKED: dict[str, object] = {
@@ -32,7 +34,8 @@ STREAM: dict[str, object] = {"bs": "1M", "iodepth": 16}
 SCATTERED: dict[str, object] = {"bs": BLOCK, "random_generator": "lfsr", "randseed": 1}
 CACHED_BYTES = 32 * MIB
 QEMU_DEPTH = 16
-ROLES = ["host", "node"]
+RESTING_CORES, REST_SECONDS, REST_PATIENCE_SECONDS = 0.15, 0.3, 10
+ROLES = [("host",), Store.STORAGE_ROLES]
 HEADING = ["", "Speed", "p50, µs", "p99, µs", "p99/p50", "CPU, µs a request: fio", "Hosts", "Nodes"]
 
 
@@ -49,7 +52,8 @@ class OneHost(Millpond):
 class Trial:
     """With no store it measures bare files, each write durable."""
 
-    store: Millpond | None
+    store: Store | None
+    conditions: Conditions
     scratch: Path
     size: int
     seconds: float
@@ -89,6 +93,16 @@ class Trial:
             for role in ROLES
         ]
 
+    def cpu_seconds_at_rest(self) -> list[float]:
+        """Waits until the servers have done what earlier requests left, but not for ever."""
+        deadline = time.monotonic() + REST_PATIENCE_SECONDS
+        while True:
+            spent = self.cpu_seconds()
+            time.sleep(REST_SECONDS)
+            is_resting = sum(self.cpu_seconds()) - sum(spent) < RESTING_CORES * REST_SECONDS
+            if is_resting or time.monotonic() > deadline:
+                return spent
+
     def note(self, row: str, figure: str, *details: float) -> None:
         cells = [row, figure, *(f"{detail:,.1f}" for detail in details)]
         self.lines.append(f"| {' | '.join(cells + [''] * (len(HEADING) - len(cells)))} |")
@@ -97,11 +111,17 @@ class Trial:
     def time(self, row: str, disks: Sequence[FioTarget], depth: int, **how: object) -> Result:
         """The CPU of writes includes the work that they leave for later."""
         depth, is_read = min(depth, self.most_depth), "read" in str(how["rw"])
+        if self.store:
+            self.conditions.cap_links()
+        self.cpu_seconds_at_rest()
         before = self.cpu_seconds()
         result = fio(disks, {}, iodepth=depth, do_verify=int(is_read), **self.marked, **how)
+        self.conditions.lift_caps()
+        after = self.cpu_seconds()
         if self.store and not is_read:
             self.store.finish_writes(self.names)
-        spent = [result.cpu_seconds, *(now - then for now, then in zip(self.cpu_seconds(), before))]
+            after = self.cpu_seconds_at_rest()
+        spent = [result.cpu_seconds, *(now - then for now, then in zip(after, before))]
         figure = f"{result.per_second:,.0f} a second"
         if how["bs"] != BLOCK:
             figure = f"{result.mib_per_second:,.0f} MiB/s"
@@ -131,9 +151,9 @@ def small_writes(count: int, depth: int, trial: Trial) -> None:
 def first_writes(trial: Trial) -> None:
     if trial.store is None:
         return
-    with trial.disks(1, trial.size // 8, room=trial.size * 9 // 8) as image:
-        trial.fill(image, is_marked=False)
-        clones = trial.store.clone(trial.names[0], "clone", 8)
+    with trial.disks(0, 0, room=trial.size * 9 // 8):
+        trial.fill([trial.store.create("image", trial.size // 8, for_clones=True)], is_marked=False)
+        clones = trial.store.clone("image", "clone", 8)
         trial.names = trial.store.clone_names("clone", 8)
         trial.time_writes("4 KiB first writes to clones", clones, 16)
 
@@ -198,14 +218,14 @@ ROWS: dict[str, Callable[[Trial], None]] = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/one-host", description=__doc__)
     add = parser.add_argument
-    add("program", help="the path of millpond, or `bare` for files with nothing in between")
+    add("program", help="the path of millpond; `vitastor`; or `bare` for plain files")
     add("--rows", nargs="+", choices=ROWS, default=list(ROWS), metavar="ROW", help=", ".join(ROWS))
     add("--scratch", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for all files")
     add("--data-mib", type=int, default=1024, help="of a row; twice that if sequential (1024)")
     add("--seconds", type=float, default=2, help="at most, of 4 KiB requests (2)")
     add("--compressible", action="store_true", help="data compresses as real files do")
     add("--qemu", action="store_true", help=f"a disk has {QEMU_DEPTH} requests in flight at most")
-    add("--no-confirm-reads", action="store_true", help="hosts have `confirm_reads = false`")
+    add_conditions(parser)
     add("--dev", default="", metavar="FLAGS", help="more flags of `dev up`, with their values")
     return parser.parse_args()
 
@@ -213,14 +233,17 @@ def parse_arguments() -> argparse.Namespace:
 def trial_in(folder: Path, arguments: argparse.Namespace) -> Trial:
     # Small caches, so that reads reach the nodes' files.
     layout = ["--host-memory", "1G", "--host-cache", "0", "--node-cache", "64M"]
-    store = OneHost(Path(arguments.program).resolve(), folder, 0, layout + arguments.dev.split())
-    store.confirm_reads = not arguments.no_confirm_reads
+    layout += arguments.dev.split()
+    store: Store = OneHost(Path(arguments.program).resolve(), folder, 0, layout)
+    if arguments.program == "vitastor":
+        store = Vitastor(folder, 0)
     marked = dict(MARKED)
     if arguments.compressible:
         (folder / "pattern").write_bytes(like_real_files(MIB))
         marked["verify_pattern"] = f"'{folder}/pattern'"
     return Trial(
         store=None if arguments.program == "bare" else store,
+        conditions=Conditions(arguments, store),
         scratch=folder,
         size=arguments.data_mib * MIB,
         seconds=arguments.seconds,

@@ -22,7 +22,13 @@ FioTarget = list[str]  # the options that aim one fio job at one disk
 class Store(ABC):
     """The other methods are for use inside running()."""
 
+    STORAGE_ROLES = ("node", "osd")  # with which those processes' names begin
+
     env: dict[str, str]  # names the cluster to its clients
+    # For the next cluster, where the system has such things.
+    written_bytes = 0  # of each pool, before the measurement
+    tls = False
+    confirm_reads = True
 
     @abstractmethod
     def running(self, storm: Sequence[str] = ()) -> ContextManager[None]:
@@ -50,6 +56,10 @@ class Store(ABC):
 
     def finish_writes(self, names: Sequence[str]) -> None:
         """Does whatever work the writes to those disks have left for later."""
+
+    @abstractmethod
+    def reopen(self, names: Sequence[str]) -> list[FioTarget]:
+        """The same disks, with their writes finished, and attached afresh."""
 
     @abstractmethod
     def import_file(self, name: str, file: Path) -> None:
@@ -85,10 +95,9 @@ class Millpond(Store):
         self.client = client or binary  # of storms
         self.layout = layout  # flags of `dev up` and their values, in place of the usual ones
         self.binary = binary
-        self.written_bytes = written_bytes  # of each pool, before the cluster starts
+        self.written_bytes = written_bytes
         self.dir = scratch / "pond"
         self.env = {"MILLPOND_CONFIG": str(self.dir / "millpond.toml")}
-        self.confirm_reads = True
         self.attached = 0
         self.detached: set[str] = set()
 
@@ -101,7 +110,7 @@ class Millpond(Store):
         if storm:
             sizer = self.client if "--old" in storm else self.binary
             size = run(sizer, "bench", "size", *storm).split()
-        flags = [*size, *self.layout]
+        flags = [*size, *self.layout, *["--tls", "true"] * self.tls]
         size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()
         self.detached.clear()
@@ -242,7 +251,10 @@ class Ceph(Store):
         clones = self.clone_names(stem, count)
         for clone in clones:
             self.rbd("clone", f"{name}@{stem}", clone)
-        return [self.target(clone) for clone in clones]
+        return self.reopen(clones)
+
+    def reopen(self, names: Sequence[str]) -> list[FioTarget]:
+        return [self.target(name) for name in names]
 
     def import_file(self, name: str, file: Path) -> None:
         self.rbd("import", "--no-progress", file, name)

@@ -13,9 +13,11 @@ import time
 from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
+from .conditions import Conditions, add_conditions
 from .rows import DESKTOPS_PER_HOST, report_of_storm
 from .stores import Ceph, Millpond, Store
 from .tools import MIB, REPOSITORY, Failure, build_floor, run
+from .vitastor import Vitastor
 
 WORKLOADS = ["synthetic", "unordered", "recorded", "mornings", "old"]
 HEADING = ["storm", "write", "read", "lag", "cpu", "net", "dev", "rest", "fetch", "desk", "wait"]
@@ -67,13 +69,17 @@ def parse_arguments() -> argparse.Namespace:
     add("--floor", type=Path, help="the floor's source; without it there is no floor")
     add("--seconds", type=int, default=10, help="of each storm (10)")
     add("--dev-up", default="", metavar="FLAGS", help="to replace those from `bench size`")
-    add("--no-confirm-reads", action="store_true", help="hosts have `confirm_reads = false`")
+    add_conditions(parser)
     add("--written-mib", type=int, default=0, help="of each pool, written beforehand (0)")
     add("--ceph", type=Path, metavar="SCRIPT", help="storm its cluster; --program is rbd-storm")
     add("--ceph-order", type=int, default=14, help="objects have 2^N bytes (14)")
+    add("--vitastor", action="store_true", help="storm that; --program is vitastor-storm")
     add("--scratch", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for all files")
     add("--out", type=Path, help="a file for the whole reports, one to a line")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.ceph and arguments.tls:
+        parser.error("Ceph's script decides whether it encrypts: leave out --tls")
+    return arguments
 
 
 def cell(*values: float) -> str:
@@ -129,7 +135,15 @@ def floor_row(floor: Path, seconds: int, report: Any) -> list[str]:
     return [" floor", cell(*latencies[:2]), cell(*latencies[2:]), "", cell(host, node, client)]
 
 
-def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, Any]]:
+def reports_of(
+    storm: Storm, store: Store, conditions: Conditions, seconds: int
+) -> Iterator[tuple[str, Any]]:
+    def follow(progress: str) -> None:
+        if progress.startswith("storm: attaching the desktops"):
+            conditions.cap_links()
+        elif progress.startswith("storm: detaching the desktops"):
+            conditions.lift_caps()
+
     workload = "recorded" if storm.workload in MORNINGS else storm.workload
     size = [f"--workload={workload}", f"--desktops={storm.desktops}", f"--seconds={seconds}"]
     sizing = ("--aged=", "--images=", "--seconds=", "--log-wraps=", "--old", "--desktops-per-host=")
@@ -139,7 +153,7 @@ def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, 
     sized = size + [flag for flag in storm.flags if flag.startswith(sizing)]
     with store.running(sized + ["--old"] * (storm.workload == "old")):
         if storm.workload not in MORNINGS:
-            yield storm.name(), report_of_storm(store, [*size, *own, "--keep"])
+            yield storm.name(), report_of_storm(store, [*size, *own, "--keep"], follow)
             return
         for name, morning in MORNINGS[storm.workload].items():
             if name and storm.workload == "old":
@@ -149,21 +163,22 @@ def reports_of(storm: Storm, store: Store, seconds: int) -> Iterator[tuple[str, 
             if name:
                 store.restart_hosts()
             flags = [*size, *own, *morning, "--seed=1", "--keep-images"]
-            yield f" {name}" if name else storm.name(), report_of_storm(store, flags)
+            yield f" {name}" if name else storm.name(), report_of_storm(store, flags, follow)
 
 
 def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]:
     floor = build_floor(arguments.floor, scratch) if arguments.floor else None
     program = arguments.program.resolve()
     written, layout = arguments.written_mib * MIB, arguments.dev_up.split()
-    pond = Millpond(program, scratch, written, layout, arguments.client)
-    pond.confirm_reads = not arguments.no_confirm_reads
-    store: Store = pond
+    store: Store = Millpond(program, scratch, written, layout, arguments.client)
     if arguments.ceph:
         store = Ceph(arguments.ceph, program, scratch, 6, arguments.ceph_order)
+    if arguments.vitastor:
+        store = Vitastor(scratch, written, program)
+    conditions = Conditions(arguments, store)
     for storm in arguments.storms:
         try:
-            for name, report in reports_of(storm, store, arguments.seconds):
+            for name, report in reports_of(storm, store, conditions, arguments.seconds):
                 if arguments.out:
                     with arguments.out.open("a") as out:
                         print(json.dumps(report), file=out)

@@ -2,32 +2,17 @@
 
 from __future__ import annotations
 
-import ctypes
 import os
-import re
-import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Iterator
 
+from links import Links, ports_of, shell
 from scratch_cluster import MIB, Cluster
 
-CLONE_NEWNET = 0x40000000
 CGROUPS = Path("/sys/fs/cgroup")
 UNIFIED = (CGROUPS / "cgroup.controllers").exists()
 LEAST_CPU_QUOTA_US = 1000
-SWITCH_BUFFER_SECONDS = 0.01
-
-
-def shell(command: str) -> str:
-    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
-def enter_namespace() -> None:
-    """Leaves the machine's network for an empty one. Call it before any thread starts."""
-    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
-        raise SystemExit("this scenario needs root, to make a network namespace")
-    shell("ip link set lo up mtu 9000")
 
 
 def drive_under(folder: Path) -> str:
@@ -43,7 +28,7 @@ class Squeeze:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
         self._groups: dict[Path, Path] = {}  # each with the one that its process came from
-        self._queues = 0
+        self._links = Links()
 
     def cpu(self, node: str, cores: float) -> None:
         quota, period = LEAST_CPU_QUOTA_US, round(LEAST_CPU_QUOTA_US / cores)
@@ -57,25 +42,13 @@ class Squeeze:
                       {"blkio.throttle.write_bps_device": f"{drive} {mib * MIB}"})
 
     def link(self, node: str, mib: int) -> None:
-        """Each way, with one queue for all connections, as on a switch's port."""
-        if self._queues == 0:
-            shell("tc qdisc add dev lo root handle 1: htb")
-        buffer = max(round(mib * MIB * SWITCH_BUFFER_SECONDS), 128 * 1024)
-        for side in ("dport", "sport"):
-            self._queues += 1
-            queue = f"1:{self._queues}"
-            shell(f"tc class add dev lo parent 1: classid {queue} htb rate {mib * MIB}bps "
-                  "burst 128k cburst 128k quantum 65536")
-            shell(f"tc qdisc add dev lo parent {queue} bfifo limit {buffer}")
-            for port in self._ports(node):
-                shell(f"tc filter add dev lo parent 1: protocol ip prio 1 u32 "
-                      f"match ip {side} {port} 0xffff flowid {queue}")
+        self._links.cap(self._pid(node), mib * MIB)
 
     def lose(self, node: str, percent: int) -> None:
         """Of the packets to and from its ports. Its own calls to the managers still pass."""
         shell("nft add table ip squeeze")
         shell("nft add chain ip squeeze arriving { type filter hook input priority 0 ; }")
-        ports = ",".join(self._ports(node))
+        ports = ",".join(ports_of(self._pid(node)))
         for side in ("dport", "sport"):
             shell(f"nft add rule ip squeeze arriving tcp {side} {{ {ports} }} "
                   f"numgen random mod 100 <= {percent - 1} drop")
@@ -90,9 +63,6 @@ class Squeeze:
 
     def _pid(self, node: str) -> int:
         return int(self.cluster.processes()[node]["pid"])
-
-    def _ports(self, node: str) -> list[str]:
-        return re.findall(rf":(\d+) .*pid={self._pid(node)},", shell("ss -Hltnp"))
 
     def _confine(self, node: str, controller: str, settings: dict[str, str]) -> None:
         pid = self._pid(node)

@@ -1,31 +1,23 @@
 #include "rbd_link.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
 
 #include <array>
-#include <system_error>
-
-#include "runtime/io/sync.h"
-#include "runtime/io/task_group.h"
-#include "runtime/os/os.h"
 
 namespace millpond::bench {
 namespace {
 
-class RbdLink final : public Link {
+class RbdLink final : public PeerLink {
  public:
-  RbdLink(Env& env, RbdImage image) : env_(env), image_(std::move(image)), pump_(env) {
+  RbdLink(Env& env, RbdImage image) : PeerLink(env), image_(std::move(image)) {
     require(rbd_set_image_notification(image_.get(), signal_, EVENT_TYPE_EVENTFD), "an eventfd");
     require(rbd_get_size(image_.get(), &size_), "reading an image's size");
-    pump_.spawn(pump());
+    start(signal_);
   }
 
   ~RbdLink() override {
-    pump_.cancel();
-    // librbd cannot cancel a request, and may be using its buffer.
-    for (pollfd wait{.fd = signal_, .events = POLLIN}; in_flight_ > 0; reap()) poll(&wait, 1, -1);
+    stop();
     image_.reset();
     ::close(signal_);
   }
@@ -34,7 +26,7 @@ class RbdLink final : public Link {
 
   Task<Bytes> read(Range range) override {
     Bytes buffer = Bytes::allocate(range.length);
-    co_await submit(buffer, [&](rbd_completion_t completion) {
+    co_await send(buffer, [&](rbd_completion_t completion) {
       return rbd_aio_read(image_.get(), range.offset, range.length,
                           reinterpret_cast<char*>(buffer.mutable_data()), completion);
     });
@@ -43,85 +35,56 @@ class RbdLink final : public Link {
 
   // Durable on return, since the client's cache is off.
   Task<> write(uint64_t offset, Bytes data) override {
-    co_await submit(data, [&](rbd_completion_t completion) {
+    co_await send(data, [&](rbd_completion_t completion) {
       return rbd_aio_write(image_.get(), offset, data.size(),
                            reinterpret_cast<const char*>(data.data()), completion);
     });
   }
 
   Task<> zero(Range range) override {
-    co_await submit({}, [&](rbd_completion_t completion) {
+    co_await send({}, [&](rbd_completion_t completion) {
       return rbd_aio_write_zeroes(image_.get(), range.offset, range.length, completion, 0, 0);
     });
   }
 
   Task<> trim(Range range) override {
-    co_await submit({}, [&](rbd_completion_t completion) {
+    co_await send({}, [&](rbd_completion_t completion) {
       return rbd_aio_discard(image_.get(), range.offset, range.length, completion);
     });
   }
 
   Task<> flush() override {
-    co_await submit(
+    co_await send(
         {}, [&](rbd_completion_t completion) { return rbd_aio_flush(image_.get(), completion); });
   }
 
-  // librados keeps its own connections, and mends them.
-  void close() override {}
-
  private:
-  struct Command {
-    Bytes buffer;
-    Promise<int64_t> result;
-  };
-
-  Task<> submit(Bytes buffer, auto issue) {
-    const Promise<int64_t> result;
-    auto command = std::make_unique<Command>(std::move(buffer), result);
-    rbd_completion_t completion = nullptr;
-    require(rbd_aio_create_completion(command.get(), nullptr, &completion), "making a request");
-    require(issue(completion), "sending a request");
-    std::ignore = command.release();  // to reap()
-    ++in_flight_;
-    require(co_await result.get(), "a request");
+  Task<> send(Bytes buffer, auto issue) {
+    co_await submit(std::move(buffer), [&](void* tag) {
+      rbd_completion_t completion = nullptr;
+      require(rbd_aio_create_completion(tag, nullptr, &completion), "making a request");
+      require(issue(completion), "sending a request");
+    });
   }
 
-  void reap() {
+  void reap() override {
     eventfd_t ignored = 0;
     eventfd_read(signal_, &ignored);
     std::array<rbd_completion_t, 32> batch{};
     while (const int count = rbd_poll_io_events(image_.get(), batch.data(), batch.size())) {
       for (rbd_completion_t completion : std::span(batch).first(count)) {
-        const std::unique_ptr<Command> command(static_cast<Command*>(rbd_aio_get_arg(completion)));
-        command->result.set(rbd_aio_get_return_value(completion));
+        finish(rbd_aio_get_arg(completion), rbd_aio_get_return_value(completion));
         rbd_aio_release(completion);
-        --in_flight_;
       }
     }
   }
 
-  Task<> pump() {
-    while (true) {
-      co_await os::wait_ready(env_, signal_, POLLIN);
-      reap();
-    }
-  }
-
-  Env& env_;
   RbdImage image_;
   int signal_ = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
   uint64_t size_ = 0;
-  size_t in_flight_ = 0;
-  TaskGroup pump_;
 };
 
 }  // namespace
-
-void require(int64_t result, std::string_view doing) {
-  if (result >= 0) return;
-  throw Error(result == -ENOENT ? Code::kNotFound : Code::kIo, "Ceph failed at {}: {}", doing,
-              std::generic_category().message(static_cast<int>(-result)));
-}
 
 RbdImage open_image(const CephPool& pool, const std::string& name) {
   const size_t at = name.find('@');

@@ -3,15 +3,12 @@
 
 #include <rbd/librbd.h>
 
-#include "tools/storm/site.h"
+#include "peer_link.h"
 
 namespace millpond::bench {
 
 using CephPool = std::shared_ptr<void>;  // a rados_ioctx_t, which keeps its client alive
 using RbdImage = std::shared_ptr<void>;  // an rbd_image_t, which keeps its pool alive
-
-// Throws if `result`, from librados or librbd, is an error.
-void require(int64_t result, std::string_view doing);
 
 // IMAGE or IMAGE@SNAPSHOT. Blocks.
 RbdImage open_image(const CephPool& pool, const std::string& name);

@@ -2,13 +2,11 @@
 
 #include <rbd/librbd.hpp>
 
+#include "peer_site.h"
 #include "rbd_link.h"
-#include "runtime/io/task_group.h"
 
 namespace millpond::bench {
 namespace {
-
-constexpr size_t kClonesAtOnce = 8;
 
 CephPool open_pool(const std::string& name) {
   rados_t handle = nullptr;
@@ -53,35 +51,33 @@ void remove_images(const CephPool& handle, const std::string& prefix) {
 }
 
 // librbd's calls block, so they are offloaded.
-class RbdSite final : public Site, public DiskMaker {
+class RbdSite final : public PeerSite {
  public:
   RbdSite(Env& env, const std::string& pool, int order)
-      : env_(env), pool_(open_pool(pool)), order_(order) {}
+      : PeerSite(env), pool_(open_pool(pool)), order_(order) {}
 
   Task<std::unique_ptr<Link>> connect(std::string address) override {
-    co_return rbd_link(env_, co_await compute(env_, [pool = pool_, address] {
+    co_return rbd_link(env(), co_await compute(env(), [pool = pool_, address] {
                          return open_image(pool, address);
                        }));
   }
 
-  DiskMaker* maker() override { return this; }
-
   Task<> create(std::string name, uint64_t size) override {
-    return env_.offload([pool = pool_, name, size, order = order_]() mutable {
+    return env().offload([pool = pool_, name, size, order = order_]() mutable {
       require(rbd_create2(pool.get(), name.c_str(), size, RBD_FEATURE_LAYERING, &order),
               "creating " + name);
     });
   }
 
   Task<> snapshot(std::string name) override {
-    return env_.offload([pool = pool_, name] {
+    return env().offload([pool = pool_, name] {
       const auto [image, snapshot] = split(name);
       require(rbd_snap_create(open_image(pool, image).get(), snapshot.c_str()), "taking " + name);
     });
   }
 
   Task<> remove_snapshot(std::string name) override {
-    return env_.offload([pool = pool_, name] {
+    return env().offload([pool = pool_, name] {
       const auto [image, snapshot] = split(name);
       require(rbd_snap_remove(open_image(pool, image).get(), snapshot.c_str()), "removing " + name);
     });
@@ -89,46 +85,35 @@ class RbdSite final : public Site, public DiskMaker {
 
   // The pools of the comparison have two copies.
   Task<Space> space() override {
-    return compute(env_, [pool = pool_] {
+    return compute(env(), [pool = pool_] {
       rados_cluster_stat_t all{};
       require(rados_cluster_stat(rados_ioctx_get_cluster(pool.get()), &all), "asking for space");
       return Space{all.kb * kKiB, all.kb_used * kKiB, 2};
     });
   }
 
-  Task<Names> clone(std::string snapshot, std::string stem, uint32_t count) override {
-    Names names;
-    std::vector<Task<>> cloning;
-    while (names.size() < count) {
-      names.push_back(fmt::format("{}-{:04}", stem, names.size() + 1));
-      cloning.push_back(
-          env_.offload([pool = pool_, snapshot, name = names.back(), order = order_]() mutable {
-            const auto [parent, point] = split(snapshot);
-            require(rbd_clone(pool.get(), parent.c_str(), point.c_str(), pool.get(), name.c_str(),
-                              RBD_FEATURE_LAYERING, &order),
-                    "cloning " + snapshot);
-          }));
-    }
-    co_await run_all(env_, std::move(cloning), kClonesAtOnce);
-    co_return names;
-  }
-
   Task<> remove_all(std::string prefix) override {
-    return env_.offload([pool = pool_, prefix] { remove_images(pool, prefix); });
+    return env().offload([pool = pool_, prefix] { remove_images(pool, prefix); });
   }
 
  private:
-  Env& env_;
+  Task<> clone_one(std::string snapshot, std::string name) override {
+    return env().offload([pool = pool_, snapshot, name, order = order_]() mutable {
+      const auto [parent, point] = split(snapshot);
+      require(rbd_clone(pool.get(), parent.c_str(), point.c_str(), pool.get(), name.c_str(),
+                        RBD_FEATURE_LAYERING, &order),
+              "cloning " + snapshot);
+    });
+  }
+
   CephPool pool_;
   int order_;
 };
 
 }  // namespace
 
-SiteFactory rbd_site(std::string pool, int order) {
-  return [pool = std::move(pool), order](Env& env) {
-    return std::make_unique<RbdSite>(env, pool, order);
-  };
+std::unique_ptr<Site> rbd_site(Env& env, const std::string& pool, int order) {
+  return std::make_unique<RbdSite>(env, pool, order);
 }
 
 }  // namespace millpond::bench

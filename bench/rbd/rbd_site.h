@@ -6,6 +6,6 @@
 namespace millpond::bench {
 
 // Images have objects of 2^`order` bytes, and no feature but layering, which is the fastest.
-SiteFactory rbd_site(std::string pool, int order);
+std::unique_ptr<Site> rbd_site(Env& env, const std::string& pool, int order);
 
 }  // namespace millpond::bench

@@ -1,0 +1,11 @@
+// A Vitastor image with a client, a ring and connections of its own, as it has in QEMU.
+#pragma once
+
+#include "tools/storm/site.h"
+
+namespace millpond::bench {
+
+// IMAGE or IMAGE@SNAPSHOT, in the cluster that the file `config` names.
+Task<std::unique_ptr<Link>> vitastor_link(Env& env, std::string config, std::string name);
+
+}  // namespace millpond::bench
