@@ -246,6 +246,25 @@ def test_a_vm_that_came_by_a_plain_name_keeps_its_disk(old: Cluster, clients: Cl
     assert old.read("d", 0, 4 * KIB) == b"\x09" * 4 * KIB
 
 
+@pytest.mark.parametrize("role", ["manager", "host"])
+def test_none_starts_beside_a_host_that_opens_by_name(old: Cluster, role: str) -> None:
+    settings = old.config.read_text()
+    old.config.write_text(settings.replace("open_by_name = false", "open_by_name = true"))
+    restart_as(RELEASE, old, "host2")
+    old.config.write_text(settings)
+    old.kill(f"{role}0")
+    error = run(MILLPOND, "--config", old.config, role, f"--name={role}0", status=1).stderr
+    assert "host host2 runs with `open_by_name`" in error
+    old.start(f"{role}0")
+    old.wait_for_health("ok")
+
+    old.kill_all()  # Its record stays as it is.
+    old.program = MILLPOND
+    old.start(*(name for name in old.processes() if name != "host2"))
+    old.create("d", "1M")
+    old.write("d", 0, b"\1" * 512)
+
+
 def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:
     def problems() -> str:
         return str(old.status()["problems"])

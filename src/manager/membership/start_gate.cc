@@ -21,17 +21,28 @@ Task<> StartGate::open() {
   // The callers will find that too, and they know what to do about it.
   if (!read && read.error().code() == Code::kDamaged) co_return;
   const auto found = unwrap(read);
-  if (found && found->record.level() < cluster::kOldestLevel) {
-    const std::string old = co_await find_old_program(reader);
-    if (!old.empty() && !std::exchange(has_refused_, true)) {
-      refusal_.fail(Error(Code::kInvalid, "{} runs a millpond that is too old for this one: {}",
-                          old, cluster::kUpgradeStep));
+  const uint32_t level = found ? found->record.level() : cluster::kOwnLevel;
+  bool must_listen = level < cluster::kOldestLevel;
+  if (must_listen) {
+    if (const std::string old = co_await find_old_program(reader); !old.empty()) {
+      refuse(Error(Code::kInvalid, "{} runs a millpond that is too old for this one: {}", old,
+                   cluster::kUpgradeStep));
     }
-    if (has_refused_ || !liveness_.settled()) {
-      throw Error(Code::kUnavailable, "the manager listens for programs of an older release");
+  } else if (level < cluster::kOwnLevel) {
+    for (const auto& [host, revision] : co_await reader.list(meta::hosts())) {
+      must_listen |= host.opens_by_name();
+      if (host.opens_by_name() && liveness_.host(host.session()) != nullptr)
+        refuse(Error(Code::kInvalid, "host {} {}", host.name(), cluster::kOpensByName));
     }
   }
+  if (must_listen && (has_refused_ || !liveness_.settled())) {
+    throw Error(Code::kUnavailable, "the manager listens for programs of an older release");
+  }
   is_open_ = true;
+}
+
+void StartGate::refuse(Error why) {
+  if (!std::exchange(has_refused_, true)) refusal_.fail(std::move(why));
 }
 
 Task<std::string> StartGate::find_old_program(meta::Reader& reader) {

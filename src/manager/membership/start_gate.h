@@ -8,8 +8,8 @@
 
 namespace millpond::manager {
 
-// If the cluster's level is too low, nothing passes until the manager has listened for long enough
-// to know that the older programs have all stopped.
+// If the cluster's level is too low, or a host opened disks by name, nothing passes until the
+// manager has listened for long enough to know that such programs have all stopped.
 class StartGate final : public meta::ForwardingStore {
  public:
   // Neither `liveness` nor `peers` is used before the store has answered.
@@ -25,6 +25,7 @@ class StartGate final : public meta::ForwardingStore {
 
  private:
   Task<> open();
+  void refuse(Error why);
   // Such as "node a". Empty if there is none.
   Task<std::string> find_old_program(meta::Reader& reader);
 

@@ -21,4 +21,10 @@ inline constexpr std::string_view kUpgradeStep =
     "first upgrade every machine to 0.8.4, or else stop the whole cluster and start all of it with "
     "this version";
 
+// Such a host lets former clients back in, unless their pins keep them out. This version drops
+// those, so none of its managers or hosts starts beside one.
+inline constexpr std::string_view kOpensByName =
+    "runs with `open_by_name`, which this version cannot work beside. First turn that off on every "
+    "host, and restart those hosts";
+
 }  // namespace millpond::cluster

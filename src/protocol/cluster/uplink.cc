@@ -44,6 +44,18 @@ Task<bool> claim(Managers& managers, meta::Client client, meta::Key<Record> key,
 
 Task<pb::Heartbeat> at_once(pb::Heartbeat heartbeat) { co_return heartbeat; }
 
+Task<> check_none_opens_by_name(ManagerCalls& managers, meta::Client client) {
+  meta::Reader reader(client, meta::Urgency::kUrgent);
+  for (const auto& [host, revision] : co_await reader.list(meta::hosts())) {
+    if (!host.opens_by_name()) continue;
+    pb::IncumbentQuery query;
+    query.set_session(host.session());
+    query.set_listen(true);
+    if ((co_await insist(managers, client, kIncumbent, query)).up())
+      throw Error(Code::kInvalid, "host {} {}", host.name(), kOpensByName);
+  }
+}
+
 [[noreturn]] void refuse(std::string_view role, const std::string& name,
                          const std::string& address) {
   throw Error(Code::kExists, "a {} named {} is running at {}: stop it, or choose another name",
@@ -190,6 +202,8 @@ Task<> Uplink::register_host(pb::Host host) {
     }
     if (co_await claim(*managers_, meta(), key, old.revision, host)) break;
   }
+  if (directory().view().level() < kOwnLevel && host.credential() == 0)
+    co_await check_none_opens_by_name(calls_, meta());
 }
 
 Task<> Uplink::stay_registered(pb::Host host) {
