@@ -69,3 +69,23 @@ A model that wrote none of them read the tests that 672f0943, 8d0a9b88 and 40a0b
 | `test_a_removed_disk_comes_back_only_if…` removes the disk at both sites first | The promise changed on purpose. The old assertion is still made, after a new one | |
 | The other tests of notices, and the break `bucket-whole-base` | The same cases in the new forms | |
 | `tests/fixtures/bucket-1` was made again | 0.8.4 wrote no buckets, so nothing released is left untested | |
+
+# The changes from 322349ae to 3f90d0d9
+
+Read by a model that wrote none of them. Only the bitmap's guard was broken and run.
+
+| Change | Verdict |
+|---|---|
+| `FullStuckLogs` | Stricter. The load and the reads are the same, and they must now pass |
+| `BadSectors` | Stricter. It reads the groups themselves, and also what `status` says |
+| The eleven breaks' tests (05b91117) | Stricter or new. None lost an assertion |
+| The cluster tests by attachments | As strict, but for the next row. No test that expects a refusal goes through a helper that attaches again |
+| `a_bitmap_is_never_of_another_snapshot` | **Was weaker.** A printed name is refused before the bitmap's guard is reached. `HandshakeTest.ABitmapIsNeverOfAnotherExportOfItsName` now fails with that guard broken |
+| `tests/sim/checker` | Stricter: a snapshot's name is for one host, and no plain name is excused |
+| The simulator's operator, audit and strangers | As strict as before. Their new checks of readers are off in runs that upgrade |
+| `moved_blocks`, `older_contents`, `snapshots`, `vm_orders` | As strict. Force does what a removal did |
+| The judges of `tests/promises` | Stricter: the excuses for 0.6.0, restores and plain names are gone |
+| Its clients | As strict for the old promises. They force the removal of whatever they read, so 4d is not judged there. The last cleaning did not force, and could have waited for good on a reader that a host's fault had cut off. It now forces as it does for disks, which nobody else has checked |
+| `OwingLogs`, `LongCheck` | Their loads changed after some seeds failed. The bounds are the same |
+| `LightDisksOnFullLinks` | **Weaker.** The first write had to take under 220 ms. Now five of 21 may take longer |
+| `commands_take_effect_once_while_managers_are_killed` | As strict on effects. **Weaker** on progress, since kills slow down for a stuck command. `ShortLivedManagers` holds a fixed pace, but only for `clone` |

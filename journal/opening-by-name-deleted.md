@@ -24,6 +24,8 @@ With it went disks' pins, migrations by name and their clocks, NBD's list of exp
 - `Migration.for_attachment`, `DetachOrder.for_good` and `Figures.all_hosts_poll` are still sent, since 0.8.4 reads them.
 
 A host of 0.8.4 that still opens by name relies on pins, which this version drops. So the upgrade step turns the setting off first.
+At first only a machine's own file was refused. With one such host left running, its former VM wrote to a disk that had been reset, taken from it, or made anew: three of three tries
+on real processes. So no manager or host of this version starts while one runs. Nothing stops one that is started later with the setting still on.
 
 ## The tests
 

@@ -30,3 +30,7 @@ Keeping one name and listing its hosts would have cut off the names that 0.8.4 h
 
 A standby's last point, or a backup's base, that is being read when its successor comes stays as an ordinary snapshot, as one that is
 protected does. Waiting for the reader would have held up the following or the backup.
+
+A forking proxy was at first taken for the reader. Its child exits with a restart of the host, so the snapshot could then be removed under a VM. A known proxy now counts as a remote client.
+
+A local reader that closes its broken connection keeps the snapshot until it exits. A drive that is reconnecting has closed its socket too, so ending the attachment then would cut that one off.
