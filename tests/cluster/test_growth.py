@@ -82,12 +82,15 @@ class RunningSite(Site):
 
         wait_until(has_all, machine.status)
 
-    def recover(self, name: str, *options: object) -> None:
+    def recover(self, name: str, *options: object, moved: str = "") -> None:
+        """The machine `moved` has a new address and new drives."""
         with ThreadPoolExecutor() as threads:
             command = threads.submit(self.machines[name].cli, "metadata", "recover", *options)
             while not wait([command], timeout=0.2).done:
                 for (machine, role), process in list(self.processes.items()):
                     if process.poll() is not None:
+                        if (machine, role) == (moved, "node"):
+                            self.machines[name].cli("node", "remove", moved, status=None)
                         self.start(machine, role)  # as systemd would
             command.result()
 
@@ -146,16 +149,25 @@ def test_a_cluster_that_grew_from_one_machine_outlasts_it(site: RunningSite) -> 
     site.assert_stored("b")
 
 
-@pytest.mark.parametrize("lost, left", ["ab", "ba"])
-def test_either_of_two_machines_may_be_lost(site: RunningSite, lost: str, left: str) -> None:
+@pytest.mark.parametrize("lost, left, moves", [(*"ab", False), (*"ba", False), (*"ba", True)])
+def test_either_of_two_machines_may_be_lost(
+    site: RunningSite, lost: str, left: str, moves: bool
+) -> None:
     grow_to_two(site)
     site.lose(lost)
     site.await_problem(left, "set it up again with `millpond invite`")
+    if moves:
+        site.addresses[lost] = site.addresses[lost].replace("127.0.0.3:", "127.0.0.9:")
+        notes = site.machines[left].dir / "certs/members"
+        notes.write_text(notes.read_text().replace("127.0.0.3:", "127.0.0.9:"))
+        site.stop(left, "manager", "etcd")
+        site.start(left, "etcd", "manager")
     site.join(lost, inviter=left)
     site.start(lost)
-    site.recover(lost)
-    site.await_machines(left, 2)
-    site.assert_stored(lost)
+    site.recover(lost, moved=lost if moves else "")
+    if not moves:
+        site.await_machines(left, 2)
+    site.assert_stored(left if moves else lost)
 
 
 def test_a_reinstalled_manager_founds_no_cluster_in_an_empty_etcd(site: RunningSite) -> None:
@@ -177,6 +189,37 @@ def test_a_reinstalled_manager_founds_no_cluster_in_an_empty_etcd(site: RunningS
     site.await_problem("b", "etcd lacks the metadata")
     site.start("abc", "node", "host")
     site.recover("b")
+    site.assert_stored("c")
+
+
+def test_nodes_say_how_to_undo_a_cluster_founded_by_mistake(site: RunningSite) -> None:
+    def empty_etcd() -> None:
+        for name in "abc":
+            shutil.rmtree(site.machines[name].dir / "data/etcd")
+
+    site.init()
+    for name in "bc":
+        site.join(name)
+    site.start("abc")
+    site.await_machines("a", 3)
+    site.store("a")
+    site.kill("abc")
+    empty_etcd()
+    for mark in site.root.glob("*/certs/*.founded"):
+        mark.unlink()  # as in a copy from before the first start
+    site.start("abc", "etcd", "manager")
+    wait_until(lambda: len(list(site.root.glob("*/certs/*.founded"))) == 6, "a new cluster")
+    site.start("a", "node")
+    assert site.processes["a", "node"].wait(PATIENCE) == 1
+    advice = (site.root / "a.node.log").read_text()
+    assert "metadata recover" in advice and "erase" not in advice
+
+    site.kill("abc")
+    empty_etcd()
+    site.start("abc")
+    wait_until(lambda: sum(each["up"] for each in site.machines["a"].status()["managers"]) == 3,
+               "the managers")
+    site.recover("a")
     site.assert_stored("c")
 
 

@@ -40,7 +40,11 @@ Task<std::unique_ptr<Store>> Store::open(Env& env, std::string path, uint64_t si
 Task<> Store::join_cluster(uint64_t cluster) {
   if (superblock_.cluster == cluster && !has_older_format()) co_return;
   if (superblock_.cluster != 0 && superblock_.cluster != cluster) {
-    throw Error(Code::kInvalid, "{} holds a pool of another cluster: name another, or erase it",
+    throw Error(Code::kInvalid,
+                "{} holds a pool of another cluster than the one in etcd. If it is the wrong "
+                "drive, name another. If etcd has lost its data, keep the drive as it is: stop "
+                "the managers and the members, move the members' folders aside, start every role, "
+                "and run `millpond metadata recover`",
                 path_);
   }
   superblock_.cluster = cluster;

@@ -195,7 +195,8 @@ std::string give_member(config::Draft& shared, const config::Config& config,
     throw Error(Code::kInvalid,
                 "fewer than three machines have a member of etcd, a manager and the master key, so "
                 "{0} gets them, and they need its address: `millpond invite {0}=ADDRESS`. If you "
-                "have invited enough machines in that way, start them first",
+                "have invited enough machines in that way, start them first, and invite {0} on "
+                "one of them",
                 machine);
   }
   const auto [name, place] = parse_founder(machine);
