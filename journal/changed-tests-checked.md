@@ -89,3 +89,14 @@ Read by a model that wrote none of them. Only the bitmap's guard was broken and 
 | `OwingLogs`, `LongCheck` | Their loads changed after some seeds failed. The bounds are the same |
 | `LightDisksOnFullLinks` | **Weaker.** The first write had to take under 220 ms. Now five of 21 may take longer |
 | `commands_take_effect_once_while_managers_are_killed` | As strict on effects. **Weaker** on progress, since kills slow down for a stuck command. `ShortLivedManagers` holds a fixed pace, but only for `clone` |
+
+## One way to run etcd
+
+Read in ad232088 and dfcb4bf4.
+
+| Change | Verdict |
+|---|---|
+| Three `PutBackMetadata` tests, and a sixth of the simulator's seeds, no longer share their store | They needed another client that raises the revision, which is no longer allowed. The fourth test stays, on the cluster's own store |
+| `LoneRevision.IsChecked…ThatHasCompactedIt` | The same damage and assertion, on the only kind of etcd that is left |
+| `test_growth.py` replaces the test of adding two members by hand | Stricter: it begins with 0.8.4, compares data, and then loses the first machine |
+| `spoil_every_copy` spoils each place in a pool that has the block | As strict: it still requires two pools. The cause that it guesses at was not confirmed |
