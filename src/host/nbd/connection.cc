@@ -71,6 +71,9 @@ Task<> Connection::run() {
   // The writes that came before a goodbye reach the export, and are dropped only if they must wait.
   co_await server_state_.scheduler.yield();
   mutations_.cancel();
+  ticketed_.clear();
+  free_places_.clear();
+  tickets_returned_.notify_all();
   unanswered_mutations_ = 0;
   if (!opened_) co_return;
   if (parting_ == Parting::kHungUp && stream_->lost_peer()) parting_ = Parting::kLost;
@@ -111,8 +114,7 @@ Task<> Connection::await_sign_of_life() {
 Task<> Connection::pause() {
   paused_ = true;
   while (!between_requests_ && phase_ == Phase::kServing) co_await pause_changed_.wait();
-  co_await mutations_.join();
-  co_await inspections_.join();
+  co_await until_all_answered();
   co_await stream_->park();
 }
 
@@ -232,18 +234,21 @@ Task<> Connection::receive() {
       }
       charge.emplace(std::move(*awaited));
     }
+    Bytes payload;
     if (!is_mutation(request)) {
       // Its replies could keep the ping's delivery from showing.
       if (doubt_ == Doubt::kPinged) co_await await_sign_of_life();
+      if (try_ticket(request, payload, charge)) continue;
       inspections_.spawn(inspect(request, std::move(*charge)));
       continue;
     }
-    Bytes payload;
     if (request.command == kCmdWrite) {
       while (!stream_->has(request.length)) co_await stream_->arrival();
       payload = stream_->take(request.length);
     }
     if (doubt_ != Doubt::kNone) co_await await_sign_of_life();
+    if (try_ticket(request, payload, charge)) continue;
+    ++unbegun_mutations_;
     mutations_.spawn(mutate(request, std::move(payload), std::move(*charge)));
   }
 }
@@ -259,6 +264,7 @@ Task<> Connection::refuse(Request request, Bytes reply) {
 
 Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*charge*/) {
   std::optional<Error> failure;
+  --unbegun_mutations_;
   ++unanswered_mutations_;
   try {
     co_await (request.command == kCmdWrite ? export_->write(request.offset, std::move(payload))
@@ -266,11 +272,19 @@ Task<> Connection::mutate(Request request, Bytes payload, Allowance::Charge /*ch
   } catch (const Error& error) {
     failure.emplace(error);
   }
+  note_mutation_done();
+  while (reply_open_) co_await reply_closed_.wait();
+  answer_mutation(request, failure ? &*failure : nullptr);
+}
+
+void Connection::note_mutation_done() {
   server_state_.serial_writer.note_answer(
       server_state_.scheduler, reinterpret_cast<uintptr_t>(this), --unanswered_mutations_ == 0);
-  while (reply_open_) co_await reply_closed_.wait();
-  if (failure) co_return fail(request, *failure);
-  stream_->write(success_reply(request));
+}
+
+void Connection::answer_mutation(const Request& request, const Error* failure) {
+  if (failure != nullptr) return fail(request, *failure);
+  stream_->write_copy(bytes_of(SimpleReply{.cookie = request.cookie}));
 }
 
 Task<> Connection::inspect(Request request, Allowance::Charge charge) {
@@ -289,7 +303,11 @@ Task<> Connection::inspect(Request request, Allowance::Charge charge) {
   } catch (const Error& error) {
     fail(request, error);
   }
-  // A reply takes memory until it has left.
+  charge_until_sent(std::move(charge));
+}
+
+// A reply takes memory until it has left.
+void Connection::charge_until_sent(Allowance::Charge charge) {
   if (stream_->backlog() > read_allowance_.backlog_limit()) {
     watchers_.spawn(hold_until_sent(std::move(charge)));
   }
@@ -328,8 +346,7 @@ void Connection::fail(const Request& request, const Error& error) {
 }
 
 Task<> Connection::answer_and_close() {
-  co_await mutations_.join();
-  co_await inspections_.join();
+  co_await until_all_answered();
   co_await close_after(
       with_timeout(server_state_.scheduler, server_state_.limits.patience, stream_->finish()));
 }

@@ -34,7 +34,7 @@ struct ServerState {
   std::map<ClientKey, std::weak_ptr<Client>> clients{};
 };
 
-class Connection {
+class Connection final : private Ticket::Issuer {
  public:
   Connection(ServerState& server_state, std::unique_ptr<Stream> stream,
              std::optional<Remote> remote);
@@ -65,6 +65,11 @@ class Connection {
   // That the client is still there.
   enum class Doubt : uint8_t { kNone, kRaised, kPinged };
 
+  struct Ticketed {
+    Request request;
+    Allowance::Charge charge;
+  };
+
   void advance(Phase phase);
   void close();
   void cut_off();
@@ -81,9 +86,20 @@ class Connection {
   Task<> write_in_pieces(Request request);
   Task<> read_in_pieces(Request request, Allowance::Charge charge);
 
+  bool try_ticket(const Request& request, Bytes& payload, std::optional<Allowance::Charge>& charge);
+  bool has_tickets_out() const { return free_places_.size() < ticketed_.size(); }
+  Ticketed take_ticketed(uint32_t place);
+  void redeem(uint32_t place, Rope data, const Error* failure) override;
+  Task<> answer_after_open_reply(Request request, std::optional<Error> failure,
+                                 Allowance::Charge charge);
+  Task<> until_all_answered();
+
   Task<> mutate(Request request, Bytes payload, Allowance::Charge charge);
+  void note_mutation_done();
+  void answer_mutation(const Request& request, const Error* failure);
   Task<> inspect(Request request, Allowance::Charge charge);
   Task<> report_status(Request request);
+  void charge_until_sent(Allowance::Charge charge);
   Task<> hold_until_sent(Allowance::Charge charge);
   void send(const Request& request, Rope data);
   void fail(const Request& request, const Error& error);
@@ -112,8 +128,12 @@ class Connection {
   bool reply_open_ = false;
   Condition reply_closed_;
   size_t unanswered_mutations_ = 0;
+  size_t unbegun_mutations_ = 0;  // whose tasks have yet to run, and must not be overtaken
   Allowance read_allowance_;
   Allowance write_allowance_;
+  std::vector<std::optional<Ticketed>> ticketed_;
+  std::vector<uint32_t> free_places_;  // in that table
+  Condition tickets_returned_;         // all of them
 
   TaskGroup mutations_;
   TaskGroup inspections_;

@@ -40,6 +40,28 @@ enum class Parting : uint8_t {
   kCutOff,  // by the server, so the client may come back to send its requests again
 };
 
+// Stands for a request that an export has taken without a task. It is answered once, at once or
+// later, and from any code: answering only queues the reply, and calls nothing of the export's.
+class Ticket {
+ public:
+  class Issuer {
+   public:
+    virtual void redeem(uint32_t place, Rope data, const Error* failure) = 0;
+
+   protected:
+    ~Issuer() = default;
+  };
+
+  Ticket(Issuer& issuer, uint32_t place) : issuer_(&issuer), place_(place) {}
+
+  void succeed(Rope data = {}) const { issuer_->redeem(place_, std::move(data), nullptr); }
+  void fail(const Error& error) const { issuer_->redeem(place_, {}, &error); }
+
+ private:
+  Issuer* issuer_;
+  uint32_t place_;
+};
+
 // What a client has opened: an Export, or a Referral to one.
 class Opened {
  public:
@@ -60,6 +82,14 @@ class Export : public Opened {
   virtual Task<Rope> read(uint64_t offset, uint32_t length) = 0;
   // Durable on return, so flush and FUA need nothing more. `data` may be a slice of a large buffer.
   virtual Task<> write(uint64_t offset, Bytes data) = 0;
+  // The usual requests, with no task. They do not throw, and give false if they have done nothing,
+  // so that the two above must serve. All the requests that one turn of the loop has brought come
+  // before any task that the first of them wakes. Tickets that are out when the connection closes
+  // need no answer, and their requests must be cancelled by the return of disconnected().
+  virtual bool try_read(uint64_t /*offset*/, uint32_t /*length*/, Ticket /*ticket*/) {
+    return false;
+  }
+  virtual bool try_write(uint64_t /*offset*/, Bytes& /*data*/, Ticket /*ticket*/) { return false; }
   // For a request that is served in pieces, which limits should count as one operation.
   virtual Task<Rope> read_piece(uint64_t offset, uint32_t length, Place /*place*/) {
     return read(offset, length);

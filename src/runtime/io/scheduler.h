@@ -92,6 +92,11 @@ class Scheduler {
   void poll_until(Time time) { polls_until_ = time; }
   Time polls_until() const { return polls_until_; }
 
+  // Whether this thread is so busy that it pays to hand work to others.
+  virtual bool is_strained() { return false; }
+  // Whether a fast path may be tried. Only the simulator says no, so that both paths are tested.
+  virtual bool takes_shortcut() { return true; }
+
   // For the loop that drives this scheduler: fires due timers, then runs until nothing is ready.
   void run();
   bool has_ready() const { return !ready_.alone(); }

@@ -31,6 +31,7 @@ class Loop final : public Env {
   Strain& strain() { return strain_; }
 
   Time now() const override;
+  bool is_strained() override { return strain_.wants_help(); }
   uint64_t random() override;
   int64_t unix_seconds() const override;
   Duration cpu_time() const override { return thread_cpu_time() - polled_; }

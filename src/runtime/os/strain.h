@@ -12,6 +12,7 @@ class Strain {
  public:
   // Called by the loop's thread, once a turn. What it has `polled` so far is no work.
   void watch(Time now, Duration polled = {});
+  bool wants_help() const { return least_helped_ != SIZE_MAX; }
   bool wants_help_with(size_t bytes) const { return bytes >= least_helped_; }
   // For tests.
   void always_help();

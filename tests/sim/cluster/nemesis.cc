@@ -78,6 +78,8 @@ void Nemesis::set_weather() {
   for (Member* member : cluster_.members()) {
     if (drifting) member->process.set_drift(random_.one_of({-kMaxDrift, 0.0, kMaxDrift}));
     member->process.offload_latency = {20us, 500us, straggler_rate, 100ms};
+    member->process.strain_rate = random_.one_of({0.0, 0.5, 1.0});
+    member->process.slow_path_rate = random_.one_of({0.0, 0.1, 0.5});
     if (member->role != Role::kNode) continue;
     for (Drive* drive : member->files()) {
       drive->read_latency = {50us, 200us, straggler_rate, 50ms};

@@ -30,6 +30,10 @@ Loop::~Loop() {
 
 Time Loop::now() const { return process_.clock(); }
 
+bool Loop::is_strained() { return world_.random().chance(process_.strain_rate); }
+
+bool Loop::takes_shortcut() { return !world_.random().chance(process_.slow_path_rate); }
+
 uint64_t Loop::random() { return world_.random()(); }
 
 int64_t Loop::unix_seconds() const {

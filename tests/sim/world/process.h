@@ -23,6 +23,8 @@ class Loop final : public Env {
   ~Loop() override;
 
   Time now() const override;
+  bool is_strained() override;
+  bool takes_shortcut() override;
   uint64_t random() override;
   int64_t unix_seconds() const override;
   Duration cpu_time() const override { return cpu_time_; }
@@ -97,6 +99,8 @@ class Process {
   Link downlink;
   Latency turn_latency{1us, 20us};
   Latency offload_latency{20us, 500us};
+  double strain_rate = 0;     // how often its threads say that they are strained
+  double slow_path_rate = 0;  // how often they forgo a fast path
   // Called with each buffer that it reads from a stream. A test may keep it, and spoil it later.
   std::function<void(const Bytes&)> on_received;
   std::function<void(const Bytes&)> on_sent;  // likewise

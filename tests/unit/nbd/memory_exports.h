@@ -1,6 +1,7 @@
 // Exports that live in memory, with switches to hold up and fail their requests.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "host/nbd/export.h"
@@ -13,11 +14,13 @@ struct MemoryDisk {
   void release_writes() {
     writes_held = false;
     changed.notify_all();
+    for (const auto& [holder, finish] : std::exchange(held_tickets, {})) finish();
   }
 
   ExportInfo info{.size = kGiB};
   std::map<uint64_t, Bytes> sectors;  // by offset
   bool writes_held = false;
+  std::vector<std::pair<const Export*, std::function<void()>>> held_tickets;
   bool busy = false;
   std::optional<Code> fault;  // of every request that reaches beyond `sound_bytes`
   uint64_t sound_bytes = 0;
@@ -35,7 +38,10 @@ struct MemoryDisk {
 class MemoryExport final : public Export {
  public:
   explicit MemoryExport(MemoryDisk& disk) : disk_(disk) { ++disk_.holders; }
-  ~MemoryExport() override { --disk_.holders; }
+  ~MemoryExport() override {
+    drop_tickets();
+    --disk_.holders;
+  }
 
   ExportInfo info() const override { return disk_.info; }
 
@@ -44,7 +50,28 @@ class MemoryExport final : public Export {
     return read_admitted(offset, length);
   }
 
-  Task<Rope> read_admitted(uint64_t offset, uint32_t length) {
+  Task<Rope> read_admitted(uint64_t offset, uint32_t length) { co_return load(offset, length); }
+
+  // Requests of a block take the path with no task.
+  bool try_read(uint64_t offset, uint32_t length, Ticket ticket) override {
+    if (length != kBlockBytes) return false;
+    if (admit(offset, length, ticket)) ticket.succeed(load(offset, length));
+    return true;
+  }
+
+  bool try_write(uint64_t offset, Bytes& data, Ticket ticket) override {
+    if (data.size() != kBlockBytes) return false;
+    if (!admit(offset, data.size(), ticket)) return true;
+    disk_.waiting_write_bytes += data.size();
+    disk_.held_tickets.emplace_back(this, [this, offset, data, ticket] {
+      store(offset, data);
+      ticket.succeed();
+    });
+    if (!disk_.writes_held) disk_.release_writes();
+    return true;
+  }
+
+  Rope load(uint64_t offset, uint32_t length) {
     disk_.read_bytes += length;
     Rope pieces;
     const uint64_t end = offset + length;
@@ -53,13 +80,17 @@ class MemoryExport final : public Export {
       pieces.push_back(stored == offset ? (it++)->second : Bytes::zeros(stored - offset));
       offset += pieces.back().size();
     }
-    co_return pieces;
+    return pieces;
   }
 
   Task<> write(uint64_t offset, Bytes data) override {
     admit(offset, data.size());
     disk_.waiting_write_bytes += data.size();
     while (disk_.writes_held) co_await disk_.changed.wait();
+    store(offset, data);
+  }
+
+  void store(uint64_t offset, const Bytes& data) {
     disk_.waiting_write_bytes -= data.size();
     for (size_t at = 0; at < data.size(); at += kSectorBytes) {
       disk_.sectors[offset + at] = data.slice(at, kSectorBytes);
@@ -90,12 +121,25 @@ class MemoryExport final : public Export {
 
   Task<> revoked() override { co_await disk_.revocation.get(); }
   void disconnected(Parting parting) override {
+    drop_tickets();
     disk_.parting = parting;
     CHECK(!std::exchange(disconnected_, true));
     ++disk_.disconnections;
   }
 
  private:
+  void drop_tickets() {
+    std::erase_if(disk_.held_tickets, [this](const auto& held) { return held.first == this; });
+  }
+
+  bool admit(uint64_t offset, uint64_t length, Ticket ticket) const try {
+    admit(offset, length);
+    return true;
+  } catch (const Error& error) {
+    ticket.fail(error);
+    return false;
+  }
+
   void admit(uint64_t offset, uint64_t length) const {
     CHECK(!disconnected_ && length > 0 && (offset | length) % kSectorBytes == 0);
     CHECK(offset < disk_.info.size && length <= disk_.info.size - offset);

@@ -111,9 +111,11 @@ TEST_F(RequestTest, LastingFaultsAreAnswered) {
                                     {Code::kDenied, kEPerm},
                                     {Code::kInvalid, kEInval}}) {
     disk.fault = code;
-    EXPECT_EQ(client.call(kCmdWrite, 0, 512).error, error);
-    EXPECT_THAT(client.call(kCmdRead, 0, 512),
-                testing::FieldsAre(testing::_, error, true, "as ordered"));
+    for (const uint32_t length : {512, 4096}) {
+      EXPECT_EQ(client.call(kCmdWrite, 0, length).error, error);
+      EXPECT_THAT(client.call(kCmdRead, 0, length),
+                  testing::FieldsAre(testing::_, error, true, "as ordered"));
+    }
   }
 }
 

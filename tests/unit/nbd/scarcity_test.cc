@@ -115,6 +115,19 @@ TEST_F(ScarcityTest, NoOtherReplyComesInTheMiddleOfOneInPieces) {
   EXPECT_EQ(other.first_pieces, 1);
 }
 
+TEST_F(ScarcityTest, NorDoesTheReplyToATicket) {
+  RawClient client = open("other");
+  other.writes_held = true;
+  client.write(kGiB / 2, std::string(kBlockBytes, 'w'));
+  client.request(kCmdRead, 0, 16 * kMiB);
+  world.run_for(1s);
+  ASSERT_EQ(other.held_tickets.size(), 1);
+  other.release_writes();
+  world.run_for(1s);
+  EXPECT_TRUE(client.reply().payload == std::string(16 * kMiB, '\0'));
+  EXPECT_THAT(client.reply(), testing::FieldsAre(0, 0, false, ""));
+}
+
 TEST_F(ScarcityTest, AFaultInALaterPieceIsNeverTakenForSuccess) {
   RawClient client = open("other");
   other.sound_bytes = kMiB;
