@@ -14,6 +14,7 @@ namespace millpond::cluster {
 inline constexpr uint32_t kOldestLevel = 6;
 // Tenants, and every other form that 0.8.4 cannot read.
 inline constexpr uint32_t kTenantsLevel = 7;
+inline constexpr uint32_t kConfirmationsLevel = 7;
 
 inline constexpr uint32_t kOwnLevel = kTenantsLevel;
 

@@ -41,6 +41,7 @@ class Network::Peer final : public Caller {
   }
 
   Time last_answered() override { return connected() ? connection_->last_answered() : Time::min(); }
+  std::shared_ptr<Connection> connection() const { return connected() ? connection_ : nullptr; }
 
  private:
   bool connected() const { return connection_ && connection_->is_open(); }
@@ -60,7 +61,7 @@ class Network::Peer final : public Caller {
 
   Task<> try_to_connect() {
     Result<std::shared_ptr<Connection>> result =
-        co_await attempt(network_.connect_to_any(address_, nullptr, traffic_));
+        co_await attempt(network_.connect_to_any(address_, &network_.notices_, traffic_));
     if (result) {
       connection_ = std::move(*result);
       for (const Right right : unvouched_) connection_->vouch(right);
@@ -130,6 +131,12 @@ Task<std::shared_ptr<Connection>> Network::connect_to_any(std::string address, c
 
 Caller& Network::peer(const std::string& address, int lane, Traffic traffic) {
   return state_->peers[address].try_emplace(lane, *this, address, traffic).first->second;
+}
+
+std::shared_ptr<Connection> Network::connection_to(const std::string& address, int lane) {
+  const std::map<int, Peer>& lanes = state_->peers[address];
+  const auto found = lanes.find(lane);
+  return found == lanes.end() ? nullptr : found->second.connection();
 }
 
 std::string Network::address_of(uint64_t peer) const { return state_->addresses.at(peer); }

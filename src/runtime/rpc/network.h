@@ -57,6 +57,10 @@ class Network {
   // is a separate connection, so that bulk transfers do not delay small ones. A lane keeps the
   // `traffic` of its first use.
   Caller& peer(const std::string& address, int lane = 0, Traffic traffic = Traffic::kPrompt);
+  // The connection that such a caller has now, if any.
+  std::shared_ptr<Connection> connection_to(const std::string& address, int lane = 0);
+  // Handles the notices that come back on those connections.
+  Router& notices() { return notices_; }
   // Of the peer that a Wait for a call names. Empty if the peer made the connection.
   std::string address_of(uint64_t peer) const;
 
@@ -70,6 +74,7 @@ class Network {
   Env& env_;
   const Handshake& handshake_;
   Extras extras_{env_};
+  Router notices_;
   std::unique_ptr<State> state_;
 };
 
