@@ -4,12 +4,30 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <array>
 #include <memory>
+#include <numeric>
 
 namespace millpond::packing {
 namespace {
 
 constexpr int kZstdLevel = 1;
+
+// Samples of a whole block show what is already compressed or encrypted, for a seventh of what LZ4
+// takes to find that out. Random bytes have 162 values among 256, give or take 5, and no runs. The
+// stride is a power of two, so that a pattern which repeats is sampled at the same places.
+bool looks_random(ByteSpan data) {
+  constexpr size_t kStride = 64;
+  constexpr size_t kSampleBytes = 4;
+  constexpr int kLeastValues = 140;
+  if (data.size() != kBlockBytes) return false;
+  std::array<uint8_t, 256> seen{};
+  for (size_t at = 0; at < kBlockBytes; at += kStride) {
+    if (std::memcmp(&data[at], &data[at + kSampleBytes / 2], kSampleBytes / 2) == 0) return false;
+    for (const uint8_t value : data.subspan(at, kSampleBytes)) seen[value] = 1;
+  }
+  return std::accumulate(seen.begin(), seen.end(), 0) >= kLeastValues;
+}
 
 // Both give zero if it does not fit.
 size_t compress_lz4(ByteSpan data, std::span<uint8_t> to) {
@@ -48,6 +66,7 @@ bool is_zeros(ByteSpan data) {
 
 Compressed compress(ByteSpan data, Effort effort, uint8_t* scratch) {
   if (is_zeros(data)) return {Codec::kZeros, data.first(0)};
+  if (looks_random(data)) return {Codec::kNone, data};
   const std::span to(scratch, data.size() / 16 * 15);
   const bool is_quick = effort == Effort::kQuick;
   const size_t size = is_quick ? compress_lz4(data, to) : compress_zstd(data, to);

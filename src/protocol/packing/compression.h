@@ -19,7 +19,7 @@ struct Compressed {
 };
 
 // The result is `data` itself, unless a sixteenth can be saved. It then lies in `scratch`, which is
-// as large as `data`.
+// as large as `data`. A block that looks random is not tried.
 Compressed compress(ByteSpan data, Effort effort, uint8_t* scratch);
 // False unless it gives exactly as many bytes as `to` has.
 bool decompress(Compressed from, std::span<uint8_t> to);

@@ -81,6 +81,25 @@ TEST(Pieces, AreSmallerAndShowNoText) {
   EXPECT_TRUE(holds_zeros(packed(Bytes::zeros(kBlockBytes))));
 }
 
+TEST(Pieces, ShrinkWhereverNoiseHasZerosOrRepeats) {
+  for (size_t at = 0; at < kBlockBytes / 2; at += 37) {
+    Bytes padded = noise(kBlockBytes, at);
+    std::fill_n(padded.mutable_data() + at, kSectorBytes, 0);
+    EXPECT_LT(packed(padded).size(), kBlockBytes) << at;
+  }
+  for (const size_t period : {256, 512, 1024, 2048}) {
+    const Bytes repeated = flatten(Rope(kBlockBytes / period, noise(period, period)));
+    EXPECT_LT(packed(repeated).size(), kBlockBytes) << period;
+  }
+}
+
+// Only the samples are noise, so any codec that was tried would have shrunk it.
+TEST(Pieces, ThatLookRandomAreNotTried) {
+  Bytes data = noise(kBlockBytes, 1);
+  for (size_t at = 0; at < kBlockBytes; at += 64) std::fill_n(data.mutable_data() + at + 4, 60, 0);
+  EXPECT_EQ(packed(data).size(), kMostPieceBytes);
+}
+
 // As after a restore, a takeover, or the resuming of a machine from a snapshot. A stream cipher
 // would give away the difference.
 TEST(Pieces, OfOnePlaceShareNoKeyStream) {
