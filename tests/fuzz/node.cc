@@ -4,6 +4,7 @@
 #include "input.h"
 #include "node/log/service.h"
 #include "node/pool/service.h"
+#include "protocol/log/confirmation.h"
 #include "protocol/log/protocol.h"
 #include "protocol/pool/reference.h"
 #include "protocol/pool/weights.h"
@@ -102,7 +103,7 @@ class Rig {
       auto [id, message] = to_pool ? pool_request() : log_request();
       if (input_.rarely()) message = {input_.mangle(flatten(message))};
       if (!to_pool && !log) continue;
-      if (id == log::kAppend.id || id == log::kRelease.id) {
+      if (id == log::kAppend.id || id == log::kRelease.id || id == log::kConfirm.id) {
         (*log)->notify_bytes(id, {}, std::move(message));
         co_await client_.env().sleep(300us);
       } else {
@@ -170,6 +171,10 @@ class Rig {
         release.set_destaged(input_.number(8));
         release.add_epochs()->set_id(log::epoch_id(small32(), 0));
         return {log::kRelease.id, rpc::encode(release)};
+      }
+      case 4: {
+        const log::Confirmation asked{.disks = {{ownership.disk(), ownership.term()}}};
+        return {log::kConfirm.id, {asked.encode()}};
       }
       default:
         return {log::kAppend.id, append()};

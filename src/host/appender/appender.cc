@@ -142,7 +142,7 @@ Task<> Appender::wait_for(Seq seq) {
 
 uint64_t Appender::ask_to_confirm() {
   if (!links_.confirms_reads()) return 0;
-  for (const Member& member : members_) member.link->confirm(disk_);
+  links_.confirmations().ask(disk_);
   return links_.renewals() + 1;
 }
 
@@ -161,6 +161,14 @@ void Appender::check_running() const {
 size_t Appender::index_of(const NodeLink& link) const {
   const auto is_link = [&](const Member& member) { return member.link.get() == &link; };
   return std::ranges::find_if(members_, is_link) - members_.begin();
+}
+
+LeaseHolder::Logs Appender::logs() const {
+  Logs logs;
+  for (const Member& member : members_) {
+    if (member.may_be_same_boot()) logs.push_back(member.link.get());
+  }
+  return logs;
 }
 
 std::optional<pb::Mark> Appender::mark() const {
@@ -184,8 +192,8 @@ void Appender::update_lease() {
   absl::InlinedVector<Lease, 4> grants;
   for (const Member& member : members_) grants.push_back(member.lease);
   std::ranges::sort(grants, std::greater(), &Lease::renewal);
-  lease_ = grants[copies_ - 1];
-  leased_.notify_all();
+  const Lease before = std::exchange(lease_, grants[copies_ - 1]);
+  if (lease_.renewal != before.renewal) leased_.notify_all();
 }
 
 void Appender::on_fenced() {

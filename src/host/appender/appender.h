@@ -61,7 +61,7 @@ class Appender : private LeaseHolder {
   bool has_lease() const { return !stopped_ && links_.env().now() < lease_.until; }
   // Gives the renewal that must be granted before a read that has just come is answered.
   uint64_t ask_to_confirm();
-  bool is_granted(uint64_t renewal) const { return lease_.renewal >= renewal; }
+  bool is_granted(uint64_t renewal) const final { return lease_.renewal >= renewal; }
 
   // Gives up the unacknowledged records and the lease, for good.
   void stop();
@@ -72,9 +72,8 @@ class Appender : private LeaseHolder {
     BootId boot;
     Lease lease;
 
-    bool reachable() const {
-      return link->connected() && (link->boot().empty() || link->boot() == boot);
-    }
+    bool may_be_same_boot() const { return link->boot().empty() || link->boot() == boot; }
+    bool reachable() const { return link->connected() && may_be_same_boot(); }
   };
 
   struct Pending {
@@ -95,6 +94,7 @@ class Appender : private LeaseHolder {
 
   uint32_t term() const override { return log::term_of(epoch_.id()); }
   bool uses(const NodeLink& link) const override { return index_of(link) < members_.size(); }
+  Logs logs() const override;
   std::optional<pb::Mark> mark() const override;
   uint64_t on_the_way_to(const NodeLink& link) const override;
   void on_lease(const NodeLink& link, Lease lease) override;

@@ -14,6 +14,9 @@ class NodeLink;
 
 // One log's grant.
 struct Lease {
+  // Allows this host's clock to run a tenth slower than the node's.
+  static Lease asked(Time at, uint64_t renewal) { return {at + log::kLease * 9 / 10, renewal}; }
+
   Time until = Time::min();
   uint64_t renewal = 0;  // that asked for it. A host numbers them as it sends them
 };
@@ -21,10 +24,16 @@ struct Lease {
 // Any of these calls may remove the holder from its table, but no other holder.
 class LeaseHolder {
  public:
+  using Logs = absl::InlinedVector<NodeLink*, 4>;
+
   virtual ~LeaseHolder() = default;
 
   virtual uint32_t term() const = 0;
   virtual bool uses(const NodeLink& link) const = 0;
+  // Of its epoch, first choices first. One that has restarted since is left out.
+  virtual Logs logs() const = 0;
+  // Whether enough logs have granted that renewal, or a later one.
+  virtual bool is_granted(uint64_t renewal) const = 0;
   // Nothing unless it has had a record acknowledged that is not yet destaged.
   virtual std::optional<pb::Mark> mark() const = 0;
   // The room that its unacknowledged records may yet take in that log.

@@ -67,6 +67,7 @@ Links::Links(rpc::Network& network, cluster::Directory& directory, const std::st
               .session = session,
               .ticks = Ticks(checksum(bytes_in(host)))},
       rank_seed_(checksum(bytes_in(host))),
+      confirmations_(*this, network),
       tasks_(network.env()) {
   tasks_.spawn(keep_choosing());
 }
@@ -75,6 +76,11 @@ std::shared_ptr<NodeLink> Links::to(NodeId node) {
   std::shared_ptr<NodeLink>& link = links_[node];
   if (!link) link = std::make_shared<NodeLink>(shared_, node);
   return link;
+}
+
+NodeLink* Links::find(NodeId node) const {
+  const auto found = links_.find(node);
+  return found == links_.end() ? nullptr : found->second.get();
 }
 
 bool Links::responsive(NodeId node) const {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "host/appender/confirmations.h"
 #include "host/appender/node_link.h"
 #include "host/appender/write_rate.h"
 #include "protocol/cluster/methods.h"
@@ -46,6 +47,8 @@ class Links {
   Time next_renewal() const { return shared_.ticks.next(env().now(), kRenewEvery); }
   // The number of the last renewal that has been sent to any log.
   uint64_t renewals() const { return shared_.renewals; }
+  uint64_t number_renewal() { return ++shared_.renewals; }
+  Confirmations& confirmations() { return confirmations_; }
   // Whether each read waits for renewals that were sent after it came.
   bool confirms_reads() const { return shared_.confirms_reads; }
   // Before its first disk: logs do not wait out the leases of a host that does.
@@ -74,6 +77,7 @@ class Links {
 
   // The link stays up for as long as somebody holds it.
   std::shared_ptr<NodeLink> to(NodeId node);
+  NodeLink* find(NodeId node) const;  // null unless it is up
   // For calls that must not delay renewals, which use lane zero.
   enum class Lane : uint8_t { kSurvey = 1, kFetch, kQuiet = cluster::kQuietLane };
   rpc::Caller& log_of(NodeId node, Lane lane) const {
@@ -144,6 +148,7 @@ class Links {
   Condition log_set_changed_;
   Hedging appending_{shared_.network.extras()};
   Hedging fetching_{shared_.network.extras()};
+  Confirmations confirmations_;
   TaskGroup tasks_;
 };
 

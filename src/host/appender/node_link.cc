@@ -18,10 +18,6 @@ constexpr Duration kRenewTimeout = 1s;
 constexpr double kRecordsRemembered = 4096;
 constexpr double kLaterThanRivalBy = 4;
 constexpr double kUsualLateShareIfCrowded = 0.06;
-// Allows this host's clock to run a tenth slower than the node's.
-constexpr Duration kUsableLease = log::kLease * 9 / 10;
-// On a slow link, a read that waited for the confirmation before its own would take twice as long.
-constexpr Duration kConfirmationsOverlapAfter = 20ms;
 constexpr Duration kBetweenRefusedAsks = 20ms;
 
 void add_ownership(pb::RenewRequest& request, DiskId disk, const LeaseHolder& holder) {
@@ -45,7 +41,6 @@ NodeLink::NodeLink(Shared& shared, NodeId node)
       line_(shared.network, shared.session, shared.ticks, events([this] { on_reconnect(); })),
       tasks_(env()) {
   tasks_.spawn(keep_renewing());
-  tasks_.spawn(keep_confirming());
   tasks_.spawn(keep_asking_for_room());
 }
 
@@ -165,33 +160,6 @@ Task<> NodeLink::keep_asking_for_room() {
   }
 }
 
-void NodeLink::confirm(DiskId disk) {
-  unconfirmed_.insert(disk);
-  confirmation_due_.notify_all();
-}
-
-Task<> NodeLink::keep_confirming() {
-  for (;;) {
-    while (unconfirmed_.empty()) co_await confirmation_due_.wait();
-    const auto answered = std::make_shared<Condition>();
-    tasks_.spawn(send_confirmation(answered));
-    co_await answered->wait_until(env().now() + kConfirmationsOverlapAfter);
-  }
-}
-
-Task<> NodeLink::send_confirmation(std::shared_ptr<Condition> answered) {
-  pb::RenewRequest request = empty_request();
-  for (const DiskId disk : std::exchange(unconfirmed_, {})) {
-    const auto found = shared_.holders.find(disk);
-    if (found != shared_.holders.end()) add_ownership(request, disk, *found->second);
-  }
-  const Lease lease = next_lease();
-  const Result<pb::RenewReply> reply = co_await attempt(call(request));
-  if (!reply || reply->boot() != boot_) co_return renew_now();
-  answered->notify_all();
-  grant(request, *reply, lease);
-}
-
 // A log takes these from every request.
 pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
@@ -203,10 +171,6 @@ pb::RenewRequest NodeLink::empty_request() const {
   request.set_stranded(shared_.lacks_logs && !shared_.holders.empty() &&
                        env().now() - kStrandedAfter >= shared_.directory.confirmed_at());
   return request;
-}
-
-Lease NodeLink::next_lease() {
-  return {.until = env().now() + kUsableLease, .renewal = ++shared_.renewals};
 }
 
 Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
@@ -240,10 +204,11 @@ Task<> NodeLink::renew() {
     add_ownership(request, disk, *holder);
     if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
-  const Lease lease = next_lease();
+  const Lease lease = Lease::asked(env().now(), ++shared_.renewals);
   const pb::RenewReply reply = co_await call(request);
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
+  renewing_on_ = shared_.network.connection_to(address());
   log_id_ = reply.log();
   accepting_ = reply.accepting();
   if (reply.window() != 0) window_ = reply.window();
@@ -256,18 +221,19 @@ Task<> NodeLink::renew() {
   grant(request, reply, lease);
 }
 
+LeaseHolder* NodeLink::holder_of(DiskId disk, uint32_t term) const {
+  const auto found = shared_.holders.find(disk);
+  return found != shared_.holders.end() && found->second->term() == term ? found->second : nullptr;
+}
+
 void NodeLink::grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease) {
-  const auto holder_of = [this](const pb::Ownership& ownership) -> LeaseHolder* {
-    const auto found = shared_.holders.find(ownership.disk());
-    const bool same = found != shared_.holders.end() && found->second->term() == ownership.term();
-    return same ? found->second : nullptr;
-  };
   // A fenced holder leaves the table, and so gets no lease below.
   for (const pb::Ownership& ownership : reply.fenced()) {
-    if (LeaseHolder* holder = holder_of(ownership)) holder->on_fenced();
+    if (LeaseHolder* holder = holder_of(ownership.disk(), ownership.term())) holder->on_fenced();
   }
   for (const pb::Ownership& ownership : request.disks()) {
-    if (LeaseHolder* holder = holder_of(ownership)) holder->on_lease(*this, lease);
+    if (LeaseHolder* holder = holder_of(ownership.disk(), ownership.term()))
+      holder->on_lease(*this, lease);
   }
 }
 

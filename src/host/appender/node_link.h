@@ -5,8 +5,6 @@
 // of their own too, and so pass that queue.
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <functional>
 #include <optional>
 #include <string>
@@ -84,8 +82,12 @@ class NodeLink {
   bool append(ByteSpan preamble, const Bytes& data, bool is_light);
   void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
-  // Renews that disk's lease soon, in one small message with the others that wait for this.
-  void confirm(DiskId disk);
+  // The connection of its renewals, while that is open.
+  rpc::Connection* renewing_on() const {
+    return renewing_on_ && renewing_on_->is_open() ? renewing_on_.get() : nullptr;
+  }
+  // Null unless the disk is held in that very term.
+  LeaseHolder* holder_of(DiskId disk, uint32_t term) const;
 
  private:
   Env& env() const { return shared_.network.env(); }
@@ -94,10 +96,7 @@ class NodeLink {
   Task<> keep_renewing();
   Task<> renew();
   Task<> keep_asking_for_room();
-  Task<> keep_confirming();
-  Task<> send_confirmation(std::shared_ptr<Condition> answered);
   pb::RenewRequest empty_request() const;
-  Lease next_lease();
   uint64_t& stranded();
   Task<pb::RenewReply> call(pb::RenewRequest& request);
   void grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease);
@@ -119,8 +118,7 @@ class NodeLink {
   bool tried_ = false;
   bool renewal_wanted_ = false;
   Condition renewal_due_;
-  absl::btree_set<DiskId> unconfirmed_;
-  Condition confirmation_due_;
+  std::shared_ptr<rpc::Connection> renewing_on_;
   LogRoom room_;
   Condition room_due_;
   Time stall_ = kNever;

@@ -16,6 +16,7 @@
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/log/confirmation.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
@@ -75,6 +76,7 @@ class Service::State {
   admission::Grant grant(Time now);
   Task<> time_drive();
   Task<pb::RenewReply> renew(pb::RenewRequest request);
+  void confirm(const ConnectionPtr& from, const Bytes& message);
   Task<pb::SurveyReply> survey(pb::SurveyRequest request);
   Task<pb::Leap> fence_when_asked(meta::Client meta, pb::Leap leap);
 
@@ -131,6 +133,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
+  router_.on(log::kConfirm, std::bind_front(&State::confirm, this));
   router_.on(log::kSurvey, std::bind_front(&State::survey, this));
   router_.on(log::kFetch, [this](pb::FetchRequest request) {
     if (request.node() != 0 && request.node() != options_.node) {
@@ -343,6 +346,17 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   }
   for (const pb::Mark& mark : request.marks()) writer_.submit(mark);
   co_return reply;
+}
+
+void Service::State::confirm(const ConnectionPtr& from, const Bytes& message) {
+  log::Confirmation confirmation = log::Confirmation::decode(message);
+  const Time now = env_.now();
+  for (auto& [disk, term, is_fenced] : confirmation.disks) {
+    require_grant(*from, disk, term);
+    is_fenced = fences_.grant(disk, term, now, /*confirms_reads=*/true) ? 0 : 1;
+  }
+  std::ranges::copy(options_.boot, confirmation.head.boot.begin());
+  from->notify_bytes(log::kConfirmed.id, confirmation.encode(), {});
 }
 
 Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {

@@ -84,9 +84,9 @@ TEST_P(Assumptions, AConfirmedReadWaitsForNoTimerNorForASilentLog) {
 TEST_P(Assumptions, ConfirmingAReadCostsNoMoreOnAHostWithManyDisks) {
   const auto bytes_for_reads = [&] {
     uint64_t bytes = 0;
-    spare->process.on_received = [&](const Bytes& received) { bytes += received.size(); };
+    first->process.on_received = [&](const Bytes& received) { bytes += received.size(); };
     for (int i = 0; i < 200; ++i) client->read(0);
-    spare->process.on_received = nullptr;
+    first->process.on_received = nullptr;
     return bytes;
   };
   const uint64_t alone = bytes_for_reads();

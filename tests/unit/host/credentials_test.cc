@@ -9,7 +9,7 @@
 #include "protocol/images/images.h"
 #include "protocol/keys/methods.h"
 #include "protocol/keys/names.h"
-#include "protocol/log/protocol.h"
+#include "protocol/log/confirmation.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/marks.h"
 #include "protocol/meta/stopped_vms.h"
@@ -648,6 +648,11 @@ TEST_P(Credentials, ALogAsksForAGrant) {
   fetch.set_disk(record().id());
   fetch.add_records()->set_epoch(record().epochs(0).id());
   EXPECT_TRUE(says(ask(node().log_address(), log::kFetch, fetch), "without a grant"));
+
+  const auto confirming = world.run(copy, network.connect(node().log_address()));
+  const log::Confirmation asked{.disks = {{.id = record().id(), .term = record().term()}}};
+  confirming->notify(log::kConfirm, {asked.encode()});
+  EXPECT_TRUE(eventually([&] { return !confirming->is_open(); }, 1s));
 
   log::RecordHeader header{.disk = record().id(),
                            .epoch = record().epochs(0).id(),
