@@ -7,6 +7,8 @@
 namespace millpond::appender {
 namespace {
 
+// Less than a record has, since one more round costs little.
+constexpr Duration kLeastPatience = 2ms;
 // On a slow link, a read that waited for the round before its own would take twice as long.
 constexpr Duration kRoundsOverlapAfter = 20ms;
 
@@ -27,8 +29,8 @@ Task<> Confirmations::run() {
     while (waiting_.empty()) co_await due_.wait();
     const Time now = env.now();
     begin_round(now, was_late);
-    if (!unconfirmed_.empty())
-      co_await confirmed_.wait_until(now + std::min(hedging_.late(), kRoundsOverlapAfter));
+    const Duration patience = std::clamp(4 * hedging_.usual(), kLeastPatience, kRoundsOverlapAfter);
+    if (!unconfirmed_.empty()) co_await confirmed_.wait_until(now + patience);
     const bool was_of_all = std::exchange(was_late, !unconfirmed_.empty());
     if (was_late) end_late_round(env.now(), was_of_all);
   }
