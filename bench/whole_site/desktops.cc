@@ -7,9 +7,12 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "protocol/cluster/figures.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
+#include "runtime/rpc/network.h"
+#include "runtime/tls/handshake.h"
 #include "tools/storm/cluster_site.h"
 
 namespace millpond::bench {
@@ -24,6 +27,11 @@ constexpr uint32_t kImageSlots = 32;
 constexpr uint64_t kStride = 9001;
 constexpr double kShareOfReads = 0.2;
 constexpr Duration kReconnectPause = 250ms;
+// A tail is written beyond those blocks, and compresses as a boot's writes do.
+constexpr uint64_t kTailStart = 38 * kGiB;
+constexpr uint64_t kTailWriteBytes = 32 * kKiB;
+// One block in each of these is read back, since hosts would keep them all in memory.
+constexpr uint64_t kTailSampleEvery = 4 * kTailWriteBytes + kBlockBytes;
 
 Range place_of(uint32_t slot) {
   return {(slot < kImageSlots ? slot : slot * kStride) * kBlockBytes, kBlockBytes};
@@ -40,6 +48,8 @@ struct Desktop {
     return make_pattern({image}, place_of(slot));
   }
 
+  Bytes tail_contents(Range range) const { return make_pattern({seed, Texture::kWrites}, range); }
+
   void hang_up() {
     is_served = false;
     if (link) link->close();
@@ -50,7 +60,9 @@ struct Desktop {
   double rate = 0;
   std::map<uint32_t, uint32_t> versions;  // by slot
   std::optional<uint32_t> unanswered;     // the slot of a write
-  std::string uri;                        // empty while it is being attached
+  uint64_t tail_wanted = 0;
+  uint64_t tail_written = 0;
+  std::string uri;  // empty while it is being attached
   std::unique_ptr<Link> link;
   bool is_served = false;  // its connection has had an answer
   bool must_read_back = false;
@@ -61,12 +73,17 @@ struct Desktop {
 class Desktops {
  public:
   Desktops(Env& env, const config::Config& config)
-      : env_(env), site_(cluster_site(config, {}, 0, 1)(env)), tasks_(env) {}
+      : env_(env),
+        site_(cluster_site(config, {}, 0, 1)(env)),
+        handshake_(config::handshake(config)),
+        network_(env, handshake_),
+        tasks_(env) {}
 
   Task<json> obey(json order) {
     const std::string verb = order["do"];
     if (verb == "clone") co_return co_await clone(order["image"], order["count"], order["host"]);
     if (verb == "report") co_return report();
+    if (verb == "events") co_return co_await events_of(order["address"]);
     const Site::Names names = order["disks"];
     for (const std::string& name : names) {
       Desktop& desktop = desktops_[name];
@@ -76,8 +93,10 @@ class Desktops {
         tasks_.spawn(live(desktop));
       }
       if (verb == "rate") desktop.rate = order["rate"];
-      if (verb == "start") desktop.uri.clear();
-      if (verb == "start" || verb == "reconnect") desktop.hang_up();
+      if (verb == "write tail") desktop.tail_wanted = order["bytes"];
+      if (verb == "start" || verb == "stop") desktop.uri.clear();
+      if (verb == "start" || verb == "stop" || verb == "reconnect") desktop.hang_up();
+      if (verb == "open") desktop.uri = order["uris"][name];
       if (verb == "read back") desktop.must_read_back = true;
       desktop.changed.notify_all();
     }
@@ -96,6 +115,13 @@ class Desktops {
     co_await maker.snapshot(name + "@gold");
     co_await site_->detach({name});
     co_return json(co_await maker.clone(name + "@gold", fmt::format("desk{}", image), count));
+  }
+
+  Task<json> events_of(std::string address) {
+    const pb::Figures figures = co_await network_.peer(address).call(cluster::kFigures, {}, 30s);
+    json counts = json::object();
+    for (const pb::Event& event : figures.events()) counts[event.name()] = event.count();
+    co_return counts;
   }
 
   // As a platform starts VMs: each gets a new attachment.
@@ -131,10 +157,8 @@ class Desktops {
     last_served_ = env_.now();
     while (desktop.is_served) {
       desktop.asked = kNever;
-      if (desktop.must_read_back) {
-        for (const auto& [slot, version] : desktop.versions) co_await read(desktop, slot);
-        desktop.must_read_back = false;
-      }
+      co_await write_tail(desktop);
+      if (desktop.must_read_back) co_await read_back(desktop);
       const Time due = desktop.rate == 0
                            ? kNever
                            : env_.now() + from_seconds(rng_.exponential(1 / desktop.rate));
@@ -159,6 +183,22 @@ class Desktops {
     ++writes_;
   }
 
+  Task<> write_tail(Desktop& desktop) {
+    for (; desktop.tail_written < desktop.tail_wanted; desktop.tail_written += kTailWriteBytes) {
+      const Range range{kTailStart + desktop.tail_written, kTailWriteBytes};
+      co_await desktop.link->write(range.offset, desktop.tail_contents(range));
+    }
+  }
+
+  Task<> read_back(Desktop& desktop) {
+    for (const auto& [slot, version] : desktop.versions) co_await read(desktop, slot);
+    for (uint64_t at = 0; at < desktop.tail_written; at += kTailSampleEvery, ++reads_) {
+      const Range range{kTailStart + at, kBlockBytes};
+      if (co_await desktop.link->read(range) != desktop.tail_contents(range)) ++wrong_;
+    }
+    desktop.must_read_back = false;
+  }
+
   Task<> read(Desktop& desktop, uint32_t slot) {
     if (co_await desktop.link->read(place_of(slot)) != desktop.contents(slot)) ++wrong_;
     ++reads_;
@@ -169,9 +209,11 @@ class Desktops {
     Duration longest = std::exchange(longest_wait_, {});
     size_t served = 0;
     size_t reading_back = 0;
+    size_t writing_tails = 0;
     for (const auto& [name, desktop] : desktops_) {
       served += desktop.is_served;
       reading_back += desktop.must_read_back;
+      writing_tails += desktop.tail_written < desktop.tail_wanted;
       if (desktop.is_served && desktop.asked != kNever) {
         longest = std::max(longest, env_.now() - desktop.asked);
       }
@@ -180,6 +222,7 @@ class Desktops {
             {"last_served", seconds_of(last_served_.time_since_epoch())},
             {"longest_wait", seconds_of(longest)},
             {"reading_back", reading_back},
+            {"writing_tails", writing_tails},
             {"writes", writes_},
             {"reads", reads_},
             {"wrong", wrong_},
@@ -189,6 +232,8 @@ class Desktops {
 
   Env& env_;
   std::unique_ptr<Site> site_;
+  tls::Handshake handshake_;
+  rpc::Network network_;
   Rng rng_{env_.random()};
   std::map<std::string, Desktop> desktops_;
   Time last_served_;

@@ -5,6 +5,8 @@ from __future__ import annotations
 import json
 import re
 import subprocess
+import threading
+import time
 from collections import defaultdict
 from pathlib import Path
 from typing import Any, Iterable
@@ -14,6 +16,7 @@ from scratch_cluster import wait_until
 from .servers import RACKS, Server, Site, tied
 
 TAKEN_OVER = re.compile(r"(?:taking|took) over disk (desk[^\s:]+)")
+RECORDS_TAKEN = re.compile(r"taking over disk (desk[^\s:]+): (\d+) records")
 
 
 class Desktops:
@@ -21,6 +24,7 @@ class Desktops:
         self.site = site
         self.host_of: dict[str, Server] = {}
         self._client_of: dict[str, int] = {}
+        self._asking = threading.Lock()
         self._clients = [subprocess.Popen(tied(client, site.config), stdin=subprocess.PIPE,
                                           stdout=subprocess.PIPE, text=True) for _ in range(RACKS)]
 
@@ -32,8 +36,9 @@ class Desktops:
     def _ask(self, client: int, verb: str, **order: object) -> Any:
         process = self._clients[client]
         assert process.stdin and process.stdout
-        print(json.dumps({"do": verb, **order}), file=process.stdin, flush=True)
-        return json.loads(process.stdout.readline())
+        with self._asking:
+            print(json.dumps({"do": verb, **order}), file=process.stdin, flush=True)
+            return json.loads(process.stdout.readline())
 
     def _tell(self, disks: Iterable[str], verb: str, **order: object) -> None:
         shares = defaultdict(list)
@@ -64,6 +69,30 @@ class Desktops:
             by_host[host.name].append(disk)
         for name, disks in by_host.items():
             self._tell(disks, "start", host=name)
+
+    def stop(self, disks: Iterable[str]) -> None:
+        self._tell(disks, "stop")
+
+    def open(self, uris: dict[str, str]) -> None:
+        self._tell(uris, "open", uris=uris)
+
+    def write_tails(self, disks: Iterable[str], size: int) -> None:
+        self._tell(disks, "write tail", bytes=size)
+        while any(report["writing_tails"] for report in self.reports()):
+            time.sleep(0.2)
+
+    def reads_of_metadata(self, managers: list[Server]) -> int:
+        """The requests that have come to those managers' stores, from anyone."""
+        return sum(self._ask(0, "events", address=self.site.address_of(manager))["metadata.read"]
+                   for manager in managers)
+
+    def takeovers(self) -> dict[str, list[int]]:
+        """For each disk, the records that each of its takeovers has found in the logs."""
+        records = defaultdict(list)
+        for host in self.site.all("host"):
+            for disk, count in RECORDS_TAKEN.findall(host.log.read_text(errors="replace")):
+                records[disk].append(int(count))
+        return records
 
     def reconnect(self) -> None:
         self._tell(self.host_of, "reconnect")

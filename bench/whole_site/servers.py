@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import http.client
 import json
 import os
@@ -26,6 +27,16 @@ from .machines import Machine, Network
 RACKS = 4
 REPAIR_DELAY = 12
 SAMPLE = re.compile(r'^millpond_(\w+)\{(?:.*,)?\w+="([^"]*)"\} (\S+)', re.M)
+DISK_NAME = re.compile(rb"desk\d+-\d+")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """How a rack is lost."""
+
+    tail_bytes: int
+    platform: str  # see --help
+    suspects_after: float
 
 
 def as_toml(tables: dict[str, dict[str, Any]]) -> str:
@@ -98,8 +109,10 @@ def kill(servers: list[Server]) -> None:
 
 
 class Site:
-    def __init__(self, program: str, folder: Path, credentials: bool) -> None:
-        self.program, self.folder = program, folder
+    def __init__(self, program: str, folder: Path, credentials: bool, log_size: str,
+                 scenario: Scenario) -> None:
+        self.program, self.folder, self.scenario = program, folder, scenario
+        self._log_size = log_size
         self.config = folder / "etc" / "millpond.toml"
         self.network = Network()
         self.servers: list[Server] = []
@@ -142,7 +155,7 @@ class Site:
         return self._add("node", name, machine, {
             "log_address": f"{machine.address}:7401", "pool_address": f"{machine.address}:7402",
             "log": f"{self.folder}/{name}/log", "pool": f"{self.folder}/{name}/pool",
-            "log_size": "128M", "pool_size": "8G", "cache": "16M", "shards": 2,
+            "log_size": self._log_size, "pool_size": "64G", "cache": "16M", "shards": 2,
             "domain": f"rack{machine.rack}"}, 7412)
 
     def add_host(self) -> Server:
@@ -151,7 +164,8 @@ class Site:
         machine = self._host_machines[number % RACKS]
         return self._add("host", name, machine, {
             "address": f"{machine.address}:{port}", "socket": f"{self.folder}/{name}.sock",
-            "memory": "96M", "cache": "off", **self._credential_for(name)}, port + 1)
+            "memory": "2G" if self.scenario.tail_bytes else "96M", "cache": "off",
+            **self._credential_for(name)}, port + 1)
 
     def _credential_for(self, host: str) -> dict[str, str]:
         if not self._issues_credentials:
@@ -190,18 +204,29 @@ class Site:
         while said():
             time.sleep(seconds)
 
-    def rack_of_etcd_leader(self) -> int:
+    def address_of(self, server: Server) -> str:
+        return str(tomllib.loads(self.config.read_text())[server.role][server.name]["address"])
+
+    def _ask_etcd(self, member: Server, path: str, body: object = None) -> bytes:
         certs = self.config.parent / "certs"
         tls = ssl.create_default_context(cafile=certs / "ca.crt")
         tls.load_cert_chain(certs / "client.crt", certs / "client.key")
+        with closing(http.client.HTTPSConnection(self.address_of(member), context=tls)) as link:
+            link.request("POST" if body else "GET", path, json.dumps(body) if body else None)
+            return link.getresponse().read()
 
-        def leads(member: Server) -> bool:
-            address = tomllib.loads(self.config.read_text())["etcd"][member.name]["address"]
-            with closing(http.client.HTTPSConnection(address, context=tls)) as link:
-                link.request("GET", "/metrics")
-                return b"etcd_server_is_leader 1" in link.getresponse().read()
+    def rack_of_etcd_leader(self) -> int:
+        return next(member.machine.rack for member in self.all("etcd")
+                    if b"etcd_server_is_leader 1" in self._ask_etcd(member, "/metrics"))
 
-        return next(filter(leads, self.all("etcd"))).machine.rack
+    def commits_by_disk(self, member: Server) -> dict[str, int]:
+        """How often each desktop's record has been written, by etcd's own count."""
+        keys = {"key": b"millpond/disk/", "range_end": b"millpond/disk0"}
+        found = json.loads(self._ask_etcd(
+            member, "/v3/kv/range", {k: base64.b64encode(v).decode() for k, v in keys.items()}))
+        names = (DISK_NAME.search(base64.b64decode(entry["value"])) for entry in found["kvs"])
+        return {name[0].decode(): int(entry["version"])
+                for name, entry in zip(names, found["kvs"]) if name}
 
     def connections_to_nodes(self) -> int:
         return sum(node.machine.connections_accepted() for node in self.all("node"))

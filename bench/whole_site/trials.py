@@ -11,11 +11,13 @@ from collections import Counter
 from typing import Callable, Iterator
 
 from .desktops import Desktops
+from .platform import Platform
 from .servers import Server, Site, kill, send
 
 Rows = Iterator[tuple[str, str]]
 
 RATE = 0.15  # requests a second, of each desktop
+RATE_THAT_KEEPS_A_TAIL = 2  # a long one is destaged after 5 s with no write
 # Hosts make their idle connections one by one.
 SECONDS_TO_CONNECT_TO_A_NODE = 0.45
 PATIENCE = 45
@@ -126,43 +128,86 @@ def listed(counts: Counter[str], divisor: int = 1) -> str:
     return ", ".join(f"{name} {count // divisor}" for name, count in counts.items())
 
 
+def follow_failover(desktops: Desktops, lost: list[str]) -> None:
+    waiting, deadline = set(lost), now() + PATIENCE
+    while waiting:
+        if now() > deadline:
+            raise SystemExit(f"{len(waiting)} disks were not taken over: {desktops.reports()}")
+        time.sleep(0.02)
+        taken = desktops.taken_over()
+        desktops.start(taken)
+        waiting -= taken.keys()
+
+
 def lose_rack(site: Site, desktops: Desktops, how: str, lose: Callable[[int], None]) -> Rows:
-    """The rack has a manager and etcd's leader. Its desktops start again where their disks go."""
-    time.sleep(5)
+    """The rack has a manager and etcd's leader. Its desktops start again on other hosts."""
+    scenario = site.scenario
+    platform = None
+    if scenario.platform != "follows":
+        platform = Platform(site, scenario.platform == "picks-by-host")
     rack = site.rack_of_etcd_leader()
-    homes = {disk: desktops.host_of[disk] for disk in desktops.on(*site.rack(rack))}
+    lost = desktops.on(*site.rack(rack))
     others = [server for server in site.servers if server.machine.rack != rack]
-    counts = Counts([server for server in others if server.role == "host"])
-    cpu = cpu_by_role(others)
+    hosts, managers, members = ([server for server in others if server.role == role]
+                                for role in ("host", "manager", "etcd"))
+    if scenario.tail_bytes:
+        desktops.set_rate(lost, RATE_THAT_KEEPS_A_TAIL)
+        desktops.write_tails(lost, scenario.tail_bytes)
+    time.sleep(2)
+    counts, commits = Counts(hosts), site.commits_by_disk(members[0])
     desktops.reports()
+    reads, calm_from = desktops.reads_of_metadata(managers), now()
     time.sleep(2)
     usual = max(report["longest_wait"] for report in desktops.reports())
+    cpu = cpu_by_role(others)
+    reads_then = desktops.reads_of_metadata(managers)
+    usual_reads = (reads_then - reads) / (now() - calm_from)
     began = now()
     lose(rack)
-    waiting, longest, last_taken = set(homes), 0.0, began
+    desktops.stop(lost)
+    if platform:
+        places = platform.pick(lost, hosts)
+        desktops.host_of.update(places)
+        time.sleep(max(0, began + scenario.suspects_after - now()))
+        platform.attach(places, managers, desktops.open)
+    else:
+        follow_failover(desktops, lost)
+    placed, longest = now(), 0.0
     while True:
-        if taken := desktops.taken_over():
-            last_taken = now()
-            desktops.start(taken)
-            waiting -= taken.keys()
-        time.sleep(0.02)
-        if now() > began + PATIENCE:
-            raise SystemExit(f"{len(waiting)} disks were not taken over: {desktops.reports()}")
-        if waiting:
-            continue
         reports = desktops.reports()
-        lost = reports.pop(rack)
+        own = reports.pop(rack)
         longest = max(longest, *(report["longest_wait"] for report in reports))
-        if lost["served"] == len(homes):
+        if own["served"] == len(lost):
             break
-    cpu = cpu_by_role(others) - cpu
-    yield f"A rack {how}: the last of {len(homes)} disks is taken, s", f"{last_taken - began:.2f}"
-    yield "  its desktop has attached it and written, s", f"{lost['last_served'] - began:.2f}"
+        if now() > began + PATIENCE:
+            raise SystemExit(f"not all desktops have written: {own}")
+        time.sleep(0.02)
+    reads = desktops.reads_of_metadata(managers) - reads_then
+    commits_then, cpu = site.commits_by_disk(members[0]), cpu_by_role(others) - cpu
+    yield (f"A rack {how}: the last of {len(lost)} disks is {'attached' if platform else 'taken'}, "
+           "s", f"{placed - began:.2f}")
+    yield "  its desktop has written, s", f"{own['last_served'] - began:.2f}"
     yield "  the others' longest wait, and before, ms", f"{longest * 1000:.0f}, {usual * 1000:.0f}"
     yield "  their epochs replaced", str(sum(counts.read().epochs()))
+    yield "  for each lost disk: commits of its record", (
+        f"{statistics.mean(commits_then[disk] - commits[disk] for disk in lost):.2f}")
+    yield "    anyone's reads of the metadata; a second, before", (
+        f"{reads / len(lost):.2f}; {usual_reads:.0f}")
+    takeovers = desktops.takeovers()
+    yield "    takeovers; records in its tail", (
+        f"{statistics.mean(len(takeovers[disk]) for disk in lost):.2f}; "
+        f"{statistics.mean(max(takeovers[disk], default=0) for disk in lost):.0f}")
     yield "  CPU meanwhile, ms", listed(cpu)
     if phases := counts.by_label("takeover_phase_time_seconds_sum"):
-        yield "  the mean takeover, ms", listed(phases, len(homes))
+        yield "  the mean takeover, ms", listed(phases, len(lost))
+
+
+def rack_unpowered(site: Site, desktops: Desktops) -> Rows:
+    def cut_power(rack: int) -> None:
+        site.network.cut_off(rack)  # so that no connection is reset
+        send(signal.SIGKILL, site.rack(rack))
+
+    return lose_rack(site, desktops, "loses power", cut_power)
 
 
 def rack_killed(site: Site, desktops: Desktops) -> Rows:
@@ -200,5 +245,5 @@ def power_cut(site: Site, desktops: Desktops) -> Rows:
 
 
 TRIALS = {"status": status, "join": join, "rebuild": rebuild, "uneven": uneven,
-          "power-cut": power_cut, "rack-killed": rack_killed, "rack-cut-off": rack_cut_off,
-          "rack-frozen": rack_frozen}
+          "power-cut": power_cut, "rack-unpowered": rack_unpowered, "rack-killed": rack_killed,
+          "rack-cut-off": rack_cut_off, "rack-frozen": rack_frozen}

@@ -57,6 +57,7 @@ void WatchedStore::check_may_serve(uint64_t cluster) const {
 }
 
 Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
+  probe("metadata.read");
   // A manager that is starting can soon answer. One who is refused comes back only after a pause.
   if (cluster_.id() == 0 && last_read_ >= env_.now() - kOutage) co_await inspecting_.acquire();
   check_may_serve(request.cluster());

@@ -44,6 +44,7 @@
 #include "manager/schedules/timetable.h"
 #include "protocol/admin/methods.h"
 #include "protocol/admin/tenants.h"
+#include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/copied_store.h"
@@ -312,6 +313,8 @@ void Manager::add_routes() {
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
   on(cluster::kLedger, &Manager::ledger);
+  router_.on(cluster::kFigures,
+             [this](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env_, {}); });
   router_.on(cluster::kFormerPool,
              std::bind_front(judge_former_pool, std::ref(context_), std::cref(status_.losses())));
 
