@@ -319,12 +319,23 @@ paths:
     parameters: [*tenant]
     post:
       operationId: attachDisks
-      summary: Attach many disks
+      summary: Attach many disks, as after the loss of their hosts
       x-role: user
       parameters: [*key]
       requestBody:
         required: true
-        content: {application/json: {schema: {allOf: [*names, *attach]}}}
+        content:
+          application/json:
+            schema:
+              allOf:
+                - *names
+                - *attach
+                - type: object
+                  properties:
+                    hosts:
+                      type: array
+                      items: {type: string}
+                      description: In place of `host`, the host for each of `names`
       responses: &gives_outcomes
         "200": {$ref: "#/components/responses/Outcomes"}
         default: *error

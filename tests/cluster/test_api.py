@@ -186,6 +186,12 @@ def test_bulk_calls_labels_and_pages(api: Api) -> None:
     attached = api.post("bulk/attach", names=[*few, "absent"], host="host0")
     assert (attached["failed"], attached["items"][-1]["error"]["code"]) == (1, "not_found")
     assert [each["name"] for each in attached["items"] if each.get("host") == "host0"] == few
+    hosts = [f"host{(n + 1) % 2}" for n in range(len(few))]
+    for wrong in ({"hosts": hosts[1:]}, {"hosts": hosts, "host": "host0"}, {"hosts": []}):
+        assert api.refused("POST", "bulk/attach", names=few, **wrong).code == "invalid"
+    spread = api.post("bulk/attach", names=few, hosts=hosts)["items"]
+    assert [each["host"] for each in spread] == hosts
+    api.post("bulk/attach", names=few, host="host0")
     snapshots = [f"{name}@s" for name in few]
     api.post("group-snapshots", names=snapshots)
     assert api.post("bulk/migrate", names=few, host="host1")["items"][0]["host"] == "host1"

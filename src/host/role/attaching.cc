@@ -149,11 +149,12 @@ Task<pb::Disk> Attaching::bring(pb::AttachOrder order, OwnedDisks::Edit edit) {
   const OwnedDisks::Edit tidied = clients_.tidying(std::move(edit));
   const std::shared_ptr<OwnedDisk> owned = co_await disks_.attach(order, {.edit = tidied});
   co_await clients_.update(owned, tidied, meta::era_of(order));
+  owned->attached_at = context_.env.now();
   co_return owned->disk->record();
 }
 
 Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
-  meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+  auto reader = meta::Reader::knowing(context_.meta, meta::Urgency::kUrgent, order.records());
   const auto seen = co_await reader.get(meta::disks() / order.disk());
   if (!seen) throw Error(Code::kNotFound, "the disk has been removed");
   if (seen->record.withheld()) throw meta::not_given(seen->record.name(), context_.host);
@@ -167,8 +168,13 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   meta::end_attachments(rest, is_meant);
   pb::UnusedOrder question;
   question.set_overtaken(order.forced());
-  const Silent silent = co_await ask_about_clients(
-      network_, uplink_, rest, hosts_in_the_way(rest, context_.host, true), question);
+  const auto judged_silent = [verdict = order.verdict(), this] {
+    if (!is_fresh(verdict, context_.env, context_.session)) return Silent();
+    return Silent(verdict.hosts().begin(), verdict.hosts().end());
+  };
+  std::set<std::string> doubtful = hosts_in_the_way(rest, context_.host, true);
+  for (const std::string& host : judged_silent()) doubtful.erase(host);
+  const Silent asked = co_await ask_about_clients(network_, uplink_, rest, doubtful, question);
   if (order.attachment().must_write()) co_await clients_.await_departures(order.disk());
 
   pb::Attachment fresh =
@@ -177,6 +183,8 @@ Task<pb::Attached> Attaching::attach(pb::AttachOrder order) {
   const pb::Disk disk = co_await bring(order, [=, this](pb::Disk& record) {
     const meta::LastRecord last = disks_.last_record(record);
     meta::end_attachments(record, is_meant, last);
+    Silent silent = judged_silent();
+    silent.insert(asked.begin(), asked.end());
     clear_the_way(record, context_.host, true, silent, last);
     if (order.has_attachment()) add(record, fresh, order.attachment().must_write(), last);
   });

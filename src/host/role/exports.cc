@@ -15,6 +15,8 @@ namespace {
 // After this, an active client of a disk that is here opens it from memory.
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
+// A later one reads first, so that an outage of the metadata leaves no commit of it waiting.
+constexpr Duration kOpeningFollowsWithin = 3s;
 // For the client before, which may have hung up unnoticed.
 constexpr Duration kTurnPatience = 2s;
 
@@ -157,6 +159,28 @@ Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
   co_return {std::move(record), revision};
 }
 
+// The usual opening, of an attachment that has just been made, needs no read. Only one that will
+// commit comes this way, and none that the record in memory would refuse.
+std::optional<Exports::Found> Exports::recall_disk_for(const Caller& caller) const try {
+  const std::shared_ptr<OwnedDisk> here = disks_.find(caller.name.path.disk);
+  if (!here || context_.env.now() > here->attached_at + kOpeningFollowsWithin) return std::nullopt;
+  Found found{
+      .record = here->disk->record(), .revision = here->disk->revision(), .is_unchecked = true};
+  pb::Disk disk = found.record;
+  const auto is_in_use = std::bind_front(meta::is_in_use, std::cref(disk));
+  if (std::ranges::any_of(disk.attachments(), is_in_use) || disk.migration().id() != 0 ||
+      clients_.count_if_all_connected(disk.id(), 0) != 0) {
+    return std::nullopt;
+  }
+  clients_.tidy(disk);
+  const pb::Attachment own = find_for(disk, caller);
+  if (!takes_one_connection(own)) return std::nullopt;
+  open_attachment(disk, caller, own, {}, disks_.last_record(disk));
+  return found;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 Task<Exports::Found> Exports::find_disk_for(const Caller& caller) {
   Result<Found> found = co_await attempt(find_disk(caller.name.path.disk));
   if (found ? found->record.withheld() : found.error().code() == Code::kNotFound) {
@@ -220,7 +244,8 @@ Task<std::shared_ptr<Clients::Use>> Exports::begin_use(const Caller& caller, Fou
   Env& env = context_.env;
   const Time deadline = env.now() + kTurnPatience;
   for (Backoff backoff(5ms, 500ms);;) {
-    seen = co_await find_disk_for(caller);
+    std::optional<Found> recalled = recall_disk_for(caller);
+    seen = recalled ? std::move(*recalled) : co_await find_disk_for(caller);
     if (seen.from_memory && !opens_from_memory(seen.record, caller)) {
       probe("host.newcomer_waited_for_metadata");
       seen = co_await find_disk(caller.name.path.disk, /*or_from_memory=*/false);
@@ -292,7 +317,9 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
   if (seen.revision > owned->disk->revision()) {
     co_await disks_.see_through(owned, owned->disk->refresh());
   }
-  co_await clients_.update(owned, open);
+  Task<> opening = clients_.update(owned, open);
+  co_await (seen.is_unchecked ? from_metadata(context_.env, kLongPatience, std::move(opening))
+                              : std::move(opening));
   co_return co_await serve(use, owned);
 }
 

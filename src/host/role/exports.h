@@ -37,11 +37,13 @@ class Exports : public nbd::Exports {
   struct Found {
     pb::Disk record;
     Revision revision = 0;
-    bool from_memory = false;  // the metadata is out of reach
+    bool from_memory = false;   // the metadata is out of reach
+    bool is_unchecked = false;  // from memory too, but the opening's commit will compare it
   };
 
   Caller identify(const std::string& name, Peer peer) const;
   Task<Found> find_disk(std::string name, bool or_from_memory = true);
+  std::optional<Found> recall_disk_for(const Caller& caller) const;
   Task<Found> find_disk_for(const Caller& caller);
   Task<pb::Snapshot> find_snapshot(meta::ExportName name);
   Task<pb::Snapshot> find_snapshot_though_renamed(meta::ExportName name);

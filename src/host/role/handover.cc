@@ -122,6 +122,10 @@ Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk
 
 }  // namespace
 
+bool is_fresh(const pb::Verdict& verdict, const Env& env, SessionId session) {
+  return verdict.session() == session && env.now() <= Time(Duration(verdict.until_ns()));
+}
+
 Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
                        pb::AttachOrder wanted, Asking& asking) {
   if (asking.gave_way == disk.owner_session() && meta::admits(disk, wanted.migration())) {

@@ -22,6 +22,9 @@ struct Asking {
   std::optional<SessionId> gave_way;  // but could not destage, so the disk must be taken from it
 };
 
+// Whether a manager's verdict may still be acted on by the host's `session`.
+bool is_fresh(const pb::Verdict& verdict, const Env& env, SessionId session);
+
 // Throws kBusy, naming the owner, if a client uses the disk there or the owner lives on out of
 // reach. Under a migration that is pending, the owner gives way in spite of its client, unless
 // `unwanted` is set first.

@@ -97,7 +97,12 @@ Task<pb::Attached> Orders::attach(pb::AttachOrder order) {
   }
   // The disk may only seem to be here, if this host has been out of touch.
   if (const std::shared_ptr<OwnedDisk> held = disks_.find(order.disk())) {
-    co_await attempt(held->disk->refresh());
+    const std::string key = (meta::disks() / order.disk()).text;
+    const auto& entries = order.records().entries();
+    const auto read = std::ranges::find(entries, key, &pb::Entry::key);
+    if (read == entries.end() || read->revision() != held->disk->revision()) {
+      co_await attempt(held->disk->refresh());
+    }
   }
   if (order.has_seen_term()) co_return co_await attaching_.attach(std::move(order));
   co_await disks_.attach(std::move(order));

@@ -49,12 +49,13 @@ class OwnedDisk {
   Promise<> opened;
   bool awaits_image = false;  // why `opened` failed: it is to be tried again
   int connections = 0;
-  Time unused_since = kNever;  // see OwnedDisks::detach_unused
-  uint64_t writes_asked = 0;   // by any connection
-  Seq orphaned_through = 0;    // the records of connections that have closed end here
-  Semaphore choosing_writer;   // held through each commit that may change who writes
-  int giving_way = 0;          // commits under way that count on a migration's source not to write
-  Condition changed;           // the state, `connections` or `giving_way`
+  Time unused_since = kNever;      // see OwnedDisks::detach_unused
+  Time attached_at = Time::min();  // when an attachment was last made
+  uint64_t writes_asked = 0;       // by any connection
+  Seq orphaned_through = 0;        // the records of connections that have closed end here
+  Semaphore choosing_writer;       // held through each commit that may change who writes
+  int giving_way = 0;  // commits under way that count on a migration's source not to write
+  Condition changed;   // the state, `connections` or `giving_way`
   // The last revision of its record from which a rename may take each of these names.
   std::map<std::string, Revision> doubtful_names;
 

@@ -150,6 +150,7 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish 
       entry->second = std::make_shared<OwnedDisk>();
       spawn_for(order.disk(), keep(entry->second, order.disk(), open(*entry->second, order, wish)));
     }
+    order.clear_records();
     const std::shared_ptr<OwnedDisk> owned = entry->second;
     const auto opened = co_await attempt(owned->opened.get());
     // An operator's order has been carried out, even if the disk is already on its way elsewhere.
@@ -648,12 +649,17 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
     throw Error(Code::kStale, "disk {} has changed hands", disk.name());
   }
   if (disk.withheld()) throw meta::not_given(disk.name(), context_.host);
+  const auto has_verdict = [&] {
+    return is_fresh(order.verdict(), context_.env, context_.session);
+  };
+  const bool by_verdict = !disk.owner().empty() && disk.owner() != context_.host &&
+                          order.verdict().owner_session() == disk.owner_session() && has_verdict();
   if (disk.owner() == context_.host) {
     const auto registered = co_await reader.get(meta::hosts() / context_.host);
     if (registered && registered->record.session() != context_.session) {
       throw Error(Code::kBusy, "another process has started as {}", context_.host);
     }
-  } else if (!disk.owner().empty() && order.take_from() == 0) {
+  } else if (!disk.owner().empty() && order.take_from() == 0 && !by_verdict) {
     if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)
       co_return std::nullopt;
   }
@@ -671,8 +677,9 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
   const LayerId top = disk.layer();
   // It runs just before the commit is sent.
   const Edit joined = [&, wished = unless_it_throws(edit)](pb::Disk& record) {
-    if (order.has_read_by_ns() && !mine &&
-        context_.env.now() > Time(Duration(order.read_by_ns()))) {
+    const bool is_late =
+        order.has_read_by_ns() && !mine && context_.env.now() > Time(Duration(order.read_by_ns()));
+    if (is_late || (by_verdict && !has_verdict())) {
       throw Error(Code::kStale, "{} has come to the order too late", context_.host);
     }
     wished(record);

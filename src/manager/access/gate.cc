@@ -50,10 +50,11 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
                        }
                      });
   router.on(cluster::kCountNeededCuts, std::bind_front(&Gate::count_needed_cuts, this));
-  // It may look for a manager, and may keep no command alive.
+  // It may look for a manager, and may keep no command alive and hold up no failover.
   router.for_hosts(admin::kHello,
                    [&router](const rpc::Connection& /*from*/, pb::HelloRequest hello) {
                      hello.clear_asker();
+                     hello.clear_attaching();
                      return router.calls.at(admin::kHello.id)(flatten(rpc::encode(hello)));
                    });
   router.for_hosts(admin::kVmStopped,
@@ -149,8 +150,8 @@ Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
 Task<Rope> Gate::attach(const rpc::Router& router, rpc::Connection& from,
                         pb::AttachRequest request) {
   HostCaller host = admit(from);
-  host.require(request.host() == host.name() && request.needs_id() && !request.force() &&
-                   !request.for_libvirt(),
+  host.require(request.host() == host.name() && request.hosts().empty() && request.needs_id() &&
+                   !request.force() && !request.for_libvirt(),
                "attach a disk: give commands on a machine that has the cluster's key");
   request.clear_askers();
   pb::Intent& intent = *request.mutable_intent();

@@ -1,8 +1,10 @@
 // Where disks are served.
 
+#include "manager/commands/attach_reads.h"
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/orders.h"
+#include "protocol/admin/attaching.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
@@ -31,6 +33,8 @@ bool is_well_placed(const Context& context, const pb::Disk& disk) {
 struct Wanted {
   std::string snapshot;
   Result<pb::Disk> seen;
+  std::string named;      // the operator's host for it, if any
+  pb::Excerpt records;    // for the first try
   std::string planned;    // the host for it, if it needs one and the operator named none
   std::string reached;    // the host that has obeyed
   pb::Attached attached;  // its answer
@@ -108,8 +112,8 @@ std::optional<pb::NewAttachment> attachment_for(const pb::AttachRequest& request
 
 Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRequest& request,
                                             std::string host, const pb::Disk& seen,
-                                            meta::Reader& reader, bool& begun) {
-  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+                                            meta::Reader& reader, meta::Versioned<pb::Disk> present,
+                                            pb::Excerpt records, bool& begun) {
   const pb::Disk& disk = present.record;
   if (request.force() && !co_await take_for(context, request, host, seen, present, begun)) {
     co_return std::nullopt;
@@ -130,16 +134,13 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
     const auto is_there = [&](const pb::Attachment& each) {
       return stays || each.client().host() == host;
     };
+    const Time judged = context.env().now();
     if (!co_await check_unused(context, reader, disk, question, is_there)) co_return std::nullopt;
-    // It only prints XML. A VM whose host is silent keeps the disk until another starts.
-    const bool only_prints = request.for_libvirt() && !request.token() && !request.force();
-    const auto is_elsewhere = [&](const pb::Attachment& each) {
-      return meta::is_in_use(disk, each) && !is_there(each);
-    };
-    if (only_prints && std::ranges::any_of(disk.attachments(), is_elsewhere)) {
-      co_return pb::Attached();
-    }
+    const auto silent = stays ? std::set<std::string>() : hosts_of_clients(disk, host);
+    if (admin::only_prints(request) && !silent.empty()) co_return pb::Attached();
+    *order.mutable_verdict() = verdict_for(context, host, disk, silent, judged);
   }
+  *order.mutable_records() = std::move(records);
   order.set_forced(request.force());
   order.set_seen_term(seen.term());
   if (const auto attachment = attachment_for(request)) {
@@ -171,7 +172,11 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
   const std::string given_to = !is_for_hook                     ? seen.given_to()
                                : must_be_given(context, target) ? host
                                                                 : "";
-  if (seen.attachments().empty() && seen.given_to() == given_to) co_return true;
+  const bool may_have_left_some = request.force() && !seen.attachments().empty();
+  if (!may_have_left_some && seen.given_to() == given_to &&
+      (!is_for_hook || seen.attachments().empty())) {
+    co_return true;
+  }
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   // The order ends no attachment if the disk had changed hands.
@@ -202,10 +207,10 @@ Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> pre
 
 // libvirt takes a VM's XML from host to host, and a host of 0.8.4 knows a snapshot only by its id.
 uint64_t token_for(const Context& context, const pb::AttachRequest& request,
-                   const pb::Snapshot& snapshot) {
-  const bool is_for_all = request.host().empty() || request.any_host() || request.for_libvirt() ||
+                   const std::string& host, const pb::Snapshot& snapshot) {
+  const bool is_for_all = host.empty() || request.any_host() || request.for_libvirt() ||
                           context.overview.directory().view().level() < cluster::kTenantsLevel;
-  return is_for_all ? meta::id_of(snapshot) : meta::token_on(request.host(), snapshot);
+  return is_for_all ? meta::id_of(snapshot) : meta::token_on(host, snapshot);
 }
 
 // An order would wait as long, but time out with no word of the cause.
@@ -217,15 +222,21 @@ void put_off_if_waiting(Context& context, const pb::Disk& disk) {
   }
 }
 
+// Empty if it needs a new one, and the operator has named none.
+std::string settled_host(const Context& context, const Wanted& wanted, const pb::Disk& disk) {
+  const std::string name = wanted.named.empty() ? clients_host(context, disk) : wanted.named;
+  return name.empty() && is_well_placed(context, disk) ? disk.owner() : name;
+}
+
 Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted& wanted,
                       pb::Outcome& outcome, bool& begun) {
   const pb::Disk seen = unwrap(wanted.seen);
-  meta::Reader reader(context.meta, meta::Urgency::kUrgent);
-  const pb::Disk disk = (co_await reread(reader, seen)).record;
+  pb::Excerpt records = std::exchange(wanted.records, {});
+  auto reader = meta::Reader::knowing(context.meta, meta::Urgency::kUrgent, records);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
+  const pb::Disk& disk = present.record;
   if (wanted.snapshot.empty()) meta::refuse_standby(disk);
-  std::string name = wanted.reached.empty() ? request.host() : wanted.reached;
-  if (name.empty()) name = clients_host(context, disk);
-  if (name.empty() && is_well_placed(context, disk)) name = disk.owner();
+  std::string name = wanted.reached.empty() ? settled_host(context, wanted, disk) : wanted.reached;
   if (name.empty()) name = std::exchange(wanted.planned, {});
   if (name.empty()) name = context.hosts.place({&disk, 1}).front();
   if (context.roster.host(name) == nullptr) {
@@ -239,7 +250,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
     if (!co_await try_give_snapshot(context, snapshot, host)) co_return false;
     give_directions(outcome, host,
-                    meta::with_token(outcome.name(), token_for(context, request, snapshot.record)));
+                    meta::with_token(outcome.name(),
+                                     token_for(context, request, wanted.named, snapshot.record)));
     co_return true;
   }
   // A migrating disk moves when it is written.
@@ -247,7 +259,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
                       !attachment_for(request) && meta::find_next(disk) != nullptr;
   if (!visits && wanted.reached.empty()) {
     if (name == disk.owner() && !request.force()) put_off_if_waiting(context, disk);
-    const auto attached = co_await try_bring(context, request, name, seen, reader, begun);
+    const auto attached = co_await try_bring(context, request, name, seen, reader, present,
+                                             std::move(records), begun);
     if (!attached) co_return false;
     wanted.reached = name;
     wanted.attached = *attached;
@@ -268,13 +281,30 @@ Task<bool> plan(Context& context, std::vector<Wanted>& all) {
   std::vector<Wanted*> homeless;
   std::vector<pb::Disk> disks;
   for (Wanted& wanted : all) {
-    if (!wanted.seen || is_well_placed(context, *wanted.seen)) continue;
+    if (!wanted.seen || !wanted.named.empty() || is_well_placed(context, *wanted.seen)) continue;
     homeless.push_back(&wanted);
     disks.push_back(*wanted.seen);
   }
   const std::vector<std::string> hosts = context.hosts.place(disks);
   for (size_t i = 0; i < hosts.size(); ++i) homeless[i]->planned = hosts[i];
   co_return true;
+}
+
+// All that a lost rack's disks have in common is done once.
+Task<> prepare(Context& context, const pb::AttachRequest& request, std::vector<Wanted>& all) {
+  std::vector<Wanted*> disks;
+  std::vector<Move> moves;
+  for (Wanted& wanted : all) {
+    if (!wanted.seen || !wanted.snapshot.empty()) continue;
+    disks.push_back(&wanted);
+    moves.push_back({*wanted.seen, wanted.named});
+  }
+  if (!request.force()) co_await await_verdicts(context, moves);
+  co_await converge(context, [&] { return plan(context, all); });
+  for (size_t i = 0; i < moves.size(); ++i)
+    moves[i].to = settled_host(context, *disks[i], moves[i].disk);
+  std::vector<pb::Excerpt> records = co_await read_for_attaches(context, moves);
+  for (size_t i = 0; i < moves.size(); ++i) disks[i]->records = std::move(records[i]);
 }
 
 // Other commands end the attachments of a silent host. A detach is no reason to cut a client off.
@@ -393,7 +423,12 @@ Task<bool> try_accept_loss(Context& context, pb::Disk seen, bool is_watched) {
 }  // namespace
 
 Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
+  if (!request.hosts().empty() &&
+      (request.hosts_size() != request.names_size() || !request.host().empty())) {
+    throw Error(Code::kInvalid, "give either one host, or one for each name");
+  }
   co_await require_host(context, request.host());
+  for (const std::string& host : request.hosts()) co_await require_host(context, host);
   std::vector<Wanted> all;
   std::vector<std::string> disk_names;
   for (const std::string& name : request.names()) {
@@ -409,15 +444,16 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
   auto disks = co_await resolve_all(context, request.intent(), std::move(disk_names));
   for (size_t i = 0; i < disks.size(); ++i) {
     if (all[i].seen) all[i].seen = std::move(disks[i]);
+    all[i].named = admin::host_for(request, static_cast<int>(i));
   }
-  if (request.host().empty()) co_await converge(context, [&] { return plan(context, all); });
+  co_await prepare(context, request, all);
 
   const auto work = [&](size_t i, pb::Outcome& outcome) {
     return converge(context, [&, i](bool& begun) {
       return try_attach(context, request, all[i], outcome, begun);
     });
   };
-  co_return co_await for_each_name(context, to_vector(request.names()), work);
+  co_return co_await for_each_name(context, to_vector(request.names()), work, kConcurrentTakeovers);
 }
 
 Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {

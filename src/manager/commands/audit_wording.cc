@@ -134,6 +134,10 @@ pb::AuditEntry describe_command(uint16_t method, const pb::Intent& intent, const
   const std::unique_ptr<Message> details(request.New());
   details->CopyFrom(request);
   details->DiscardUnknownFields();
+  // Each entry gets its own.
+  if (auto* attach = google::protobuf::DynamicCastToGenerated<pb::AttachRequest>(details.get())) {
+    attach->clear_hosts();
+  }
   keep_details(*details);
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);

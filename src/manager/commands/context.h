@@ -14,6 +14,7 @@
 namespace millpond::manager {
 
 class Erasures;
+class Peers;
 class Quotas;
 
 class AuditedStore;
@@ -45,6 +46,7 @@ struct Context {
   std::function<Task<uint32_t>()> make_tenant_key = {};
   // Says that there are new backup jobs. Empty if this manager knows of no bucket.
   std::function<void()> announce_backups = {};
+  Peers* peers = nullptr;
   Quotas* quotas = nullptr;
   Erasures* erasures = nullptr;
   bool has_bucket = false;

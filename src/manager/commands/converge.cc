@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kRacePatience = 30s;
 constexpr Duration kLongestPause = 200ms;
-constexpr size_t kParallelNames = 128;
 
 Task<> record_outcome(Task<> work, pb::Outcome& outcome, std::optional<Error>& outage) {
   // Thousands of names must not each wait out the same outage.
@@ -59,7 +58,7 @@ Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step) {
 }
 
 Task<pb::Outcomes> for_each_name(Context& context, std::vector<std::string> names,
-                                 std::function<Task<>(size_t, pb::Outcome&)> work) {
+                                 std::function<Task<>(size_t, pb::Outcome&)> work, size_t at_once) {
   pb::Outcomes outcomes;
   std::optional<Error> outage;
   std::vector<Task<>> tasks;
@@ -68,7 +67,7 @@ Task<pb::Outcomes> for_each_name(Context& context, std::vector<std::string> name
     outcome.set_name(names[i]);
     tasks.push_back(record_outcome(begin(work, i, outcome), outcome, outage));
   }
-  co_await run_all(context.env(), std::move(tasks), kParallelNames);
+  co_await run_all(context.env(), std::move(tasks), at_once);
   // The fault may be this manager's alone: the client repeats the command, perhaps at another.
   if (outage) throw Error(*outage);
   co_return outcomes;

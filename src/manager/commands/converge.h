@@ -9,6 +9,8 @@
 
 namespace millpond::manager {
 
+inline constexpr size_t kParallelNames = 128;
+
 // Repeats `step`, which reads what it needs afresh, until it returns true. A step that returns
 // false, or throws kStale or kUndecided, has lost a race. kUnavailable is borne for a few seconds.
 //
@@ -20,7 +22,8 @@ Task<> converge(Context& context, std::function<Task<bool>(bool& begun)> step);
 
 // Runs `work(index, outcome)` for each name, many at a time, and records each Error as its outcome.
 Task<pb::Outcomes> for_each_name(Context& context, std::vector<std::string> names,
-                                 std::function<Task<>(size_t, pb::Outcome&)> work);
+                                 std::function<Task<>(size_t, pb::Outcome&)> work,
+                                 size_t at_once = kParallelNames);
 
 template <class Range>
 std::vector<std::string> to_vector(const Range& names) {

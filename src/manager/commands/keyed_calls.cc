@@ -20,6 +20,7 @@ pb::KeyedCallReply stored_call(const pb::KeyedCall& call, Revision revision) {
 Task<pb::CommitReply> store_call(Context& context, const pb::KeyedCallRequest& request,
                                  Revision expected) {
   pb::CommitRequest commit;
+  commit.set_urgent(request.urgent());
   pb::Compare& compare = *commit.add_compares();
   compare.set_key(key_of_call(request).text);
   compare.set_revision(expected);
@@ -46,7 +47,8 @@ Task<pb::KeyedCallReply> begin_keyed_call(Context& context, pb::KeyedCallRequest
 Task<pb::KeyedCallReply> end_keyed_call(Context& context, pb::KeyedCallRequest request) {
   const pb::KeyedCall& own = request.call();
   for (;;) {
-    meta::Reader reader(context.meta);
+    meta::Reader reader(context.meta,
+                        request.urgent() ? meta::Urgency::kUrgent : meta::Urgency::kNormal);
     const auto present = co_await reader.get(key_of_call(request));
     if (!present || present->record.intent() != own.intent()) co_return stored_call(own, 0);
     const pb::KeyedCall& other = present->record;

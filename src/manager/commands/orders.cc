@@ -31,18 +31,16 @@ void check_cut_in_time(const Context& context) {
   throw Error(Code::kFenced, "the snapshot could not be taken in time; try again");
 }
 
-// The host's clock read at least what its last heartbeat said when that arrived here.
 void limit_cut(const Context& context, const std::string& host, pb::SnapshotOrder& order) {
   check_cut_in_time(context);
   if (context.attempt.cut_by == kNever) return;
-  const pb::Host* record = context.roster.host(host);
-  const auto* heard = record == nullptr ? nullptr : context.liveness.host(record->session());
-  if (heard == nullptr) {
+  const std::optional<int64_t> cut_by = context.hosts.on_clock_of(host, context.attempt.cut_by);
+  if (!cut_by) {
     context.hosts.check_can_serve(host);
     throw Error(Code::kUnavailable, "host {} has not been heard from", host);
   }
-  order.set_session(record->session());
-  order.set_cut_by_ns(heard->report.clock_ns() + (context.attempt.cut_by - heard->last).count());
+  order.set_session(context.roster.host(host)->session());
+  order.set_cut_by_ns(*cut_by);
 }
 
 }  // namespace millpond::manager

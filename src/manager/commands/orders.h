@@ -27,8 +27,13 @@ Task<Reply> give_order(Context& context, std::string host, rpc::Method<Order, Re
   if (context.attempt.audit != nullptr) {
     std::string snapshot;
     if constexpr (std::same_as<Order, pb::SnapshotOrder>) snapshot = order.name();
-    order.set_audit(
-        (co_await context.attempt.audit->entry_for(order.disk(), snapshot)).SerializeAsString());
+    pb::AuditEntry entry = co_await context.attempt.audit->entry_for(order.disk(), snapshot);
+    if (entry.operation() == "disk attach" && std::same_as<Order, pb::AttachOrder> &&
+        !entry.details().starts_with("host:")) {
+      entry.set_details(fmt::format("host: \"{}\"{}{}", host, entry.details().empty() ? "" : " ",
+                                    entry.details()));
+    }
+    order.set_audit(entry.SerializeAsString());
   }
   Reply reply;
   co_await await_order(

@@ -20,10 +20,8 @@ constexpr Duration kRecheckInterval = 10s;
 constexpr Duration kStartGrace = 30s;
 // By when the manager whose share a disk is would have moved it, if it could.
 constexpr Duration kStandInDelay = 5s;
-// A host that was frozen reads its orders later. If the owner is still silent, they are given anew.
-constexpr Duration kOrderLife = 3s;
-// About half a second of etcd's work. One that lasts longer is stuck at a log, and does not count.
-constexpr uint64_t kConcurrentMoves = 2048;
+constexpr Duration kCommandsFirstFor = 1s;
+// One that lasts longer is stuck at a log, and leaves its place to another.
 constexpr Duration kMoveCountsFor = 2s;
 
 using meta::kLongestBackoff;
@@ -32,14 +30,14 @@ using meta::kProbation;
 }  // namespace
 
 Failover::Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
-                   const Peers& peers)
+                   Peers& peers)
     : meta_(meta),
       roster_(roster),
       liveness_(liveness),
       hosts_(hosts),
       peers_(peers),
       nodes_lacked_at_(meta.env.now()),
-      slots_(kConcurrentMoves),
+      slots_(kConcurrentTakeovers),
       tasks_(meta.env) {
   tasks_.spawn(watch());
   tasks_.spawn(reopen_after_leaps(meta, roster, hosts, peers));
@@ -138,13 +136,20 @@ Task<> Failover::look_at(std::vector<std::string> hosts) {
     loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
     const bool is_empty = empty && empty->contains(host);
     loss.next_look = meta_.env.now() + (is_empty ? kRecheckInterval : loss.pause);
+    if (std::exchange(loss.is_left_to_commands, false)) {
+      loss.next_look = loss.commands_first_until;
+    } else if (!is_empty && meta_.env.now() < loss.commands_first_until) {
+      loss.next_look = std::min(loss.next_look, loss.commands_first_until);
+    }
   }
 }
 
 Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::string host) {
   Holdings holdings{.owned = co_await reader.list(meta::owned_by(host))};
-  const bool standing_in =
-      meta_.env.now() - losses_.at(host).noticed >= kStandInDelay && !peers_.outheard();
+  Loss& loss = losses_.at(host);
+  loss.commands_first_until =
+      std::min(loss.commands_first_until, meta_.env.now() + kCommandsFirstFor);
+  const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& entry : holdings.owned) {
     recall_backoff(entry);
@@ -169,9 +174,12 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   reads.reserve(hosts.size());
   for (const std::string& host : hosts) reads.push_back(attempt(read_holdings(reader, host)));
   const std::vector<Result<Holdings>> all = co_await gather(meta_.env, std::move(reads));
-  std::vector<meta::Versioned<pb::Disk>> seen;
+  std::vector<Takeover> seen;
   for (const Result<Holdings>& holdings : all) {
-    if (holdings) seen.insert(seen.end(), holdings->share.begin(), holdings->share.end());
+    if (!holdings) continue;
+    for (const auto& disk : holdings->share) {
+      if (!is_left_to_command(disk.record)) seen.push_back({disk});
+    }
   }
   // One disk's damaged record must not keep the others from moving.
   std::vector<pb::Excerpt> excerpts = (co_await attempt(read_for_takeovers(reader, seen)))
@@ -184,10 +192,12 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   std::vector<pb::Disk> disks;
   std::vector<pb::Excerpt> records;
   for (size_t i = 0; i < seen.size(); ++i) {
-    if (restarting.contains(seen[i].record.owner()) || !may_move(seen[i].record)) continue;
-    disks.push_back(std::move(seen[i].record));
+    pb::Disk& disk = seen[i].disk.record;
+    if (restarting.contains(disk.owner()) || is_left_to_command(disk) || !may_move(disk)) continue;
+    disks.push_back(std::move(disk));
     records.push_back(std::move(excerpts[i]));
   }
+  peers_.share_records(records);
   start_moves(std::move(disks), std::move(records));
 
   std::set<std::string> empty;
@@ -195,6 +205,9 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   for (size_t i = 0; i < hosts.size(); ++i) {
     if (!all[i]) continue;
     if (all[i]->owned.empty()) empty.insert(hosts[i]);
+    const auto is_left = [this](const auto& disk) { return is_left_to_command(disk.record); };
+    losses_.at(hosts[i]).is_left_to_commands =
+        !all[i]->share.empty() && std::ranges::all_of(all[i]->share, is_left);
     for (const auto& entry : all[i]->owned) {
       const auto found = moves_.find(entry.record.disk());
       if (found == moves_.end() || !found->second.is_news) continue;
@@ -203,6 +216,11 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   }
   co_await run_all(meta_.env, std::move(notes));
   co_return empty;
+}
+
+bool Failover::is_left_to_command(const pb::Disk& disk) const {
+  const Time now = meta_.env.now();
+  return now < losses_.at(disk.owner()).commands_first_until && announcements.will_move(disk, now);
 }
 
 // The reads may have been slow, so silence is judged afresh.
@@ -311,10 +329,9 @@ Task<> Failover::move(pb::Disk disk, pb::Excerpt records, std::string to) {
   pb::AttachOrder order = takeover_of(disk);
   order.set_strikes(moves_.at(disk.id()).strikes);
   *order.mutable_records() = std::move(records);
-  const pb::Host* taker = roster_.host(to);
-  if (const auto* heard = taker == nullptr ? nullptr : liveness_.host(taker->session())) {
-    const Duration since_report = meta_.env.now() + kOrderLife - heard->last;
-    order.set_read_by_ns(heard->report.clock_ns() + since_report.count());
+  // If the owner is still silent after that, the order is given anew.
+  if (const auto read_by = hosts_.on_clock_of(to, meta_.env.now() + kVerdictLasts)) {
+    order.set_read_by_ns(*read_by);
   }
   const Promise<> done;
   tasks_.spawn(relay(hosts_.order_takeover(to, std::move(order)), done));

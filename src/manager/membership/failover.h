@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "manager/membership/announcements.h"
 #include "manager/membership/hosts.h"
 #include "manager/membership/peers.h"
 #include "runtime/io/sync.h"
@@ -15,20 +16,25 @@ namespace millpond::manager {
 // safe against any verdict here. Disks are split among managers by id, so one manager sees all the
 // moves of a disk, and can hold back one whose hosts keep dying of it. The count and the hold are
 // in the owner's list too, for whichever manager comes after it. The hosts that are lost together
-// are read together, so that a rack costs few requests to etcd.
+// are read together, so that a rack costs few requests to etcd. A disk that a command is about to
+// attach is left to that for a moment, or it would move twice.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
-           const Peers& peers);
+           Peers& peers);
 
   // The disks that are not being moved, because hosts died of taking them.
   std::vector<DiskId> held_back() const;
+
+  Announcements announcements;
 
  private:
   struct Loss {
     Time noticed;
     Time next_look;
     Duration pause{};
+    Time commands_first_until = kNever;  // set once its disks have been read
+    bool is_left_to_commands = false;    // all this manager's share was, at the last look
     bool looking = false;
     ptrdiff_t managers = 0;  // that shared the work at the last look
   };
@@ -53,6 +59,7 @@ class Failover {
   Task<> look_at(std::vector<std::string> hosts);
   Task<Holdings> read_holdings(meta::Reader reader, std::string host);
   Task<std::set<std::string>> evacuate(std::vector<std::string> hosts);
+  bool is_left_to_command(const pb::Disk& disk) const;
   bool may_move(const pb::Disk& disk);
   void start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records);
   bool is_held_elsewhere(const pb::DiskRef& ref) const;
@@ -67,7 +74,7 @@ class Failover {
   const Roster& roster_;
   const Liveness& liveness_;
   Hosts& hosts_;
-  const Peers& peers_;
+  Peers& peers_;
   std::vector<std::string> quiet_;  // the hosts that could be lost before the next sifting
   Time sift_at_ = Time::min();
   Time nodes_lacked_at_;          // when too few were last registered and up for a host to serve

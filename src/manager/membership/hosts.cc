@@ -89,6 +89,14 @@ bool Hosts::is_silent(SessionId session) const {
   });
 }
 
+// Its clock read at least what its last heartbeat said when that arrived here.
+std::optional<int64_t> Hosts::on_clock_of(const std::string& host, Time time) const {
+  const pb::Host* record = roster_.host(host);
+  const auto* heard = record == nullptr ? nullptr : liveness_.host(record->session());
+  if (heard == nullptr) return std::nullopt;
+  return heard->report.clock_ns() + (time - heard->last).count();
+}
+
 std::optional<std::string> Hosts::failure_of(const pb::Host& host) const {
   const auto found = loads_.find(host.name());
   if (found == loads_.end()) return std::nullopt;

@@ -16,6 +16,11 @@
 
 namespace millpond::manager {
 
+// A host that was frozen reads its orders later, and the silence that one rests on may be over.
+inline constexpr Duration kVerdictLasts = 3s;
+// About half a second of etcd's work.
+inline constexpr size_t kConcurrentTakeovers = 2048;
+
 // An order to take `disk` without asking, which is void once it has changed hands.
 pb::AttachOrder takeover_of(const pb::Disk& disk);
 
@@ -33,6 +38,8 @@ class Hosts {
   Liveness::Voice voice_of(SessionId session) const;
   // Whether its disks may be taken from it without asking.
   bool is_silent(SessionId session) const;
+  // The least that its clock will read at `time`. Nothing if it has not been heard.
+  std::optional<int64_t> on_clock_of(const std::string& host, Time time) const;
   // Why it has lately failed to take a disk, if it has.
   std::optional<std::string> failure_of(const pb::Host& host) const;
   // Those that report here, and that the nodes have not lost. They last until the caller next

@@ -14,9 +14,12 @@ size_t memory_of(const pb::Entry& entry) {
 
 }  // namespace
 
+bool RecentRecords::keeps(const std::string& key) {
+  return key.starts_with(meta::disks().text) || key.starts_with(meta::layers().text);
+}
+
 void RecentRecords::note(pb::Entry entry) {
-  if (!entry.key().starts_with(meta::disks().text) && !entry.key().starts_with(meta::layers().text))
-    return;
+  if (!keeps(entry.key())) return;
   if (newer_bytes_ > kGenerationBytes) {
     older_ = std::exchange(newer_, {});
     newer_bytes_ = 0;

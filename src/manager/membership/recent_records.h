@@ -14,6 +14,7 @@ namespace millpond::manager {
 
 class RecentRecords {
  public:
+  static bool keeps(const std::string& key);
   void note(pb::Entry entry);
   // With no revision, the last that was noted.
   std::optional<pb::Entry> find(const std::string& key,

@@ -82,6 +82,11 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   co_return reply;
 }
 
+void WatchedStore::note_read_by_peer(pb::Excerpt records) {
+  if (!trusted_ || records.revision() < *trusted_) return;
+  for (pb::Entry& entry : *records.mutable_entries()) recent_.note(std::move(entry));
+}
+
 Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   check_may_serve(request.cluster());
   Keys keys(request.erases().begin(), request.erases().end());

@@ -76,6 +76,7 @@ class WatchedStore : public meta::Store {
   meta::Mirror& mirror() { return mirror_; }
   // Likewise. It has what was read urgently, as for a failover.
   RecentRecords& recent() { return recent_; }
+  void note_read_by_peer(pb::Excerpt records);
   const Ledger& ledger() const { return ledger_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.

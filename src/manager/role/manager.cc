@@ -96,6 +96,7 @@ class Manager {
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
   Task<pb::ChangeList> ledger(pb::ChangeQuery query) { co_return store_.ledger().answer(query); }
+  Task<pb::Echo> note_records(pb::Excerpt records);
   void complete(pb::ClusterStatus& status);
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
@@ -226,6 +227,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     erasures_.describe(status);
   };
   status_.complete = std::bind_front(&Manager::complete, this);
+  context_.peers = &peers_;
   context_.has_bucket = options.has_bucket;
   if (!options.was_founded && options.note_founded)
     tasks_.spawn(once_founded(options.note_founded));
@@ -313,6 +315,7 @@ void Manager::add_routes() {
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
   on(cluster::kLedger, &Manager::ledger);
+  on(kShareRecords, &Manager::note_records);
   router_.on(cluster::kFigures,
              [this](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env_, {}); });
   router_.on(cluster::kFormerPool,
@@ -443,6 +446,11 @@ Task<pb::SilenceReply> Manager::is_silent(pb::SilenceQuery query) {
   co_return reply;
 }
 
+Task<pb::Echo> Manager::note_records(pb::Excerpt records) {
+  store_.note_read_by_peer(std::move(records));
+  co_return {};
+}
+
 Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
   const Time turn = std::max(next_question_, env_.now());
   next_question_ = turn + kBetweenQuestions;
@@ -452,6 +460,7 @@ Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
 
 Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   askers_.hear(request.asker(), request.clock_ns());
+  failover_.announcements.note(request.attaching(), env_.now());
   pb::HelloReply reply;
   if (request.want_revision()) {
     meta::Reader reader(context_.meta,
@@ -466,6 +475,9 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
     gaps_good_until_ = env_.now() + kGapsGoodForEachHost * std::ssize(roster_.records().hosts);
   }
   reply.set_gaps(gaps_);
+  for (const Peers::Peer& peer : peers_.all()) {
+    if (!peer.up) reply.add_silent_managers(peer.address);
+  }
   co_return reply;
 }
 

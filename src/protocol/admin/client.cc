@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "protocol/admin/attaching.h"
 #include "protocol/admin/bulk.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
@@ -31,6 +32,7 @@ constexpr Duration kNoLimit = 24h * 365;
 
 // The answers of all managers to one hello.
 struct Poll {
+  size_t managers = 0;
   std::vector<std::pair<std::string, pb::HelloReply>> alive;
   std::vector<std::string> failures;
   std::set<std::string> awaited;
@@ -47,6 +49,13 @@ Task<> greet(rpc::Network& network, std::string manager, pb::HelloRequest hello,
     if (reply.error().code() == Code::kDenied) ++poll.refusals;
   }
   poll.awaited.erase(manager);
+  // One that is cut off calls all the others silent, so its word alone does not count.
+  std::erase_if(poll.awaited, [&](const std::string& other) {
+    const auto has_lost_it = [&](const auto& answer) {
+      return std::ranges::count(answer.second.silent_managers(), other) != 0;
+    };
+    return std::cmp_greater(2 * std::ranges::count_if(poll.alive, has_lost_it), poll.managers);
+  });
   poll.changed.notify_all();
 }
 
@@ -59,6 +68,14 @@ Task<> watch(rpc::Network& network, std::string manager, pb::HelloRequest ping,
     ping.set_clock_ns(reply->clock_ns());
   }
   answer.fail(Error(Code::kUnavailable, "the manager at {} stopped answering", manager));
+}
+
+Task<> keep_announcing(rpc::Network& network, std::string manager, const pb::HelloRequest& hello) {
+  for (;;) {
+    const Time next = network.env().now() + kAnnounceEvery;
+    co_await attempt(network.peer(manager).call(kHello, hello, kPingTimeout));
+    co_await network.env().sleep_until(next);
+  }
 }
 
 // When a command is tried again, and for how long.
@@ -128,7 +145,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   Env& env = network_.env();
   pb::Intent intent = own_identity();
   intent.set_id(env.random() | 1);
-  intent.set_can_wait(can_wait);
+  intent.set_can_wait(can_wait && method != kAttach.id);
   if (changes) intent.set_asker(intent.id());
   Attempts attempts(network_, patience_);
   bool begun = false;      // an attempt may have done some of the work
@@ -143,7 +160,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
     attempts.begin();
     try {
       const bool was_in_outage = std::exchange(in_outage, true);
-      auto [manager, hello] = co_await find_manager(changes, intent.id());
+      auto [manager, hello] = co_await find_manager(changes, intent);
       in_outage = false;
       attempts.reach(manager);
       // An outage must not use up the patience that the recovery from it needs.
@@ -189,6 +206,17 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
               abandoned ? ", or may yet be" : "");
 }
 
+Task<> Client::announce(pb::AttachRequest request) {
+  if (only_prints(request)) co_return;
+  pb::HelloRequest hello;
+  request.clear_intent();
+  *hello.mutable_attaching() = std::move(request);
+  TaskGroup tasks(env());
+  for (const std::string& manager : managers_)
+    tasks.spawn(keep_announcing(network_, manager, hello));
+  co_await tasks.join();
+}
+
 Task<> Client::withdraw() {
   if (last_era_) co_await end_era(*last_era_);
 }
@@ -196,7 +224,7 @@ Task<> Client::withdraw() {
 // A manager that was cut off just before its hello, or since, had not yet noticed then.
 Task<bool> Client::finds_fewer_gaps(uint32_t gaps) {
   if (gaps == 0 || managers_.size() == 1) co_return false;
-  const Result<Contact> best = co_await attempt(find_manager(false));
+  const Result<Contact> best = co_await attempt(find_manager(false, {}));
   co_return best && best->hello.gaps() < gaps;
 }
 
@@ -214,15 +242,18 @@ Task<pb::HelloReply> Client::start_era(std::string manager, int64_t after) {
 }
 
 Task<> Client::end_era(int64_t era) {
-  co_await start_era((co_await find_manager(true)).manager, era);
+  pb::Intent intent;
+  intent.set_can_wait(can_wait);
+  co_await start_era((co_await find_manager(true, intent)).manager, era);
 }
 
-Task<Client::Contact> Client::find_manager(bool want_revision, uint64_t intent) {
+Task<Client::Contact> Client::find_manager(bool want_revision, const pb::Intent& intent) {
   pb::HelloRequest hello;
-  hello.set_intent(intent);
+  hello.set_intent(intent.id());
   hello.set_want_revision(want_revision);
-  hello.set_can_wait(can_wait);
+  hello.set_can_wait(intent.can_wait());
   Poll poll;
+  poll.managers = managers_.size();
   TaskGroup greetings(network_.env());
   for (const std::string& manager : managers_) {
     const auto late = late_at_.find(manager);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/admin/methods.h"
+#include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::admin {
@@ -44,6 +45,8 @@ class Client {
       }
       return rpc::encode(request);
     };
+    TaskGroup announcer(env());
+    if constexpr (std::same_as<Request, pb::AttachRequest>) announcer.spawn(announce(request));
     const Answer answer = co_await send(method.id, kChanges, encode);
     Reply reply = rpc::decode<Reply>(answer.reply);
     if constexpr (std::same_as<Reply, pb::Outcomes>) {
@@ -56,12 +59,17 @@ class Client {
     co_return reply;
   }
 
+  // Until it is cancelled, has every manager's failover leave those disks to the command for a
+  // moment. `call` does this, so it is for a caller that has something to do first.
+  Task<> announce(pb::AttachRequest request);
+
   // For a caller that has cancelled its only call: makes sure that nothing more of it happens.
   // Throws kUnavailable if no manager can see to that.
   Task<> withdraw();
 
   // For a client with many commands. Managers take many urgent requests for a failover, and hold
-  // back all else, such as destages. Its commands then wait for a real one instead.
+  // back all else, such as destages. Its commands then wait for a real one instead, except an
+  // attach, which may be a part of that.
   bool can_wait = false;
 
   Env& env() const { return network_.env(); }
@@ -82,7 +90,7 @@ class Client {
   Task<bool> finds_fewer_gaps(uint32_t gaps);
   Task<pb::HelloReply> start_era(std::string manager, int64_t after);
   Task<> end_era(int64_t era);
-  Task<Contact> find_manager(bool want_revision, uint64_t intent = 0);
+  Task<Contact> find_manager(bool want_revision, const pb::Intent& intent);
   Task<Bytes> call_while_alive(std::string manager, uint16_t method, Rope request,
                                pb::Intent intent = {});
 

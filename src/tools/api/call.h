@@ -32,6 +32,8 @@ struct Route {
   unsigned status = 200;
   Weight weight = Weight::kSmall;
   bool all_tenants = false;  // it needs a token for all
+  // For a call that may stand in for a failover, and so waits for none. It runs beside the call.
+  Task<> (*announce)(Call&) = nullptr;
 
   Route creating() && { return status = 201, std::move(*this); }
   Route in_bulk() && { return weight = Weight::kBulk, std::move(*this); }

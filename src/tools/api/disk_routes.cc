@@ -136,13 +136,18 @@ Task<Json> label_disks(Call& call) {
   return call.run_for_each(admin::kLabel, request);
 }
 
-Task<Json> attach_disks(Call& call) {
+pb::AttachRequest attach_request(const Call& call) {
   const std::string kind = call.text("kind", "vm");
   if (kind != "vm" && kind != "tool" && kind != "relayed" && kind != "libvirt") {
     throw Error(Code::kInvalid, "`kind` must be vm, tool, relayed or libvirt");
   }
   pb::AttachRequest request;
   request.set_host(call.text("host", ""));
+  *request.mutable_hosts() = call.texts("hosts");
+  if (call.has("hosts") && (call.has("host") || request.hosts_size() != call.subjects().size() ||
+                            std::ranges::count(request.hosts(), "") != 0)) {
+    throw Error(Code::kInvalid, "`hosts` must name a host for each of `names`, in place of `host`");
+  }
   request.set_force(call.flag("force"));
   request.set_token(kind == "relayed");
   request.set_for_libvirt(kind == "libvirt");
@@ -152,7 +157,17 @@ Task<Json> attach_disks(Call& call) {
   request.set_many_connections(call.flag("multi_conn"));
   // A tool that asks for an id is taken for Millpond's own, and gets any number of connections.
   request.set_needs_id(kind != "tool");
-  return call.run_for_each(admin::kAttach, request);
+  return request;
+}
+
+Task<Json> attach_disks(Call& call) {
+  return call.run_for_each(admin::kAttach, attach_request(call));
+}
+
+Task<> announce_attach(Call& call) {
+  pb::AttachRequest request = attach_request(call);
+  *request.mutable_names() = call.subjects();
+  co_await call.cluster.client.announce(std::move(request));
 }
 
 Task<Json> detach_disks(Call& call) {
@@ -196,6 +211,8 @@ void add_disk_routes(Routes& routes) {
         attach_disks,
         {"host", "kind", "multi_conn", "force"}}});
   add_disk_action(routes, "attach", attach_disks, {"host", "kind", "multi_conn", "force"});
+  routes.back().takes.emplace_back("hosts");
+  routes.back().announce = announce_attach;
   add_disk_action(routes, "detach", detach_disks, {"force"});
   add_disk_action(routes, "disconnect", disconnect_disks, {});
   add_disk_action(routes, "migrate", migrate_disks, {"host", "relayed"});

@@ -78,6 +78,9 @@ size_t items_in(const Json& answer) {
   return items;
 }
 
+// The call itself reports them.
+Task<> despite_errors(Task<> task) { co_await attempt(std::move(task)); }
+
 class Server {
  public:
   Server(rpc::Network& network, const Options& options)
@@ -120,6 +123,8 @@ class Server {
     authorise(token, *route, variables);
     for (const auto& [name, value] : variables) meta::check_name(value);
     Call call(cluster_, *route, request, std::move(variables), token);
+    TaskGroup announcer(env_);
+    if (route->announce != nullptr) announcer.spawn(despite_errors(route->announce(call)));
     const auto turn = co_await share.turns.at(static_cast<size_t>(call.weight())).acquire();
     // A new token's text must not be stored.
     const bool is_keyed =
@@ -153,6 +158,7 @@ class Server {
       throw Refusal(kTooFrequent, "the tenant has used too many idempotency keys in the last hour");
     }
     pb::KeyedCallRequest keyed;
+    keyed.set_urgent(route.announce != nullptr);
     const std::string scoped = fmt::format("{}/{}/{}/{}", call.token.tenant(),
                                            call.token.tenant_number(), call.tenant(), key);
     keyed.set_key(absl::WebSafeBase64Escape(admin::sha256(scoped).substr(0, 18)));

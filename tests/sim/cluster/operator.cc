@@ -188,7 +188,8 @@ Task<std::optional<Target>> Operator::attach(size_t disk, size_t host, bool forc
                                              std::optional<Kind> kind) {
   pb::AttachRequest request;
   request.add_names(stage_.history.disks[disk].name);
-  request.set_host(Cluster::host_name(host));
+  const bool as_a_platform = stage_.history.attaches.size() % 3 == 0;
+  *(as_a_platform ? request.add_hosts() : request.mutable_host()) = Cluster::host_name(host);
   request.set_force(force);
   request.set_for_libvirt(!kind);
   request.set_many_connections(stage_.history.attaches.size() % 2 == 0);

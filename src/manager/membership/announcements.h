@@ -1,0 +1,43 @@
+// The disks that commands are about to attach. Every manager is told, so that its failover does
+// not move one to a host that it must leave again.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "protocol/admin/attaching.h"
+#include "protocol/meta/records.pb.h"
+
+namespace millpond::manager {
+
+class Announcements {
+ public:
+  void note(const pb::AttachRequest& request, Time now) {
+    if (now >= sweep_at_) {
+      sweep_at_ = now + admin::kAnnouncementLasts;
+      absl::erase_if(by_name_, [now](const auto& each) { return each.second.until <= now; });
+    }
+    for (int i = 0; i < request.names_size(); ++i) {
+      by_name_[request.names(i)] = {admin::host_for(request, i), now + admin::kAnnouncementLasts};
+    }
+  }
+
+  // Whether one is to take it from its owner.
+  bool will_move(const pb::Disk& disk, Time now) const {
+    const auto found = by_name_.find(disk.name());
+    return found != by_name_.end() && now < found->second.until &&
+           found->second.host != disk.owner();
+  }
+
+ private:
+  struct Announcement {
+    std::string host;
+    Time until;
+  };
+
+  absl::flat_hash_map<std::string, Announcement> by_name_;
+  Time sweep_at_ = Time::min();
+};
+
+}  // namespace millpond::manager

@@ -1,0 +1,430 @@
+// A platform attaches the disks of lost hosts where it likes, and that is their only move.
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/admin/audit.h"
+#include "protocol/control/host_methods.h"
+
+#include "protocol/meta/catalog.h"
+#include "unit/host/clients_site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+pb::Host registration_of(sim::Cluster& cluster, size_t host) {
+  const std::vector<pb::Host> all = cluster.store().records(meta::hosts());
+  return *std::ranges::find(all, sim::Cluster::host_name(host), &pb::Host::name);
+}
+
+// An order whose verdict calls the disk's owner silent, and the client's host with it.
+pb::AttachOrder order_by_verdict(sim::Cluster& cluster, const pb::Disk& disk, size_t to,
+                                 Duration lasts) {
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  order.set_term(disk.term());
+  order.set_seen_term(disk.term());
+  order.mutable_attachment()->set_kind(pb::Attachment::VM);
+  pb::Verdict& verdict = *order.mutable_verdict();
+  verdict.add_hosts(disk.attachments(0).client().host());
+  verdict.set_owner_session(disk.owner_session());
+  verdict.set_session(registration_of(cluster, to).session());
+  const Time now = cluster.members(sim::Role::kHost)[to]->process.env().now();
+  verdict.set_until_ns((now + lasts).time_since_epoch().count());
+  return order;
+}
+
+Result<pb::Attached> give_attach_order(sim::Stage& stage, size_t to, const pb::AttachOrder& order) {
+  rpc::Caller& host = stage.network.peer(registration_of(stage.cluster, to).address());
+  return stage.world.run(stage.process, attempt(host.call(control::kAttach, order, 1min)), 2min);
+}
+
+// Four racks, of which the second has a manager and two hosts with all the desktops. A host may
+// take only the disks that it is given.
+struct DoomedRack {
+  static constexpr int kRack = 1;
+  static constexpr std::array<size_t, 2> kHomes{1, 5};
+  static constexpr std::array<size_t, 6> kOthers{0, 2, 3, 4, 6, 7};
+
+  DoomedRack(int seed, size_t desktops) : world(seed), count(desktops) {
+    world.run_for(8s);
+    pb::CreateDiskRequest image;
+    image.set_name("gold");
+    image.set_size(kMiB);
+    command(admin::kCreateDisk, image);
+    // Each clone has a chain of two layers.
+    for (const std::string name : {"gold@v1", "gold@v2"}) {
+      pb::SnapshotRequest snapshot;
+      snapshot.set_snapshot(name);
+      command(admin::kCreateSnapshot, snapshot);
+    }
+    pb::CloneRequest clones;
+    clones.set_snapshot("gold@v2");
+    for (size_t i = 0; i < count; ++i) {
+      clones.set_name(name_of(i));
+      command(admin::kClone, clones);
+    }
+    for (auto& client : start(command(admin::kAttach, attach_on(kHomes)))) {
+      client->write(0, 1);
+      old_clients.push_back(std::move(client));
+    }
+    world.run_for(3s);
+  }
+
+  static sim::Plan make_plan() {
+    sim::Plan made{};
+    made.copies = 2;
+    made.nodes = made.racks = 4;
+    made.hosts = 8;
+    made.managers = 3;
+    made.log_bytes = sim::kRoomyLog;
+    made.pool_bytes = 4 * kGiB;
+    made.cache_bytes = kMiB;
+    made.host_bytes = 64 * kMiB;
+    made.repair_delay = 75s;
+    made.allows_all = false;
+    return made;
+  }
+  static std::string name_of(size_t desktop) { return fmt::format("desk{}", desktop); }
+
+  template <class Request, class Reply>
+  Reply command(rpc::Method<Request, Reply> method, Request request) {
+    return world.run(stage.process, stage.admin.call(method, std::move(request)), 1min);
+  }
+  pb::AttachRequest attach_on(std::span<const size_t> hosts) const {
+    pb::AttachRequest request;
+    request.set_kind(pb::Attachment::VM);
+    for (size_t i = 0; i < count; ++i) {
+      request.add_names(name_of(i));
+      request.add_hosts(sim::Cluster::host_name(hosts[i % hosts.size()]));
+    }
+    return request;
+  }
+  std::vector<std::unique_ptr<Client>> start(const pb::Outcomes& attached) {
+    admin::require_success(attached);
+    std::vector<Task<sim::NbdClient>> openings;
+    for (const pb::Outcome& each : attached.outcomes()) {
+      openings.push_back(sim::NbdClient::open(stage.env, each.socket(), each.export_name(), false));
+    }
+    std::vector<std::unique_ptr<Client>> clients;
+    for (auto& connection : world.run(stage.process, gather(stage.env, std::move(openings)))) {
+      clients.push_back(std::make_unique<Client>(stage, std::move(connection)));
+    }
+    return clients;
+  }
+
+  void cut_power(Duration election) {
+    for (sim::Member* member : stage.cluster.members_of_rack(kRack)) {
+      member->process.cut_power();
+      world.wires().isolate(member->process);
+    }
+    store.leaderless_until = world.now() + election;
+    lost_at = world.now();
+  }
+  std::vector<pb::Disk> disks() const {
+    std::vector<pb::Disk> all = store.records(meta::disks());
+    std::erase_if(all, [](const pb::Disk& disk) { return disk.name() == "gold"; });
+    return all;
+  }
+  // Since the loss.
+  Duration time_until_all_have_moved() {
+    const auto is_home = [](const pb::Disk& disk) {
+      return disk.owner() == "host1" || disk.owner() == "host5";
+    };
+    while (std::ranges::any_of(disks(), is_home) && world.now() < lost_at + kPatience) {
+      world.run_for(10ms);
+    }
+    return world.now() - lost_at;
+  }
+
+  struct Cost {
+    Duration time;
+    uint64_t commits = 0;  // that make an attachment, an owner or an epoch
+    uint64_t reads = 0;    // of anything, by anyone
+  };
+  // Until each desktop has written on its new host.
+  Cost recover(Duration election, Duration suspects_after) {
+    Cost cost;
+    const uint64_t reads_before = store.reads;
+    const auto usual = store.on_commit;
+    const absl::Cleanup restore = [&] { store.on_commit = usual; };
+    store.on_commit = [&](const pb::CommitRequest& commit) {
+      cost.commits += commit.urgent() && std::ranges::any_of(commit.puts(), [](const auto& put) {
+                        return put.key().starts_with(meta::disks().text);
+                      });
+      usual(commit);
+    };
+    cut_power(election);
+    world.run_for(suspects_after);
+    const auto clients = start(command(admin::kAttach, attach_on(kOthers)));
+    std::vector<Client::Ticket> writes;
+    writes.reserve(count);
+    for (const auto& client : clients) writes.push_back(client->send_write(1, 2));
+    for (size_t i = 0; i < count; ++i) EXPECT_TRUE(clients[i]->succeeds(writes[i]));
+    cost.time = world.now() - lost_at;
+    cost.reads = store.reads - reads_before;
+    for (const auto& client : clients) EXPECT_EQ(client->read(0), 1);
+    return cost;
+  }
+
+  sim::World world;
+  const sim::Plan plan = make_plan();
+  sim::Stage stage{world, plan};
+  sim::MemoryStore& store = stage.cluster.store();
+  const size_t count;
+  std::vector<std::unique_ptr<Client>> old_clients;
+  Duration lost_at{};
+};
+
+class AttachAfterALoss : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AttachAfterALoss, kSeeds);
+
+TEST_P(AttachAfterALoss, CostsThreeCommitsAndNoReadForEachDisk) {
+  constexpr size_t kFew = 12;
+  constexpr size_t kMany = 108;
+  // The platform asks before the hosts are silent, while etcd has a leader or has none.
+  for (const Duration election : {0ms, 2000ms}) {
+    const ProbeCount failovers("manager.failover");
+    const auto few = DoomedRack(GetParam(), kFew).recover(election, 300ms);
+    const auto many = DoomedRack(GetParam(), kMany).recover(election, 300ms);
+    EXPECT_EQ(failovers(), 0);
+    EXPECT_EQ(many.commits, 3 * kMany);
+    EXPECT_LT(many.reads, few.reads + (kMany - kFew) / 3);
+    EXPECT_LT(many.time, 3s);
+  }
+}
+
+TEST_P(AttachAfterALoss, PutsEachDiskOnItsHostAndLogsThat) {
+  DoomedRack rack(GetParam(), 6);
+  rack.cut_power(0s);
+  const pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  admin::require_success(rack.command(admin::kAttach, request));
+  std::map<std::string, std::string> logged;
+  for (const pb::AuditEntry& entry : rack.command(admin::kReadAuditLog, {}).entries()) {
+    if (entry.operation() == "disk attach") logged[entry.subjects(0).name()] = entry.details();
+  }
+  for (const pb::Disk& disk : rack.disks()) {
+    const auto place = std::ranges::find(request.names(), disk.name()) - request.names().begin();
+    EXPECT_EQ(disk.owner(), request.hosts(static_cast<int>(place)));
+    EXPECT_EQ(logged[disk.name()], fmt::format("host: \"{}\" kind: VM", disk.owner()));
+  }
+}
+
+// As a platform does that has fenced the hosts, and leaves attachments to libvirt's hook.
+TEST_P(AttachAfterALoss, ByForceReadiesEachDiskForItsHostsHook) {
+  DoomedRack rack(GetParam(), 6);
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(2s);
+  pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  request.set_for_libvirt(true);
+  request.set_force(true);
+  admin::require_success(rack.command(admin::kAttach, request));
+  EXPECT_EQ(failovers(), 0);
+  for (const pb::Disk& disk : rack.disks()) {
+    const auto place = std::ranges::find(request.names(), disk.name()) - request.names().begin();
+    EXPECT_EQ(disk.owner(), request.hosts(static_cast<int>(place)));
+    EXPECT_EQ(disk.given_to(), disk.owner());
+    EXPECT_THAT(disk.attachments(), testing::IsEmpty());
+  }
+}
+
+TEST_P(AttachAfterALoss, StillWorksOnceTheFailoverHasMovedTheDisks) {
+  DoomedRack rack(GetParam(), 12);
+  const ProbeCount failovers("manager.failover");
+  EXPECT_LT(rack.recover(0s, 3s).time, 3500ms);
+  EXPECT_EQ(failovers(), 12);
+}
+
+TEST_P(AttachAfterALoss, IsRefusedAtOnceWhileTheHostsLive) {
+  DoomedRack rack(GetParam(), 6);
+  const Duration began = rack.world.now();
+  const pb::Outcomes refusals = rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  for (const pb::Outcome& each : refusals.outcomes())
+    EXPECT_THAT(each.error(), HasSubstr("in use"));
+  EXPECT_LT(rack.world.now() - began, 1s);
+  for (const auto& client : rack.old_clients) client->write(0, 3);
+}
+
+TEST_P(AttachAfterALoss, NeedsAHostForEachName) {
+  DoomedRack rack(GetParam(), 2);
+  pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  request.mutable_hosts()->RemoveLast();
+  EXPECT_THAT([&] { rack.command(admin::kAttach, request); },
+              testing::ThrowsMessage<Error>(HasSubstr("one for each name")));
+}
+
+TEST_P(AttachAfterALoss, HoldsTheFailoverUpForASecondIfItGetsNowhere) {
+  DoomedRack rack(GetParam(), 6);
+  TaskGroup stuck(rack.stage.env);
+  stuck.spawn(rack.stage.admin.announce(rack.attach_on(DoomedRack::kOthers)));
+  rack.cut_power(0s);
+  const Duration took = rack.time_until_all_have_moved();
+  EXPECT_GT(took, 2200ms);
+  EXPECT_LT(took, 3s);
+}
+
+TEST_P(AttachAfterALoss, HoldsNothingUpOnceItIsOver) {
+  DoomedRack rack(GetParam(), 6);
+  rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  TaskGroup dying(rack.stage.env);
+  dying.spawn(rack.stage.admin.announce(rack.attach_on(DoomedRack::kOthers)));
+  rack.world.run_for(10ms);
+  dying.cancel();
+  rack.cut_power(0s);
+  EXPECT_LT(rack.time_until_all_have_moved(), 2200ms);
+}
+
+TEST_P(AttachAfterALoss, HoldsNothingUpForTheLostHostItself) {
+  DoomedRack rack(GetParam(), 6);
+  TaskGroup stuck(rack.stage.env);
+  stuck.spawn(rack.stage.admin.announce(rack.attach_on(DoomedRack::kHomes)));
+  rack.cut_power(0s);
+  EXPECT_LT(rack.time_until_all_have_moved(), 2200ms);
+}
+
+TEST_P(AttachAfterALoss, GivesAHostNothingByRecordsAndAVerdictAlone) {
+  DoomedRack rack(GetParam(), 1);
+  const pb::Disk disk = rack.disks().front();
+  pb::AttachOrder order = order_by_verdict(rack.stage.cluster, disk, 0, 3s);
+  pb::ReadRequest request;
+  request.add_ranges()->set_begin((meta::disks() / disk.id()).text);
+  order.mutable_records()->set_revision(rack.store.revision());
+  *order.mutable_records()->add_entries() = rack.store.read_now(request).results(0).entries(0);
+  const Result<pb::Attached> attached = give_attach_order(rack.stage, 0, order);
+  ASSERT_FALSE(attached);
+  EXPECT_THAT(attached.error().what(), HasSubstr("given"));
+  rack.old_clients.front()->write(0, 3);
+}
+
+TEST_P(AttachAfterALoss, WaitsForNoManagerThatTheOthersHaveLost) {
+  DoomedRack rack(GetParam(), 1);
+  rack.cut_power(0s);
+  rack.world.run_for(2s);
+  admin::Client fresh(rack.stage.network, rack.stage.cluster.manager_addresses());
+  const Duration began = rack.world.now();
+  rack.world.run(rack.stage.process, fresh.call(admin::kListDisks, {}));
+  EXPECT_LT(rack.world.now() - began, 200ms);
+}
+
+TEST_P(AttachAfterALoss, TakesNoCutOffManagersWordThatTheOthersAreLost) {
+  DoomedRack rack(GetParam(), 1);
+  const std::vector<sim::Member*> managers = rack.stage.cluster.members(sim::Role::kManager);
+  for (const sim::Member* member : rack.stage.cluster.members()) {
+    if (member != managers[0]) rack.world.wires().cut(member->process, managers[0]->process);
+  }
+  managers[1]->process.network_delay = managers[2]->process.network_delay = 20ms;
+  rack.world.run_for(5s);
+  EXPECT_EQ(rack.command(admin::kStatus, {}).gaps(), 0);
+}
+
+class AVerdictInAnOrder : public ClientsSite {
+ protected:
+  // Host 0 has been silent, and is back. Its VM has yet to reconnect.
+  size_t fail_over_and_return() {
+    host(0).pause();
+    EXPECT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
+    host(0).resume();
+    world.run_for(3s);
+    return record().owner() == host(1).name() ? 1 : 2;
+  }
+  void expect_vm_to_go_on() {
+    cluster.store().latency = {200us, 2ms};
+    EXPECT_EQ(open(0, vms_name, vm->name())->read(0), 2);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AVerdictInAnOrder, kSeeds);
+
+TEST_P(AVerdictInAnOrder, SparesTheHostItsQuestions) {
+  EXPECT_TRUE(give_attach_order(stage, 1, order_by_verdict(cluster, record(), 1, 3s)));
+  EXPECT_EQ(record().owner(), host(1).name());
+}
+
+TEST_P(AVerdictInAnOrder, CountsForNothingOnceItHasLapsed) {
+  pb::AttachOrder for_another_run = order_by_verdict(cluster, record(), 1, 3s);
+  for_another_run.mutable_verdict()->set_session(1);
+  for (const auto& order : {order_by_verdict(cluster, record(), 1, -1ms), for_another_run}) {
+    const Result<pb::Attached> attached = give_attach_order(stage, 1, order);
+    ASSERT_FALSE(attached);
+    EXPECT_THAT(attached.error().what(), HasSubstr("in use on host0"));
+  }
+  client->write(0, 3);
+}
+
+// The order brings no records, so the host makes three reads before its claim.
+TEST_P(AVerdictInAnOrder, TakesNoDiskIfItLapsesOnTheWayToTheClaim) {
+  cluster.store().latency = {100ms, 100ms};
+  for (Duration lasts = 50ms; lasts < 600ms; lasts += 100ms) {
+    EXPECT_FALSE(give_attach_order(stage, 1, order_by_verdict(cluster, record(), 1, lasts)));
+    ASSERT_EQ(record().owner(), host(0).name()) << lasts / 1ms;
+  }
+}
+
+// Its first commit loses to a change of the record.
+TEST_P(AVerdictInAnOrder, EndsNoAttachmentIfItLapsesOnTheWayToTheCommit) {
+  const size_t taker = fail_over_and_return();
+  pb::Disk disk = record();
+  disk.set_size(disk.size() + kBlockBytes);
+  pb::ReadRequest request;
+  request.add_ranges()->set_begin((meta::disks() / disk.id()).text);
+  pb::AttachOrder order = order_by_verdict(cluster, record(), taker, 100ms);
+  order.mutable_records()->set_revision(cluster.store().revision());
+  *order.mutable_records()->add_entries() = cluster.store().read_now(request).results(0).entries(0);
+  plant(disk);
+  cluster.store().latency = {100ms, 100ms};
+  EXPECT_FALSE(give_attach_order(stage, taker, order));
+  expect_vm_to_go_on();
+}
+
+// The records change behind the owner's back, as a manager's commit does whose notice is lost.
+class ARecordInMemory : public ClientsSite {
+ protected:
+  // The VM has gone, and the disk has a new attachment.
+  std::string attach_anew() {
+    stop_vm();
+    world.run_for(2s);
+    return name_for(pb::Attachment::VM, 0);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ARecordInMemory, kSeeds);
+
+TEST_P(ARecordInMemory, RefusesNoAttach) {
+  ASSERT_EQ(name_for(pb::Attachment::VM, 0), "");
+  pb::Disk disk = record();
+  disk.clear_attachments();
+  plant(disk);
+  EXPECT_NE(name_for(pb::Attachment::VM, 0), "") << refusal;
+}
+
+TEST_P(ARecordInMemory, OpensNoAttachmentThatHasEnded) {
+  const std::string name = attach_anew();
+  pb::Disk disk = record();
+  disk.clear_attachments();
+  plant(disk);
+  EXPECT_FALSE(try_open(0, name, newcomer()));
+  EXPECT_THAT(refusal, HasSubstr("no attachment"));
+}
+
+// Its return would change nothing in the record, so no commit would show that it is too late.
+TEST_P(ARecordInMemory, LetsNoClientBackWhoseAttachmentHasEnded) {
+  stop_vm();
+  world.run_for(2s);
+  const std::string name = name_with_token(0);
+  const ProcessName& proxy = newcomer();
+  client = open(0, name, proxy);
+  ASSERT_EQ(run(admin::kDisconnect), "");
+  pb::Disk disk = record();
+  disk.clear_attachments();
+  plant(disk);
+  EXPECT_FALSE(try_open(0, name, proxy));
+}
+
+TEST_P(ARecordInMemory, RefusesNoOpening) {
+  attach_anew();
+  pb::Disk disk = record();
+  const pb::Attachment made =
+      meta::add_attachment(disk, meta::new_attachment(stage.env, "host0", pb::Attachment::VM));
+  plant(disk);
+  EXPECT_EQ(open(0, meta::export_name(disk, made), newcomer())->read(0), 2);
+}
+
+}  // namespace
+}  // namespace millpond::host
