@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from .findings import Findings, Promise
 from .history import History
-from .record import DONE, ENDING, UNANSWERED, Event, Fault, Request, Shape, only
+from .record import DONE, ENDING, REFUSED, UNANSWERED, Event, Fault, Request, Shape, only
 from .room import Room
 from .stamp import ZERO
 
@@ -22,7 +22,8 @@ def check_errors(history: History, shape: Shape, findings: Findings) -> None:
     room = Room(history.spoken, shape.copies)
     removals: dict[str, float] = {}
     for command in history.runs_of("snapshot", "rm"):
-        removals.setdefault(command.words[2], command.start)
+        if command.outcome != REFUSED:
+            removals.setdefault(command.words[2], command.start)
     for sent in history.requests:
         export = history.connections[sent.connection].export
         if sent.outcome == "ENOSPC":

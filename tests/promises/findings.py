@@ -23,6 +23,7 @@ class Promise(enum.Enum):
     CLONES = "4a clones and rollbacks start from it, apart"
     BACKUPS = "4b a backup restores its snapshot exactly"
     PRIVATE = "4c a desktop's writes stay off hosts' disks"
+    READ = "4d no snapshot is removed under a reader"
     OVERLOAD = "5  overload refuses, and loses nothing"
     NO_ERRORS = "6  a fault never becomes a guest's error"
     COMMANDS = "7  a command's answer is true"

@@ -27,6 +27,7 @@ from .idler import Idler
 from .link import can_vanish
 from .network import Network
 from .pond import Pond
+from .reader import Reader
 from .record import CALM, DONE, HOG, IMPORTING, LOOKALIKE, STORMS, Demand, Fault, Recorder, Shape
 from .sightings import CACHE_BYTES, is_settled, note_caches, note_logs, note_packed_caches
 from .site import Site
@@ -35,7 +36,7 @@ from .storm import BOOT, BYTES_A_DESKTOP, Storms
 from .watcher import Watcher
 from .write_cache import can_mount
 
-DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS = 5, 6, 2, 3, 2
+DESKS, IDLERS, ARCHIVISTS, SLEEPERS, CLASSROOMS, READERS = 5, 6, 2, 3, 2, 2
 NODES_A_RACK = 2
 FULL_BOOT = 15.0  # The logs hold all of it, so a longer one takes too much disk.
 
@@ -151,6 +152,7 @@ def _working(site: Site, rng: random.Random, imports: bool, *storms: Storms) -> 
     operators += [Classroom(site, f"{site.prefix}class{n}", rng.random())
                   for n in range(CLASSROOMS)]
     operators += [Customer(site, f"{site.prefix}customer", rng.random())]
+    operators += [Reader(site, f"{site.prefix}reader{n}", rng.random()) for n in range(READERS)]
     for operator in operators:
         operator.start()
     try:

@@ -330,7 +330,7 @@ def test_read_fails(planted: bool) -> None:
     story.snapshot("a@s", ZERO)
     link = story.open("a@s", "host0")
     if not planted:
-        story.command("snapshot rm a@s")
+        story.command("snapshot rm a@s --force")
     story.read(link).outcome = "EIO"
     story.expect(Promise.NO_ERRORS, planted)
 

@@ -16,6 +16,7 @@ from .presence import Presence
 from .privacy import check_cache_files
 from .record import (AWAY, CLEARED, DRILL, EMPTY, SKEW, TIDY, Cached, Command, Demand, Event, Fault,
                      Nap, Shape, Sighting, Storm, only)
+from .removals import check_removals
 from .room import Room
 from .storm_verdict import check_storm, check_storms_left
 from .timing import check_drills
@@ -50,6 +51,7 @@ def judge(records: Iterable[list[Event]], machines: list[Event] | None = None) -
         check_copies(history, shape, findings)
         Presence(history.spoken, history.faults, shape.copies).check(findings)
         check_holds(history, findings)
+        check_removals(history, findings)
         check_naps(only(Nap, events), history.faults, findings)
         check_idle_disks(history, findings)
         Ledger(history).check(findings)
