@@ -11,6 +11,17 @@ class Assumptions : public Site {
  protected:
   explicit Assumptions(bool confirm_reads = true) : Site(256 * kMiB, 4 * kMiB, confirm_reads) {}
 
+  Task<> take_it_soon(bool& is_taken) {
+    co_await stage.env.sleep(900ms);
+    host(0).pause();
+    host(0).set_drift(-0.999);
+    wires.isolate(host(0));
+    co_await sim::name_for_tool(stage, "d", host(1).name(), sim::kOldProgram, /*force=*/true);
+    is_taken = true;
+    host(0).set_drift(0);
+    host(0).resume();
+  }
+
   // Meanwhile another host takes the disk, and writes.
   void stop_the_clock() {
     client->write(0, 1);
@@ -59,18 +70,8 @@ TEST_P(Assumptions, NorDoesItOpenTheDiskFromItsMemory) {
   wires.cut(host(0), manager());
   client.reset();
   bool is_taken = false;
-  const auto take = [&]() -> Task<> {
-    co_await stage.env.sleep(900ms);
-    host(0).pause();
-    host(0).set_drift(-0.999);
-    wires.isolate(host(0));
-    co_await sim::name_for_tool(stage, "d", host(1).name(), sim::kOldProgram, /*force=*/true);
-    is_taken = true;
-    host(0).set_drift(0);
-    host(0).resume();
-  };
   TaskGroup meanwhile(stage.env);
-  meanwhile.spawn(take());
+  meanwhile.spawn(take_it_soon(is_taken));
   EXPECT_FALSE(try_reconnect(0));
   EXPECT_TRUE(is_taken);
 }
