@@ -7,7 +7,12 @@
 #include "runtime/io/task_group.h"
 
 namespace millpond::disk {
-namespace {
+
+log::Record plain_record(uint64_t offset, Bytes data) {
+  const log::RecordHeader header{
+      .offset = offset, .length = data.size(), .data_checksum = checksum(data)};
+  return {header, std::move(data)};
+}
 
 log::Record pack_record(const log::Record& plain, const packing::Key& key, packing::Effort effort) {
   log::RecordHeader header = plain.header;
@@ -20,14 +25,10 @@ log::Record pack_record(const log::Record& plain, const packing::Key& key, packi
   return {header, std::move(packed->pieces)};
 }
 
-}  // namespace
-
 Arrival::Arrival(uint64_t offset, const Bytes& data) : offset_(offset), size_(data.size()) {
   for (uint64_t at = 0; at < size_; at += log::kMaxRecordBytes) {
-    Bytes part = data.slice(at, std::min(log::kMaxRecordBytes, size_ - at));
-    const log::RecordHeader header{
-        .offset = offset + at, .length = part.size(), .data_checksum = checksum(part)};
-    records_.push_back({header, std::move(part)});
+    const uint64_t length = std::min(log::kMaxRecordBytes, size_ - at);
+    records_.push_back(plain_record(offset + at, data.slice(at, length)));
   }
 }
 

@@ -9,6 +9,11 @@
 
 namespace millpond::disk {
 
+// Takes the checksum of `data`, which is no longer than a record.
+log::Record plain_record(uint64_t offset, Bytes data);
+// Makes a record of pieces. Throws kUndecided if the data has changed since it had its checksum.
+log::Record pack_record(const log::Record& plain, const packing::Key& key, packing::Effort effort);
+
 // Each `at` counts from the start of the write, and is a multiple of log::kMaxRecordBytes.
 class Arrival {
  public:

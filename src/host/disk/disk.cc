@@ -1,7 +1,5 @@
 #include "host/disk/disk.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "host/disk/recopying.h"
 #include "runtime/base/probe.h"
 #include "storage/cleaner/executor.h"
@@ -102,9 +100,7 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
     co_await turnstile_.pass(write.header(done), position_at(done));
     request.note_admitted();
   }
-  const int counted = ownership_.uses_second_key() ? 0 : 1;
-  first_key_writes_ += counted;
-  const absl::Cleanup uncount = [this, counted] { first_key_writes_ -= counted; };
+  const KeyUse key_use = use_key();
   if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
   for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {

@@ -114,6 +114,15 @@ class Disk {
   Transit pack();
 
  private:
+  friend class WriteQueue;
+  // Held by a write from when it takes its key until it has its numbers.
+  using KeyUse = std::shared_ptr<const void>;
+
+  KeyUse use_key() const { return ownership_.uses_second_key() ? nullptr : first_key_use_; }
+  // Whether a write may join a run: it is short, and nothing would hold it before it is packed.
+  bool suits_a_run(uint64_t length) const;
+  // As append, but it does nothing and gives false if it would wait or throw.
+  bool try_append(log::Record& record);
   Task<> obtain_key();
   Task<> await_key(packing::KeyName name);
   Task<> change_to_second_key();
@@ -158,7 +167,7 @@ class Disk {
   bool leaving_ = false;
   Time found_slow_to_leave_ = Time::min();
   bool paused_ = false;
-  int first_key_writes_ = 0;  // in progress
+  const KeyUse first_key_use_ = std::make_shared<char>();
   admission::Turnstile turnstile_;
   Ownership ownership_;
   Meter meter_;

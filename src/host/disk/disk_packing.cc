@@ -38,7 +38,7 @@ Task<> Disk::change_to_second_key() {
   }
   co_await await_key(ownership_.second_key_name());
   ownership_.use_second_key();
-  while (first_key_writes_ > 0) co_await context_.env.sleep(100ms);
+  while (first_key_use_.use_count() > 1) co_await context_.env.sleep(100ms);
   destager_.retire_first_key(appender_->numbered());
   if (record().destaged() < appender_->numbered()) co_return;  // a destage will record it
   co_await attempt(update([](pb::Disk& disk) { disk.set_tenant(packing::kSecondTenant); }));
@@ -46,6 +46,20 @@ Task<> Disk::change_to_second_key() {
 
 packing::Effort Disk::effort() const {
   return meta::is_being_imported(record()) ? packing::Effort::kThorough : packing::Effort::kQuick;
+}
+
+bool Disk::suits_a_run(uint64_t length) const {
+  return length < std::min(kLeastBytesForWorkers, context_.budget.least_straight()) &&
+         turnstile_.writes_are_free();
+}
+
+bool Disk::try_append(log::Record& record) {
+  if (!can_number_unawaited() || !appender_->find_log_room(record.header.data_bytes()) ||
+      !turnstile_.try_take_room(record.header)) {
+    return false;
+  }
+  appender_->append(std::move(record));
+  return true;
 }
 
 bool Disk::try_pack(Arrival& write) const {

@@ -31,8 +31,8 @@ void Meter::Request::note_admitted() {
   ++meter_.held_;
 }
 
-void Meter::Request::finish(uint64_t bytes) {
-  const Duration took = meter_.clock_.now() - began_;
+void Meter::Request::finish(uint64_t bytes, Time now) {
+  const Duration took = now - began_;
   finished_ = true;
   traffic_.latencies.record(took);
   traffic_.total += took;

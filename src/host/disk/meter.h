@@ -27,16 +27,23 @@ class Meter {
   // One request. It has failed if this is destroyed before finish().
   class [[nodiscard]] Request {
    public:
-    Request(Meter& meter, Traffic& traffic, uint64_t& count)
-        : meter_(meter), traffic_(traffic), count_(count), began_(meter.clock_.now()) {
+    Request(Meter& meter, Traffic& traffic, uint64_t& count, Time began)
+        : meter_(meter), traffic_(traffic), count_(count), began_(began) {
       ++traffic_.begun;
     }
-    Request(const Request&) = delete;
+    Request(Request&& other) noexcept
+        : meter_(other.meter_),
+          traffic_(other.traffic_),
+          count_(other.count_),
+          began_(other.began_),
+          held_(other.held_),
+          finished_(std::exchange(other.finished_, true)) {}
     ~Request() { traffic_.failed += finished_ ? 0 : 1; }
 
     // It has passed something that may have made it wait.
     void note_admitted();
-    void finish(uint64_t bytes);
+    void finish(uint64_t bytes) { finish(bytes, meter_.clock_.now()); }
+    void finish(uint64_t bytes, Time now);
 
    private:
     Meter& meter_;
@@ -51,8 +58,11 @@ class Meter {
         SlowRequests* slow)
       : clock_(clock), disk_(disk), host_reads_(reads), host_writes_(writes), slow_(slow) {}
 
-  Request begin_read() { return {*this, host_reads_, reads_}; }
-  Request begin_write() { return {*this, host_writes_, writes_}; }
+  Request begin_read() { return begin_read(clock_.now()); }
+  Request begin_write() { return begin_write(clock_.now()); }
+  // For requests that have come together.
+  Request begin_read(Time now) { return {*this, host_reads_, reads_, now}; }
+  Request begin_write(Time now) { return {*this, host_writes_, writes_, now}; }
 
   pb::DiskFigures figures() const;
   void go_on_from(const pb::DiskFigures& figures);

@@ -19,6 +19,9 @@ class DetourExport final : public DiskExport {
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
 
   Task<> write(uint64_t /*offset*/, Bytes /*data*/) override { return disk().refuse_on_detour(); }
+  bool try_write(uint64_t /*offset*/, Bytes& /*data*/, nbd::Ticket /*ticket*/) override {
+    return false;
+  }
   Task<> write_piece(uint64_t /*offset*/, Bytes /*data*/, nbd::Place /*place*/) override {
     return disk().refuse_on_detour();
   }

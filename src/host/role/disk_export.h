@@ -1,6 +1,7 @@
 // One NBD connection to an attached disk.
 #pragma once
 
+#include "host/disk/write_queue.h"
 #include "host/nbd/export.h"
 #include "host/role/clients.h"
 
@@ -31,6 +32,12 @@ class DiskExport : public nbd::Export {
   Task<> write(uint64_t offset, Bytes data) override {
     return as_writer(disk().write(offset, data));
   }
+  bool try_write(uint64_t offset, Bytes& data, nbd::Ticket ticket) override {
+    if (!writes_ || owned_->yielded() || owned_->giving_way > 0) return false;
+    if (!queue_.try_add(offset, data, ticket)) return false;
+    ++owned_->writes_asked;
+    return true;
+  }
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
     return unless_yielded(disk().read(offset, length, {place.before, place.after}));
   }
@@ -46,6 +53,7 @@ class DiskExport : public nbd::Export {
 
   Task<> revoked() override { return use_->until_dropped_or(until_gone()); }
   void disconnected(nbd::Parting parting) override {
+    queue_.close();
     if (writes_) owned_->orphaned_through = owned_->disk->numbered();
     use_->note_parting(parting);
   }
@@ -57,6 +65,7 @@ class DiskExport : public nbd::Export {
  protected:
   disk::Disk& disk() const { return *owned_->disk; }
   Task<> as_writer(Task<> change) {
+    queue_.flush();
     if (owned_->yielded()) return refuse<void>();
     if (owned_->giving_way > 0) return once_decided(std::move(change));
     ++owned_->writes_asked;
@@ -95,6 +104,7 @@ class DiskExport : public nbd::Export {
   const std::shared_ptr<Clients::Use> use_;
   const nbd::ExportInfo info_;
   bool writes_ = false;
+  disk::WriteQueue queue_{disk()};
 };
 
 }  // namespace millpond::host

@@ -24,6 +24,9 @@ class Visit : public nbd::Export {
   nbd::ExportInfo info() const override { return info_; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
   Task<> write(uint64_t offset, Bytes data) override;
+  bool try_write(uint64_t offset, Bytes& data, nbd::Ticket ticket) override {
+    return client_ && client_->try_write(offset, data, ticket);
+  }
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override {
     return client_ ? client_->read_piece(offset, length, place) : read(offset, length);
   }

@@ -1,0 +1,64 @@
+// One connection's short writes to a disk, taken a run at a time. Owned by the disk's thread.
+//
+// A run is the writes that one turn of the loop has brought, or a part of them. It is packed
+// together, on a worker if the loop is strained, and then admitted and numbered whole. Runs are
+// numbered in the order of their arrival. If a run would have to wait, each of its writes goes on
+// as a task of its own, by the same steps as a long one.
+#pragma once
+
+#include <deque>
+
+#include "host/disk/disk.h"
+
+namespace millpond::disk {
+
+class WriteQueue {
+ public:
+  // The disk must outlive it.
+  explicit WriteQueue(Disk& disk) : disk_(disk), tasks_(disk.context_.env) {}
+
+  // As nbd::Export::try_write.
+  bool try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket);
+  // Numbers what workers are still packing, so that a request of another kind does not pass it.
+  void flush();
+  // The client has left. What has arrived is numbered if it need not wait, and otherwise dropped.
+  void close();
+
+ private:
+  struct Writer {
+    nbd::Ticket ticket;
+    Meter::Request request;
+    uint32_t length = 0;
+    Seq seq = 0;
+  };
+  using Records = absl::InlinedVector<log::Record, 2>;
+  struct Run {
+    const packing::Key key;
+    const packing::Effort effort;
+    const Disk::KeyUse key_use;
+    const Time arrived;
+    Records plain{};
+    absl::InlinedVector<Writer, 2> writers{};
+    uint64_t bytes = 0;
+    bool is_open = true;  // to more writes, and not yet being packed
+    std::optional<Result<Records>> packed{};
+  };
+
+  static Result<Records> pack(const Records& plain, const packing::Key& key,
+                              packing::Effort effort);
+  Task<> keep_packing();
+  Task<> pack_on_worker(std::shared_ptr<Run> run);
+  void number_packed();
+  void number(Run& run);
+  Task<> finish_alone(log::Record record, Writer writer, Disk::KeyUse key_use);
+  Task<> keep_answering();
+
+  Disk& disk_;
+  std::deque<std::shared_ptr<Run>> runs_;  // that have yet to be numbered
+  std::deque<Writer> numbered_;
+  Condition run_begun_;
+  Condition run_numbered_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::disk
