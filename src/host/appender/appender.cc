@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::appender {
@@ -81,11 +82,14 @@ uint64_t Appender::window() const {
   return window;
 }
 
-bool Appender::has_room() const {
-  if (pending_.empty()) return true;
-  return pending_bytes_ < std::min(window(), links_.window().bytes()) &&
-         links_.env().now() < pending_.front().sent_at + links_.window().longest_wait() &&
-         pending_.size() < kMostPendingRecords;
+bool Appender::has_room(std::span<const log::Record> ahead) const {
+  if (pending_.empty() && ahead.empty()) return true;
+  uint64_t bytes = pending_bytes_;
+  for (const log::Record& record : ahead) bytes += record.data.size();
+  return bytes < std::min(window(), links_.window().bytes()) &&
+         pending_.size() + ahead.size() < kMostPendingRecords &&
+         (pending_.empty() ||
+          links_.env().now() < pending_.front().sent_at + links_.window().longest_wait());
 }
 
 bool Appender::find_log_room(uint64_t data_bytes) {
@@ -114,25 +118,63 @@ uint64_t Appender::on_the_way_to(const NodeLink& link) const {
 }
 
 Seq Appender::append(log::Record record) {
-  check_running();
-  if (pending_.empty()) {
-    links_.appending_holders().emplace(disk_, static_cast<LeaseHolder*>(this));
-    busy_or_idle_.notify_all();
+  begin_appending();
+  Pending& pending = number(std::move(record), links_.env().now());
+  launch(pending);
+  pending.is_fresh = false;
+  return numbered();
+}
+
+// Only the first sending is together. On a crowded link not even that is, since each record's way
+// is chosen by itself there.
+void Appender::append(log::Run run) {
+  const size_t count = run.records.size();
+  if (count == 1 || links_.window().is_crowded() ||
+      links_.directory().view().level() < cluster::kTenantsLevel) {
+    for (log::Record& record : run.records) append(std::move(record));
+    return;
   }
+  begin_appending();
+  const Time now = links_.env().now();
+  const MemberSet chosen = choose({}, copies_, now);
+  if (chosen[copies_]) probe("appender.diverted");
+  bool all_sound = true;
+  for (log::Record& record : run.records) {
+    Pending& pending = number(std::move(record), now);
+    all_sound &= is_sound(pending);
+    pending.is_fresh = false;
+    prepare(pending, now);
+    run.set_header(pending.record);
+  }
+  if (!all_sound) return;
+  const auto first = pending_.end() - static_cast<ptrdiff_t>(count);
+  for (auto at = first; at != pending_.end(); ++at) at->sent = at->first_choices = chosen;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (!chosen[i]) continue;
+    members_[i].link->append(preamble(members_[i].boot, first->record.header),
+                             run.after_first_header(), count, /*is_light=*/false);
+  }
+}
+
+void Appender::begin_appending() {
+  check_running();
+  if (!pending_.empty()) return;
+  links_.appending_holders().emplace(disk_, static_cast<LeaseHolder*>(this));
+  busy_or_idle_.notify_all();
+}
+
+Appender::Pending& Appender::number(log::Record record, Time now) {
   for (const Member& member : members_) member.link->take_room(record.data.size());
   record.header.disk = disk_;
   record.header.seq = numbered() + 1;
   pending_bytes_ += record.data.size();
   Pending& pending = pending_.emplace_back();
-  pending.is_light =
-      links_.window().is_crowded() &&
-      links_.write_rates().is_light(write_rate_, links_.env().now(), record.data.size());
+  pending.is_light = links_.window().is_crowded() &&
+                     links_.write_rates().is_light(write_rate_, now, record.data.size());
   pending.is_fresh = log::data_checksum_of(record.data) == record.header.data_checksum;
   pending.record = std::move(record);
-  pending.appended_at = links_.env().now();
-  launch(pending);
-  pending.is_fresh = false;
-  return numbered();
+  pending.appended_at = now;
+  return pending;
 }
 
 Task<> Appender::wait_for(Seq seq) {
@@ -202,15 +244,19 @@ void Appender::on_fenced() {
   events_.fenced();
 }
 
-void Appender::launch(Pending& pending) {
+void Appender::prepare(Pending& pending, Time now) {
   log::RecordHeader& header = pending.record.header;
   header.epoch = epoch_.id();
   header.mark = acknowledged_;
   log::seal(header);
   pending.sent = pending.durable = {};
   pending.was_judged = false;
-  pending.sent_at = links_.env().now();
-  pending.hedge_at = pending.sent_at + links_.hedge_delay();
+  pending.sent_at = now;
+  pending.hedge_at = now + links_.hedge_delay();
+}
+
+void Appender::launch(Pending& pending) {
+  prepare(pending, links_.env().now());
   send_until(pending, copies_);
   pending.first_choices = pending.sent;
   if (pending.sent[copies_]) probe("appender.diverted");
@@ -226,26 +272,34 @@ bool Appender::is_sound(Pending& pending) {
   return false;
 }
 
-// Sends the record to more members, those that keep up first, until `wanted` have it or are due to.
+// More members, those that keep up first, until they are `wanted` together with those in `sent`.
+MemberSet Appender::choose(MemberSet sent, size_t wanted, Time now) const {
+  MemberSet all = sent;
+  for (const bool take_laggards : {false, true}) {
+    for (size_t i = 0; i < members_.size() && all.count() < wanted; ++i) {
+      const Member& member = members_[i];
+      if (all[i] || !member.reachable()) continue;
+      all[i] = take_laggards || !member.link->lagging(now, links_.hedge_delay());
+    }
+  }
+  return all & ~sent;
+}
+
 void Appender::send_until(Pending& pending, size_t wanted) {
   // A full log still takes the record that follows its own mark.
   log::RecordHeader& header = pending.record.header;
   if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
-  const Time now = links_.env().now();
-  for (const bool take_laggards : {false, true}) {
-    for (size_t i = 0; i < members_.size() && pending.sent.count() < wanted; ++i) {
-      const Member& member = members_[i];
-      if (pending.sent[i] || !member.reachable()) continue;
-      if (!take_laggards && member.link->lagging(now, links_.hedge_delay())) continue;
-      if (!is_sound(pending)) return;
-      pending.passes_queue |=
-          member.link->append(preamble(member.boot, header), pending.record.data, pending.is_light);
-      pending.sent.set(i);
-    }
+  const MemberSet chosen = choose(pending.sent, wanted, links_.env().now());
+  if (chosen.none() || !is_sound(pending)) return;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (!chosen[i]) continue;
+    pending.passes_queue |= members_[i].link->append(preamble(members_[i].boot, header),
+                                                     pending.record.data, 1, pending.is_light);
   }
+  pending.sent |= chosen;
 }
 
-void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
+void Appender::on_ack(NodeLink& link, const log::Ack& ack, Time now) {
   const size_t index = index_of(link);
   if (ack.epoch != epoch_.id() || index == members_.size()) return;
   if (ack.verdict == log::Verdict::kFenced) return on_fenced();
@@ -263,7 +317,6 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack) {
     }
     return;
   }
-  const Time now = links_.env().now();
   if (pending.durable.none()) {
     pending.first_copy_took = now - pending.sent_at;
     if (!pending.passes_queue) links_.appending().note_answer(now, pending.first_copy_took);

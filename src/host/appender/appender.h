@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "host/appender/links.h"
+#include "protocol/log/run.h"
 
 namespace millpond::appender {
 
@@ -45,14 +46,16 @@ class Appender : private LeaseHolder {
   // The most unacknowledged bytes that the epoch's logs want of a disk.
   uint64_t window() const;
   // Whether the unacknowledged records are within the bounds that keep a takeover and the queues
-  // short.
-  bool has_room() const;
+  // short, and would be after `ahead`.
+  bool has_room(std::span<const log::Record> ahead = {}) const;
   // Whether enough logs have promised room for a record with so much data. If not, they are asked,
   // and Links::room_promised() is notified of their answers.
   bool find_log_room(uint64_t data_bytes);
   // Takes the kind, the range, `recovery`, the data and its checksum from `record`, and returns its
   // number.
   Seq append(log::Record record);
+  // The same for each record, with one message to each log if that can be.
+  void append(log::Run run);
 
   // These throw kFenced once stopped.
   Task<> wait_for(Seq seq);
@@ -63,6 +66,7 @@ class Appender : private LeaseHolder {
   uint64_t ask_to_confirm();
   bool is_granted(uint64_t renewal) const final { return lease_.renewal >= renewal; }
 
+  bool is_running() const { return !stopped_; }
   // Gives up the unacknowledged records and the lease, for good.
   void stop();
 
@@ -99,7 +103,7 @@ class Appender : private LeaseHolder {
   uint64_t on_the_way_to(const NodeLink& link) const override;
   void on_lease(const NodeLink& link, Lease lease) override;
   void on_fenced() override;
-  void on_ack(NodeLink& link, const log::Ack& ack) override;
+  void on_ack(NodeLink& link, const log::Ack& ack, Time now) override;
   void on_reconnect(const NodeLink& link) override;
   void on_destage_wanted() override { events_.destage_wanted(); }
   void on_destaged(Seq through) override {
@@ -108,7 +112,11 @@ class Appender : private LeaseHolder {
 
   size_t index_of(const NodeLink& link) const;
   void update_lease();
+  void begin_appending();
+  Pending& number(log::Record record, Time now);
+  void prepare(Pending& pending, Time now);
   void launch(Pending& pending);
+  MemberSet choose(MemberSet sent, size_t wanted, Time now) const;
   bool is_sound(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
   void note_front_refused();

@@ -41,7 +41,7 @@ class LeaseHolder {
 
   virtual void on_lease(const NodeLink& link, Lease lease) = 0;
   virtual void on_fenced() = 0;
-  virtual void on_ack(NodeLink& link, const log::Ack& ack) = 0;
+  virtual void on_ack(NodeLink& link, const log::Ack& ack, Time now) = 0;
   // The link has lost its connection or made a new one: nothing sent before will be answered.
   virtual void on_reconnect(const NodeLink& link) = 0;
   virtual void on_destage_wanted() = 0;

@@ -24,11 +24,12 @@ Line::~Line() {
   if (connection_) connection_->close();
 }
 
-void Line::append(uint16_t notice, ByteSpan preamble, const Bytes& data) {
-  if (unanswered_++ == 0) progress_ = env().now();
+void Line::append(ByteSpan preamble, const Bytes& rest, size_t records) {
+  if (unanswered_ == 0) progress_ = env().now();
+  unanswered_ += records;
   const auto header = load<log::RecordHeader>(preamble.subspan(log::kBootIdBytes));
   connection_->vouch(log::right_to(header.disk, log::term_of(header.epoch)));
-  connection_->notify_bytes(notice, preamble, {data});
+  connection_->notify_bytes(records == 1 ? log::kAppend.id : log::kAppendRun.id, preamble, {rest});
 }
 
 void Line::tell_of_manager(Time heard) {
@@ -78,7 +79,7 @@ void Line::on_acks(const Bytes& message) {
   progress_ = env().now();
   for (const log::Ack& ack : log::decode_acks(message)) {
     if (unanswered_ > 0) --unanswered_;
-    events_.answered(ack);
+    events_.answered(ack, progress_);
   }
 }
 

@@ -21,7 +21,7 @@ class Line {
  public:
   struct Events {
     std::function<std::string()> address;
-    std::function<void(const log::Ack&)> answered;
+    std::function<void(const log::Ack&, Time)> answered;
     std::function<void(DiskId)> destage_wanted;
     // It has lost its connection or made a new one: nothing sent before will be answered.
     std::function<void()> reconnected;
@@ -37,8 +37,8 @@ class Line {
     return unanswered_ > 0 && now > progress_ + patience;
   }
 
-  // It must be connected.
-  void append(uint16_t notice, ByteSpan preamble, const Bytes& data);
+  // It must be connected. `rest` begins with the data of the first of the `records`.
+  void append(ByteSpan preamble, const Bytes& rest, size_t records);
   // Likewise. `heard` is when a manager last answered.
   void tell_of_manager(Time heard);
   void release(const pb::Release& release);

@@ -52,7 +52,7 @@ Line::Events NodeLink::events(std::function<void()> reconnected) {
     if (found != shared_.holders.end()) found->second->on_destage_wanted();
   };
   return {.address = [this] { return address(); },
-          .answered = [this](const log::Ack& ack) { on_ack(ack); },
+          .answered = [this](const log::Ack& ack, Time now) { on_ack(ack, now); },
           .destage_wanted = destage,
           .reconnected = std::move(reconnected)};
 }
@@ -98,7 +98,7 @@ void NodeLink::note_copy(Time now, Duration took, Duration rival) {
   shared_.directory.suspect(node_);
 }
 
-bool NodeLink::append(ByteSpan preamble, const Bytes& data, bool is_light) {
+bool NodeLink::append(ByteSpan preamble, const Bytes& rest, size_t records, bool is_light) {
   if (is_light && !express_) {
     // Its first connection has lost nothing, and must not make every disk send its records again.
     express_.emplace(shared_.network, shared_.session, shared_.ticks, events([this] {
@@ -110,7 +110,7 @@ bool NodeLink::append(ByteSpan preamble, const Bytes& data, bool is_light) {
   if (passes) probe("appender.passed_queue");
   Line& line = passes ? *express_ : line_;
   line.tell_of_manager(shared_.directory.confirmed_at());
-  line.append(log::kAppend.id, preamble, data);
+  line.append(preamble, rest, records);
   return passes;
 }
 
@@ -241,10 +241,10 @@ void NodeLink::on_reconnect() {
   for (const auto& [disk, holder] : shared_.holders) holder->on_reconnect(*this);
 }
 
-void NodeLink::on_ack(const log::Ack& ack) {
-  if (ack.verdict == log::Verdict::kDurable) heard_ = env().now();
+void NodeLink::on_ack(const log::Ack& ack, Time now) {
+  if (ack.verdict == log::Verdict::kDurable) heard_ = now;
   const auto found = shared_.holders.find(ack.disk);
-  if (found != shared_.holders.end()) found->second->on_ack(*this, ack);
+  if (found != shared_.holders.end()) found->second->on_ack(*this, ack, now);
 }
 
 }  // namespace millpond::appender

@@ -77,9 +77,9 @@ class NodeLink {
   // It has made a copy of a record, whose first copy took `rival`.
   void note_copy(Time now, Duration took, Duration rival);
 
-  // `preamble` is the boot id and the record's header. Returns whether the
-  // record passes the queue of the others, as only a light disk's may.
-  bool append(ByteSpan preamble, const Bytes& data, bool is_light);
+  // `preamble` is the boot id and the first record's header. Returns whether the records pass the
+  // queue of the others, as only a light disk's may.
+  bool append(ByteSpan preamble, const Bytes& rest, size_t records, bool is_light);
   void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
   // The connection of its renewals, while that is open.
@@ -101,7 +101,7 @@ class NodeLink {
   Task<pb::RenewReply> call(pb::RenewRequest& request);
   void grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease);
   Line::Events events(std::function<void()> reconnected);
-  void on_ack(const log::Ack& ack);
+  void on_ack(const log::Ack& ack, Time now);
   void on_reconnect();
 
   Shared& shared_;

@@ -119,10 +119,11 @@ class Disk {
   using KeyUse = std::shared_ptr<const void>;
 
   KeyUse use_key() const { return ownership_.uses_second_key() ? nullptr : first_key_use_; }
-  // Whether a write may join a run: it is short, and nothing would hold it before it is packed.
+  // Whether a write may join a run.
   bool suits_a_run(uint64_t length) const;
-  // As append, but it does nothing and gives false if it would wait or throw.
-  bool try_append(log::Record& record);
+  // Takes room for all these writes, which must then be numbered at once. It takes none, and gives
+  // false, if append() would wait or throw for any of them.
+  bool try_admit(std::span<const log::Record> run);
   Task<> obtain_key();
   Task<> await_key(packing::KeyName name);
   Task<> change_to_second_key();

@@ -50,16 +50,15 @@ packing::Effort Disk::effort() const {
 
 bool Disk::suits_a_run(uint64_t length) const {
   return length < std::min(kLeastBytesForWorkers, context_.budget.least_straight()) &&
-         turnstile_.writes_are_free();
+         turnstile_.takes_runs();
 }
 
-bool Disk::try_append(log::Record& record) {
-  if (!can_number_unawaited() || !appender_->find_log_room(record.header.data_bytes()) ||
-      !turnstile_.try_take_room(record.header)) {
-    return false;
-  }
-  appender_->append(std::move(record));
-  return true;
+bool Disk::try_admit(std::span<const log::Record> run) {
+  const auto ahead = run.first(run.size() - 1);
+  uint64_t in_log = run.back().data.size();
+  for (const log::Record& record : ahead) in_log += log::room_for(record.data.size());
+  return can_number_unawaited() && appender_->is_running() && appender_->has_room(ahead) &&
+         appender_->find_log_room(in_log) && turnstile_.try_take_room(run);
 }
 
 bool Disk::try_pack(Arrival& write) const {

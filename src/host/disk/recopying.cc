@@ -151,7 +151,7 @@ Task<> recopy_some(Context& context, const pb::Disk& disk, Whereabouts& lacking)
       if (!link->connected() || !domains.insert(domain->second).second) continue;
       probe("disk.record_recopied");
       link->append(flatten({Bytes::copy(member.boot()), Bytes::copy(bytes_of(header))}), data,
-                   /*is_light=*/false);
+                   /*records=*/1, /*is_light=*/false);
       last_sent[member.node()] = header;
     }
   }

@@ -5,9 +5,10 @@
 namespace millpond::disk {
 namespace {
 
-// A run is admitted at once, so it stays well below the longest record.
+// A run is admitted at once, so it stays well below the longest record. A log takes a message of
+// under 64 KiB from its socket more cheaply than a longer one.
 constexpr size_t kMostRunWrites = 16;
-constexpr uint64_t kFullRunBytes = 64 * kKiB;
+constexpr uint64_t kFullRunBytes = 48 * kKiB;
 // Less is packed in the time that it takes to wake a worker, and to be woken by it.
 constexpr uint64_t kLeastRunBytesForWorker = 16 * kKiB;
 
@@ -15,15 +16,12 @@ constexpr uint64_t kLeastRunBytesForWorker = 16 * kKiB;
 
 bool WriteQueue::try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket) {
   if (!disk_.suits_a_run(data.size())) return false;
-  if (tasks_.empty()) {
-    tasks_.spawn(keep_packing());
-    tasks_.spawn(keep_answering());
-  }
+  if (tasks_.empty()) tasks_.spawn(keep_answering());
   if (runs_.empty() || !runs_.back()->is_open || runs_.back()->bytes >= kFullRunBytes ||
       runs_.back()->plain.size() == kMostRunWrites) {
     runs_.push_back(std::make_shared<Run>(disk_.ownership_.key(), disk_.effort(), disk_.use_key(),
                                           disk_.context_.env.now()));
-    run_begun_.notify_all();
+    tasks_.spawn(carry_out(runs_.back()));
   }
   Run& run = *runs_.back();
   run.bytes += data.size();
@@ -34,45 +32,43 @@ bool WriteQueue::try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket) {
   return true;
 }
 
-Result<WriteQueue::Records> WriteQueue::pack(const Records& plain, const packing::Key& key,
-                                             packing::Effort effort) try {
-  Records packed;
+Result<log::Run> WriteQueue::pack(const log::Records& plain, const packing::Key& key,
+                                  packing::Effort effort) try {
+  log::Records packed;
   packed.reserve(plain.size());
   for (const log::Record& record : plain) packed.push_back(pack_record(record, key, effort));
-  return packed;
+  return log::Run(std::move(packed));
 } catch (const Error& error) {
   return std::unexpected(error);
 }
 
-Task<> WriteQueue::keep_packing() {
-  for (;;) {
-    for (const std::shared_ptr<Run>& run : runs_) {
-      if (!std::exchange(run->is_open, false)) continue;
-      if (run->bytes >= kLeastRunBytesForWorker && disk_.context_.env.is_strained()) {
-        tasks_.spawn(pack_on_worker(run));
-      } else {
-        run->packed = pack(run->plain, run->key, run->effort);
-      }
-    }
-    number_packed();
-    co_await run_begun_.wait();
+// It begins once the connection has handed over all that the turn has brought.
+Task<> WriteQueue::carry_out(std::shared_ptr<Run> run) {
+  run->is_open = false;
+  if (!disk_.turnstile_.writes_are_free()) {
+    co_await disk_.turnstile_.pass(run->plain);
+    for (Writer& writer : run->writers) writer.request.note_admitted();
   }
-}
-
-Task<> WriteQueue::pack_on_worker(std::shared_ptr<Run> run) {
-  probe("disk.run_packed_on_worker");
-  Result<Records> packed = co_await compute_urgently(
-      disk_.context_.env, [plain = run->plain, key = run->key, effort = run->effort] {
-        return pack(plain, key, effort);
-      });
-  if (run->packed) co_return;
-  run->packed = std::move(packed);
+  run->has_passed = true;
+  Env& env = disk_.context_.env;
+  if (run->bytes < kLeastRunBytesForWorker || !env.is_strained()) {
+    run->packed = pack(run->plain, run->key, run->effort);
+  } else {
+    Result<log::Run> packed =
+        co_await compute_urgently(env, [plain = run->plain, key = run->key, effort = run->effort] {
+          return pack(plain, key, effort);
+        });
+    if (run->packed) co_return;
+    run->packed = std::move(packed);
+  }
   number_packed();
 }
 
 void WriteQueue::flush() {
   for (const std::shared_ptr<Run>& run : runs_) {
-    if (!run->packed) run->packed = pack(run->plain, run->key, run->effort);
+    if (!run->has_passed || run->packed) continue;
+    probe("disk.run_taken_from_worker");
+    run->packed = pack(run->plain, run->key, run->effort);
   }
   number_packed();
 }
@@ -80,6 +76,7 @@ void WriteQueue::flush() {
 void WriteQueue::close() {
   flush();
   tasks_.cancel();
+  runs_.clear();
   numbered_.clear();
 }
 
@@ -92,11 +89,18 @@ void WriteQueue::number(Run& run) {
     for (const Writer& writer : run.writers) writer.ticket.fail(run.packed->error());
     return;
   }
-  Records& records = **run.packed;
+  log::Records& records = (*run.packed)->records;
   const Seq first = disk_.numbered() + 1;
-  size_t count = 0;
-  while (count < records.size() && disk_.try_append(records[count])) ++count;
-  for (size_t i = 0; i < records.size(); ++i) {
+  if (disk_.try_admit(records)) {
+    disk_.appender_->append(std::move(**run.packed));
+  } else {
+    for (log::Record& record : records) {
+      if (!disk_.try_admit({&record, 1})) break;
+      disk_.appender_->append(std::move(record));
+    }
+  }
+  const size_t count = disk_.numbered() + 1 - first;
+  for (size_t i = 0; i < run.writers.size(); ++i) {
     Writer& writer = run.writers[i];
     if (i < count) {
       writer.seq = first + i;

@@ -1,9 +1,9 @@
 // One connection's short writes to a disk, taken a run at a time. Owned by the disk's thread.
 //
-// A run is the writes that one turn of the loop has brought, or a part of them. It is packed
-// together, on a worker if the loop is strained, and then admitted and numbered whole. Runs are
-// numbered in the order of their arrival. If a run would have to wait, each of its writes goes on
-// as a task of its own, by the same steps as a long one.
+// A run is the writes that one turn of the loop has brought, or a part of them. It takes the steps
+// of a long write, each once: it passes the turnstile, is packed, takes its room and is numbered. A
+// strained loop has workers pack, but runs are numbered in the order of their arrival. A write that
+// finds no room leaves its run, and waits as a task of its own.
 #pragma once
 
 #include <deque>
@@ -31,23 +31,22 @@ class WriteQueue {
     uint32_t length = 0;
     Seq seq = 0;
   };
-  using Records = absl::InlinedVector<log::Record, 2>;
   struct Run {
     const packing::Key key;
     const packing::Effort effort;
     const Disk::KeyUse key_use;
     const Time arrived;
-    Records plain{};
+    log::Records plain{};
     absl::InlinedVector<Writer, 2> writers{};
     uint64_t bytes = 0;
-    bool is_open = true;  // to more writes, and not yet being packed
-    std::optional<Result<Records>> packed{};
+    bool is_open = true;      // to more writes
+    bool has_passed = false;  // the turnstile
+    std::optional<Result<log::Run>> packed{};
   };
 
-  static Result<Records> pack(const Records& plain, const packing::Key& key,
-                              packing::Effort effort);
-  Task<> keep_packing();
-  Task<> pack_on_worker(std::shared_ptr<Run> run);
+  static Result<log::Run> pack(const log::Records& plain, const packing::Key& key,
+                               packing::Effort effort);
+  Task<> carry_out(std::shared_ptr<Run> run);
   void number_packed();
   void number(Run& run);
   Task<> finish_alone(log::Record record, Writer writer, Disk::KeyUse key_use);
@@ -56,7 +55,6 @@ class WriteQueue {
   Disk& disk_;
   std::deque<std::shared_ptr<Run>> runs_;  // that have yet to be numbered
   std::deque<Writer> numbered_;
-  Condition run_begun_;
   Condition run_numbered_;
   TaskGroup tasks_;
 };

@@ -66,6 +66,8 @@ class Service::State {
 
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
+  void append_run(const ConnectionPtr& from, const Bytes& message);
+  void store(bool packed, const ConnectionPtr& from, std::string_view boot, log::Record record);
   std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
   bool may_release(const rpc::Connection& from, DiskId disk) const;
@@ -131,6 +133,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       wiper_(env_, storage_->device, storage_->space, writer_, compactor_),
       lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));
+  router_.on(log::kAppendRun, std::bind_front(&State::append_run, this));
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kConfirm, std::bind_front(&State::confirm, this));
@@ -203,11 +206,23 @@ std::optional<Verdict> Service::State::judge(std::string_view boot,
 void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes& message) {
   if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
   Bytes rest = message.slice(log::kBootIdBytes);
-  log::Record record = packed ? log::packed_record(rest) : log::take_record(rest);
+  store(packed, from, message.text().substr(0, log::kBootIdBytes),
+        packed ? log::packed_record(rest) : log::take_record(rest));
+}
+
+void Service::State::append_run(const ConnectionPtr& from, const Bytes& message) {
+  if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
+  for (Bytes rest = message.slice(log::kBootIdBytes); !rest.empty();) {
+    store(false, from, message.text().substr(0, log::kBootIdBytes), log::take_record(rest));
+  }
+}
+
+void Service::State::store(bool packed, const ConnectionPtr& from, std::string_view boot,
+                           log::Record record) {
   const log::RecordHeader& header = record.header;
   require_grant(*from, header.disk, log::term_of(header.epoch));
   const std::shared_ptr<Peer>& peer = peers_.of(from);
-  if (const auto verdict = judge(message.text().substr(0, log::kBootIdBytes), header)) {
+  if (const auto verdict = judge(boot, header)) {
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
     return;
   }

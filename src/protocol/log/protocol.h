@@ -23,6 +23,9 @@ inline constexpr rpc::Notice<rpc::Raw> kAppend{0x0301, rpc::kFromCheckedHosts};
 inline constexpr size_t kBootIdBytes = 16;
 // The same, with the record's data packed: see packing.h.
 inline constexpr rpc::Notice<rpc::Raw> kAppendPacked{0x0320, rpc::kFromCheckedHosts};
+// The boot id, and then several records of one disk and epoch, end to end. Each is answered as if
+// it had come alone. From kTenantsLevel on.
+inline constexpr rpc::Notice<rpc::Raw> kAppendRun{0x0342, rpc::kFromCheckedHosts};
 
 enum class Verdict : uint64_t {
   kDurable = 1,

@@ -19,8 +19,7 @@ class Pacer {
   void lift() { limiter_.set_limits(0, 0); }
 
   bool is_free() const { return limiter_.is_free(); }
-  // Once for each record.
-  Task<> pass() { return limiter_.pass(Limiter::kWrite, 1, 0); }
+  Task<> pass(uint64_t records) { return limiter_.pass(Limiter::kWrite, records, 0); }
 
  private:
   Env& env_;

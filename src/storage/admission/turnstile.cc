@@ -14,6 +14,12 @@ uint64_t room_for(const log::RecordHeader& header) {
   return pool_bytes_for(header.offset, header.length, header.kind == log::Kind::kZero);
 }
 
+uint64_t credits_for_run(std::span<const log::Record> run) {
+  uint64_t credits = 0;
+  for (const log::Record& record : run) credits += credits_for(record.header.unpacked_bytes());
+  return credits;
+}
+
 }  // namespace
 
 void Turnstile::set_limits(const pb::Limits& limits) {
@@ -47,6 +53,14 @@ bool Turnstile::try_take_room(const log::RecordHeader& header, Need need) {
   return true;
 }
 
+bool Turnstile::try_take_room(std::span<const log::Record> run) {
+  uint64_t room = 0;
+  for (const log::Record& record : run) room += room_for(record.header);
+  if (!pool_.try_take(room, Need::kData)) return false;
+  account_.note_write(credits_for_run(run));
+  return true;
+}
+
 Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
   const TimedWait wait = timed(Queue::kLimit);
   co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
@@ -57,17 +71,25 @@ Task<> Turnstile::pass(log::RecordHeader header, Position position) {
     const TimedWait wait = timed(Queue::kLimit);
     co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.unpacked_bytes());
   }
+  const uint64_t bytes = std::min(header.unpacked_bytes() + position.after, kPaidAtOnce);
+  co_await pace_and_pay(1, position.before % kPaidAtOnce == 0 ? credits_for(bytes) : 0,
+                        header.kind == log::Kind::kZero);
+}
+
+Task<> Turnstile::pass(std::span<const log::Record> run) {
+  return pace_and_pay(run.size(), credits_for_run(run), /*is_zero=*/false);
+}
+
+Task<> Turnstile::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero) {
   {
     const TimedWait wait = timed(Queue::kPace);
-    co_await pacer_.pass();
+    co_await pacer_.pass(records);
   }
   // Logs that the pool cannot empty grant next to nothing, and it takes trims to make room.
-  const bool is_zero = header.kind == log::Kind::kZero;
   const auto gives_up = [this, is_zero] { return is_zero ? pool_.is_closed() : pool_.refuses(); };
-  if (position.before % kPaidAtOnce == 0 && !gives_up()) {
+  if (credits > 0 && !gives_up()) {
     const TimedWait wait = timed(Queue::kCredits);
-    co_await account_.spend(
-        credits_for(std::min(header.unpacked_bytes() + position.after, kPaidAtOnce)), gives_up);
+    co_await account_.spend(credits, gives_up);
   }
 }
 

@@ -48,13 +48,19 @@ class Turnstile {
     return limiter_.is_free() && pacer_.is_free() && account_.is_free();
   }
   Task<> pass(log::RecordHeader header, Position position);
+  // Short writes may pass together, unless there are limits, which must let them through evenly.
+  bool takes_runs() const { return limiter_.is_free(); }
+  Task<> pass(std::span<const log::Record> run);
   // It then takes its room, just before it is numbered. The first is the usual way, and fails if
   // it would have to wait. The second may throw kNoSpace.
   bool try_take_room(const log::RecordHeader& header, Need need = Need::kData);
+  // For all the records of a run, or for none.
+  bool try_take_room(std::span<const log::Record> run);
   Task<> take_room(log::RecordHeader header, Need need = Need::kData);
 
  private:
   void apply_limits();
+  Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
   Env& env_;
