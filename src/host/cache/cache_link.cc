@@ -44,9 +44,14 @@ void CacheLink::Reader::note_read(map::BlockRange range) {
   if (link_.flusher_.empty()) link_.flusher_.spawn(link_.flush_soon());
 }
 
+std::optional<pool::Favour> CacheLink::Reader::try_note_miss(map::BlockRange range) {
+  if (clone_ != nullptr) return clone_->note_miss(range);
+  if (!may_be_booting_) return pool::Favour::kNo;
+  return std::nullopt;
+}
+
 Task<pool::Favour> CacheLink::Reader::note_miss(map::BlockRange range) {
-  if (clone_ != nullptr) co_return clone_->note_miss(range);
-  if (!may_be_booting_) co_return pool::Favour::kNo;
+  if (const std::optional<pool::Favour> favour = try_note_miss(range)) co_return *favour;
   link_.flush();
   const auto [favour, is_booting] =
       co_await link_.remote_.call(link_.env_, [key = key_, range](HostCache& cache) {

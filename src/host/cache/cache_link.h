@@ -24,6 +24,8 @@ class CacheLink : private pool::SharedReads {
 
     void note_read(map::BlockRange range);
     Task<pool::Favour> note_miss(map::BlockRange range);
+    // The same at once, unless the first loop must be asked.
+    std::optional<pool::Favour> try_note_miss(map::BlockRange range);
 
    private:
     friend class CacheLink;

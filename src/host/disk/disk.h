@@ -161,6 +161,8 @@ class Disk {
   void on_acknowledged(log::Record record, appender::Holders holders);
   void on_end();
 
+  friend class ReadQueue;
+
   Context& context_;
   const bool needs_recovery_;
   bool has_recovered_ = false;

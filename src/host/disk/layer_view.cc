@@ -52,6 +52,26 @@ std::vector<pool::Step> steps_of(const map::Extents& extents) {
   return steps;
 }
 
+std::optional<Rope> assemble(std::span<const map::Extent> extents, std::span<pool::SealedRun> runs,
+                             uint64_t offset, uint64_t length) try {
+  const map::BlockRange range = blocks_of(offset, length);
+  Rope rope;
+  uint64_t block = range.first;
+  auto run = runs.begin();
+  for (const auto& [blocks, address] : extents) {
+    append_zeros(rope, blocks.first - block);
+    for (block = blocks.first; block < blocks.end(); ++run) {
+      pool::check_tags(*address, *run, std::exchange(block, block + run->count()));
+      rope.push_back(std::move(run->data));
+    }
+  }
+  append_zeros(rope, range.end() - block);
+  trim(rope, offset, length);
+  return rope;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 Task<map::Extents> LayerView::locate(map::BlockRange range) const {
   map::Extents extents;
   if (top) extents = co_await top->lookup(range);
@@ -151,15 +171,12 @@ std::optional<Rope> LayerView::try_read(pool::Client& pool, uint64_t offset, uin
                                         map::Extents& scratch) const {
   const map::BlockRange range = blocks_of(offset, length);
   if (!try_locate(range, scratch)) return {};
-  Rope rope;
-  uint64_t block = range.first;
+  pool::SealedRuns runs;
   for (const auto& [blocks, address] : scratch) {
-    append_zeros(rope, blocks.first - block);
-    if (!pool.try_read(*address, blocks.count, blocks.first, rope)) return {};
-    block = blocks.end();
+    if (pool.cache().find(*address, blocks.count, runs) < blocks.count) return {};
   }
-  append_zeros(rope, range.end() - block);
-  trim(rope, offset, length);
+  std::optional<Rope> rope = assemble(scratch, runs, offset, length);
+  if (!rope) return {};
   const uint64_t blocks = map::count_data(scratch);
   Patches patches;
   if (blocks > 0 &&
@@ -167,7 +184,7 @@ std::optional<Rope> LayerView::try_read(pool::Client& pool, uint64_t offset, uin
     return {};
   }
   pool.counts().all += blocks + patches.size();
-  if (!patches.empty()) rope = {with_patches(rope, offset, patches)};
+  if (!patches.empty()) rope = Rope{with_patches(*rope, offset, patches)};
   return rope;
 }
 

@@ -45,6 +45,11 @@ struct LayerView {
 // One for each. All must have addresses.
 std::vector<pool::Step> steps_of(const map::Extents& extents);
 
+// The bytes of a range, from its extents and all their blocks, in order. Nothing if a block does
+// not have its tag.
+std::optional<Rope> assemble(std::span<const map::Extent> extents, std::span<pool::SealedRun> runs,
+                             uint64_t offset, uint64_t length);
+
 // The blocks that a range of bytes touches.
 inline map::BlockRange blocks_of(uint64_t offset, uint64_t length) {
   const uint64_t first = offset / kBlockBytes;

@@ -168,16 +168,41 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
 
 }  // namespace
 
+bool Reading::try_locate(uint64_t offset, uint64_t length) const {
+  const LayerView& view = *stack.view();
+  const map::BlockRange blocks = blocks_of(offset, length);
+  return tail.find(offset, length).empty() && view.try_locate_patches(blocks, scratch) &&
+         scratch.empty() && view.try_locate(blocks, scratch);
+}
+
+void Reading::note_read(map::BlockRange blocks) const {
+  clone.note_read(blocks);
+  boots.note_read(blocks);
+}
+
+std::optional<pool::Favour> Reading::try_note_miss(map::BlockRange blocks) const {
+  const std::optional<pool::Favour> favour = clone.try_note_miss(blocks);
+  if (favour) boots.note_miss(blocks);
+  return favour;
+}
+
 Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
-  clone.note_read(blocks_of(offset, length));
-  boots.note_read(blocks_of(offset, length));
-  pool::Favour favour = pool::Favour::kNo;
-  if (tail.find(offset, length).empty()) {
-    std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
-    if (cached) co_return std::move(*cached);
-    boots.note_miss(blocks_of(offset, length));
-    favour = co_await clone.note_miss(blocks_of(offset, length));
+  note_read(blocks_of(offset, length));
+  if (!tail.find(offset, length).empty()) {
+    co_return co_await read_missed(offset, length, pool::Favour::kNo);
   }
+  std::optional<Rope> cached = stack.view()->try_read(context.pool, offset, length, scratch);
+  if (cached) co_return std::move(*cached);
+  co_return co_await read_missed(offset, length, std::nullopt);
+}
+
+Task<Rope> Reading::read_missed(uint64_t offset, uint64_t length,
+                                std::optional<pool::Favour> known) const {
+  if (!known) {
+    boots.note_miss(blocks_of(offset, length));
+    known = co_await clone.note_miss(blocks_of(offset, length));
+  }
+  const pool::Favour favour = *known;
   co_return co_await read_with_fresh_views(
       context.env, stack, offset, length,
       [this, favour](const LayerView& view, uint64_t at, uint64_t bytes) {

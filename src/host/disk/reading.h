@@ -23,6 +23,15 @@ struct Reading {
 
   Task<Rope> read(uint64_t offset, uint64_t length) const;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) const;
+
+  // The steps of a read, for a ReadQueue. The first puts its extents into `scratch`, if the maps in
+  // memory say where all of it is, and neither the tail nor a patch has any.
+  bool try_locate(uint64_t offset, uint64_t length) const;
+  void note_read(map::BlockRange blocks) const;
+  // Nothing, and it has noted nothing, if another loop must hear of it first.
+  std::optional<pool::Favour> try_note_miss(map::BlockRange blocks) const;
+  // It notes the miss, unless it is given what came of that.
+  Task<Rope> read_missed(uint64_t offset, uint64_t length, std::optional<pool::Favour> known) const;
 };
 
 }  // namespace millpond::disk

@@ -41,6 +41,8 @@ void Connection::redeem(uint32_t place, Rope data, const Error* failure) {
   if (phase_ == Phase::kClosed) return;
   auto [request, charge] = take_ticketed(place);
   if (request.command == kCmdRead) {
+    server_state_.serial_writer.note_answer(server_state_.scheduler,
+                                            reinterpret_cast<uintptr_t>(this), !has_tickets_out());
     failure != nullptr ? fail(request, *failure) : send(request, std::move(data));
     return charge_until_sent(std::move(charge));
   }

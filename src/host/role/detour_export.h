@@ -15,6 +15,9 @@ class DetourExport final : public DiskExport {
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return read_piece(offset, length, {});
   }
+  bool try_read(uint64_t /*offset*/, uint32_t /*length*/, nbd::Ticket /*ticket*/) override {
+    return false;
+  }
   Task<Rope> read_piece(uint64_t offset, uint32_t length, nbd::Place place) override;
   Task<std::vector<nbd::Run>> allocation(uint64_t offset, uint64_t length) override;
 

@@ -1,6 +1,7 @@
 // One NBD connection to an attached disk.
 #pragma once
 
+#include "host/disk/read_queue.h"
 #include "host/disk/write_queue.h"
 #include "host/nbd/export.h"
 #include "host/role/clients.h"
@@ -29,6 +30,9 @@ class DiskExport : public nbd::Export {
   Task<Rope> read(uint64_t offset, uint32_t length) override {
     return unless_yielded(disk().read(offset, length));
   }
+  bool try_read(uint64_t offset, uint32_t length, nbd::Ticket ticket) override {
+    return !owned_->yielded() && reads_.try_add(offset, length, ticket);
+  }
   Task<> write(uint64_t offset, Bytes data) override {
     return as_writer(disk().write(offset, data));
   }
@@ -55,6 +59,7 @@ class DiskExport : public nbd::Export {
   void disconnected(nbd::Parting parting) override {
     queue_.close();
     if (writes_) owned_->orphaned_through = owned_->disk->numbered();
+    reads_.close();
     use_->note_parting(parting);
   }
 
@@ -103,6 +108,7 @@ class DiskExport : public nbd::Export {
   Clients& clients_;
   const std::shared_ptr<Clients::Use> use_;
   const nbd::ExportInfo info_;
+  disk::ReadQueue reads_{disk()};
   bool writes_ = false;
   disk::WriteQueue queue_{disk()};
 };

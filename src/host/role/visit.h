@@ -23,6 +23,9 @@ class Visit : public nbd::Export {
 
   nbd::ExportInfo info() const override { return info_; }
   Task<Rope> read(uint64_t offset, uint32_t length) override;
+  bool try_read(uint64_t offset, uint32_t length, nbd::Ticket ticket) override {
+    return client_ && client_->try_read(offset, length, ticket);
+  }
   Task<> write(uint64_t offset, Bytes data) override;
   bool try_write(uint64_t offset, Bytes& data, nbd::Ticket ticket) override {
     return client_ && client_->try_write(offset, data, ticket);

@@ -61,7 +61,7 @@ Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest reque
   std::vector<Task<pool::SealedRuns>> reads;
   reads.reserve(spans.size());
   for (const pool::Step& span : spans) {
-    reads.push_back(or_zeros(reader(request.node(), span.address, span.count), span.count));
+    reads.push_back(or_zeros(reader(request.node(), span), span.count));
   }
   const auto found = co_await gather(env, std::move(reads), kStepsReadAtOnce);
   pool::SealedRuns all;
@@ -117,23 +117,21 @@ Task<Rope> Reads::read(Bytes request) {
   if (transfer.node != store_.id()) refuse_addressee(transfer.node);
   const bool upkeep = transfer.purpose == pool::Purpose::kUpkeep;
   co_return answer_with(co_await (upkeep ? scan(transfer.address, transfer.count)
-                                         : read_for_guest(transfer.address, transfer.count)),
+                                         : read_for_guest({transfer.address, transfer.count})),
                         boot_);
 }
 
 Task<Rope> Reads::read_steps(pb::ReadStepsRequest request) {
   if (request.node() != store_.id()) refuse_addressee(request.node());
-  const auto reader = [this](NodeId /*node*/, pool::Address address, uint32_t count) {
-    return read_for_guest(address, count);
-  };
+  const auto reader = [this](NodeId /*node*/, pool::Step step) { return read_for_guest(step); };
   co_return co_await answer_steps(env_, reader, std::move(request));
 }
 
-Task<pool::SealedRuns> Reads::read_for_guest(pool::Address address, uint32_t count) {
-  const Name name{address.group, address.segment};
+Task<pool::SealedRuns> Reads::read_for_guest(pool::Step step) {
+  const Name name{step.address.group, step.address.segment};
   require_knowledge_of(store_, name);
-  if (address.slot + count > store_.blocks_in(name)) co_return {};
-  co_return co_await (shards_ ? shards_(store_.id(), address, count) : scan(address, count));
+  if (step.address.slot + step.count > store_.blocks_in(name)) co_return {};
+  co_return co_await (shards_ ? shards_(store_.id(), step) : scan(step.address, step.count));
 }
 
 // In pieces, so that guests' reads and the log get their turns.

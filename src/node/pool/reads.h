@@ -19,7 +19,7 @@ struct Location;
 struct Name;
 
 // Gives no runs if the segment is missing or shorter.
-using ShardReader = std::function<Task<pool::SealedRuns>(NodeId, pool::Address, uint32_t count)>;
+using ShardReader = std::function<Task<pool::SealedRuns>(NodeId, pool::Step)>;
 
 using SegmentTaker = std::function<void(pool::Address, const pool::SealedBlocks&)>;
 
@@ -45,7 +45,7 @@ class Reads {
  private:
   Task<Rope> read(Bytes request);
   Task<Rope> read_steps(pb::ReadStepsRequest request);
-  Task<pool::SealedRuns> read_for_guest(pool::Address address, uint32_t count);
+  Task<pool::SealedRuns> read_for_guest(pool::Step step);
   Task<pool::SealedRuns> scan(pool::Address address, uint32_t count);
 
   Env& env_;

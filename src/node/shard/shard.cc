@@ -9,6 +9,8 @@ namespace {
 // it.
 constexpr uint64_t kShareForLocations = 8;
 constexpr Duration kReportInterval = 50ms;
+// A reader that polls takes turns among the shards. See runtime/io/serial_writer.h.
+constexpr Duration kPollingTime = 500us;
 
 }  // namespace
 
@@ -61,13 +63,14 @@ Task<Rope> Shard::answer(Bytes request) {
     throw Error(Code::kInvalid, "a shard answers from its cache, and so not for upkeep");
   }
   const DrivePtr drive = admit(transfer.node);
-  co_return poolstore::answer_with(co_await read_from(*drive, transfer.address, transfer.count),
+  if (transfer.is_polling != 0) env_.poll_until(env_.now() + kPollingTime);
+  co_return poolstore::answer_with(co_await read_from(*drive, {transfer.address, transfer.count}),
                                    drive->source.boot);
 }
 
-Task<pool::SealedRuns> Shard::read(NodeId node, pool::Address address, uint32_t count) {
+Task<pool::SealedRuns> Shard::read(NodeId node, pool::Step step) {
   const DrivePtr drive = admit(node);
-  co_return co_await read_from(*drive, address, count);
+  co_return co_await read_from(*drive, step);
 }
 
 void Shard::offer(pool::Address address, const pool::SealedBlocks& blocks) {
@@ -76,14 +79,15 @@ void Shard::offer(pool::Address address, const pool::SealedBlocks& blocks) {
   cache.insert(address, pool::join_blocks(blocks));
 }
 
-Task<pool::SealedRuns> Shard::read_from(Drive& drive, pool::Address address, uint32_t count) {
+Task<pool::SealedRuns> Shard::read_from(Drive& drive, pool::Step step) {
+  const auto favour = step.is_passing != 0 ? pool::Favour::kIfRepeated : pool::Favour::kNo;
   bool missing_here = false;
   const auto loader = [&](pool::Address first, uint32_t blocks) {
     return load(drive, first, blocks, missing_here);
   };
   while (true) {
     try {
-      co_return co_await cached_.read_with(loader, address, count);
+      co_return co_await cached_.read_with(loader, step.address, step.count, favour);
     } catch (const Error& error) {
       if (missing_here) co_return {};
       // A load that this read only joined may have been another drive's.

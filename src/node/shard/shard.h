@@ -39,7 +39,7 @@ class Shard {
 
   // Gives no runs if the segment is missing or shorter. Throws kUnavailable if the drive is not
   // serving.
-  Task<pool::SealedRuns> read(NodeId node, pool::Address address, uint32_t count);
+  Task<pool::SealedRuns> read(NodeId node, pool::Step step);
 
   // Blocks that have just been stored. They displace nothing, but memory that is idle may as well
   // spare the drive the first boots of a new image.
@@ -51,7 +51,7 @@ class Shard {
 
   DrivePtr admit(NodeId node);
   Task<Rope> answer(Bytes request);
-  Task<pool::SealedRuns> read_from(Drive& drive, pool::Address address, uint32_t count);
+  Task<pool::SealedRuns> read_from(Drive& drive, pool::Step step);
   // Sets `missing`, and throws kNotFound, if the store has no such blocks.
   Task<pool::SealedRun> load(Drive& drive, pool::Address address, uint32_t count, bool& missing);
   Task<> open_files(Drive& drive, bool log_too);

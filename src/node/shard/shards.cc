@@ -35,8 +35,11 @@ Task<> Shards::serve(size_t index, rpc::Network& network, std::unique_ptr<Listen
   if (commit_memory_) shard.commit_memory();
   shard.route(router);
   // Each step is read by the shard that caches it.
-  router.on(pool::kReadSteps, [&env, this](pb::ReadStepsRequest request) {
-    return poolstore::answer_steps(env, reader(env), std::move(request));
+  const auto read_step = [&, any = reader(env)](NodeId node, pool::Step step) {
+    return pool::shard_of(step.address, size()) == index ? shard.read(node, step) : any(node, step);
+  };
+  router.on(pool::kReadSteps, [&](pb::ReadStepsRequest request) {
+    return poolstore::answer_steps(env, std::cref(read_step), std::move(request));
   });
   router.on(cluster::kNodeFigures,
             [&env](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env, {}); });
@@ -57,9 +60,9 @@ void Shards::offer(pool::Address first, const pool::SealedBlocks& blocks) const 
 }
 
 poolstore::ShardReader Shards::reader(Env& env) const {
-  return [&env, shards = shards_](NodeId node, pool::Address address, uint32_t count) {
-    return shards[pool::shard_of(address, shards.size())].call(
-        env, [node, address, count](Shard& shard) { return shard.read(node, address, count); });
+  return [&env, shards = shards_](NodeId node, pool::Step step) {
+    return shards[pool::shard_of(step.address, shards.size())].call(
+        env, [node, step](Shard& shard) { return shard.read(node, step); });
   };
 }
 

@@ -17,7 +17,8 @@ struct Transfer {
   uint32_t count = 0;
   uint32_t group_version = 0;  // of a write
   Purpose purpose = Purpose::kGuest;
-  std::array<uint8_t, 3> unused{};
+  uint8_t is_polling = 0;  // the reader will ask again as soon as it is answered
+  std::array<uint8_t, 2> unused{};
   uint32_t checksum = 0;
 };
 static_assert(sizeof(Transfer) == 48);
@@ -53,7 +54,7 @@ inline constexpr rpc::Method<pb::CatchUpRequest, pb::CatchUpReply> kCatchUp{0x04
 struct Step {
   Address address;
   uint32_t count = 0;
-  uint32_t unused = 0;
+  uint32_t is_passing = 0;  // a hint that they will not be read again soon
 
   bool is_valid() const { return count <= 32 && address.can_start(count); }
   bool operator==(const Step&) const = default;

@@ -1,76 +1,175 @@
-// How a Client reads the many short extents of one guest's request. Each goes through the cache as
-// if it were alone, but those that must be loaded share a request to each node. Whatever those do
-// not bring is left to ordinary reads, which know what to do about damage and missing segments.
+// How a Client fetches the gaps of Gatherings. The many short extents of one read share a request
+// to each node, and the short reads of one turn of the loop share one to each shard. Each is tried
+// once. Whatever that does not bring is left to ordinary reads, which know what to do about damage,
+// missing segments and missing keys.
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
+#include "storage/pool/unpacking.h"
 
 namespace millpond::pool {
 namespace {
 
-// A longer read goes in turns, which bounds its requests and their buffers.
-constexpr size_t kStepsInATurn = 256;
-constexpr size_t kTurnsAtOnce = 2;
-constexpr uint64_t kLoneLoadsAtOnce = 32;
+// A longer read goes in parts, which bounds its requests and their buffers.
+constexpr size_t kStepsInAPart = 256;
+constexpr size_t kPartsAtOnce = 2;
+constexpr size_t kLoneLoadsAtOnce = 32;
+
+class AwaitedGathering final : public Gathering {
+ public:
+  Waiter wait() { return gathered_.wait(); }
+
+ private:
+  void on_gathered() override { gathered_.notify_all(); }
+
+  Condition gathered_;
+};
+
+Task<> read_by_itself(CachedReader& cached, Step step, Favour favour, SealedRuns& found) {
+  found = co_await cached.read(step.address, step.count, favour);
+}
 
 }  // namespace
 
-class Client::Turn {
- public:
-  static Task<> run(State& state, std::span<const Step> steps, std::span<SealedRuns> found,
-                    Favour favour) {
-    Turn turn(state);
-    std::vector<Task<>> tasks;
-    tasks.reserve(steps.size() + 1);
-    for (size_t i = 0; i < steps.size(); ++i) {
-      if (found[i].empty()) tasks.push_back(turn.read(steps[i], favour, found[i]));
+void Client::gather_into(Address address, uint32_t count, Gathering& gathering) {
+  state_->cached.gather(address, count, gathering);
+}
+
+bool Client::can_fetch(const Gathering& gathering) const {
+  return std::ranges::none_of(gathering.gaps_, [this](const Gathering::Gap& gap) {
+    return !gap.address.can_start(gap.count) || state_->is_local(gap.address) ||
+           (shared_ != nullptr && shared_->is_shared(gap.address.segment));
+  });
+}
+
+void Client::fetch(Gathering& gathering, Favour favour) { state_->fetch(gathering, favour); }
+
+void Client::State::fetch(Gathering& gathering, Favour favour) {
+  CachedReader::Loads loads = cached.claim_gaps(gathering, favour);
+  if (loads.empty()) return;
+  uint32_t blocks = 0;
+  for (const auto& load : loads) blocks += load->step().count;
+  if (blocks > kSmallBlocks) return fetching.spawn(fetch_all(std::move(loads), Sharers::kOneRead));
+  if (reads_of_turn++ == 0) fetching.spawn(fetch_turn());
+  std::ranges::move(loads, std::back_inserter(loads_of_turn));
+}
+
+Task<> Client::State::fetch_turn() {
+  const bool are_many = std::exchange(reads_of_turn, 0) > 1;
+  if (are_many) probe("pool.reads_shared_request");
+  co_await fetch_all(std::exchange(loads_of_turn, {}),
+                     are_many ? Sharers::kManyReads : Sharers::kOneRead);
+}
+
+Task<> Client::State::fetch_all(CachedReader::Loads loads, Sharers sharers) {
+  if (loads.size() == 1) co_return co_await fetch_alone(loads.front());
+  const auto longer = std::ranges::stable_partition(
+      loads,
+      [](const std::unique_ptr<CachedReader::Load>& load) { return load->step().is_valid(); });
+  const size_t shorter = loads.size() - longer.size();
+  const size_t batched = shorter > 1 ? shorter : 0;
+  std::vector<Task<>> tasks;
+  if (batched > 0) tasks.push_back(fetch_together(std::span(loads).first(batched), sharers));
+  for (auto& load : std::span(loads).subspan(batched)) tasks.push_back(fetch_alone(load));
+  co_await run_all(peers.env(), std::move(tasks), kLoneLoadsAtOnce);
+}
+
+Task<> Client::State::fetch_alone(std::unique_ptr<CachedReader::Load>& load) {
+  Unpacking unpacking;
+  if (load->is_awaited()) {
+    ++counts.requests;
+    unpacking.add(load->step(), co_await copies.try_read(load->step().address, load->step().count));
+  }
+  co_await hand_over(std::move(unpacking), {&load, 1});
+}
+
+Task<> Client::State::fetch_together(std::span<std::unique_ptr<CachedReader::Load>> loads,
+                                     Sharers sharers) {
+  probe("pool.batched_read");
+  std::vector<Step> steps;
+  steps.reserve(loads.size());
+  for (const auto& load : loads) steps.push_back(load->step());
+  const auto take = [&](std::span<const size_t> indices, std::span<SealedRun> runs) -> Task<> {
+    Unpacking unpacking;
+    absl::InlinedVector<std::unique_ptr<CachedReader::Load>, kSmallBlocks> answered;
+    for (const size_t index : indices) {
+      SealedRun run = std::move(runs[index]);
+      // One read's reply must not keep the answer to others alive.
+      if (sharers == Sharers::kManyReads && run.is_plain()) {
+        run = {Bytes::copy(run.seals), Bytes::copy(run.data)};
+      }
+      unpacking.add(steps[index], std::move(run));
+      answered.push_back(std::move(loads[index]));
     }
-    // Tasks start in order, so every load has joined by then.
-    tasks.push_back(turn.send());
-    co_await run_all(state.peers.env(), std::move(tasks));
-  }
+    co_await hand_over(std::move(unpacking), answered);
+  };
+  co_await copies.try_read_all(steps, sharers, counts.requests, take);
+}
 
- private:
-  explicit Turn(State& state) : state_(state) {}
-
-  Task<> read(Step step, Favour favour, SealedRuns& found) {
-    const auto loader = std::bind_front(&Turn::load, this);
-    found = co_await state_.cached.read_with(loader, step.address, step.count, favour);
-  }
-
-  Task<SealedRun> load(Address address, uint32_t count) {
-    const Step step{address, count};
-    if (!is_sent_ && step.is_valid() && !state_.is_local(address)) {
-      const size_t index = steps_.size();
-      steps_.push_back(step);
-      co_await answered_.wait();
-      if (index < runs_.size() && runs_[index].count() > 0) {
-        state_.counts.from_nodes += count;
-        co_return std::move(runs_[index]);
+// No read waits here for a key, since those of other disks would wait with it.
+Task<> Client::State::hand_over(Unpacking unpacking,
+                                std::span<std::unique_ptr<CachedReader::Load>> loads) {
+  try {
+    if (unpacking.try_keys(keys)) {
+      if (unpacking.suits_workers(peers.env())) {
+        co_await unpacking.run_on_workers(peers.env());
+      } else {
+        unpacking.run();
+      }
+      for (size_t i = 0; i < unpacking.runs().size(); ++i) {
+        const SealedRun& run = unpacking.runs()[i];
+        counts.from_nodes += run.count();
+        if (run.count() > 0 && loads[i]->is_awaited()) loads[i]->finish(run);
       }
     }
-    const Semaphore::Permit turn = co_await lone_loads_.acquire();
-    co_return co_await state_.load(address, count);
+  } catch (const Error&) {
+    probe("pool.fetched_block_refused");
   }
+  for (auto& load : loads) load.reset();
+}
 
-  Task<> send() {
-    is_sent_ = true;
-    if (steps_.size() > 1) {
-      probe("pool.batched_read");
-      std::vector<SealedRun> stored =
-          co_await state_.copies.try_read_all(steps_, state_.counts.requests);
-      auto plain = co_await attempt(state_.unpack_all(steps_, std::move(stored)));
-      if (plain) runs_ = std::move(*plain);
+Task<> Client::State::read_part(std::span<const Step> steps, std::span<SealedRuns> found,
+                                Favour favour) {
+  std::vector<Task<>> tasks;
+  std::vector<size_t> remote;
+  for (size_t i = 0; i < steps.size(); ++i) {
+    if (!found[i].empty()) continue;
+    if (is_local(steps[i].address)) {
+      tasks.push_back(read_by_itself(cached, steps[i], favour, found[i]));
+    } else {
+      remote.push_back(i);
     }
-    answered_.notify_all();
   }
+  tasks.insert(tasks.begin(), read_together(steps, found, std::move(remote), favour));
+  co_await run_all(peers.env(), std::move(tasks), kLoneLoadsAtOnce);
+}
 
-  State& state_;
-  bool is_sent_ = false;
-  std::vector<Step> steps_;
-  std::vector<SealedRun> runs_;
-  Condition answered_;
-  Semaphore lone_loads_{kLoneLoadsAtOnce};
-};
+Task<> Client::State::read_together(std::span<const Step> steps, std::span<SealedRuns> found,
+                                    std::vector<size_t> wanted, Favour favour) {
+  AwaitedGathering gathering;
+  std::vector<size_t> ends;
+  ends.reserve(wanted.size());
+  for (const size_t i : wanted) {
+    cached.gather(steps[i].address, steps[i].count, gathering);
+    ends.push_back(gathering.runs().size());
+  }
+  if (gathering.has_gaps()) {
+    fetch(gathering, favour);
+    co_await gathering.wait();
+  }
+  std::vector<Task<>> rest;
+  auto* begin = gathering.runs().begin();
+  for (size_t n = 0; n < wanted.size(); ++n) {
+    auto* const end = gathering.runs().begin() + ends[n];
+    const size_t i = wanted[n];
+    if (std::any_of(begin, end, [](const SealedRun& run) { return run.count() == 0; })) {
+      rest.push_back(read_by_itself(cached, steps[i], favour, found[i]));
+    } else {
+      std::move(begin, end, std::back_inserter(found[i]));
+    }
+    begin = end;
+  }
+  co_await run_all(peers.env(), std::move(rest), kLoneLoadsAtOnce);
+}
 
 Task<std::vector<SealedRuns>> Client::read_all(std::vector<Step> steps, Favour favour) {
   for (const Step& step : steps) {
@@ -92,13 +191,13 @@ Task<std::vector<SealedRuns>> Client::read_all_cached(std::vector<Step> steps, F
     found[i].clear();
     lacks_any = true;
   }
-  std::vector<Task<>> turns;
-  for (size_t first = 0; lacks_any && first < steps.size(); first += kStepsInATurn) {
-    const size_t count = std::min(kStepsInATurn, steps.size() - first);
-    turns.push_back(Turn::run(*state_, std::span(steps).subspan(first, count),
-                              std::span(found).subspan(first, count), favour));
+  std::vector<Task<>> parts;
+  for (size_t first = 0; lacks_any && first < steps.size(); first += kStepsInAPart) {
+    const size_t count = std::min(kStepsInAPart, steps.size() - first);
+    parts.push_back(state_->read_part(std::span(steps).subspan(first, count),
+                                      std::span(found).subspan(first, count), favour));
   }
-  co_await run_all(state_->peers.env(), std::move(turns), kTurnsAtOnce);
+  co_await run_all(state_->peers.env(), std::move(parts), kPartsAtOnce);
   co_return found;
 }
 

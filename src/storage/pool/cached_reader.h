@@ -8,9 +8,9 @@
 
 #include <functional>
 
-#include "protocol/pool/protocol.h"
 #include "runtime/io/sync.h"
 #include "storage/pool/extent_cache.h"
+#include "storage/pool/gathering.h"
 
 namespace millpond::pool {
 
@@ -19,6 +19,33 @@ class CachedReader {
   // Gives checked blocks: at least the first, and at most `count`. One with a seal of zeros is
   // passed on, and not cached.
   using Loader = std::function<Task<SealedRun>(Address, uint32_t count)>;
+
+  // Announces blocks that are on their way. If it is destroyed first, those who wait get none.
+  class Load : public spares::Recycled {
+   public:
+    Load(CachedReader& owner, Step step, Favour favour);
+    Load(const Load&) = delete;
+    ~Load();
+
+    const Step& step() const { return step_; }
+    bool is_awaited() const { return promise_ || !claims_.alone(); }
+    // As a Loader gives them. They go to those who wait, and to the cache if they deserve it.
+    void finish(const SealedRun& run);
+
+   private:
+    friend class CachedReader;
+
+    Address end() const { return step_.address + step_.count; }
+    void hand_out(const SealedRun& run);
+
+    CachedReader& owner_;
+    Step step_;
+    Favour favour_;
+    bool is_kept_ = false;                       // however long it is
+    std::optional<Promise<SealedRun>> promise_;  // made for the first task that joins
+    Link claims_;
+  };
+  using Loads = absl::InlinedVector<std::unique_ptr<Load>, 2>;
 
   CachedReader(Env& env, uint64_t capacity_bytes, Loader loader = {}, Check check = Check::kNo,
                Keeps keeps = Keeps::kPlain);
@@ -35,23 +62,44 @@ class CachedReader {
   Task<> load_ahead(absl::FunctionRef<Task<SealedRun>(Address, uint32_t)> loader, Address address,
                     uint32_t count);
 
+  // A read with no task takes these two, with no suspension between them. The first adds blocks to
+  // `gathering`. The second joins the loads that bring its gaps, and gives those that are new, for
+  // the caller to carry out.
+  void gather(Address address, uint32_t count, Gathering& gathering);
+  Loads claim_gaps(Gathering& gathering, Favour favour);
+
   // A hit needs no coroutine: try `cache().find` first.
   ExtentCache& cache() { return *cache_; }
   // Before any read. It uses that of another thread in place of its own.
   void share_cache(ExtentCache& cache) { cache_ = &cache; }
 
  private:
-  class Load;
+  // Fingerprints of the latest reads that were not cached.
+  class Sightings {
+   public:
+    explicit Sightings(size_t count) : count_(count) {}
+    bool is_first(Address address);
+
+   private:
+    size_t count_;
+    std::vector<uint32_t> fingerprints_;
+  };
+  // Blocks that one load brings, or should.
+  struct Stretch {
+    Load* load = nullptr;
+    uint32_t count = 0;  // zero if the cache has the first after all
+  };
 
   std::vector<Load*>::iterator first_load_past(Address address);
-  bool starts_scan(Address address, uint32_t count);
+  Stretch stretch_from(Address address, uint32_t count);
+  bool is_passing(const Step& step, Favour favour);
 
   ExtentCache own_cache_;
   ExtentCache* cache_ = &own_cache_;
   Loader loader_;
   std::vector<Load*> loads_;  // by first block; they never overlap
-  size_t remembered_reads_;
-  std::vector<uint32_t> long_reads_;  // fingerprints of about a cacheful of the latest
+  Sightings long_reads_;      // about a cacheful
+  Sightings short_reads_;
 };
 
 }  // namespace millpond::pool

@@ -67,15 +67,17 @@ void check_range(Address address, uint32_t count) {
   }
 }
 
-void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
-  for (const SealedRun& run : runs) {
-    for (uint32_t i = 0; i < run.count(); ++i, ++tag) {
-      if (run.seal(i).tag() != tag) {
-        throw Error(Code::kDamaged, "{} holds block {} where the map expects block {}",
-                    describe(address.segment), run.seal(i).tag(), tag);
-      }
+void check_tags(Address address, const SealedRun& run, uint64_t tag) {
+  for (uint32_t i = 0; i < run.count(); ++i, ++tag) {
+    if (run.seal(i).tag() != tag) {
+      throw Error(Code::kDamaged, "{} holds block {} where the map expects block {}",
+                  describe(address.segment), run.seal(i).tag(), tag);
     }
   }
+}
+
+void check_tags(Address address, const SealedRuns& runs, uint64_t tag) {
+  for (const SealedRun& run : runs) check_tags(address, run, std::exchange(tag, tag + run.count()));
 }
 
 Client::State::State(rpc::Network& network, cluster::Directory& directory, meta::Client meta,
@@ -86,7 +88,8 @@ Client::State::State(rpc::Network& network, cluster::Directory& directory, meta:
       copies(peers, groups),
       reach(peers, groups),
       cached(network.env(), cache_bytes, std::bind_front(&State::load, this), Check::kYes),
-      tidying(network.env()) {}
+      tidying(network.env()),
+      fetching(network.env()) {}
 
 // A local copy may be under another key than the nodes', and no read waits for a manager.
 Task<SealedRun> Client::State::load_local(Address address, uint32_t count) {
@@ -158,24 +161,12 @@ Task<Rope> Client::read_for_guest(Address address, uint32_t count, uint64_t tag,
   co_return data;
 }
 
-bool Client::try_read(Address address, uint32_t count, uint64_t tag, Rope& data) {
-  SealedRuns runs;
-  if (cache().find(address, count, runs) < count) return false;
-  try {
-    check_tags(address, runs, tag);
-  } catch (const Error&) {
-    return false;
-  }
-  append_data(data, runs);
-  return true;
-}
-
 Task<Rope> Client::read_past_cache(Address address, uint32_t count, uint64_t tag, Purpose purpose) {
   check_range(address, count);
   if (purpose == Purpose::kPage) ++state_->counts.requests;
   SealedRun run =
       co_await state_->reach.note(address.group, state_->copies.read(address, count, purpose));
-  check_tags(address, {run}, tag);
+  check_tags(address, run, tag);
   co_return Rope{(co_await unpack(address, std::move(run))).data};
 }
 

@@ -13,6 +13,7 @@
 
 namespace millpond::pool {
 
+class Gathering;
 class Peers;
 class Reach;
 
@@ -47,6 +48,7 @@ struct ReadCounts {
 
 // Throws kDamaged unless the blocks have the tags from `tag` upward.
 void check_tags(Address address, const SealedRuns& runs, uint64_t tag);
+void check_tags(Address address, const SealedRun& run, uint64_t tag);
 
 // Reads through one bounded cache, in which concurrent misses on a block make one request.
 class Client : public BlockSource {
@@ -63,9 +65,12 @@ class Client : public BlockSource {
   // As that, for many or for one, and for a caller that counts them.
   Task<std::vector<SealedRuns>> read_all_cached(std::vector<Step> steps, Favour favour);
   Task<SealedRuns> read_cached(Address address, uint32_t count, Favour favour);
-  // As read_for_guest at once, appended to `data`, if the cache has them all. The caller counts
-  // them.
-  bool try_read(Address address, uint32_t count, uint64_t tag, Rope& data);
+  // A guest's read with no task, in steps with no suspension between them. The first adds blocks to
+  // `gathering`, whatever their tags. If that leaves gaps, and the second allows it, the third asks
+  // nodes for them, once, and together with the other reads of this turn. The caller counts them.
+  void gather_into(Address address, uint32_t count, Gathering& gathering);
+  bool can_fetch(const Gathering& gathering) const;
+  void fetch(Gathering& gathering, Favour favour);
   // Brings blocks from a node into the cache, up to the first that is nearer or on its way. A guest
   // that wants them meanwhile waits for this, and asks for itself if it fails.
   Task<> read_ahead(Address address, uint32_t count);
@@ -128,7 +133,6 @@ class Client : public BlockSource {
 
   friend class Writer;
   struct State;
-  class Turn;
   std::unique_ptr<State> state_;
   SharedReads* shared_ = nullptr;
 };

@@ -8,6 +8,7 @@
 #include "storage/pool/client.h"
 #include "storage/pool/copy_reader.h"
 #include "storage/pool/reach.h"
+#include "storage/pool/unpacking.h"
 
 namespace millpond::pool {
 
@@ -20,6 +21,18 @@ struct Client::State {
   Task<SealedRun> load_ahead(Address address, uint32_t count);
   Task<SealedRun> unpack(Address address, SealedRun run);
   Task<std::vector<SealedRun>> unpack_all(std::vector<Step> steps, std::vector<SealedRun> runs);
+
+  void fetch(Gathering& gathering, Favour favour);
+  Task<> fetch_turn();
+  Task<> fetch_all(CachedReader::Loads loads, Sharers sharers);
+  Task<> fetch_alone(std::unique_ptr<CachedReader::Load>& load);
+  Task<> fetch_together(std::span<std::unique_ptr<CachedReader::Load>> loads, Sharers sharers);
+  Task<> hand_over(Unpacking unpacking, std::span<std::unique_ptr<CachedReader::Load>> loads);
+  // These fill the places in `found` that are empty, or `wanted`.
+  Task<> read_part(std::span<const Step> steps, std::span<SealedRuns> found, Favour favour);
+  Task<> read_together(std::span<const Step> steps, std::span<SealedRuns> found,
+                       std::vector<size_t> wanted, Favour favour);
+
   bool is_local(Address address) const { return local != nullptr && local->holds(address); }
 
   keys::Ring keys;
@@ -33,6 +46,9 @@ struct Client::State {
   Semaphore write_window{32 * kMiB};
   std::set<NodeId> greeted;
   TaskGroup tidying;  // greets nodes, and deletes what failed writes left behind
+  CachedReader::Loads loads_of_turn;
+  size_t reads_of_turn = 0;
+  TaskGroup fetching;
 };
 
 // Throws kDamaged if no segment can have these blocks.

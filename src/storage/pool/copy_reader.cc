@@ -12,7 +12,6 @@ namespace millpond::pool {
 namespace {
 
 constexpr uint32_t kStretchBlocks = 256;
-constexpr uint32_t kSmallBlocks = 16;
 // For another copy, once one that has every committed segment lacks this one.
 constexpr Duration kPatienceIfAbsent = 30ms;
 constexpr Duration kPatiencePerBlock = 20us;
@@ -55,11 +54,7 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       nodes.erase(gone.begin(), gone.end());
     }
     Answers answers = co_await ask(nodes, address, count, blocks, purpose);
-    if (!blocks.empty() && is_complete(blocks)) answers.whole = join_blocks(blocks);
-    if (answers.whole.count() == count) {
-      request_mending(answers, address);
-      co_return std::move(answers.whole);
-    }
+    if (conclude(answers, blocks, address, count)) co_return std::move(answers.whole);
     if (!answers.proved_absent && !answers.all_answered) {
       probe("pool.no_copy_in_reach");
       co_await peers_.extras().before_retry(backoff);
@@ -96,6 +91,23 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment),
                 unless);
   }
+}
+
+Task<SealedRun> CopyReader::try_read(Address address, uint32_t count) {
+  SealedBlocks blocks;
+  Answers answers =
+      co_await ask(members_of(address.group), address, count, blocks, Purpose::kGuest);
+  conclude(answers, blocks, address, count);
+  co_return std::move(answers.whole);
+}
+
+// True if the answers together have every block.
+bool CopyReader::conclude(Answers& answers, const SealedBlocks& blocks, Address address,
+                          uint32_t count) {
+  if (!blocks.empty() && is_complete(blocks)) answers.whole = join_blocks(blocks);
+  if (answers.whole.count() != count) return false;
+  request_mending(answers, address);
+  return true;
 }
 
 // A drive that gives nothing at all counts as down, and is waited for like any node that is.
@@ -148,10 +160,14 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
   co_return std::move(round.answers);
 }
 
-Nodes CopyReader::choices(Address address) {
-  const pb::GroupView* view = groups_.find(address.group);
+Nodes CopyReader::members_of(GroupId group) {
+  const pb::GroupView* view = groups_.find(group);
   if (view == nullptr) return {};
-  Nodes nodes(view->group().nodes().begin(), view->group().nodes().end());
+  return {view->group().nodes().begin(), view->group().nodes().end()};
+}
+
+Nodes CopyReader::choices(Address address) {
+  Nodes nodes = members_of(address.group);
   rank(nodes, address);
   return nodes;
 }
@@ -207,8 +223,11 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
     note_wait(lane, node, start);
   };
   try {
-    Rope request{encode_transfer(
-        {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
+    Rope request{encode_transfer({.node = node,
+                                  .address = round.address,
+                                  .count = round.count,
+                                  .purpose = round.purpose,
+                                  .is_polling = peers_.env().polls_until() > start})};
     rpc::Caller& caller = peers_.reader(node, round.address, round.lane());
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));

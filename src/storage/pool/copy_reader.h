@@ -4,6 +4,8 @@
 // The next copy is asked at once after a bad answer, and after a few milliseconds without one.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 
 #include "runtime/io/task_group.h"
@@ -12,6 +14,12 @@
 #include "storage/pool/steps.h"
 
 namespace millpond::pool {
+
+// The most that a request on the lane of small reads asks for.
+inline constexpr uint32_t kSmallBlocks = 16;
+
+// Whose steps may share a request.
+enum class Sharers : bool { kOneRead, kManyReads };
 
 // One kReadSteps. A step that has a bad or missing block gives an empty run.
 Task<std::vector<SealedRun>> read_steps(Peers& peers, NodeId node, std::vector<Step> steps,
@@ -40,9 +48,13 @@ class CopyReader {
     return ask(std::move(nodes), address, static_cast<uint32_t>(blocks.size()), blocks, purpose);
   }
 
-  // For a guest: checked blocks for each step, with few requests, which it adds to `requests`. It
-  // throws nothing, and gives an empty run for a step that is a job for read.
-  Task<std::vector<SealedRun>> try_read_all(std::span<const Step> steps, uint64_t& requests);
+  // These two are for guests. They ask each copy once at most, throw nothing, and give an empty run
+  // for what is a job for read.
+  Task<SealedRun> try_read(Address address, uint32_t count);
+  // With few requests, which it adds to `requests`. As each ends, `take` gets the indices of its
+  // steps, and all steps' runs. A step of a group that is not known is in none.
+  using Taker = absl::FunctionRef<Task<>(std::span<const size_t>, std::span<SealedRun>)>;
+  Task<> try_read_all(std::span<const Step> steps, Sharers sharers, uint64_t& requests, Taker take);
 
   // In the order in which read would ask them. None if the group is not known.
   Nodes choices(Address address);
@@ -59,6 +71,7 @@ class CopyReader {
   };
   struct Round;
   struct Batch;
+  struct Request;
   struct LastAnswer {
     Time at = Time::min();
     Duration took{};
@@ -68,6 +81,7 @@ class CopyReader {
   Task<Answers> ask(Nodes nodes, Address address, uint32_t count, SealedBlocks& blocks,
                     Purpose purpose);
   void give_up_if_lasting(const Nodes& unreadable, Time& since, Address address, Purpose purpose);
+  Nodes members_of(GroupId group);
   void rank(Nodes& nodes, Address address);
   int doubt(NodeId node);
   Duration extra_patience(const Ask& ask) const;
@@ -75,6 +89,9 @@ class CopyReader {
   bool is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since);
   Task<> ask_one(Round& round, NodeId node);
   void take_answer(Round& round, NodeId node, const Bytes& answer);
+  bool conclude(Answers& answers, const SealedBlocks& blocks, Address address, uint32_t count);
+  std::vector<Request> divide(Batch& batch, std::span<const size_t> wanted);
+  Task<> ask_and_give(Batch& batch, Request request, Taker take);
   Task<> ask_next_copies(Batch& batch, std::span<const size_t> wanted);
   Task<> ask_or_hedge(Batch& batch, NodeId node, std::span<const size_t> wanted);
   Task<> ask_for_steps(Ask ask, NodeId node, std::vector<Step> steps, std::vector<SealedRun>& runs);

@@ -1,10 +1,8 @@
 // How a CopyReader asks for many short runs at once, for a guest.
 #include <absl/cleanup/cleanup.h>
 
-#include <map>
 #include <numeric>
 
-#include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/copy_reader.h"
 
@@ -18,9 +16,17 @@ constexpr Duration kPatienceWithLastCopy = 1s;
 
 struct CopyReader::Batch {
   std::span<const Step> steps;
+  Sharers sharers;
   std::vector<SealedRun> runs;
   std::vector<Nodes> unasked;  // for each step, best first
   uint64_t& requests;
+};
+
+struct CopyReader::Request {
+  NodeId node = 0;
+  size_t shard = 0;
+  uint32_t blocks = 0;
+  absl::InlinedVector<size_t, kSmallBlocks> indices{};  // of its steps
 };
 
 Task<std::vector<SealedRun>> read_steps(Peers& peers, NodeId node, std::vector<Step> steps,
@@ -40,39 +46,66 @@ Task<std::vector<SealedRun>> read_steps(Peers& peers, NodeId node, std::vector<S
   co_return runs;
 }
 
-Task<std::vector<SealedRun>> CopyReader::try_read_all(std::span<const Step> steps,
-                                                      uint64_t& requests) {
-  Batch batch{.steps = steps, .runs = std::vector<SealedRun>(steps.size()), .requests = requests};
+Task<> CopyReader::try_read_all(std::span<const Step> steps, Sharers sharers, uint64_t& requests,
+                                Taker take) {
+  Batch batch{.steps = steps,
+              .sharers = sharers,
+              .runs = std::vector<SealedRun>(steps.size()),
+              .requests = requests};
   batch.unasked.reserve(steps.size());
   for (const Step& step : steps) batch.unasked.push_back(choices(step.address));
   std::vector<size_t> all(steps.size());
   std::iota(all.begin(), all.end(), 0);
-  co_await ask_next_copies(batch, all);
-  co_return std::move(batch.runs);
+  std::vector<Task<>> tasks;
+  for (Request& request : divide(batch, all)) {
+    tasks.push_back(ask_and_give(batch, std::move(request), take));
+  }
+  co_await run_all(peers_.env(), std::move(tasks));
 }
 
-// A node that is asked anyway takes the place of a first choice that is no better.
-Task<> CopyReader::ask_next_copies(Batch& batch, std::span<const size_t> wanted) {
-  std::map<NodeId, std::vector<size_t>> by_node;
+Task<> CopyReader::ask_and_give(Batch& batch, Request request, Taker take) {
+  co_await ask_or_hedge(batch, request.node, request.indices);
+  co_await take(request.indices, batch.runs);
+}
+
+// One read is as slow as its slowest request. So a node that it asks anyway takes the place of a
+// first choice that is no better, and passes steps on to its other shards. Of many reads each goes
+// where it would have gone alone, on the lane of small reads.
+std::vector<CopyReader::Request> CopyReader::divide(Batch& batch, std::span<const size_t> wanted) {
+  const bool of_many = batch.sharers == Sharers::kManyReads;
+  std::vector<Request> requests;
   for (const size_t index : wanted) {
+    const Step& step = batch.steps[index];
     Nodes& nodes = batch.unasked[index];
     if (nodes.empty()) continue;
-    auto* chosen = std::ranges::find_if(nodes, [&](NodeId node) {
-      const auto asked = by_node.find(node);
-      return asked != by_node.end() && asked->second.size() % kMostStepsAtOnce != 0 &&
-             (node == nodes.front() || doubt(node) == 0);
+    const size_t shard = of_many ? peers_.shard_number(nodes.front(), step.address) : 0;
+    const auto open_request = [&](NodeId node) {
+      return std::ranges::find_if(requests, [&](const Request& request) {
+        return request.node == node && request.shard == shard &&
+               (of_many ? request.blocks + step.count <= kSmallBlocks
+                        : request.indices.size() < kMostStepsAtOnce);
+      });
+    };
+    auto* chosen = of_many ? nodes.end() : std::ranges::find_if(nodes, [&](NodeId node) {
+      return open_request(node) != requests.end() && (node == nodes.front() || doubt(node) == 0);
     });
     if (chosen == nodes.end()) chosen = nodes.begin();
-    by_node[*chosen].push_back(index);
+    auto request = open_request(*chosen);
+    if (request == requests.end()) request = requests.insert(request, Request{*chosen, shard});
+    request->blocks += step.count;
+    request->indices.push_back(index);
     nodes.erase(chosen);
   }
-  std::vector<Task<>> requests;
-  for (const auto& [node, indices] : by_node) {
-    for (const auto piece : in_pieces(indices, kMostStepsAtOnce)) {
-      requests.push_back(ask_or_hedge(batch, node, piece));
-    }
-  }
-  co_await run_all(peers_.env(), std::move(requests));
+  return requests;
+}
+
+Task<> CopyReader::ask_next_copies(Batch& batch, std::span<const size_t> wanted) {
+  const std::vector<Request> requests = divide(batch, wanted);
+  std::vector<Task<>> tasks;
+  tasks.reserve(requests.size());
+  for (const Request& each : requests)
+    tasks.push_back(ask_or_hedge(batch, each.node, each.indices));
+  co_await run_all(peers_.env(), std::move(tasks));
 }
 
 // Any answer ends it, even one with bad blocks: only an ordinary read has those mended.

@@ -130,6 +130,7 @@ uint32_t ExtentCache::add(Address address, const SealedRun& run, Favour favour) 
   const Claim claim{favour, time_away(address)};
   Slab* slab = place_for(claim);
   const bool favoured = slab != nullptr && favour == Favour::kYes;
+  if (const bool full = slab == nullptr; full != is_full()) is_full_ = full;
   if (slab == nullptr) slab = place_in_ring();
   if (slab == nullptr) return run.count();
   const auto count = static_cast<uint8_t>(std::min(run.count(), slab->room()));
@@ -301,6 +302,7 @@ void ExtentCache::favour_none() {
 
 void ExtentCache::forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted) {
   const std::lock_guard lock(mutex_);
+  is_full_ = false;
   absl::erase_if(segments_, [&](const auto& segment) {
     if (!unwanted(segment.first)) return false;
     for (const Entry& entry : segment.second) count_out(*entry.slab, entry.extent());

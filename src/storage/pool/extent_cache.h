@@ -13,8 +13,9 @@
 
 namespace millpond::pool {
 
-// Favoured blocks displace any others, and only favoured ones displace them.
-enum class Favour : bool { kNo, kYes };
+// Favoured blocks displace any others, and only favoured ones displace them. Those of a flood of
+// reads, which seldom come back, enter a full cache only when they do: see CachedReader.
+enum class Favour : uint8_t { kNo, kYes, kIfRepeated };
 
 // Whether blocks are checked against their seals each time that they are found.
 enum class Check : bool { kNo, kYes };
@@ -54,6 +55,8 @@ class ExtentCache {
   void forget_if(absl::FunctionRef<bool(const SegmentId&)> unwanted);
 
   uint64_t held_bytes() const;
+  // Whether newcomers must now displace other blocks.
+  bool is_full() const { return is_full_.load(std::memory_order_relaxed); }
   uint64_t capacity_bytes() const { return capacity_blocks() * kBlockBytes; }
   // What it can still take of favoured blocks without displacing any such.
   uint64_t bytes_to_favour() const;
@@ -97,6 +100,7 @@ class ExtentCache {
   Arena arena_;
   const Check check_;
   const Keeps keeps_;
+  std::atomic<bool> is_full_ = false;
   mutable Mutex mutex_;  // guards the rest, and the slabs that have been taken
   absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
   size_t ring_slabs_;  // the arena's last

@@ -42,6 +42,11 @@ rpc::Caller& Peers::shard(NodeId node, Address address, Lane lane) {
   return caller(node, lane);
 }
 
+size_t Peers::shard_number(NodeId node, Address address) const {
+  const pb::NodeView* view = directory_.node(node);
+  return view == nullptr ? 0 : shard_of(address, std::max(view->node().shard_addresses_size(), 1));
+}
+
 void Peers::connect_to_shards(const pb::Node& node) {
   for (const std::string& address : node.shard_addresses()) {
     for (const Lane lane : {Lane::kSmall, Lane::kLongRead, Lane::kBackground}) {

@@ -57,6 +57,8 @@ class Peers {
   rpc::Caller& caller(NodeId node, Lane lane);
   // The shard that serves `address` if it is connected, or else as caller().
   rpc::Caller& shard(NodeId node, Address address, Lane lane);
+  // Which of the node's shards that is.
+  size_t shard_number(NodeId node, Address address) const;
   // For kRead. Upkeep, in the background, must see what the drive holds, so it asks no shard.
   rpc::Caller& reader(NodeId node, Address address, Lane lane);
   // Starts to make every connection that shard() would.

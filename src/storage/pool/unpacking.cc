@@ -8,21 +8,13 @@ namespace {
 
 // Fewer are unpacked in about the time that it takes to hand them to another thread and back.
 constexpr uint32_t kLeastBlocksForWorkers = 24;
+// That also costs two wake-ups. A loop with time to spare saves them, unless others would notice.
+constexpr uint32_t kMostBlocksOnCalmLoop = 64;
 
 void add_keys(const SealedRun& run, std::vector<packing::KeyName>& names) {
   for (uint32_t i = 0; i < run.count(); ++i) {
     if (is_packed(run.block(i))) packing::list_keys(run.block(i), names);
   }
-}
-
-std::vector<SealedRun> unpack_each(const packing::Keys& keys, std::span<const Step> steps,
-                                   std::span<const SealedRun> runs) {
-  std::vector<SealedRun> plain;
-  plain.reserve(runs.size());
-  for (size_t i = 0; i < runs.size(); ++i) {
-    plain.push_back(runs[i].is_plain() ? runs[i] : unpack(keys, steps[i].address, runs[i]));
-  }
-  return plain;
 }
 
 }  // namespace
@@ -57,6 +49,46 @@ SealedRun unpack(const packing::Keys& keys, Address address, const SealedRun& ru
   return plain;
 }
 
+void Unpacking::add(const Step& step, SealedRun run) {
+  if (!run.is_plain()) packed_blocks_ += run.count();
+  addresses_.push_back(step.address);
+  runs_.push_back(std::move(run));
+}
+
+std::vector<packing::KeyName> Unpacking::key_names() const {
+  std::vector<packing::KeyName> names;
+  for (const SealedRun& run : runs_) add_keys(run, names);
+  return names;
+}
+
+bool Unpacking::try_keys(keys::Ring& ring) {
+  for (const packing::KeyName name : key_names()) {
+    if (!ring.want(name)) return false;
+    keys_.add(*ring.find(name));
+  }
+  return true;
+}
+
+Task<> Unpacking::get_keys(keys::Ring& ring) { keys_ = co_await ring.get(key_names()); }
+
+bool Unpacking::suits_workers(Env& env) const {
+  return packed_blocks_ > kMostBlocksOnCalmLoop ||
+         (packed_blocks_ >= kLeastBlocksForWorkers && env.is_strained());
+}
+
+void Unpacking::run() {
+  for (size_t i = 0; i < runs_.size(); ++i) {
+    if (!runs_[i].is_plain()) runs_[i] = unpack(keys_, addresses_[i], runs_[i]);
+  }
+}
+
+Task<> Unpacking::run_on_workers(Env& env) {
+  runs_ = co_await compute_urgently(env, [work = std::move(*this)]() mutable {
+    work.run();
+    return std::move(work.runs_);
+  });
+}
+
 Task<SealedRun> Client::State::unpack(Address address, SealedRun run) {
   if (run.is_plain()) co_return run;
   const Step step{address, run.count()};
@@ -65,14 +97,15 @@ Task<SealedRun> Client::State::unpack(Address address, SealedRun run) {
 
 Task<std::vector<SealedRun>> Client::State::unpack_all(std::vector<Step> steps,
                                                        std::vector<SealedRun> runs) {
+  Unpacking unpacking;
+  for (size_t i = 0; i < runs.size(); ++i) unpacking.add(steps[i], runs[i]);
   try {
-    std::vector<packing::KeyName> names;
-    for (const SealedRun& run : runs) add_keys(run, names);
-    if (names.empty()) co_return runs;
-    const packing::Keys found = co_await keys.get(std::move(names));
-    if (blocks_in(steps) < kLeastBlocksForWorkers) co_return unpack_each(found, steps, runs);
-    co_return co_await compute_urgently(
-        peers.env(), [found, steps, runs] { return unpack_each(found, steps, runs); });
+    co_await unpacking.get_keys(keys);
+    if (unpacking.suits_workers(peers.env())) {
+      co_await unpacking.run_on_workers(peers.env());
+    } else {
+      unpacking.run();
+    }
   } catch (const Error&) {
     for (size_t i = 0; i < runs.size(); ++i) {
       if (is_intact(steps[i].address, runs[i])) continue;
@@ -80,6 +113,8 @@ Task<std::vector<SealedRun>> Client::State::unpack_all(std::vector<Step> steps,
     }
     throw;
   }
+  std::ranges::move(unpacking.runs(), runs.begin());
+  co_return runs;
 }
 
 Task<SealedRun> Client::unpack(Address address, SealedRun run) {

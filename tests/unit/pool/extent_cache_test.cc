@@ -262,6 +262,18 @@ TEST_F(CachedReaderTest, ALongReadIsCachedOnceItIsRepeatedOrShared) {
   EXPECT_EQ(loads.size(), 3);
 }
 
+TEST_F(CachedReaderTest, AFloodEntersAFullCacheOnlyWithWhatItRepeats) {
+  const auto loads_for_three_reads = [&](uint32_t slot) {
+    loads.clear();
+    for (int i = 0; i < 3; ++i)
+      world.run(process, cache.read(place_of(slot), 1, Favour::kIfRepeated));
+    return loads.size();
+  };
+  EXPECT_EQ(loads_for_three_reads(0), 1);
+  for (uint32_t slot = 1; slot < 300; ++slot) world.run(process, read(slot, 1));
+  EXPECT_EQ(loads_for_three_reads(300), 2);
+}
+
 TEST_F(CachedReaderTest, DamageInAJoinedLoadFailsOnlyThoseWhoWantThatBlock) {
   damaged_slot = 0;
   TaskGroup readers(process.env());

@@ -93,8 +93,8 @@ TEST_F(ShardTest, OneDrivesLackOfASegmentIsNotAnothers) {
     shard.attach({node->id, node->boot, "pool", "", node->options.reads});
   }
   std::vector<Task<SealedRuns>> reads;
-  reads.push_back(shard.read(other.id, segment.address, 1));
-  reads.push_back(shard.read(holder->id, segment.address, 1));
+  reads.push_back(shard.read(other.id, {segment.address, 1}));
+  reads.push_back(shard.read(holder->id, {segment.address, 1}));
   const std::vector<SealedRuns> runs = world.run(holder->process, gather(env, std::move(reads)));
   EXPECT_TRUE(runs[0].empty());
   ASSERT_EQ(runs[1].size(), 1);

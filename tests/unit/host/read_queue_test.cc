@@ -1,0 +1,119 @@
+// Reads of destaged blocks, which have no task of their own.
+#include "runtime/base/spares.h"
+#include "unit/host/site.h"
+#include "unit/probe_count.h"
+
+namespace millpond::host {
+namespace {
+
+class QueuedReads : public Site {
+ protected:
+  static constexpr uint32_t kReads = 32;
+
+  // The disk is then on host 1, which has its map, and of its blocks only the first.
+  explicit QueuedReads(bool confirm_reads = true) : Site(256 * kMiB, 4 * kMiB, confirm_reads) {
+    EXPECT_TRUE(client->succeeds(client->send_write(0, 1, 4 * kReads)));
+    client->say_goodbye();
+    detach();
+    client = open(1);
+    world.run_for(3s);
+    EXPECT_EQ(client->read(1), 1);
+  }
+  ~QueuedReads() override { host(1).on_received = nullptr; }
+
+  // One turn of the host finds them all.
+  std::vector<Client::Ticket> send_together() {
+    std::vector<Client::Ticket> tickets;
+    host(1).pause();
+    for (uint32_t i = 1; i <= kReads; ++i) tickets.push_back(client->send_read(3 * i));
+    world.run_for(2ms);
+    host(1).resume();
+    return tickets;
+  }
+  void read_together(Duration limit = kPatience) {
+    for (const Client::Ticket ticket : send_together())
+      EXPECT_TRUE(client->succeeds(ticket, limit));
+  }
+  uint64_t buffers_and_frames_to_read_together() {
+    const uint64_t before = spares::counts().taken;
+    read_together();
+    return spares::counts().taken - before;
+  }
+  void take_over_unseen() {
+    wires.isolate(host(1));
+    attach(2, /*force=*/true);
+    open(2)->write(1, 2);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, QueuedReads, kSeeds);
+
+TEST_P(QueuedReads, TheMissesOfATurnShareTheirRequestsAndAreCached) {
+  int answers = 0;
+  host(1).on_received = [&](const Bytes& bytes) { answers += bytes.size() >= kBlockBytes ? 1 : 0; };
+  read_together();
+  EXPECT_EQ(answers, 2);
+  for (uint32_t i = 1; i <= kReads; ++i) EXPECT_EQ(client->read(3 * i), 1);
+  EXPECT_EQ(answers, 2);
+}
+
+// The simulated client's are counted too, and the nodes'.
+TEST_P(QueuedReads, TheyTakeFewBuffersAndFrames) {
+  const uint64_t for_misses = buffers_and_frames_to_read_together();
+  const uint64_t for_hits = buffers_and_frames_to_read_together();
+  EXPECT_LE(for_misses, for_hits + 7 * uint64_t{kReads});
+  host(1).slow_path_rate = 1;
+  EXPECT_LE(for_hits + 3 * uint64_t{kReads}, buffers_and_frames_to_read_together());
+}
+
+TEST_P(QueuedReads, AFrozenNodeCostsThemMilliseconds) {
+  nodes().at(GetParam() % 3)->process.pause();
+  read_together(50ms);
+}
+
+TEST_P(QueuedReads, ThoseThatNoNodeAnswersGoOnInTasks) {
+  const ProbeCount fell_back("disk.read_fell_back");
+  for (const sim::Member* node : nodes()) wires.reset_connections(node->process);
+  for (sim::Member* node : nodes()) node->process.pause();
+  const std::vector<Client::Ticket> tickets = send_together();
+  EXPECT_FALSE(client->succeeds(tickets.front(), 12s));
+  EXPECT_EQ(fell_back(), kReads);
+  for (sim::Member* node : nodes()) node->process.resume();
+  for (const Client::Ticket ticket : tickets) EXPECT_TRUE(client->succeeds(ticket));
+}
+
+TEST_P(QueuedReads, AClientMayLeaveWhileTheyAreOnTheirWay) {
+  for (sim::Member* node : nodes()) node->process.pause();
+  send_together();
+  world.run_for(1ms);
+  client.reset();
+  world.run_for(10ms);
+  for (sim::Member* node : nodes()) node->process.resume();
+  client = open(1);
+  read_together();
+}
+
+TEST_P(QueuedReads, AHostWhoseClockStoodStillAnswersNone) {
+  host(1).pause();
+  host(1).set_drift(-0.999);
+  take_over_unseen();
+  host(1).set_drift(0);
+  host(1).resume();
+  const Client::Ticket read = client->send_read(1);
+  EXPECT_FALSE(client->succeeds(read, 100ms));
+  wires.rejoin(host(1));
+  EXPECT_FALSE(client->succeeds(read));
+}
+
+class UnconfirmedQueuedReads : public QueuedReads {
+ protected:
+  UnconfirmedQueuedReads() : QueuedReads(/*confirm_reads=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UnconfirmedQueuedReads, kSeeds);
+
+TEST_P(UnconfirmedQueuedReads, AHostWithNoLeaseAnswersNone) {
+  take_over_unseen();
+  EXPECT_FALSE(client->succeeds(client->send_read(1), 3s));
+}
+
+}  // namespace
+}  // namespace millpond::host
