@@ -83,6 +83,23 @@ bool may_have_rotted(const pb::Epoch& epoch, Seq seq, int copies, const Testimon
   return torn > 0 && useless > 0 && torn + useless >= copies;
 }
 
+void note_holders(const pb::Disk& disk, const Testimonies& testimonies, History& history) {
+  history.holders.resize(history.records.size());
+  for (const pb::Epoch& epoch : disk.epochs()) {
+    for (int member = 0; member < epoch.members_size(); ++member) {
+      const auto note = [&](const log::RecordHeader& header) {
+        const Seq at = header.seq - disk.destaged() - 1;
+        if (at < history.records.size() && header.epoch == epoch.id() &&
+            history.records[at].epoch == epoch.id())
+          history.holders[at].set(member);
+      };
+      const auto found = testimonies.find(epoch.members(member).node());
+      std::ranges::for_each(found == testimonies.end() ? history.records : found->second.headers,
+                            note);
+    }
+  }
+}
+
 History longest_sequence(const pb::Disk& disk, const Testimonies& testimonies) {
   History history{.mark = disk.destaged()};
   for (const pb::Epoch& epoch : disk.epochs()) {
@@ -199,6 +216,7 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
     return std::nullopt;
   }
   if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
+  note_holders(disk, testimonies, history);
   history.loss = loss.words();
   history.skipped = skipped_logs(disk, last, testimonies);
   history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {

@@ -1,6 +1,7 @@
 // What a disk's history is, judged from the answers of its log nodes. Pure logic, with no I/O.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 #include <set>
@@ -33,6 +34,9 @@ struct History {
   Seq mark = 0;
   // The unbroken sequence that follows the destaged records.
   std::vector<log::RecordHeader> records;
+  // For each, the members of its epoch that may hold it: by their places, all but those that have
+  // answered without it.
+  std::vector<std::bitset<8>> holders;
   // If not empty, why acknowledged records may be missing from it.
   std::string loss;
   // The next record was in a torn batch, and no log can deny that it was acknowledged.

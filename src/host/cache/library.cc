@@ -13,6 +13,8 @@ constexpr Duration kUsualInterval = 10s;
 constexpr Duration kLivelyInterval = 200ms;
 // All hosts together then look at most 400 times a second.
 constexpr Duration kIntervalPerHost = 2500us;
+constexpr Duration kStalledLook = 1s;
+constexpr Duration kSpreadAfterStall = 2s;
 constexpr Duration kLiveliness = 10s;
 constexpr Duration kAtHomeFor = 7 * 24h;
 // An image that is being learnt is having its first storm, which is no time to fetch it unasked.
@@ -93,6 +95,11 @@ Task<> Library::look() {
   const Time start = env.now();
   meta::Reader reader(meta, meta::Urgency::kAtLeisure);
   co_await catalogue_.update(reader);
+  // When etcd is back, all hosts hear at once. They must not all fetch ahead in that instant, in
+  // which lost disks are being taken over too.
+  if (env.now() > start + kStalledLook) {
+    co_await env.sleep(kStalledLook + Duration(env.random() % kSpreadAfterStall.count()));
+  }
   if (catalogue_.cluster() == nullptr) co_return;
   pb::Cluster cluster;
   meta::decode_value(*catalogue_.cluster(), cluster);

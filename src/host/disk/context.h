@@ -21,6 +21,7 @@
 #include "storage/admission/room_poll.h"
 #include "storage/map/chain.h"
 #include "storage/pool/client.h"
+#include "storage/pool/delays.h"
 #include "storage/pool/reach.h"
 
 namespace millpond::disk {
@@ -130,6 +131,8 @@ struct Context {
   TailMemory& tails;
   MetadataCalls metadata_calls;
   RecoveryTurns recovery{env, directory};
+  // A lost copy is worth a short queue.
+  pool::Delays delays{env, std::bind_front(pool::ping_drive, std::ref(pool.peers())), 2ms};
   // All in bytes. No disk may hold any of them across a wait that has no end.
   Semaphore destaging;
   Semaphore cleaning;

@@ -177,8 +177,11 @@ bool Destager::is_pressing() const {
 Time Destager::due_at() const {
   if (!has_work()) return straight_.floor_lags() ? floor_due_ : kNever;
   if (tail_.size() > 0 && context_.pool_guard.wants_destage()) return oldest_record_ + kIdleTime;
-  if (tail_.written_bytes() + tail_.zeroed_bytes() < kWorthIdleDestage) return oldest_due_;
-  return std::min(oldest_due_, last_record_ + kIdleTime);
+  // A tail that has only been taken over is not idle: see Epochs.
+  if (oldest_due_ == kNever) return kNever;
+  const bool may_idle = tail_.written_bytes() + tail_.zeroed_bytes() >= kWorthIdleDestage;
+  return std::max(put_off_until_,
+                  std::min(oldest_due_, may_idle ? last_record_ + kIdleTime : kNever));
 }
 
 Task<> Destager::run() {

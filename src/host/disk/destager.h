@@ -36,6 +36,8 @@ class Destager {
 
   // Everything acknowledged so far is to be destaged without delay.
   void hurry();
+  // Until then, neither its age nor its guest's rest makes the tail due.
+  void put_off(Time until) { put_off_until_ = until; }
   // Up to this record, parts of any frozen layer's blocks become patches, as an image's always do.
   void patch_through(Seq seq) { patched_through_ = seq; }
   // No later record has it.
@@ -122,6 +124,7 @@ class Destager {
   std::optional<Error> failure_;
   Time failing_since_ = kNever;
   Time oldest_due_ = kNever;
+  Time put_off_until_ = Time::min();
   Time floor_due_;
   Time oldest_record_;
   Time last_record_;

@@ -33,7 +33,9 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
     stopwatch.end_phase("survey");
   }
   has_recovered_ = true;
-  for (const log::Record& record : recovered.records) tail_.add(record);
+  for (size_t i = 0; i < recovered.records.size(); ++i) {
+    tail_.add(recovered.records[i], {.sent = recovered.holders[i], .durable = {}});
+  }
   straight_.inherit(tail_.last());
   const Result<> has_key = co_await attempt(obtain_key());
   if (!has_key && has_key.error().code() == Code::kNoKey && needs_recovery_) {

@@ -2,21 +2,23 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "host/disk/disk.h"
+#include "host/disk/recopying.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
 namespace {
 
-// Whether a takeover would find every record, and so has no need of this host's memory.
-bool has_witnesses(const appender::Links& links, const pb::Disk& disk) {
-  const auto is_lost = [&](const pb::Member& member) {
-    const pb::NodeView* view = links.directory().node(member.node());
-    return view == nullptr || view->node().boot() != member.boot() ||
-           !links.responsive(member.node());
-  };
+// They may have failed too lately to count as lost.
+constexpr Duration kWitnessesAnswerWithin = 500ms;
+
+// Whether a takeover would find every record, and so has no need of this host's memory. That has
+// nothing of earlier terms but what it has appended again. A log that is merely late will do.
+bool has_witnesses(appender::Links& links, const pb::Disk& disk) {
+  const auto is_lost = [&](const pb::Member& member) { return is_lost_log(links, member); };
   return std::ranges::all_of(disk.epochs(), [&](const pb::Epoch& epoch) {
-    return std::ranges::count_if(epoch.members(), is_lost) < links.copies();
+    return log::term_of(epoch.id()) < log::term_of(disk.epochs().rbegin()->id()) ||
+           std::ranges::count_if(epoch.members(), is_lost) < links.copies();
   });
 }
 
@@ -84,7 +86,8 @@ Task<> Disk::detach(meta::Era era, meta::Withdrawals withdrawals, bool for_host)
         throw Error(Code::kNoSpace, "disk {} stays on {}, since its log cannot be destaged: {}",
                     record().name(), context_.host, obstacle->what());
       }
-      if (for_host && env.now() >= slow_at && has_witnesses(context_.links, record())) {
+      if (for_host && env.now() >= slow_at && has_witnesses(context_.links, record()) &&
+          co_await attempt(with_timeout(env, kWitnessesAnswerWithin, confirm()))) {
         probe("disk.left_with_its_tail");
         found_slow_to_leave_ = env.now();
         throw Error(Code::kNoSpace, "disk {} is slow to destage", record().name());

@@ -1,5 +1,8 @@
 // Keeps an open disk's epoch on the host's log set, and gives the records of its earlier epochs the
 // copies that they have lost. It works until the ownership ends.
+//
+// It restores them at once, unless requests to the nodes involved are queueing. Then it yields to
+// guests, for a part of the repair delay at most.
 #pragma once
 
 #include "host/disk/context.h"
@@ -25,16 +28,17 @@ class Epochs {
  private:
   Task<> keep_current();
   bool lacks_logs() const;
-  Task<RecoveryTurns::Turn> turn_to_replace();
-  Task<> replace();
-  Task<> restore_copies(Seq through);
-  Task<> destage_in_turn(Seq through, Time latest);
+  Task<> begin_next();
+  Task<> end_previous();
+  Task<bool> would_destage_hurt(bool is_inherited);
+  Task<> restore_copies(Seq through, Time latest, bool is_inherited);
 
   Context& context_;
   Ownership& ownership_;
   const Tail& tail_;
   Destager& destager_;
   appender::Appender& appender_;
+  Time yielded_until_ = Time::min();  // a destage was last found to be waiting for its turn
   Condition progress_;
   TaskGroup tasks_;
 };

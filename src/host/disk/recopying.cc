@@ -9,8 +9,8 @@
 namespace millpond::disk {
 namespace {
 
-// Longer than a destage waits for its turn after the loss of a node.
 constexpr Duration kStuckFor = 25s;
+constexpr Duration kLeastTry = 5s;
 constexpr Duration kLogAnswersWithin = 2s;
 constexpr Duration kLongestUnopened = 4s;
 constexpr uint64_t kRecopiedAtOnce = kMiB;
@@ -24,14 +24,6 @@ std::vector<pb::Member> needed_members(const pb::Disk& disk) {
                                 &pb::Member::needless);
   }
   return members;
-}
-
-// Not one that is merely slow or full. Without managers, only the host's own link tells.
-bool is_lost_log(appender::Links& links, const pb::Member& member) {
-  const pb::NodeView* view = links.directory().node(member.node());
-  if (view == nullptr || view->node().boot() != member.boot() || !view->up()) return true;
-  const bool is_in_use = std::ranges::count(links.log_set(), member.node(), &pb::Member::node) > 0;
-  return !(is_in_use ? links.to(member.node())->alive() : links.responsive(member.node()));
 }
 
 std::set<BootId> lost_boots(appender::Links& links, const pb::Disk& disk) {
@@ -199,12 +191,22 @@ Task<> begin_epoch_and_recopy(Context& context, Ownership& ownership, const Reco
 
 }  // namespace
 
-Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged) {
+// Without managers, only the host's own link tells.
+bool is_lost_log(appender::Links& links, const pb::Member& member) {
+  const pb::NodeView* view = links.directory().node(member.node());
+  if (view == nullptr || view->node().boot() != member.boot() || !view->up()) return true;
+  const bool is_in_use = std::ranges::count(links.log_set(), member.node(), &pb::Member::node) > 0;
+  return !(is_in_use ? links.to(member.node())->alive() : links.responsive(member.node()));
+}
+
+Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged,
+                      std::function<Time()> yielded_until) {
   for (Backoff rests(kStuckFor, 10min); !ownership.has_ended();) {
     const std::set<BootId> lost = lost_boots(context.links, ownership.record());
     const Seq destaged = ownership.record().destaged();
     const auto is_unchanged = [&] {
       return ownership.record().destaged() == destaged &&
+             yielded_until() < context.env.now() - kLeastTry &&
              lost_boots(context.links, ownership.record()) == lost;
     };
     const Time due = context.env.now() + rests.next();

@@ -9,8 +9,13 @@
 
 namespace millpond::disk {
 
-// For an open disk, until its ownership ends. `acknowledged` gives its last such record.
-Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged);
+// Not one that is merely slow or full.
+bool is_lost_log(appender::Links& links, const pb::Member& member);
+
+// For an open disk, until its ownership ends. `acknowledged` gives its last such record, and
+// `yielded_until` the last time that its destage was put off, which does not make it stuck.
+Task<> keep_recopying(Context& context, Ownership& ownership, std::function<Seq()> acknowledged,
+                      std::function<Time()> yielded_until);
 
 // For a disk that has been recovered, and cannot open for want of its key. It takes seconds at
 // most, and what it has copied by then counts. The ownership must end afterwards.

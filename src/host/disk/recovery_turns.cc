@@ -2,6 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+#include <span>
+
+#include "runtime/base/probe.h"
+
 namespace millpond::disk {
 namespace {
 
@@ -14,7 +19,8 @@ constexpr Duration kAskAgainAfter = 100ms;
 }  // namespace
 
 bool RecoveryTurns::has_room_for(Need need) const {
-  if (need != Need::kLostCopy && lost_copies_waiting_ > 0) return false;
+  const auto before = std::span(waiting_).first(std::to_underlying(need));
+  if (std::ranges::any_of(before, std::identity())) return false;
   const size_t hosts = std::max<size_t>(directory_.view().hosts(), 1);
   const size_t share = std::max(kLeastTurns, kTurnsInTheCluster / hosts);
   return taken_.size() < share ||
@@ -22,9 +28,8 @@ bool RecoveryTurns::has_room_for(Need need) const {
 }
 
 Task<RecoveryTurns::Turn> RecoveryTurns::take(Need need, std::function<bool()> cannot_wait) {
-  const size_t counted = need == Need::kLostCopy ? 1 : 0;
-  lost_copies_waiting_ += counted;
-  const absl::Cleanup leave = [&] { lost_copies_waiting_ -= counted; };
+  ++waiting_[std::to_underlying(need)];
+  const absl::Cleanup leave = [&] { --waiting_[std::to_underlying(need)]; };
   while (!has_room_for(need) && !cannot_wait()) {
     co_await freed_.wait_until(env_.now() + kAskAgainAfter);
   }
@@ -32,6 +37,26 @@ Task<RecoveryTurns::Turn> RecoveryTurns::take(Need need, std::function<bool()> c
     taken_.erase(place);
     freed_.notify_all();
   });
+}
+
+Task<RecoveryTurns::Turn> RecoveryTurns::take_if_harmless(std::function<Task<bool>()> hurts,
+                                                          std::function<bool()> cannot_wait) {
+  while (!cannot_wait()) {
+    if (env_.now() < next_question_) {
+      co_await env_.sleep_until(std::min(next_question_, env_.now() + kAskAgainAfter));
+      continue;
+    }
+    next_question_ = kNever;
+    // Hosts that asked in step would all find room, and all take it.
+    const absl::Cleanup asked = [this] {
+      next_question_ =
+          env_.now() + kAskAgainAfter / 2 + Duration(env_.random() % kAskAgainAfter.count());
+    };
+    Turn turn = co_await take(Need::kDestage, cannot_wait);
+    if (!co_await hurts()) co_return turn;
+    probe("disk.destage_yielded");
+  }
+  co_return co_await take(Need::kDestage, [] { return true; });
 }
 
 }  // namespace millpond::disk

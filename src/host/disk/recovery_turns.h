@@ -3,9 +3,10 @@
 //
 // When a rack dies, every disk of the site wants those at once. They would fill the managers'
 // queues for seconds, each holding its disk's lock, just when the rack's own disks must be taken
-// over.
+// over. And the destages would fill the links of the nodes that are left.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 
@@ -16,8 +17,13 @@ namespace millpond::disk {
 
 class RecoveryTurns {
  public:
-  // Lost copies go first.
-  enum class Need : uint8_t { kLostCopy, kOther };
+  // In the order in which they are served.
+  enum class Need : uint8_t {
+    kLostCopy,  // a new epoch for a disk whose records have lost one
+    kOther,     // any other new epoch
+    kEnd,       // of the epoch before
+    kDestage,
+  };
 
   // It counts until it is destroyed, but not for long: a disk that is stuck holds up no other.
   using Turn = std::shared_ptr<void>;
@@ -26,6 +32,9 @@ class RecoveryTurns {
 
   // Goes beyond the budget once `cannot_wait`, which it asks every so often.
   Task<Turn> take(Need need, std::function<bool()> cannot_wait);
+  // Likewise, for a destage that yields to guests. One disk at a time asks `hurts`, and only once
+  // the destage before it can have shown what it does.
+  Task<Turn> take_if_harmless(std::function<Task<bool>()> hurts, std::function<bool()> cannot_wait);
 
  private:
   bool has_room_for(Need need) const;
@@ -33,8 +42,9 @@ class RecoveryTurns {
   Env& env_;
   const cluster::Directory& directory_;
   std::list<Time> taken_;  // oldest first
-  size_t lost_copies_waiting_ = 0;
+  std::array<size_t, std::to_underlying(Need::kDestage) + 1> waiting_{};
   Condition freed_;
+  Time next_question_ = Time::min();
 };
 
 }  // namespace millpond::disk

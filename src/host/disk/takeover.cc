@@ -110,12 +110,17 @@ Task<Decided> decide_history(Context& context, Ownership& ownership, const pb::D
     }
     if (fetched.complete) {
       Recovered recovered{.mark = std::min(history.mark, disk.destaged() + history.records.size()),
+                          .holders = history.holders,
                           .is_doubtful = history.is_doubtful && history.loss.empty(),
                           .skipped = history.skipped};
       for (const log::RecordHeader& header : history.records) {
         recovered.records.push_back({header, Bytes::copy(fetched.data[header.seq])});
       }
       end_at_backup(disk, recovered);
+      // The logs drop these from their old epoch.
+      std::fill(
+          recovered.holders.begin() + static_cast<ptrdiff_t>(recovered.mark - disk.destaged()),
+          recovered.holders.end(), 0);
       co_return {std::move(recovered), history.loss, surveyed};
     }
     probe("takeover.source_lost");

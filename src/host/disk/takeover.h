@@ -32,8 +32,9 @@ inline constexpr Duration kAcceptanceLasts = 5s;
 // A disk's history since its last destage.
 struct Recovered {
   Seq mark = 0;
-  std::vector<log::Record> records;  // pointers, and those past the mark, have their data
-  bool is_doubtful = false;          // see appender::History
+  std::vector<log::Record> records;            // pointers, and those past the mark, have their data
+  std::vector<appender::MemberSet> holders{};  // this and the next: see appender::History
+  bool is_doubtful = false;
   std::vector<pb::SkippedLog> skipped{};
 };
 

@@ -16,8 +16,10 @@ namespace {
 constexpr Duration kDealerTick = 100ms;
 // A large site's hosts are gone through less often than each tick.
 constexpr Duration kTickPerHost = 100us;
-// In each, peaks are noted and one host may relieve a log.
+// In each, peaks are noted and one host in so many may relieve a log. A rack that returns takes a
+// fifth of all hosts, and so has them after seven rounds at any size.
 constexpr Duration kRound = 10s;
+constexpr size_t kHostsPerMove = 32;
 constexpr Duration kPeakWindow = 30s;
 // A deal that is far from even, as after a long outage, gets a move more for each so many hosts.
 constexpr size_t kExcessPerMove = 4;
@@ -243,7 +245,8 @@ void Dealer::relieve(pb::Deal& deal, std::span<const Traffic> traffic) {
   std::erase_if(moved_, [&](const auto& each) { return now >= each.second + kRestAfterMove; });
   LogDeal table = table_of(deal, weights_of(deal, traffic));
   std::vector<size_t> moved;
-  for (size_t left = 1 + table.gross_excess() / kExcessPerMove; left > 0; --left) {
+  const size_t usual = ceil_div(deal.hands_size(), kHostsPerMove);
+  for (size_t left = usual + table.gross_excess() / kExcessPerMove; left > 0; --left) {
     const std::optional<size_t> host = table.relieve();
     if (!host) break;
     moved.push_back(*host);

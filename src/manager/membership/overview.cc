@@ -71,8 +71,14 @@ void log_changes(const cluster::Directory& before, const pb::ClusterView& after,
 }  // namespace
 
 Overview::Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store,
-                   Peers& peers)
-    : env_(env), roster_(roster), liveness_(liveness), store_(store), peers_(peers), tasks_(env) {
+                   Peers& peers, Duration repair_delay)
+    : env_(env),
+      roster_(roster),
+      liveness_(liveness),
+      store_(store),
+      peers_(peers),
+      repair_delay_(repair_delay),
+      tasks_(env) {
   tasks_.spawn(keep_current());
 }
 
@@ -278,6 +284,7 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
   view.set_leap(roster_.records().leap);
   view.set_copies(roster_.records().cluster.copies());
   view.set_pool_limit_bytes(roster_.records().cluster.pool_limit_bytes());
+  view.set_repair_delay_ms(repair_delay_ / 1ms);
   view.set_stored_bytes(stored_bytes(roster_.records(), liveness_));
   for (const pb::Node& record : roster_.records().nodes) {
     pb::NodeView& node = *view.add_nodes();
@@ -288,6 +295,7 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     }
     if (const auto* log = liveness_.log(record.boot())) {
       node.set_log_used_bytes(log->report.used_bytes());
+      node.set_log_capacity_bytes(log->report.capacity_bytes());
       node.set_log_debt_bytes(log->report.debt_bytes());
     }
     const auto pool = liveness_.last_pool_reports().find(record.id());

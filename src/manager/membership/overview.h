@@ -23,7 +23,8 @@ namespace millpond::manager {
 // that had a recent list of either is sent only what has changed.
 class Overview {
  public:
-  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store, Peers& peers);
+  Overview(Env& env, Roster& roster, Liveness& liveness, const WatchedStore& store, Peers& peers,
+           Duration repair_delay);
 
   // For this manager's own background work.
   cluster::Directory& directory() { return directory_; }
@@ -85,6 +86,7 @@ class Overview {
   Liveness& liveness_;
   const WatchedStore& store_;
   Peers& peers_;
+  const Duration repair_delay_;
 
   Diagnoses diagnoses_;
   std::map<NodeId, uint64_t> promised_;

@@ -170,7 +170,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       notaries_(network, store_, roster_, liveness_),
       peers_(network, options.address, options.managers,
              [this] { return overview_.nodes_heard(); }),
-      overview_(env_, roster_, liveness_, store_, peers_),
+      overview_(env_, roster_, liveness_, store_, peers_, options.repair_delay),
       history_({network, rebased_, store_, roster_, liveness_, notaries_, overview_.directory()}),
       level_keeper_(env_, store_, roster_, overview_),
       keys_(network, meta_, roster_, liveness_, peers_, options.master_key),

@@ -19,7 +19,6 @@ constexpr Duration kLeastRetryPause = 1s;
 // Retries that go through many segments in vain should leave the drives to others.
 constexpr int kRestPerRetry = 9;
 
-constexpr Duration kPingPatience = 500ms;
 constexpr uint64_t kMinScrubBytesPerSecond = kMiB;
 
 // Mending says nothing of who is in a group, and the record's version may be from metadata that has
@@ -65,10 +64,7 @@ Task<> Mender::ping(NodeId node) {
     co_await store_.drive().read(0, kBlockBytes);
     co_return;
   }
-  pb::PoolPingRequest request;
-  request.set_node(node);
-  request.set_reads_drive(true);
-  co_await peers_.caller(node, pool::Lane::kSmall).call(pool::kPing, request, kPingPatience);
+  co_await pool::ping_drive(peers_, node);
 }
 
 Task<uint64_t> Mender::audit() {

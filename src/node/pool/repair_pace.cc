@@ -12,7 +12,6 @@ constexpr uint64_t kIdleBytesPerSecond = 512 * kMiB;
 constexpr Duration kBetweenPings = 10ms;
 // A longer pause ends a repair, and the next starts from the least speed.
 constexpr Duration kLongestPause = 2s;
-constexpr Duration kBestPeriod = 5min;
 constexpr Duration kLateMargin = 500us;
 // So it settles where one ping in ten is late.
 constexpr double kFirstRise = 1.5;
@@ -21,9 +20,9 @@ constexpr double kFall = 0.75;
 
 }  // namespace
 
-RepairPace::RepairPace(Env& env, Ping ping)
+RepairPace::RepairPace(Env& env, pool::Delays::Ping ping)
     : env_(env),
-      ping_(std::move(ping)),
+      delays_(env, std::move(ping), kLateMargin),
       pacer_(env, 1ms),
       counting_since_(env.now()),
       adjusting_(env) {}
@@ -62,12 +61,7 @@ Task<> RepairPace::pass_copy(uint64_t bytes, std::span<const NodeId> nodes) {
 }
 
 Task<> RepairPace::adjust(std::vector<NodeId> nodes) {
-  bool is_late = false;
-  std::vector<Task<>> pings;
-  pings.reserve(nodes.size());
-  for (const NodeId node : nodes) pings.push_back(time_ping(node, is_late));
-  co_await run_all(env_, std::move(pings));
-
+  const bool is_late = co_await delays_.is_any_late(std::move(nodes));
   const double seconds = in_seconds(std::max(env_.now() - adjusted_, kBetweenPings));
   const double reached = static_cast<double>(std::exchange(copied_, 0)) / seconds;
   adjusted_ = env_.now();
@@ -80,20 +74,6 @@ Task<> RepairPace::adjust(std::vector<NodeId> nodes) {
   } else {
     speed_ *= has_been_late_ ? kRise : kFirstRise;
   }
-}
-
-Task<> RepairPace::time_ping(NodeId node, bool& is_late) {
-  const Time start = env_.now();
-  if (!co_await attempt(ping_(node))) {
-    is_late = true;
-    co_return;
-  }
-  const Duration took = env_.now() - start;
-  Best& best = best_[node];
-  if (start > best.period_ends)
-    best = {.before = best.in_period, .period_ends = start + kBestPeriod};
-  best.in_period = std::min(best.in_period, took);
-  is_late |= took > 2 * std::min(best.in_period, best.before) + kLateMargin;
 }
 
 }  // namespace millpond::poolstore

@@ -1,12 +1,9 @@
 // How fast one drive repairs. For the pool's thread.
 //
 // It has a least speed, which is lower while guests use it. It copies faster than that for as long
-// as a small request to each drive involved takes about what it does at best. Such a request shares
-// the links and the drives with guests' own, so it waits when they do.
+// as a small request to each drive involved takes about what it does at best.
 #pragma once
 
-#include <functional>
-#include <map>
 #include <set>
 #include <span>
 
@@ -15,6 +12,7 @@
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
+#include "storage/pool/delays.h"
 
 namespace millpond::poolstore {
 
@@ -23,10 +21,7 @@ inline constexpr uint64_t kMinTransferBytes = 32 * kKiB;
 
 class RepairPace {
  public:
-  // Makes one small request of that node's drive.
-  using Ping = std::function<Task<>(NodeId)>;
-
-  RepairPace(Env& env, Ping ping);
+  RepairPace(Env& env, pool::Delays::Ping ping);
 
   void count_guest_requests(uint64_t count) { guest_requests_ += count; }
   // For work that goes at the least speed.
@@ -35,19 +30,11 @@ class RepairPace {
   Task<> pass_copy(uint64_t bytes, std::span<const NodeId> nodes);
 
  private:
-  // The shortest of a node's recent pings.
-  struct Best {
-    Duration in_period = Duration::max();
-    Duration before = Duration::max();
-    Time period_ends = Time::min();
-  };
-
   uint64_t least_speed();
   Task<> adjust(std::vector<NodeId> nodes);
-  Task<> time_ping(NodeId node, bool& is_late);
 
   Env& env_;
-  Ping ping_;
+  pool::Delays delays_;
   Pacer pacer_;
   Semaphore turn_{1};  // so that a change of speed holds for the next transfer
 
@@ -60,7 +47,6 @@ class RepairPace {
   Time adjusted_ = Time::min();
   uint64_t copied_ = 0;  // since then
   std::set<NodeId> involved_;
-  std::map<NodeId, Best> best_;
   TaskGroup adjusting_;
 };
 

@@ -194,7 +194,10 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
     const Time now = env_.now();
     watch.failures = answered ? 0 : watch.failures + 1;
     watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
-    if (answered && padding != 0) full_frame_due = now + kFullFrameInterval;
+    // Hosts that started together must not send these together.
+    if (answered && padding != 0) {
+      full_frame_due = Ticks(mix(rank_seed_, id)).next(now, kFullFrameInterval);
+    }
     if (answered) watch.answers.push_back({now, now - asked});
     if (watch.hurried) probe("cluster.probe_hurried");
     const Duration hurried = std::min(hurried_ * kHurriedInterval, kLookInterval);

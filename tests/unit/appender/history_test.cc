@@ -97,6 +97,16 @@ TEST(History, JoinsTheNodesAnswersAndStopsAtTheFirstGap) {
   EXPECT_EQ(history->loss, "");
 }
 
+TEST(History, AMemberMayHoldARecordUnlessItHasAnsweredWithoutIt) {
+  pb::Disk disk;
+  add_epoch(disk, 1, 3);
+  const auto history = judge(
+      disk, 2,
+      {{0, holding({header(1, 1), header(1, 2)})}, {1, holding({header(1, 2), header(9, 1)})}});
+  ASSERT_TRUE(history);
+  EXPECT_EQ(history->holders, (std::vector<std::bitset<8>>{0b101, 0b111}));
+}
+
 TEST(History, IgnoresRecordsPastAnEndAndOfUnlistedEpochs) {
   pb::Disk disk;
   add_epoch(disk, 1, 3, 1);

@@ -112,7 +112,23 @@ TEST_P(Handovers, ALongTailChangesHostsWithNoWait) {
   EXPECT_EQ(open(1)->read(511), 1);
 }
 
-TEST_P(Handovers, SoDoesAShortOneThatWasTakenOver) {
+TEST_P(Handovers, ALongTailWhoseLogsHaveOnlyJustFailedStays) {
+  const ProbeCount hurried("disk.left_with_its_tail");
+  for (uint64_t block = 0; block < 320; block += 32) {
+    ASSERT_TRUE(client->succeeds(client->send_write(block, 1, 32)));
+  }
+  client->say_goodbye();
+  for (const sim::Member* node : {first, second}) wires.cut(host(0), node->process);
+  TaskGroup faults(stage.env);
+  faults.spawn(after(1400ms, [&] {
+    EXPECT_EQ(hurried(), 0);
+    wires.heal_all();
+  }));
+  EXPECT_GT(time_to_attach(1), 1400ms);
+  EXPECT_EQ(open(1)->read(319), 1);
+}
+
+TEST_P(Handovers, AShortTailThatWasTakenOverChangesHostsWithNoWait) {
   client->write(0, 1);
   host(0).kill();
   ASSERT_TRUE(eventually([&] { return record().owner() != host(0).name(); }));
@@ -178,6 +194,16 @@ TEST_F(Turns, WhatCannotWaitGoesFirstThenLostCopiesThenTheRest) {
   world.run_for(900ms);
   EXPECT_EQ(begun, "abe");
   world.run_for(700ms);
+  EXPECT_EQ(begun, "abedc");
+}
+
+TEST_F(Turns, EveryDiskBeginsItsEpochBeforeAnyEndsTheLastOrDestages) {
+  ask('a', Need::kOther, 100ms);
+  ask('b', Need::kOther, 250ms);
+  ask('c', Need::kDestage, 300ms);
+  ask('d', Need::kEnd, 300ms);
+  ask('e', Need::kOther, 300ms);
+  world.run_for(1s);
   EXPECT_EQ(begun, "abedc");
 }
 

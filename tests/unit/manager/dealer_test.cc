@@ -14,8 +14,8 @@ class Dealing : public Site {
   using Hands = std::map<std::string, std::vector<NodeId>>;
   static constexpr int kNodes = 8;
 
-  Dealing() {
-    start(3, kNodes, 32);
+  explicit Dealing(int host_count = 32) {
+    start(3, kNodes, host_count);
     for (auto& [name, host] : hosts) host.report.set_disks(10);
     world.run_for(3s);
   }
@@ -100,6 +100,21 @@ TEST_F(Dealing, FollowsPeaksAFewHostsAMinuteAndKeepsThemWhileAllAreIdle) {
   const Hands even = hands();
   world.run_for(30s);
   EXPECT_EQ(moved_since(even), 0);
+}
+
+class DealingToMany : public Dealing {
+ protected:
+  DealingToMany() : Dealing(128) {}
+};
+
+TEST_F(DealingToMany, AQuarterOfTheLogsTakeTheirShareWithinTwoMinutesOfTheirReturn) {
+  for (const auto& [name, logs] : hands()) rates[name] = 1;
+  for (const char* name : {"n0", "n1"}) process(name).kill();
+  world.run_for(10s);
+  ASSERT_GT(most_over_mean(), 1.3);
+  for (const char* name : {"n0", "n1"}) start_node(name, name);
+  world.run_for(2min);
+  EXPECT_LE(most_over_mean(), 1.2);
 }
 
 TEST_F(Dealing, APairThatAHostUsesGetsAGroup) {

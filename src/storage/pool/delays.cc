@@ -1,0 +1,44 @@
+#include "storage/pool/delays.h"
+
+#include "runtime/io/task_group.h"
+#include "storage/pool/peers.h"
+
+namespace millpond::pool {
+namespace {
+
+constexpr Duration kDrivePingPatience = 500ms;
+constexpr Duration kBestPeriod = 5min;
+
+}  // namespace
+
+Task<> ping_drive(Peers& peers, NodeId node) {
+  pb::PoolPingRequest request;
+  request.set_node(node);
+  request.set_reads_drive(true);
+  co_await peers.caller(node, Lane::kSmall).call(kPing, request, kDrivePingPatience);
+}
+
+Task<bool> Delays::is_any_late(std::vector<NodeId> nodes, Duration best) {
+  bool is_late = false;
+  std::vector<Task<>> pings;
+  pings.reserve(nodes.size());
+  for (const NodeId node : nodes) pings.push_back(time_ping(node, best, is_late));
+  co_await run_all(env_, std::move(pings));
+  co_return is_late;
+}
+
+Task<> Delays::time_ping(NodeId node, Duration known_best, bool& is_late) {
+  const Time start = env_.now();
+  if (!co_await attempt(ping_(node))) {
+    is_late = true;
+    co_return;
+  }
+  const Duration took = env_.now() - start;
+  Best& best = best_[node];
+  if (start > best.period_ends)
+    best = {.before = best.in_period, .period_ends = start + kBestPeriod};
+  best.in_period = std::min(best.in_period, took);
+  is_late |= took > 2 * std::min({best.in_period, best.before, known_best}) + margin_;
+}
+
+}  // namespace millpond::pool
