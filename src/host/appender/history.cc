@@ -16,7 +16,8 @@ enum class Proof : uint8_t { kProved, kWaiting, kImpossible };
 // hidden by a mount.
 bool is_useless(const pb::Member& member, const Testimony& testimony) {
   const bool is_another_log = member.log() != 0 && member.log() != testimony.log;
-  return testimony.gone || testimony.damaged || is_another_log;
+  const bool is_spared = testimony.whole_since_boot && testimony.boot == member.boot();
+  return testimony.gone || (testimony.damaged && !is_spared) || is_another_log;
 }
 
 // An acknowledged record is on some `copies` members, so every such choice needs a witness: one

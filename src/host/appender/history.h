@@ -20,7 +20,8 @@ struct Testimony {
   BootId boot;
   uint32_t log = 0;  // see RenewReply
   bool damaged = false;
-  bool unbroken = false;  // see SurveyReply
+  bool whole_since_boot = false;  // this and the next: see SurveyReply
+  bool unbroken = false;
   Seq unread =
       0;  // if it is `damaged` only in that it did not give records that it lists, the last
   std::vector<log::RecordHeader> headers;

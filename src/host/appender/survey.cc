@@ -44,6 +44,7 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
   Testimony testimony{.boot = reply.boot(),
                       .log = reply.log(),
                       .damaged = reply.damaged(),
+                      .whole_since_boot = reply.whole_since_boot(),
                       .unbroken = reply.unbroken()};
   for (const pb::RecordName& last : reply.acknowledged()) {
     testimony.acknowledged[last.epoch()] = last.seq();
@@ -54,6 +55,7 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));
     if (inquiry.unreadable.contains({node, header.seq})) {
       testimony.damaged = true;
+      testimony.whole_since_boot = false;
       if (!reply.damaged()) testimony.unread = std::max(testimony.unread, header.seq);
     } else {
       testimony.headers.push_back(header);

@@ -385,7 +385,9 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   reply.set_node(options_.node);
   reply.set_boot(options_.boot);
   reply.set_log(storage_->device.id());
-  reply.set_damaged(suspects_.contains(disk) || (held != nullptr && held->lost_records > 0));
+  const bool has_lost_records = held != nullptr && held->lost_records > 0;
+  reply.set_damaged(suspects_.contains(disk) || has_lost_records);
+  reply.set_whole_since_boot(!has_lost_records);
   reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
   reply.set_headers(index_.headers(disk, request.after()));
   index_.marks().describe(disk, reply);

@@ -107,6 +107,18 @@ TEST(History, AMemberMayHoldARecordUnlessItHasAnsweredWithoutIt) {
   EXPECT_EQ(history->holders, (std::vector<std::bitset<8>>{0b101, 0b111}));
 }
 
+// A log learns only after a while that a disk no longer needs its earlier boots.
+TEST(History, DamageFromBeforeABootSpoilsOnlyTheEpochsOfEarlierBoots) {
+  pb::Disk disk;
+  add_epoch(disk, 1, 3);
+  const auto is_lost = [&](const Testimony& two) {
+    return !judge(disk, 2, {{0, two}, {1, two}, {2, holding({})}}).value_or(History()).loss.empty();
+  };
+  EXPECT_FALSE(is_lost({.boot = kBoot, .damaged = true, .whole_since_boot = true}));
+  EXPECT_TRUE(is_lost({.boot = kBoot, .damaged = true}));
+  EXPECT_TRUE(is_lost({.boot = "a later boot", .damaged = true, .whole_since_boot = true}));
+}
+
 TEST(History, IgnoresRecordsPastAnEndAndOfUnlistedEpochs) {
   pb::Disk disk;
   add_epoch(disk, 1, 3, 1);
