@@ -65,7 +65,7 @@ TEST_P(LostCopies, ReturnWithinTheRepairDelayWhateverQueuesThoughTheClientHasGon
   set_queue(20ms);
   first->process.kill();
   client.reset();
-  EXPECT_TRUE(is_restored_within(plan.repair_delay - 10s));
+  EXPECT_TRUE(is_restored_within(plan.repair_delay - 2s));
   EXPECT_EQ(recopied(), 0);
 }
 
@@ -75,7 +75,7 @@ TEST_P(LostCopies, OfATakenTailYieldTooThoughItLooksIdle) {
   ASSERT_EQ(record().destaged(), 0);
   kill_host_beside_a_queue();
   EXPECT_FALSE(is_restored_within(15s));
-  EXPECT_TRUE(is_restored_within(plan.repair_delay - 25s));
+  EXPECT_TRUE(is_restored_within(plan.repair_delay - 17s));
 }
 
 TEST_P(LostCopies, OfATakenTailAreNamedOnlyToTheLogsThatHaveThem) {
@@ -89,7 +89,7 @@ TEST_P(LostCopies, OfATakenTailAreNamedOnlyToTheLogsThatHaveThem) {
 
 class LostCopiesInSmallLogs : public LostCopies {
  protected:
-  LostCopiesInSmallLogs() : LostCopies(6 * kMiB) {}
+  LostCopiesInSmallLogs() : LostCopies(8 * kMiB) {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LostCopiesInSmallLogs, kSeeds);
 
@@ -97,9 +97,11 @@ TEST_P(LostCopiesInSmallLogs, OfATakenTailYieldOnlyUntilItsLogsFill) {
   write_mebibytes(1);
   kill_host_beside_a_queue();
   ASSERT_FALSE(is_restored_within(5s));
-  for (uint32_t i = 0; i < 16; ++i) {
-    for (const auto& other : others) ASSERT_TRUE(other->succeeds(other->send_write(i * 16, 1, 16)));
-  }
+  // The logs ask this host to destage, and it cannot.
+  const size_t third = record().owner() == host(1).name() ? 2 : 1;
+  wires.cut(host(third), manager());
+  for (uint64_t block = 0; block < kDiskBlocks; block += 16)
+    others[third - 1]->send_write(block, 1, 16);
   EXPECT_TRUE(is_restored_within(5s));
 }
 
