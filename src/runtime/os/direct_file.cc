@@ -1,8 +1,10 @@
 #include "runtime/os/direct_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -27,7 +29,7 @@ struct Opened {
   Descriptor fd;
   uint64_t size = 0;
   uint64_t start = 0;
-  bool may_block = false;
+  Medium medium = Medium::kDrive;
   DeviceLoad* load = nullptr;
 };
 
@@ -38,15 +40,28 @@ bool always_waits(const Descriptor& fd, off_t end) {
   return preadv2(fd.get(), &past_the_end, 1, end, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP;
 }
 
+// A device's node is on a file system in memory too.
+bool lies_in_memory(const Descriptor& fd) {
+  struct stat file{};
+  struct statfs system{};
+  return fstat(fd.get(), &file) == 0 && S_ISREG(file.st_mode) && fstatfs(fd.get(), &system) == 0 &&
+         system.f_type == TMPFS_MAGIC;
+}
+
+Medium medium_of(const Descriptor& fd, off_t end) {
+  if (lies_in_memory(fd)) return Medium::kMemory;
+  return always_waits(fd, end) ? Medium::kMayBlock : Medium::kDrive;
+}
+
 Opened measure(Descriptor fd, const std::string& path) {
   const off_t size = must(lseek(fd.get(), 0, SEEK_END), "measure", path);
   // A read would wait to write the time of access. Only the file's owner can spare it that.
   fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NOATIME);
-  const bool may_block = always_waits(fd, size);
+  const Medium medium = medium_of(fd, size);
   DeviceLoad& load = DeviceLoad::under(fd);
   return {.fd = std::move(fd),
           .size = round_down(size, kBlockBytes),
-          .may_block = may_block,
+          .medium = medium,
           .load = &load};
 }
 
@@ -99,7 +114,7 @@ Opened open_again(const std::string& name, int access) {
   if (part->offset > whole.size || part->size > whole.size - part->offset) {
     throw Error(Code::kInvalid, "{} is shorter than it was", path);
   }
-  return {std::move(whole.fd), part->size, part->offset, whole.may_block, whole.load};
+  return {std::move(whole.fd), part->size, part->offset, whole.medium, whole.load};
 }
 
 // The lock lasts until the last write of an earlier handle has landed.
@@ -130,8 +145,8 @@ std::optional<File::Footprint> footprint_of(const Descriptor& fd) {
 }
 
 // Closing waits for such a file system too, and the loop has other drives to serve.
-std::shared_ptr<const Descriptor> share(Descriptor fd, bool may_block) {
-  if (!may_block) return std::make_shared<Descriptor>(std::move(fd));
+std::shared_ptr<const Descriptor> share(Descriptor fd, Medium medium) {
+  if (medium == Medium::kDrive) return std::make_shared<Descriptor>(std::move(fd));
   const auto close_aside = [](const Descriptor* last) {
     try {
       std::thread([owned = std::unique_ptr<const Descriptor>(last)] {}).detach();
@@ -147,10 +162,10 @@ class DirectFile final : public File {
   DirectFile(Loop& loop, std::string path, Opened opened)
       : loop_(loop),
         path_(std::move(path)),
-        fd_(share(std::move(opened.fd), opened.may_block)),
+        fd_(share(std::move(opened.fd), opened.medium)),
         size_(opened.size),
         start_(opened.start),
-        calls_(loop, *opened.load, opened.may_block) {}
+        calls_(loop, *opened.load, opened.medium) {}
 
   uint64_t size() const override { return size_; }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kThreadsPerFile = 32;
 // A longer transfer may take several places in a device's queue.
 constexpr uint64_t kBytesPerRequest = 128 * kKiB;
+// At a time, by a loop, to or from a file in memory.
+constexpr size_t kMostCopiedBytes = 256 * kKiB;
 constexpr uint64_t kUsualQueueDepth = 64;
 constexpr uint64_t kGreatestQueueDepth = 4096;
 
@@ -24,7 +26,7 @@ std::shared_ptr<void> add_load(DeviceLoad& load, const FileCall& call) {
   return {&load, [requests](DeviceLoad* of) { of->requests -= requests; }};
 }
 
-ssize_t perform_now(FileCall& call) {
+ssize_t make_call(FileCall& call) {
   const int fd = call.fd->get();
   const iovec buffer{call.buffer.mutable_data(), call.buffer.size()};
   const auto offset = static_cast<off_t>(call.offset);
@@ -41,6 +43,11 @@ ssize_t perform_now(FileCall& call) {
   std::unreachable();
 }
 
+ssize_t perform_now(FileCall& call) {
+  const ssize_t done = make_call(call);
+  return done < 0 ? -errno : done;
+}
+
 }  // namespace
 
 DeviceLoad& DeviceLoad::under(const Descriptor& file) {
@@ -55,27 +62,39 @@ DeviceLoad& DeviceLoad::under(const Descriptor& file) {
   return loads.try_emplace(device_of(status), limit).first->second;
 }
 
-FileCalls::FileCalls(Loop& loop, DeviceLoad& load, bool may_block)
+FileCalls::FileCalls(Loop& loop, DeviceLoad& load, Medium medium)
     : loop_(loop),
       load_(load),
-      may_block_(may_block),
+      medium_(medium),
       threads_(std::make_shared<Semaphore>(kThreadsPerFile)) {}
 
+// A write would wait for the file's lock while a thread has that.
+bool FileCalls::is_short_copy(const FileCall& call) const {
+  return medium_ == Medium::kMemory && call.buffer.size() <= kMostCopiedBytes &&
+         (call.kind == FileCall::Kind::kRead || threads_->held() == 0);
+}
+
 Task<ssize_t> FileCalls::perform(FileCall call) {
+  if (is_short_copy(call)) {
+    const ssize_t result = perform_now(call);
+    copied_ += call.buffer.size() + kBlockBytes;
+    if (copied_ > kMostCopiedBytes) {
+      copied_ = 0;
+      co_await loop_.sleep(0ns);
+    }
+    co_return result;
+  }
   // Pinning and mapping the pages of a larger transfer would hold up the loop.
   constexpr size_t kMaxInlineBytes = kMiB;
   call.load = add_load(load_, call);
-  if (!may_block_ && call.kind != FileCall::Kind::kSync && call.buffer.size() <= kMaxInlineBytes &&
-      load_.requests <= load_.limit) {
+  if (medium_ == Medium::kDrive && call.kind != FileCall::Kind::kSync &&
+      call.buffer.size() <= kMaxInlineBytes && load_.requests <= load_.limit) {
     const ssize_t result = co_await loop_.driver().try_transfer(call);
     // The last two come from a file system that cannot promise that for writes to its page cache.
     if (result != -EAGAIN && result != -EOPNOTSUPP && result != -EINVAL) co_return result;
   }
   const auto result = std::make_shared<ssize_t>();
-  co_await on_a_thread([result, call = std::move(call)]() mutable {
-    const ssize_t done = perform_now(call);
-    *result = done < 0 ? -errno : done;
-  });
+  co_await on_a_thread([result, call = std::move(call)]() mutable { *result = perform_now(call); });
   co_return *result;
 }
 

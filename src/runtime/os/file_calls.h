@@ -22,10 +22,15 @@ struct DeviceLoad {
   std::atomic<uint64_t> requests = 0;
 };
 
+enum class Medium : uint8_t {
+  kDrive,
+  kMayBlock,  // the file system cannot refuse to wait, as FUSE cannot
+  kMemory,    // a transfer is a copy, and a short one costs less than to wake a thread
+};
+
 class FileCalls {
  public:
-  // `may_block` if the file system cannot refuse to wait.
-  FileCalls(Loop& loop, DeviceLoad& load, bool may_block);
+  FileCalls(Loop& loop, DeviceLoad& load, Medium medium);
 
   // A count of bytes, or a negated errno.
   Task<ssize_t> perform(FileCall call);
@@ -33,9 +38,12 @@ class FileCalls {
   Task<> on_a_thread(std::function<void()> work);
 
  private:
+  bool is_short_copy(const FileCall& call) const;
+
   Loop& loop_;
   DeviceLoad& load_;
-  bool may_block_;
+  Medium medium_;
+  size_t copied_ = 0;  // by the loop, since it last looked at its sockets for this file's sake
   std::shared_ptr<Semaphore> threads_;  // shared with the calls, which may outlive the file
 };
 

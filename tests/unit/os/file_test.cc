@@ -72,6 +72,26 @@ LOOP_TEST(Files, TakeMoreRequestsInATurnThanTheRingHolds) {
   EXPECT_EQ(std::ranges::count(blocks, Bytes::zeros(kBlockBytes)), kReads);
 }
 
+Task<> count_turns(Env& env, int& turns) {
+  for (;; ++turns) co_await env.sleep(0ns);
+}
+
+// A short transfer wakes no thread, and a long run of them does not keep the loop from its sockets.
+LOOP_TEST(Files, InMemoryAreCopiedByTheLoopALittleAtATime) {
+  const ScratchDirectory directory("/dev/shm");
+  const auto file = co_await env.open(directory / "file", kMiB);
+  int turns = 0;
+  TaskGroup counting(env);
+  counting.spawn(count_turns(env, turns));
+  co_await env.yield();
+  const Bytes bytes = noise(kBlockBytes, 1);
+  co_await file->write(0, bytes, Durability::kOnReturn);
+  EXPECT_TRUE(co_await file->read(0, kBlockBytes) == bytes);
+  EXPECT_EQ(turns, 0);
+  for (int i = 0; i < 1000; ++i) co_await file->read(0, kBlockBytes);
+  EXPECT_GE(turns, 10);
+}
+
 bool is_cached(const Descriptor& fd) {
   void* page = mmap(nullptr, kBlockBytes, PROT_READ, MAP_SHARED, fd.get(), 0);
   uint8_t state = 0;

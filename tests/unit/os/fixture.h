@@ -15,7 +15,9 @@ namespace millpond::os {
 // Removed with all that it holds.
 class ScratchDirectory {
  public:
-  ScratchDirectory() : path_(std::filesystem::temp_directory_path() / "millpond-XXXXXX") {
+  explicit ScratchDirectory(
+      const std::filesystem::path& within = std::filesystem::temp_directory_path())
+      : path_(within / "millpond-XXXXXX") {
     CHECK(mkdtemp(path_.data()) != nullptr);
   }
   ScratchDirectory(const ScratchDirectory&) = delete;
