@@ -5,7 +5,6 @@
 #include <pthread.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/prctl.h>
 #include <sys/random.h>
 #include <unistd.h>
 
@@ -80,14 +79,6 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     tasks.spawn(open_mail());
     tasks.spawn(record(main(*this), outcome));
     if (stop != nullptr) tasks.spawn(record(until_rung(*driver_, *stop), outcome));
-    // A trial: a busy log sleeps where no message can wake it, and then takes all that have come.
-    std::array<char, 16> name{};
-    pthread_getname_np(pthread_self(), name.data(), name.size());
-    const char* trial = getenv("TRIAL_NAP");
-    const bool naps = trial != nullptr && std::string_view(name.data()).starts_with("log");
-    const Duration nap = naps ? 1us * atoi(trial) : 0us;
-    if (naps) prctl(PR_SET_TIMERSLACK, 1000);
-    Duration usual_sleep = 4 * nap;
     for (Time due = kNever;;) {
       const Time woken = now();
       if (due < woken) waits().note({.queue = Queue::kWaking, .began = due, .ended = woken});
@@ -98,22 +89,7 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
       waits().note({.queue = Queue::kThread, .began = woken, .ended = done});
       strain_.watch(done, polled_);
       due = std::max(next_deadline(), done);
-      if (poll(done)) continue;
-      if (nap > 0ns) {
-        driver_->turn(done);
-        if (has_ready()) continue;
-        if (usual_sleep < nap && next_deadline() > done + nap) {
-          const timespec length{.tv_nsec = nap.count()};
-          nanosleep(&length, nullptr);
-          driver_->turn(done);
-          if (has_ready()) {
-            usual_sleep += (nap / 2 - usual_sleep) / 16;
-            continue;
-          }
-        }
-      }
-      driver_->turn(next_deadline());
-      if (nap > 0ns) usual_sleep += (std::min(now() - done, 4 * nap) - usual_sleep) / 16;
+      if (!poll(done)) driver_->turn(next_deadline());
     }
   }
   if (outcome.exception) std::rethrow_exception(outcome.exception);
