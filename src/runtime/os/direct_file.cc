@@ -59,10 +59,8 @@ Opened measure(Descriptor fd, const std::string& path) {
   fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NOATIME);
   const Medium medium = medium_of(fd, size);
   DeviceLoad& load = DeviceLoad::under(fd);
-  return {.fd = std::move(fd),
-          .size = round_down(size, kBlockBytes),
-          .medium = medium,
-          .load = &load};
+  return {
+      .fd = std::move(fd), .size = round_down(size, kBlockBytes), .medium = medium, .load = &load};
 }
 
 void create_if_missing(const std::string& path, uint64_t size) {

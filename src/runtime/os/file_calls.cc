@@ -16,6 +16,7 @@ constexpr uint64_t kThreadsPerFile = 32;
 constexpr uint64_t kBytesPerRequest = 128 * kKiB;
 // At a time, by a loop, to or from a file in memory.
 constexpr size_t kMostCopiedBytes = 256 * kKiB;
+constexpr size_t kMostCopiedInATurn = kMiB;
 constexpr uint64_t kUsualQueueDepth = 64;
 constexpr uint64_t kGreatestQueueDepth = 4096;
 
@@ -26,7 +27,7 @@ std::shared_ptr<void> add_load(DeviceLoad& load, const FileCall& call) {
   return {&load, [requests](DeviceLoad* of) { of->requests -= requests; }};
 }
 
-ssize_t make_call(FileCall& call) {
+ssize_t perform_now(FileCall& call) {
   const int fd = call.fd->get();
   const iovec buffer{call.buffer.mutable_data(), call.buffer.size()};
   const auto offset = static_cast<off_t>(call.offset);
@@ -43,8 +44,13 @@ ssize_t make_call(FileCall& call) {
   std::unreachable();
 }
 
-ssize_t perform_now(FileCall& call) {
-  const ssize_t done = make_call(call);
+// In memory there is nothing to sync.
+ssize_t copy_now(FileCall& call) {
+  const int fd = call.fd->get();
+  const auto offset = static_cast<off_t>(call.offset);
+  const ssize_t done = call.kind == FileCall::Kind::kRead
+                           ? pread(fd, call.buffer.mutable_data(), call.buffer.size(), offset)
+                           : pwrite(fd, call.buffer.data(), call.buffer.size(), offset);
   return done < 0 ? -errno : done;
 }
 
@@ -68,21 +74,25 @@ FileCalls::FileCalls(Loop& loop, DeviceLoad& load, Medium medium)
       medium_(medium),
       threads_(std::make_shared<Semaphore>(kThreadsPerFile)) {}
 
-// A write would wait for the file's lock while a thread has that.
-bool FileCalls::is_short_copy(const FileCall& call) const {
-  return medium_ == Medium::kMemory && call.buffer.size() <= kMostCopiedBytes &&
-         (call.kind == FileCall::Kind::kRead || threads_->held() == 0);
+// A write would wait for the file's lock while a thread has that. As for a drive, only a loop on
+// io_uring makes any transfer itself.
+bool FileCalls::is_left_to_loop(const FileCall& call) const {
+  return medium_ == Medium::kMemory && loop_.backend() == Backend::kIoUring &&
+         call.kind != FileCall::Kind::kSync && call.buffer.size() <= kMostCopiedBytes &&
+         (call.kind == FileCall::Kind::kRead || threads_->held() == 0) &&
+         copied_ < kMostCopiedInATurn;
+}
+
+Task<> FileCalls::forget_copies_next_turn() {
+  co_await loop_.sleep(0ns);
+  copied_ = 0;
 }
 
 Task<ssize_t> FileCalls::perform(FileCall call) {
-  if (is_short_copy(call)) {
-    const ssize_t result = perform_now(call);
-    copied_ += call.buffer.size() + kBlockBytes;
-    if (copied_ > kMostCopiedBytes) {
-      copied_ = 0;
-      co_await loop_.sleep(0ns);
-    }
-    co_return result;
+  if (is_left_to_loop(call)) {
+    copied_ += call.buffer.size();
+    if (copied_ > kMostCopiedInATurn / 4 && tasks_.empty()) tasks_.spawn(forget_copies_next_turn());
+    co_return copy_now(call);
   }
   // Pinning and mapping the pages of a larger transfer would hold up the loop.
   constexpr size_t kMaxInlineBytes = kMiB;
@@ -94,7 +104,10 @@ Task<ssize_t> FileCalls::perform(FileCall call) {
     if (result != -EAGAIN && result != -EOPNOTSUPP && result != -EINVAL) co_return result;
   }
   const auto result = std::make_shared<ssize_t>();
-  co_await on_a_thread([result, call = std::move(call)]() mutable { *result = perform_now(call); });
+  co_await on_a_thread([result, call = std::move(call)]() mutable {
+    const ssize_t done = perform_now(call);
+    *result = done < 0 ? -errno : done;
+  });
   co_return *result;
 }
 

@@ -1,8 +1,9 @@
 // The system calls on one open file, made so that its drive can hang and hold up nothing else.
 //
-// The loop starts only the transfers that need not wait. All others go to its blocking threads, of
-// which one file can take only a few. io_uring's own workers will not do: they are few, and they
-// take the writes to different files one at a time if their inodes have the same hash.
+// The loop starts only the transfers that need not wait, and makes the short ones of a file in
+// memory. All others go to its blocking threads, of which one file can take only a few. io_uring's
+// own workers will not do: they are few, and they take the writes to different files one at a time
+// if their inodes have the same hash.
 #pragma once
 
 #include <atomic>
@@ -38,13 +39,15 @@ class FileCalls {
   Task<> on_a_thread(std::function<void()> work);
 
  private:
-  bool is_short_copy(const FileCall& call) const;
+  bool is_left_to_loop(const FileCall& call) const;
+  Task<> forget_copies_next_turn();
 
   Loop& loop_;
   DeviceLoad& load_;
   Medium medium_;
-  size_t copied_ = 0;  // by the loop, since it last looked at its sockets for this file's sake
   std::shared_ptr<Semaphore> threads_;  // shared with the calls, which may outlive the file
+  size_t copied_ = 0;                   // by the loop, since a turn last began afresh
+  TaskGroup tasks_{loop_};
 };
 
 }  // namespace millpond::os

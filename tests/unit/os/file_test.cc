@@ -6,6 +6,7 @@
 
 #include "runtime/os/descriptor.h"
 #include "runtime/os/files.h"
+#include "runtime/os/loop.h"
 #include "unit/os/fixture.h"
 
 namespace millpond::os {
@@ -87,9 +88,9 @@ LOOP_TEST(Files, InMemoryAreCopiedByTheLoopALittleAtATime) {
   const Bytes bytes = noise(kBlockBytes, 1);
   co_await file->write(0, bytes, Durability::kOnReturn);
   EXPECT_TRUE(co_await file->read(0, kBlockBytes) == bytes);
-  EXPECT_EQ(turns, 0);
+  EXPECT_EQ(turns == 0, Loop::of(env).backend() == Backend::kIoUring);
   for (int i = 0; i < 1000; ++i) co_await file->read(0, kBlockBytes);
-  EXPECT_GE(turns, 10);
+  EXPECT_GE(turns, 3);
 }
 
 bool is_cached(const Descriptor& fd) {
