@@ -16,8 +16,9 @@ constexpr Duration kRoundsOverlapAfter = 20ms;
 
 Confirmations::Confirmations(Links& links, rpc::Network& network)
     : links_(links), network_(network) {
-  network_.notices().on(log::kConfirmed,
-                        [this](const auto& /*from*/, const Bytes& message) { on_answer(message); });
+  network_.notices().on(log::kConfirmed, [this](const auto& /*from*/, const Bytes& message) {
+    on_answer(log::Confirmation::decode(message));
+  });
   tasks_.spawn(run());
 }
 
@@ -50,31 +51,38 @@ void Confirmations::begin_round(Time now, bool of_all) {
     log.next.head = {.asker = id_,
                      .renewal = round_,
                      .asked_at_ns = now.time_since_epoch().count(),
-                     .node = node};
-    log.connection->notify_bytes(log::kConfirm.id, log.next.encode(), {});
+                     .node = node,
+                     .polls = network_.env().polls_until() > now};
+    if (links_.directory().view().level() >= cluster::kConfirmationsLevel) {
+      log.connection->notify_bytes(log::kConfirm.id, log.next.encode(), {});
+    } else {
+      tasks_.spawn(call(links_.to(node), log.next));
+    }
     log.next.disks.erase(log.next.disks.begin(), log.next.disks.end());
   }
+}
+
+Task<> Confirmations::call(std::shared_ptr<NodeLink> link, log::Confirmation asked) {
+  const Result<log::Confirmation> answer =
+      co_await attempt(link->confirm_by_call(std::move(asked)));
+  if (answer) on_answer(*answer);
 }
 
 bool Confirmations::add_to_round(DiskId disk, Time now, bool of_all) {
   const auto found = links_.holders().find(disk);
   if (found == links_.holders().end()) return false;
   const LeaseHolder& holder = *found->second;
-  const bool takes_notices = links_.directory().view().level() >= cluster::kConfirmationsLevel;
-  const auto can_ask = [&](const NodeLink* link) {
-    return takes_notices && link->renewing_on() != nullptr;
-  };
   const auto copies = static_cast<size_t>(links_.copies());
   const LeaseHolder::Logs all = holder.logs();
   LeaseHolder::Logs chosen;
   for (NodeLink* link : all) {
-    if (chosen.size() < copies && can_ask(link) && link->alive() &&
+    if (chosen.size() < copies && link->renewing_on() != nullptr && link->alive() &&
         !logs_[link->node()].standing.is_avoided(now) && !link->lagging(now, links_.hedge_delay()))
       chosen.push_back(link);
   }
   size_t asked = 0;
   for (NodeLink* link : of_all || chosen.size() < copies ? all : chosen) {
-    if (!can_ask(link)) {
+    if (link->renewing_on() == nullptr) {
       link->renew_now();
       continue;
     }
@@ -98,8 +106,8 @@ void Confirmations::end_late_round(Time now, bool was_of_all) {
   unconfirmed_.clear();
 }
 
-void Confirmations::on_answer(const Bytes& message) {
-  const auto [head, disks] = log::Confirmation::decode(message);
+void Confirmations::on_answer(const log::Confirmation& answer) {
+  const auto& [head, disks] = answer;
   NodeLink* link = links_.find(head.node);
   if (head.asker != id_ || link == nullptr) return;
   if (std::string_view(head.boot.data(), head.boot.size()) != link->boot())

@@ -42,10 +42,11 @@ class Confirmations {
 
   Task<> run();
   void begin_round(Time now, bool of_all);
+  Task<> call(std::shared_ptr<NodeLink> link, log::Confirmation asked);
   // Whether enough logs were asked for the round to confirm the disk.
   bool add_to_round(DiskId disk, Time now, bool of_all);
   void end_late_round(Time now, bool was_of_all);
-  void on_answer(const Bytes& message);
+  void on_answer(const log::Confirmation& answer);
   void note_time(Log& log, const log::Confirmation::Head& head);
 
   Links& links_;

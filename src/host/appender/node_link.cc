@@ -20,10 +20,10 @@ constexpr double kLaterThanRivalBy = 4;
 constexpr double kUsualLateShareIfCrowded = 0.06;
 constexpr Duration kBetweenRefusedAsks = 20ms;
 
-void add_ownership(pb::RenewRequest& request, DiskId disk, const LeaseHolder& holder) {
+void add_ownership(pb::RenewRequest& request, DiskId disk, uint32_t term) {
   pb::Ownership& ownership = *request.add_disks();
   ownership.set_disk(disk);
-  ownership.set_term(holder.term());
+  ownership.set_term(term);
 }
 
 }  // namespace
@@ -160,6 +160,20 @@ Task<> NodeLink::keep_asking_for_room() {
   }
 }
 
+Task<log::Confirmation> NodeLink::confirm_by_call(log::Confirmation asked) {
+  pb::RenewRequest request = empty_request();
+  for (const log::Confirmation::Disk& disk : asked.disks)
+    add_ownership(request, disk.id, disk.term);
+  const pb::RenewReply reply = co_await call(request);
+  std::ranges::copy(reply.boot(), asked.head.boot.begin());
+  for (const pb::Ownership& fenced : reply.fenced()) {
+    for (log::Confirmation::Disk& disk : asked.disks) {
+      if (disk.id == fenced.disk()) disk.is_fenced = 1;
+    }
+  }
+  co_return asked;
+}
+
 // A log takes these from every request.
 pb::RenewRequest NodeLink::empty_request() const {
   pb::RenewRequest request;
@@ -201,7 +215,7 @@ Task<> NodeLink::renew() {
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
   for (const auto& [disk, holder] : shared_.holders) {
     if (!holder->uses(*this)) continue;
-    add_ownership(request, disk, *holder);
+    add_ownership(request, disk, holder->term());
     if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
   const Lease lease = Lease::asked(env().now(), ++shared_.renewals);

@@ -14,6 +14,7 @@
 #include "host/appender/log_room.h"
 #include "host/appender/window.h"
 #include "protocol/cluster/directory.h"
+#include "protocol/log/confirmation.h"
 #include "runtime/io/standing.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
@@ -82,6 +83,8 @@ class NodeLink {
   bool append(ByteSpan preamble, const Bytes& rest, size_t records, bool is_light);
   void release(const pb::Release& release) { line_.release(release); }
   void renew_now();
+  // Has it answered by a renewal of those disks alone, as any release can.
+  Task<log::Confirmation> confirm_by_call(log::Confirmation asked);
   // The connection of its renewals, while that is open.
   rpc::Connection* renewing_on() const {
     return renewing_on_ && renewing_on_->is_open() ? renewing_on_.get() : nullptr;

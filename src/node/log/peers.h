@@ -28,6 +28,7 @@ class Peers {
   // The reference lasts until the next call.
   const std::shared_ptr<Peer>& of(const std::shared_ptr<rpc::Connection>& connection);
   void acknowledge(const std::shared_ptr<Peer>& peer, const log::Ack& ack);
+  SerialWriter& serial_writer() { return serial_writer_; }
 
  private:
   Task<> send_acks(Env& env);

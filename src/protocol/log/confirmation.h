@@ -22,6 +22,7 @@ struct Confirmation {
     uint64_t renewal = 0;
     int64_t asked_at_ns = 0;
     NodeId node = 0;
+    uint64_t polls = 0;  // 1 if the loop does, for a client that reads one at a time
     std::array<char, kBootIdBytes> boot{};
   };
   struct Disk {

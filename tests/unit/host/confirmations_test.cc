@@ -1,6 +1,11 @@
 // What confirming a read costs, and which answers of the logs count for it.
 #include "protocol/log/confirmation.h"
+#include "protocol/cluster/level.h"
+#include "protocol/meta/keys.h"
+#include "sim/cluster/audit.h"
+#include "sim/cluster/tool.h"
 #include "unit/host/site.h"
+#include "unit/keys/plan.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -8,20 +13,20 @@ namespace {
 
 using log::Confirmation;
 
+std::optional<Confirmation> as_confirmation(const Bytes& message) {
+  try {
+    return Confirmation::decode(message);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 class Confirming : public Site {
  protected:
   Confirming() {
     client->write(0, 1);
     EXPECT_EQ(client->read(0), 1);
     world.run_for(1s);
-  }
-
-  static std::optional<Confirmation> as_confirmation(const Bytes& message) {
-    try {
-      return Confirmation::decode(message);
-    } catch (const Error&) {
-      return std::nullopt;
-    }
   }
 
   void count_notices() {
@@ -133,6 +138,64 @@ TEST_P(Confirming, AnAnswerToAnotherLoopConfirmsNothing) {
 
 TEST_P(Confirming, AnAnswerForAnotherTermConfirmsNothing) {
   expect_no_read_by([](Confirmation& answer) { ++answer.disks[0].term; });
+}
+
+// A node of 0.8.4 would ignore the notice, and each read would wait for a regular renewal.
+TEST(ConfirmingInAnUpgrade, IsByACallThatNamesOnlyTheDisksThatWait) {
+  sim::World world(1);
+  sim::Plan plan = keys::make_plan(/*nodes=*/3, /*managers=*/1);
+  plan.confirm_reads = true;
+  sim::Stage stage(world, plan);
+  sim::hold_back_upgrade(stage, cluster::kOldestLevel);
+  world.run_for(10s);
+  std::vector<std::unique_ptr<Client>> clients;
+  const auto add_disk = [&] {
+    pb::CreateDiskRequest request;
+    request.set_name(fmt::format("d{}", clients.size()));
+    request.set_size(kMiB);
+    world.run(stage.process, stage.admin.call(admin::kCreateDisk, request));
+    const std::string host = sim::Cluster::host_name(0);
+    const std::string name =
+        world.run(stage.process, sim::name_for_tool(stage, request.name(), host, sim::kOldProgram));
+    auto stream = world.run(stage.process,
+                            world.wires().connect(stage.process, sim::Cluster::socket_of(host)));
+    clients.push_back(std::make_unique<Client>(
+        stage, world.run(stage.process, sim::NbdClient::open(std::move(stream), name, true))));
+    clients.back()->write(0, 1);
+  };
+  const auto bytes_for_reads = [&] {
+    uint64_t bytes = 0;
+    const std::vector<sim::Member*> nodes = stage.cluster.members(sim::Role::kNode);
+    for (sim::Member* node : nodes) {
+      node->process.on_received = [&](const Bytes& message) {
+        EXPECT_FALSE(as_confirmation(message));
+        bytes += message.size();
+      };
+    }
+    for (int i = 0; i < 200; ++i) EXPECT_TRUE(clients[0]->succeeds(clients[0]->send_read(0), 5ms));
+    for (sim::Member* node : nodes) node->process.on_received = nullptr;
+    return bytes;
+  };
+  add_disk();
+  const uint64_t alone = bytes_for_reads();
+  while (clients.size() < 30) add_disk();
+  EXPECT_LT(bytes_for_reads(), 2 * alone);
+
+  // The logs alone tell the host that it has lost the disk.
+  sim::Process& host = stage.cluster.members(sim::Role::kHost)[0]->process;
+  host.pause();
+  host.set_drift(-0.999);
+  pb::SurveyRequest survey;
+  for (const pb::Disk& disk : stage.cluster.store().records(meta::disks())) {
+    survey.mutable_successor()->set_disk(disk.id());
+    survey.mutable_successor()->set_term(disk.term() + 1);
+    if (disk.name() != "d0") continue;
+    for (const pb::Node& node : stage.cluster.store().records(meta::nodes()))
+      world.run(stage.process, stage.network.peer(node.log_address()).call(log::kSurvey, survey, 5s));
+  }
+  host.set_drift(0);
+  host.resume();
+  EXPECT_FALSE(clients[0]->succeeds(clients[0]->send_read(0), 1s));
 }
 
 }  // namespace
