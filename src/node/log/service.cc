@@ -66,9 +66,8 @@ class Service::State {
 
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
-  void append_run(const ConnectionPtr& from, const Bytes& message);
-  void store(bool packed, const ConnectionPtr& from, std::string_view boot, log::Record record);
-  std::optional<Verdict> judge(std::string_view boot, const log::RecordHeader& header) const;
+  uint64_t store(bool packed, const std::shared_ptr<Peer>& peer, log::Record record);
+  std::optional<Verdict> judge(std::string_view boot, DiskId disk, uint32_t term) const;
   bool has_had_its_part(SessionId session, uint64_t bytes) const;
   bool may_release(const rpc::Connection& from, DiskId disk) const;
   void answer_or_overflow(std::span<const Append> appends, Verdict verdict);
@@ -133,7 +132,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       wiper_(env_, storage_->device, storage_->space, writer_, compactor_),
       lending_(options_.lender, env_, storage_->lender) {
   router_.on(log::kAppend, std::bind_front(&State::append, this, false));
-  router_.on(log::kAppendRun, std::bind_front(&State::append_run, this));
+  router_.on(log::kAppendRun, std::bind_front(&State::append, this, false));
   router_.on(log::kAppendPacked, std::bind_front(&State::append, this, true));
   router_.on(log::kRenew, std::bind_front(&State::renew, this));
   router_.on(log::kConfirm, std::bind_front(&State::confirm, this));
@@ -189,58 +188,64 @@ bool Service::State::has_had_its_part(SessionId session, uint64_t bytes) const {
          sessions_.has_rival(session, env_.now());
 }
 
-// The answer to an append that is not to be written.
-std::optional<Verdict> Service::State::judge(std::string_view boot,
-                                             const log::RecordHeader& header) const {
+// The answer to all of that term's appends, if none is to be written.
+std::optional<Verdict> Service::State::judge(std::string_view boot, DiskId disk,
+                                             uint32_t term) const {
   if (boot != options_.boot) return Verdict::kWrongBoot;
-  if (fences_.is_fenced(header.disk, log::term_of(header.epoch))) return Verdict::kFenced;
+  if (fences_.is_fenced(disk, term)) return Verdict::kFenced;
   if (!writer_.failure().empty()) return Verdict::kFailed;
-  const Entry* held = index_.find(header.disk, header.epoch, header.seq);
-  if (held != nullptr && !held->lost) {
-    probe("log.duplicate");
-    return Verdict::kDurable;
-  }
   return std::nullopt;
 }
 
+// The records of a run are of one disk and term, but a host is not trusted for that.
 void Service::State::append(bool packed, const ConnectionPtr& from, const Bytes& message) {
   if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
+  const std::shared_ptr<Peer> peer = peers_.of(from);
+  uint64_t& unreleased = reservations_.unreleased(peer->session, env_.now());
+  std::optional<std::pair<DiskId, uint32_t>> judged;
+  std::optional<Verdict> refusal;
   Bytes rest = message.slice(log::kBootIdBytes);
-  store(packed, from, message.text().substr(0, log::kBootIdBytes),
-        packed ? log::packed_record(rest) : log::take_record(rest));
+  do {
+    log::Record record =
+        packed ? log::packed_record(std::exchange(rest, {})) : log::take_record(rest);
+    const log::RecordHeader& header = record.header;
+    const std::pair owner(header.disk, log::term_of(header.epoch));
+    if (std::exchange(judged, owner) != owner) {
+      require_grant(*from, owner.first, owner.second);
+      refusal = judge(message.text().substr(0, log::kBootIdBytes), owner.first, owner.second);
+    }
+    if (refusal) {
+      peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *refusal});
+    } else {
+      unreleased += store(packed, peer, std::move(record));
+    }
+  } while (!rest.empty());
 }
 
-void Service::State::append_run(const ConnectionPtr& from, const Bytes& message) {
-  if (message.size() < log::kBootIdBytes) throw Error(Code::kDamaged, "an append is cut short");
-  for (Bytes rest = message.slice(log::kBootIdBytes); !rest.empty();) {
-    store(false, from, message.text().substr(0, log::kBootIdBytes), log::take_record(rest));
-  }
-}
-
-void Service::State::store(bool packed, const ConnectionPtr& from, std::string_view boot,
-                           log::Record record) {
+// Gives the bytes that the record will take in the log.
+uint64_t Service::State::store(bool packed, const std::shared_ptr<Peer>& peer, log::Record record) {
   const log::RecordHeader& header = record.header;
-  require_grant(*from, header.disk, log::term_of(header.epoch));
-  const std::shared_ptr<Peer>& peer = peers_.of(from);
-  if (const auto verdict = judge(boot, header)) {
-    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, *verdict});
-    return;
+  const Entry* held = index_.find(header.disk, header.epoch, header.seq);
+  if (held != nullptr && !held->lost) {
+    probe("log.duplicate");
+    peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kDurable});
+    return 0;
   }
   const bool is_recopied = header.mark == header.seq;
   const bool is_write = header.recovery == 0 && header.kind != log::Kind::kZero && !is_recopied;
   if (is_write && has_had_its_part(peer->session, peer->bytes_since_manager)) {
     probe("log.host_had_its_part");
     peers_.acknowledge(peer, {header.disk, header.epoch, header.seq, Verdict::kFull});
-    return;
+    return 0;
   }
   const Claim claim = header.seq == header.mark + 1 ? Claim::kFront : Claim::kOrdinary;
   Listing listing = Listing::of(header);
   if (packed) listing.entry.packed_sectors = record.data.size() / kSectorBytes;
   peer->bytes_since_manager += listing.stored_bytes();
-  reservations_.unreleased(peer->session, env_.now()) += listing.stored_bytes();
   if (listing.entry.pieces) storage_->device.expect_pieces();
   writer_.submit(
       {listing, std::move(record.data), header.recovery != 0 ? Claim::kRecovery : claim, peer});
+  return listing.stored_bytes();
 }
 
 void Service::State::answer_or_overflow(std::span<const Append> appends, Verdict verdict) {
@@ -371,6 +376,9 @@ void Service::State::confirm(const ConnectionPtr& from, const Bytes& message) {
     is_fenced = fences_.grant(disk, term, now, /*confirms_reads=*/true) ? 0 : 1;
   }
   std::ranges::copy(options_.boot, confirmation.head.boot.begin());
+  if (!confirmation.disks.empty())
+    peers_.serial_writer().note_answer(env_, confirmation.disks[0].id,
+                                       confirmation.head.polls != 0);
   from->notify_bytes(log::kConfirmed.id, confirmation.encode(), {});
 }
 

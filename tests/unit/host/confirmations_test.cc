@@ -1,6 +1,6 @@
 // What confirming a read costs, and which answers of the logs count for it.
-#include "protocol/log/confirmation.h"
 #include "protocol/cluster/level.h"
+#include "protocol/log/confirmation.h"
 #include "protocol/meta/keys.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/tool.h"
@@ -191,7 +191,8 @@ TEST(ConfirmingInAnUpgrade, IsByACallThatNamesOnlyTheDisksThatWait) {
     survey.mutable_successor()->set_term(disk.term() + 1);
     if (disk.name() != "d0") continue;
     for (const pb::Node& node : stage.cluster.store().records(meta::nodes()))
-      world.run(stage.process, stage.network.peer(node.log_address()).call(log::kSurvey, survey, 5s));
+      world.run(stage.process,
+                stage.network.peer(node.log_address()).call(log::kSurvey, survey, 5s));
   }
   host.set_drift(0);
   host.resume();

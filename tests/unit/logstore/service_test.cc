@@ -139,6 +139,20 @@ TEST_F(ServiceTest, ASurveyFencesEarlierTermsOfThatDiskOnly) {
   EXPECT_EQ(renew(1, 3).fenced_size(), 0);
 }
 
+TEST_F(ServiceTest, ARunCarriesNoRecordPastAFence) {
+  survey(2, 2);
+  log::Record run = make_record({.disk = 1}, kBlockBytes);
+  for (const Name name : {Name{.disk = 2}, Name{.disk = 1, .seq = 2}}) {
+    const log::Record next = make_record(name, kBlockBytes);
+    run.data = flatten({run.data, Bytes::copy(bytes_of(next.header)), next.data});
+  }
+  send(run);
+  world.run_for(1s);
+  EXPECT_EQ(verdicts, (std::map<Name, Verdict>{{{.disk = 1}, Verdict::kDurable},
+                                               {{.disk = 1, .seq = 2}, Verdict::kDurable},
+                                               {{.disk = 2}, Verdict::kFenced}}));
+}
+
 TEST_F(ServiceTest, ASurveyWaitsForAcceptedAppends) {
   drive().write_latency = {50ms, 50ms};
   send(make_record({.seq = 1}, kBlockBytes));
