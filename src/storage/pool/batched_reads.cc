@@ -61,7 +61,7 @@ Task<> Client::State::fetch_turn() {
 }
 
 Task<> Client::State::fetch_all(CachedReader::Loads loads, Sharers sharers) {
-  if (loads.size() == 1) co_return co_await fetch_alone(loads.front());
+  if (loads.size() == 1) co_return co_await fetch_alone(std::move(loads.front()));
   const auto longer = std::ranges::stable_partition(
       loads,
       [](const std::unique_ptr<CachedReader::Load>& load) { return load->step().is_valid(); });
@@ -69,17 +69,20 @@ Task<> Client::State::fetch_all(CachedReader::Loads loads, Sharers sharers) {
   const size_t batched = shorter > 1 ? shorter : 0;
   std::vector<Task<>> tasks;
   if (batched > 0) tasks.push_back(fetch_together(std::span(loads).first(batched), sharers));
-  for (auto& load : std::span(loads).subspan(batched)) tasks.push_back(fetch_alone(load));
+  for (auto& load : std::span(loads).subspan(batched)) {
+    tasks.push_back(fetch_alone(std::move(load)));
+  }
   co_await run_all(peers.env(), std::move(tasks), kLoneLoadsAtOnce);
 }
 
-Task<> Client::State::fetch_alone(std::unique_ptr<CachedReader::Load>& load) {
+Task<> Client::State::fetch_alone(std::unique_ptr<CachedReader::Load> load) {
+  if (!load->is_awaited()) co_return load.reset();
+  ++counts.requests;
   Unpacking unpacking;
-  if (load->is_awaited()) {
-    ++counts.requests;
-    unpacking.add(load->step(), co_await copies.try_read(load->step().address, load->step().count));
-  }
-  co_await hand_over(std::move(unpacking), {&load, 1});
+  unpacking.add(load->step(), co_await copies.try_read(load->step().address, load->step().count));
+  CachedReader::Loads one;
+  one.push_back(std::move(load));
+  co_await hand_over(std::move(unpacking), std::move(one));
 }
 
 Task<> Client::State::fetch_together(std::span<std::unique_ptr<CachedReader::Load>> loads,
@@ -88,9 +91,10 @@ Task<> Client::State::fetch_together(std::span<std::unique_ptr<CachedReader::Loa
   std::vector<Step> steps;
   steps.reserve(loads.size());
   for (const auto& load : loads) steps.push_back(load->step());
-  const auto take = [&](std::span<const size_t> indices, std::span<SealedRun> runs) -> Task<> {
+  const auto take = [&](std::span<const size_t> indices, std::span<SealedRun> runs) {
     Unpacking unpacking;
-    absl::InlinedVector<std::unique_ptr<CachedReader::Load>, kSmallBlocks> answered;
+    CachedReader::Loads answered;
+    answered.reserve(indices.size());
     for (const size_t index : indices) {
       SealedRun run = std::move(runs[index]);
       // One read's reply must not keep the answer to others alive.
@@ -100,14 +104,13 @@ Task<> Client::State::fetch_together(std::span<std::unique_ptr<CachedReader::Loa
       unpacking.add(steps[index], std::move(run));
       answered.push_back(std::move(loads[index]));
     }
-    co_await hand_over(std::move(unpacking), answered);
+    return hand_over(std::move(unpacking), std::move(answered));
   };
   co_await copies.try_read_all(steps, sharers, counts.requests, take);
 }
 
 // No read waits here for a key, since those of other disks would wait with it.
-Task<> Client::State::hand_over(Unpacking unpacking,
-                                std::span<std::unique_ptr<CachedReader::Load>> loads) {
+Task<> Client::State::hand_over(Unpacking unpacking, CachedReader::Loads loads) {
   try {
     if (unpacking.try_keys(keys)) {
       if (unpacking.suits_workers(peers.env())) {
@@ -124,7 +127,7 @@ Task<> Client::State::hand_over(Unpacking unpacking,
   } catch (const Error&) {
     probe("pool.fetched_block_refused");
   }
-  for (auto& load : loads) load.reset();
+  loads.clear();
 }
 
 Task<> Client::State::read_part(std::span<const Step> steps, std::span<SealedRuns> found,

@@ -25,9 +25,9 @@ struct Client::State {
   void fetch(Gathering& gathering, Favour favour);
   Task<> fetch_turn();
   Task<> fetch_all(CachedReader::Loads loads, Sharers sharers);
-  Task<> fetch_alone(std::unique_ptr<CachedReader::Load>& load);
+  Task<> fetch_alone(std::unique_ptr<CachedReader::Load> load);
   Task<> fetch_together(std::span<std::unique_ptr<CachedReader::Load>> loads, Sharers sharers);
-  Task<> hand_over(Unpacking unpacking, std::span<std::unique_ptr<CachedReader::Load>> loads);
+  Task<> hand_over(Unpacking unpacking, CachedReader::Loads loads);
   // These fill the places in `found` that are empty, or `wanted`.
   Task<> read_part(std::span<const Step> steps, std::span<SealedRuns> found, Favour favour);
   Task<> read_together(std::span<const Step> steps, std::span<SealedRuns> found,

@@ -25,7 +25,7 @@ class QueuedReads : public Site {
   std::vector<Client::Ticket> send_together() {
     std::vector<Client::Ticket> tickets;
     host(1).pause();
-    for (uint32_t i = 1; i <= kReads; ++i) tickets.push_back(client->send_read(3 * i));
+    for (uint64_t i = 1; i <= kReads; ++i) tickets.push_back(client->send_read(3 * i));
     world.run_for(2ms);
     host(1).resume();
     return tickets;
@@ -52,7 +52,7 @@ TEST_P(QueuedReads, TheMissesOfATurnShareTheirRequestsAndAreCached) {
   host(1).on_received = [&](const Bytes& bytes) { answers += bytes.size() >= kBlockBytes ? 1 : 0; };
   read_together();
   EXPECT_EQ(answers, 2);
-  for (uint32_t i = 1; i <= kReads; ++i) EXPECT_EQ(client->read(3 * i), 1);
+  for (uint64_t i = 1; i <= kReads; ++i) EXPECT_EQ(client->read(3 * i), 1);
   EXPECT_EQ(answers, 2);
 }
 
