@@ -103,7 +103,8 @@ class Rig {
       auto [id, message] = to_pool ? pool_request() : log_request();
       if (input_.rarely()) message = {input_.mangle(flatten(message))};
       if (!to_pool && !log) continue;
-      if (id == log::kAppend.id || id == log::kRelease.id || id == log::kConfirm.id) {
+      if (id == log::kAppend.id || id == log::kAppendRun.id || id == log::kRelease.id ||
+          id == log::kConfirm.id) {
         (*log)->notify_bytes(id, {}, std::move(message));
         co_await client_.env().sleep(300us);
       } else {
@@ -176,8 +177,12 @@ class Rig {
         const log::Confirmation asked{.disks = {{ownership.disk(), ownership.term()}}};
         return {log::kConfirm.id, {asked.encode()}};
       }
-      default:
-        return {log::kAppend.id, append()};
+      default: {
+        Rope message = append();
+        if (!input_.ConsumeBool()) return {log::kAppend.id, message};
+        message.push_back(flatten(append()).slice(log::kBootIdBytes));
+        return {log::kAppendRun.id, message};
+      }
     }
   }
 

@@ -14,21 +14,34 @@ constexpr uint64_t kLeastRunBytesForWorker = 16 * kKiB;
 
 }  // namespace
 
+bool WriteQueue::Run::is_full() const {
+  return bytes >= kFullRunBytes || plain.size() == kMostRunWrites;
+}
+
 bool WriteQueue::try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket) {
   if (!disk_.suits_a_run(data.size())) return false;
   if (tasks_.empty()) tasks_.spawn(keep_answering());
-  if (runs_.empty() || !runs_.back()->is_open || runs_.back()->bytes >= kFullRunBytes ||
-      runs_.back()->plain.size() == kMostRunWrites) {
+  if (runs_.empty() || !runs_.back()->is_open ||
+      (runs_.back()->has_passed && !disk_.turnstile_.writes_are_free())) {
     runs_.push_back(std::make_shared<Run>(disk_.ownership_.key(), disk_.effort(), disk_.use_key(),
                                           disk_.context_.env.now()));
     tasks_.spawn(carry_out(runs_.back()));
   }
   Run& run = *runs_.back();
+  if (run.plain.size() == run.plain.capacity()) {
+    run.plain.reserve(kMostRunWrites);
+    run.writers.reserve(kMostRunWrites);
+  }
   run.bytes += data.size();
+  const Time arrived = run.has_passed ? disk_.context_.env.now() : run.arrived;
   run.writers.push_back({.ticket = ticket,
-                         .request = disk_.meter_.begin_write(run.arrived),
+                         .request = disk_.meter_.begin_write(arrived),
                          .length = static_cast<uint32_t>(data.size())});
   run.plain.push_back(plain_record(offset, std::move(data)));
+  if (run.is_full()) {
+    run.is_open = false;
+    run_closed_.notify_all();
+  }
   return true;
 }
 
@@ -44,20 +57,26 @@ Result<log::Run> WriteQueue::pack(const log::Records& plain, const packing::Key&
 
 // It begins once the connection has handed over all that the turn has brought.
 Task<> WriteQueue::carry_out(std::shared_ptr<Run> run) {
-  run->is_open = false;
   if (!disk_.turnstile_.writes_are_free()) {
+    run->is_open = false;
     co_await disk_.turnstile_.pass(run->plain);
     for (Writer& writer : run->writers) writer.request.note_admitted();
   }
   run->has_passed = true;
+  // It cannot be numbered before those anyway, and fewer runs mean fewer wake-ups and messages.
+  while (run->is_open && runs_on_workers_ > 0) co_await run_closed_.wait();
+  run->is_open = false;
+  if (run->packed) co_return;
   Env& env = disk_.context_.env;
   if (run->bytes < kLeastRunBytesForWorker || !env.is_strained()) {
     run->packed = pack(run->plain, run->key, run->effort);
   } else {
+    ++runs_on_workers_;
     Result<log::Run> packed =
         co_await compute_urgently(env, [plain = run->plain, key = run->key, effort = run->effort] {
           return pack(plain, key, effort);
         });
+    if (--runs_on_workers_ == 0) run_closed_.notify_all();
     if (run->packed) co_return;
     run->packed = std::move(packed);
   }
@@ -67,7 +86,8 @@ Task<> WriteQueue::carry_out(std::shared_ptr<Run> run) {
 void WriteQueue::flush() {
   for (const std::shared_ptr<Run>& run : runs_) {
     if (!run->has_passed || run->packed) continue;
-    probe("disk.run_taken_from_worker");
+    probe("disk.run_flushed");
+    run->is_open = false;
     run->packed = pack(run->plain, run->key, run->effort);
   }
   number_packed();
@@ -131,14 +151,16 @@ Task<> WriteQueue::keep_answering() {
     } catch (const Error& error) {
       numbered_.front().ticket.fail(error);
       numbered_.pop_front();
+      continue;
     }
     const Time now = disk_.context_.env.now();
     const Seq acknowledged = disk_.appender_->acknowledged();
-    for (; !numbered_.empty() && numbered_.front().seq <= acknowledged; numbered_.pop_front()) {
+    do {
       Writer& writer = numbered_.front();
       writer.request.finish(writer.length, now);
       writer.ticket.succeed();
-    }
+      numbered_.pop_front();
+    } while (!numbered_.empty() && numbered_.front().seq <= acknowledged);
   }
 }
 

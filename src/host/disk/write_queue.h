@@ -42,6 +42,8 @@ class WriteQueue {
     bool is_open = true;      // to more writes
     bool has_passed = false;  // the turnstile
     std::optional<Result<log::Run>> packed{};
+
+    bool is_full() const;
   };
 
   static Result<log::Run> pack(const log::Records& plain, const packing::Key& key,
@@ -56,6 +58,8 @@ class WriteQueue {
   std::deque<std::shared_ptr<Run>> runs_;  // that have yet to be numbered
   std::deque<Writer> numbered_;
   Condition run_numbered_;
+  size_t runs_on_workers_ = 0;
+  Condition run_closed_;  // or back from a worker
   TaskGroup tasks_;
 };
 

@@ -27,7 +27,8 @@ std::vector<TailRecord> random_records() {
     const uint64_t sectors = between(1, std::min<uint64_t>(kDiskSectors - first, 30) + 1);
     TailRecord record{.range = {first * kSectorBytes, sectors * kSectorBytes, seq},
                       .zero = between(0, 4) == 0};
-    if (between(0, 2) == 0) record.range = {between(0, kDiskBlocks) * kBlockBytes, kBlockBytes, seq};
+    if (between(0, 2) == 0)
+      record.range = {between(0, kDiskBlocks) * kBlockBytes, kBlockBytes, seq};
     if (!record.zero) {
       record.data = Bytes::allocate(record.range.length);
       for (size_t i = 0; i < record.data.size(); ++i) {

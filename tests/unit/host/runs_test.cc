@@ -10,7 +10,7 @@ namespace {
 
 class Runs : public Site {
  protected:
-  static constexpr uint8_t kWrites = 8;
+  static constexpr uint8_t kWrites = 12;  // a full run
   static constexpr size_t kRunBytes =
       kWrites * (sizeof(log::RecordHeader) + packing::kMostPieceBytes) - sizeof(log::RecordHeader);
 
@@ -53,6 +53,51 @@ TEST_P(Runs, GoToEachLogAsOnePieceOfOneBuffer) {
   EXPECT_EQ(sent[0].data(), sent[1].data());
   host(0).kill();
   expect_all(*open(1), 2);
+}
+
+// Of the client, the host and the logs together, which share the simulation's thread.
+TEST_P(Runs, TakeFewBuffersAndCoroutineFrames) {
+  constexpr uint64_t kMostForAWrite = 19;
+  const auto taken_for_a_write = [&] {
+    uint64_t least = UINT64_MAX;
+    for (uint8_t value = 2; value < 10; ++value) {
+      const uint64_t before = spares::counts().taken;
+      EXPECT_TRUE(client->succeeds(send_run(value)));
+      least = std::min(least, spares::counts().taken - before);
+    }
+    return least / kWrites;
+  };
+  EXPECT_LE(taken_for_a_write(), kMostForAWrite);
+  host(0).slow_path_rate = 1;
+  EXPECT_GT(taken_for_a_write(), kMostForAWrite);
+}
+
+TEST_P(Runs, GatherWhileAWorkerHasTheOneBefore) {
+  use_workers(100ms, 100ms);
+  std::vector<size_t> sent;
+  host(0).on_sent = [&](const Bytes& bytes) {
+    if (bytes.size() >= kBlockBytes) sent.push_back(bytes.size());
+  };
+  send_run(2);
+  Client::Ticket last = 0;
+  for (uint8_t block = 0; block < kWrites; ++block) {
+    world.run_for(2ms);
+    last = client->send_write(block, 3);
+  }
+  ASSERT_TRUE(client->succeeds(last));
+  EXPECT_EQ(sent, std::vector(4, kRunBytes));
+  expect_all(*client, 3);
+}
+
+TEST_P(Runs, ThatGatherAreNotPassedByATrim) {
+  use_workers(1s, 1s);
+  send_run(2);
+  world.run_for(10ms);
+  const Client::Ticket write = client->send_write(0, 3);
+  world.run_for(10ms);
+  ASSERT_TRUE(client->succeeds(client->send_trim(0, kBlockBytes)));
+  ASSERT_TRUE(client->succeeds(write));
+  EXPECT_EQ(client->read(0), 0);
 }
 
 TEST_P(Runs, AreSentAgainRecordByRecord) {
