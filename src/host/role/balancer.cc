@@ -27,8 +27,8 @@ std::vector<Balancer::Move> Balancer::plan(Time now, std::vector<Load> loads) {
   std::erase_if(tries_, [&](const auto& each) { return now > each.second.at + kTriesRemembered; });
   for (size_t i = 0; i < loops_.size(); ++i) {
     Loop& loop = loops_[i];
-    loop.load = std::move(loads[i]);
-    const double share = loop.load.share;
+    const double share = loads[i].share;
+    set_load(loop, std::move(loads[i]));
     loop.busy_rounds = share > options_.busy ? std::min(loop.busy_rounds + 1, kBusyRounds) : 0;
     loop.usual_share += kRoundWeight * (share - loop.usual_share);
     loop.calm_since = loop.usual_share < options_.busy ? std::min(loop.calm_since, now) : kNever;
@@ -42,6 +42,19 @@ std::vector<Balancer::Move> Balancer::plan(Time now, std::vector<Load> loads) {
   }
   for (size_t i = loops_.size() - 1; i > 0 && moves_.empty(); --i) gather(i);
   return std::exchange(moves_, {});
+}
+
+std::vector<Balancer::Move> Balancer::spread(Time now, std::vector<Load> loads, size_t from) {
+  now_ = now;
+  for (size_t i = 0; i < loops_.size(); ++i) set_load(loops_[i], std::move(loads[i]));
+  if (!options_.steer) relieve(from);
+  return std::exchange(moves_, {});
+}
+
+// A disk that is flat out would take a core.
+void Balancer::set_load(Loop& loop, Load load) {
+  load.share = std::max(load.share, static_cast<double>(load.flat_out));
+  loop.load = std::move(load);
 }
 
 void Balancer::steer(size_t from) {

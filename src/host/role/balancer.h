@@ -1,7 +1,9 @@
 // Decides which disks should go to another loop of the host. Pure logic.
 //
-// A busy loop passes its busiest disks on, and so leaves its light ones in peace. Loops that have
-// long been calm are brought together, since fewer make larger batches and renew less often.
+// A busy loop passes its busiest disks on, and so leaves its light ones in peace. A full loop shows
+// one core, whatever its disks want, so those that are flat out are told by their queues. Loops
+// that have long been calm are brought together, since fewer make larger batches and renew less
+// often.
 #pragma once
 
 #include <map>
@@ -19,6 +21,7 @@ class Balancer {
   struct Load {
     double share = 0;                 // of a core
     std::map<DiskId, uint64_t> work;  // of each disk, in any one unit
+    size_t flat_out = 0;              // disks that have kept many quick requests queued
     bool is_usable = true;
   };
   struct Move {
@@ -32,6 +35,8 @@ class Balancer {
 
   // One round. The moves of the last have all ended.
   std::vector<Move> plan(Time now, std::vector<Load> loads);
+  // Between rounds, for a loop that need not wait for the next. The same condition holds.
+  std::vector<Move> spread(Time now, std::vector<Load> loads, size_t from);
   bool is_busy(size_t loop) const { return loops_[loop].busy_rounds >= kBusyRounds; }
 
  private:
@@ -50,6 +55,7 @@ class Balancer {
     Duration patience{};
   };
 
+  static void set_load(Loop& loop, Load load);
   double weight_of(const Loop& loop) const;
   std::optional<size_t> relief_for(size_t from, double share) const;
   void steer(size_t from);

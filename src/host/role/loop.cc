@@ -8,6 +8,11 @@ namespace {
 
 // A loop takes about as long over this much data as over one more request.
 constexpr uint64_t kBytesPerRequest = 16 * kKiB;
+// A disk is flat out with this many requests in the host on average, and this many answered in a
+// second. A desktop whose logs are slow has only the queue, and one that boots has only the speed.
+constexpr int kFlatOutQueue = 4;
+constexpr double kFlatOutWork = 2500;
+constexpr Duration kCloseLook = 30ms;
 
 }  // namespace
 
@@ -81,14 +86,42 @@ void Loop::serve(std::unique_ptr<Listener> listener, nbd::Exports& offered) {
   exports.fence_gone_clients = std::bind_front(&nbd::Server::fence_gone_clients, &*server);
 }
 
-Loop::Report Loop::report() {
+Balancer::Load Loop::Report::load_since(const Report& before) const {
+  const Duration span = std::max<Duration>(at - before.at, 1ms);
+  Balancer::Load load{.share = 1.0 * (cpu_time - before.cpu_time) / span};
+  std::map<DiskId, const Disk*> earlier;
+  for (const Disk& disk : before.disks) earlier[disk.id] = &disk;
+  for (const Disk& disk : disks) {
+    const Disk& from = *earlier.try_emplace(disk.id, &disk).first->second;
+    const uint64_t work = load.work[disk.id] = disk.work - std::min(from.work, disk.work);
+    if (static_cast<double>(work) >= kFlatOutWork * in_seconds(span) &&
+        disk.waited - from.waited >= kFlatOutQueue * span) {
+      ++load.flat_out;
+    }
+  }
+  return load;
+}
+
+Task<Balancer::Load> Loop::present_load() {
+  const Report before = report_of_disks();
+  co_await context.env.sleep(kCloseLook);
+  co_return report_of_disks().load_since(before);
+}
+
+Loop::Report Loop::report_of_disks() const {
   Report report{.at = context.env.now(), .cpu_time = context.env.cpu_time()};
   pb::Figures figures;
   disks.add_figures(figures);
   for (const pb::DiskFigures& disk : figures.disks()) {
-    report.disks.push_back(
-        {disk.id(), disk.name(), disk.reads() + disk.writes() + disk.bytes() / kBytesPerRequest});
+    report.disks.push_back({disk.id(), disk.name(),
+                            disk.reads() + disk.writes() + disk.bytes() / kBytesPerRequest,
+                            Duration(disk.total_ns())});
   }
+  return report;
+}
+
+Loop::Report Loop::report() {
+  Report report = report_of_disks();
   if (index_ == 0) return report;
   report.counts = counts();
   for (const NodeId node : context.directory.take_suspects()) report.suspects.insert(node);

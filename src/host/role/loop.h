@@ -3,6 +3,7 @@
 #pragma once
 
 #include "host/appender/marks.h"
+#include "host/role/balancer.h"
 #include "host/role/host.h"
 #include "host/role/orders.h"
 
@@ -34,8 +35,13 @@ class Loop {
     struct Disk {
       DiskId id;
       std::string name;
-      uint64_t work;  // since it came to this host
+      // Since it came to this host.
+      uint64_t work;
+      Duration waited;  // by all its requests together
     };
+
+    Balancer::Load load_since(const Report& before) const;
+
     Time at;
     Duration cpu_time{};
     std::vector<Disk> disks;  // that serve
@@ -51,6 +57,8 @@ class Loop {
 
   void serve(std::unique_ptr<Listener> listener, nbd::Exports& offered);
   Report report();
+  // Over the next few hundredths of a second.
+  Task<Balancer::Load> present_load();
   // The parts that add up over the loops.
   pb::HostReport counts();
   pb::Figures figures(bool with_disks);
@@ -88,6 +96,7 @@ class Loop {
     Condition changed;
   };
 
+  Report report_of_disks() const;
   Task<> expect(pb::Disk record, pb::Layer filling);
   std::unique_ptr<MovingDisk> pack(Places::Ref ref, OwnedDisk& owned,
                                    std::span<const std::shared_ptr<nbd::Connection>> connections);

@@ -8,18 +8,7 @@ namespace millpond::host {
 namespace {
 
 constexpr Duration kStuckAfter = 1s;
-
-Balancer::Load load_between(const Loop::Report& before, const Loop::Report& after) {
-  Balancer::Load load{.share = 1.0 * (after.cpu_time - before.cpu_time) /
-                               std::max<Duration>(after.at - before.at, 1ms)};
-  std::map<DiskId, uint64_t> earlier;
-  for (const Loop::Report::Disk& disk : before.disks) earlier[disk.id] = disk.work;
-  for (const Loop::Report::Disk& disk : after.disks) {
-    const uint64_t from = earlier.try_emplace(disk.id, disk.work).first->second;
-    load.work[disk.id] = disk.work - std::min(from, disk.work);
-  }
-  return load;
-}
+constexpr uint64_t kWorthACloserLook = 100;  // of a disk's work in a round
 
 }  // namespace
 
@@ -173,9 +162,11 @@ Task<> Loops::ask_for_report(size_t loop) {
   Loop::Report report = co_await on(loop, [](Loop& there) { return there.report(); });
   Member& member = members_[loop];
   member.asked_at = kNever;
-  member.load = load_between(member.report, report);
+  member.load = report.load_since(member.report);
   for (const NodeId node : report.suspects) first_.context.directory.suspect(node);
   member.report = std::move(report);
+  const auto has_worked = [](const auto& disk) { return disk.second >= kWorthACloserLook; };
+  if (std::ranges::count_if(member.load.work, has_worked) > 1) co_await attempt(look_closer(loop));
 }
 
 // The managers move a host's disks once its session is no longer renewed. Each loop renews its own
@@ -193,18 +184,38 @@ void Loops::vouch() {
   }
 }
 
-Task<> Loops::balance() {
+// A round's report is of a fifth of a second, in which the disks may only just have begun.
+Task<> Loops::look_closer(size_t loop) {
+  Balancer::Load load = co_await on(loop, [](Loop& there) { return there.present_load(); });
+  if (load.flat_out < 2 || load.share <= common_->options.loops.busy || !balancing_.empty()) {
+    co_return;
+  }
+  probe("host.loop_crowded");
+  members_[loop].load = std::move(load);
+  balancing_.spawn(move_all(balancer_.spread(env_.now(), loads(), loop)));
+}
+
+std::vector<Balancer::Load> Loops::loads() const {
   std::vector<Balancer::Load> loads;
   loads.reserve(members_.size());
   for (const Member& member : members_) {
     loads.emplace_back(member.load).is_usable = member.state != Member::State::kFailed;
   }
-  std::vector<Task<>> moves;
-  for (const Balancer::Move& planned : balancer_.plan(env_.now(), std::move(loads)))
-    moves.push_back(move(planned));
+  return loads;
+}
+
+Task<> Loops::balance() {
+  std::vector<Balancer::Move> planned = balancer_.plan(env_.now(), loads());
   for (size_t loop = 0; loop < members_.size(); ++loop)
     common_->places->set_busy(loop, balancer_.is_busy(loop));
-  if (moves.empty()) co_return;
+  co_await move_all(std::move(planned));
+}
+
+Task<> Loops::move_all(std::vector<Balancer::Move> planned) {
+  if (planned.empty()) co_return;
+  std::vector<Task<>> moves;
+  moves.reserve(planned.size());
+  for (const Balancer::Move& each : planned) moves.push_back(move(each));
   const auto all = co_await attempt(with_timeout(env_, kStuckAfter, moving_.acquire(kAllMoves)));
   if (all) co_await run_all(env_, std::move(moves));
 }
@@ -219,8 +230,13 @@ Task<> Loops::move(Balancer::Move move) {
     co_return;
   }
   // Until the next reports.
-  members_[move.from].load.work.erase(move.disk);
-  members_[move.to].load.work.try_emplace(move.disk);
+  Balancer::Load& from = members_[move.from].load;
+  Balancer::Load& to = members_[move.to].load;
+  from.work.erase(move.disk);
+  to.work.try_emplace(move.disk);
+  if (from.flat_out == 0) co_return;
+  --from.flat_out;
+  ++to.flat_out;
 }
 
 }  // namespace millpond::host

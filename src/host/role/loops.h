@@ -78,7 +78,10 @@ class Loops {
   Task<> keep_watching();
   Task<> ask_for_report(size_t loop);
   void vouch();
+  Task<> look_closer(size_t loop);
+  std::vector<Balancer::Load> loads() const;
   Task<> balance();
+  Task<> move_all(std::vector<Balancer::Move> planned);
   Task<> move(Balancer::Move move);
 
   rpc::Network& network_;

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "host/role/loop.h"
 #include "host/role/places.h"
 
 namespace millpond::host {
@@ -89,6 +92,30 @@ TEST_F(Balancing, FlatOutDisksGetALoopEachAndComeTogetherAgain) {
   std::ranges::fill(wants, 0.001);
   EXPECT_EQ(run_for(1min), 7);
   EXPECT_EQ(loops_used(), 1);
+}
+
+// One core's worth of work, as when eight disks have just begun.
+TEST_F(Balancing, DisksWithQueuesAllLeaveAtOnceAndQuietOnesStay) {
+  std::vector<Balancer::Load> loads(options.most);
+  loads[0] = {.share = 1, .flat_out = 8};
+  for (DiskId disk = 0; disk < 30; ++disk) loads[0].work[disk] = disk < 8 ? 1000 : 5;
+  std::set<size_t> targets;
+  for (const Balancer::Move& move : balancer.spread(now, loads, 0)) {
+    EXPECT_LT(move.disk, 8);
+    targets.insert(move.to);
+  }
+  EXPECT_EQ(targets.size(), 8);
+}
+
+TEST_F(Balancing, ADiskIsFlatOutOnlyWithBothAQueueAndSpeed) {
+  const auto flat_out = [&](uint64_t work, Duration waited) {
+    const Loop::Report before{.at = now, .disks = {{1, "d", 500, 9s}}};
+    const Loop::Report after{.at = now + 1s, .disks = {{1, "d", 500 + work, 9s + waited}}};
+    return after.load_since(before).flat_out;
+  };
+  EXPECT_EQ(flat_out(10'000, 12s), 1);
+  EXPECT_EQ(flat_out(10'000, 1s), 0);
+  EXPECT_EQ(flat_out(300, 16s), 0);
 }
 
 TEST_F(Balancing, AFlatOutDiskLeavesItsNeighbours) {
