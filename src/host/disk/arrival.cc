@@ -32,12 +32,6 @@ Arrival::Arrival(uint64_t offset, const Bytes& data) : offset_(offset), size_(da
   }
 }
 
-bool Arrival::is_intact(uint64_t at, uint64_t bytes) const {
-  return std::ranges::all_of(records(at, bytes), [](const log::Record& record) {
-    return log::data_checksum_of(record.data) == record.header.data_checksum;
-  });
-}
-
 void Arrival::pack(const packing::Key& key, packing::Effort effort) {
   for (log::Record& record : records_) record = pack_record(record, key, effort);
 }

@@ -27,7 +27,6 @@ class Arrival {
   std::span<const log::Record> records(uint64_t at, uint64_t bytes) const {
     return {&record(at), ceil_div(bytes, log::kMaxRecordBytes)};
   }
-  bool is_intact(uint64_t at, uint64_t bytes) const;
 
   // Both make records of pieces, and throw kUndecided if the data has changed since it arrived. The
   // second uses other threads, and changes nothing if it is cancelled.

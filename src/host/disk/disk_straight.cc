@@ -53,10 +53,8 @@ Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
       const log::RecordHeader part = write.header(draft->offset - offset + done);
       if (!can_number(part)) co_await fail_after_numbered(await_number(request, part));
       check_staying(position.before + (draft->offset - offset) + done);
-      // Its seals were made after some waits. The appender deals with a write that has changed.
-      const bool may_point = done == 0 && write.is_intact(draft->offset - offset, draft->length);
       if (auto pointer =
-              may_point ? straight_.take_pointer(*draft, numbered() + 1) : std::nullopt) {
+              done == 0 ? straight_.take_pointer(*draft, numbered() + 1) : std::nullopt) {
         appender_->append(std::move(*pointer));
         break;
       }

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "host/disk/pointer.h"
-#include "host/disk/record_data.h"
+#include "protocol/packing/piece.h"
+#include "protocol/pool/reference.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::disk {
@@ -25,18 +26,25 @@ constexpr Duration kLeastPatience = 50ms;
 constexpr Duration kGiveUpAfter = 5s;
 constexpr Duration kRestAfterFailure = 1s;
 
-// Apart from those that are zeros.
-std::vector<pool::Block> blocks_to_store(std::span<const log::Record> records) {
+// Apart from those that are zeros. Their checksums stand for the records', so it gives nothing if
+// one of those has changed in memory. The appender deals with that.
+std::optional<std::vector<pool::Block>> blocks_to_store(std::span<const log::Record> records) try {
   std::vector<pool::Block> blocks;
+  blocks.reserve(records.size() * log::kMaxRecordBytes / kBlockBytes);
   for (const auto& [header, data] : records) {
-    const bool is_packed = header.kind == log::Kind::kPieces;
     uint64_t block = header.offset / kBlockBytes;
-    for (Bytes& part : split_by_block({header.offset, header.length}, data, is_packed)) {
-      if (!holds_zeros(part)) blocks.push_back({block, std::move(part)});
+    pool::LoggedRecord pieces;
+    for (Bytes& piece : packing::split(data, header.length / kBlockBytes)) {
+      const uint32_t sum = pieces.parts.emplace_back(checksum(piece));
+      pieces.sizes.push_back(static_cast<uint16_t>(piece.size()));
+      if (!packing::holds_zeros(piece)) blocks.push_back({block, std::move(piece), sum});
       ++block;
     }
+    if (pool::join_pieces(pieces.parts, pieces.sizes) != header.data_checksum) return std::nullopt;
   }
   return blocks;
+} catch (const Error&) {
+  return std::nullopt;
 }
 
 }  // namespace
@@ -99,7 +107,11 @@ Task<Straight::Drafts> Straight::store(const Arrival& arrival) {
   for (uint64_t done = 0; done < arrival.size(); done += log::kMaxPointedBytes) {
     const uint64_t length = std::min(log::kMaxPointedBytes, arrival.size() - done);
     drafts.push_back(std::make_shared<Draft>(*this, arrival.offset() + done, length));
-    tasks_.spawn(write(drafts.back(), blocks_to_store(arrival.records(done, length))));
+    if (auto blocks = blocks_to_store(arrival.records(done, length))) {
+      tasks_.spawn(write(drafts.back(), std::move(*blocks)));
+    } else {
+      drafts.back()->is_done_ = true;
+    }
   }
   const Time deadline = context_.env.now() + patience();
   for (const std::shared_ptr<Draft>& draft : drafts) {
