@@ -1,8 +1,9 @@
 #include "host/disk/batch.h"
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "host/disk/record_data.h"
 #include "runtime/base/checksum.h"
@@ -30,12 +31,40 @@ void split_at_blocks(Piece piece, Visit visit) {
   throw Error(Code::kDamaged, "{} {} has changed in this machine's memory", what, number);
 }
 
+// A node settles one segment at a time, and reads its blocks from the log. So if there are several,
+// runs of neighbouring blocks fill them in the order in which they were logged. In the disk's
+// order, each segment's blocks would lie all over the batch's part of the log.
+std::vector<uint32_t> choose_places(const Batch& batch) {
+  const std::vector<pool::Block>& blocks = batch.blocks;
+  std::vector<uint32_t> places(blocks.size());
+  std::iota(places.begin(), places.end(), 0);
+  if (blocks.size() <= pool::kMaxSegmentBlocks) return places;
+  std::vector<std::pair<Seq, uint32_t>> order;
+  order.reserve(blocks.size());
+  Seq seq = 0;
+  for (const uint32_t i : places) {
+    if (blocks[i].source &&
+        (i == 0 || pool::block_of(blocks[i].tag) != pool::block_of(blocks[i - 1].tag) + 1)) {
+      seq = batch.records[blocks[i].source->record].seq;
+    }
+    order.emplace_back(seq, i);
+  }
+  std::ranges::sort(order);
+  for (uint32_t place = 0; place < order.size(); ++place) places[order[place].second] = place;
+  return places;
+}
+
 // Builds a Batch from parts that come in order.
 class Assembler {
  public:
   Assembler(const Survivors& survivors, const std::vector<Remains>& bases, const packing::Key& key,
             packing::Keys keys)
-      : survivors_(survivors), bases_(bases), key_(key), keys_(std::move(keys)) {}
+      : survivors_(survivors), bases_(bases), key_(key), keys_(std::move(keys)) {
+    checked_.reserve(survivors.records.size());
+    batch_.records.reserve(survivors.records.size());
+    batch_.blocks.reserve(survivors.pieces.size());
+    batch_.own_bytes = survivors.bytes_in_log;
+  }
 
   void add(Piece part) {
     const TailRecord& record = survivors_.records.at(part.seq);
@@ -52,6 +81,7 @@ class Assembler {
 
   Batch finish() {
     if (!open_.data.empty()) close_block();
+    batch_.places = choose_places(batch_);
     return std::move(batch_);
   }
 
@@ -62,6 +92,7 @@ class Assembler {
   };
 
   // Checks the record when it is first used. Its pieces' checksums then stand for the guest's.
+  // The result lasts until the next call.
   const Checked& check(const TailRecord& record) {
     const Seq seq = record.range.seq;
     if (const auto known = checked_.find(seq); known != checked_.end()) return known->second;
@@ -137,6 +168,7 @@ class Assembler {
     if (lost_ == 0) is_patch_ = false;
     if (lost_ == 0 && packing::is_zeros(plain.data)) return add_zeros({plain.tag, 1});
     plain.checksum = checksum(plain.data);
+    batch_.own_bytes += kBlockBytes;
     plain.tag = logged_.tag = pool::tag_of(plain.tag + (is_patch_ ? pool::kFirstPatch : 0), lost_);
     batch_.blocks.push_back(is_logged_ && logged_.source ? logged_ : to_store(plain));
     if (is_patch_ || lost_ == 0) cache_last(std::move(plain));
@@ -152,7 +184,8 @@ class Assembler {
       }
       batch_.blocks.push_back(record.is_packed ? logged_piece(checked, block)
                                                : to_store({block, data, checksum(data)}));
-      if (record.range.length > kLongestCachedWrite) continue;
+      if (!record.is_packed) batch_.own_bytes += kBlockBytes;
+      if (!survivors_.are_read_back || record.range.length > kLongestCachedWrite) continue;
       Bytes plain = Bytes::allocate(kBlockBytes);
       checked.data.copy(keys_, {block * kBlockBytes, kBlockBytes}, plain.mutable_data());
       cache_last({block, plain, checksum(plain)});
@@ -162,6 +195,7 @@ class Assembler {
   pool::Block to_store(const pool::Block& plain) const { return pool::pack(plain, key_); }
 
   void cache_last(pool::Block plain) {
+    batch_.own_bytes += kBlockBytes;
     batch_.cacheable.emplace_back(batch_.blocks.size() - 1, std::move(plain));
   }
 
@@ -171,7 +205,7 @@ class Assembler {
   const std::vector<Remains>& bases_;
   const packing::Key& key_;
   const packing::Keys keys_;
-  absl::node_hash_map<Seq, Checked> checked_;
+  absl::flat_hash_map<Seq, Checked> checked_;
   size_t next_base_ = 0;
   pool::Block open_;        // the block that parts are being put into
   pool::Sectors lost_ = 0;  // of it
@@ -183,13 +217,19 @@ class Assembler {
 
 }  // namespace
 
-Survivors find_survivors(const std::vector<TailRecord>& records) {
+Survivors find_survivors(std::vector<TailRecord> records) {
   Overlay overlay;
   for (const TailRecord& record : records) overlay.add(record.range);
   Survivors survivors{.pieces = overlay.find(0, UINT64_MAX)};
   std::map<uint64_t, uint64_t> covered;
+  survivors.records.reserve(std::min(records.size(), survivors.pieces.size()));
+  const Seq first = records.empty() ? 0 : records.front().range.seq;
   for (const Piece& piece : survivors.pieces) {
-    survivors.records.try_emplace(piece.seq, records[piece.seq - records.front().range.seq]);
+    const auto [entry, is_new] =
+        survivors.records.try_emplace(piece.seq, std::move(records[piece.seq - first]));
+    const TailRecord& record = entry->second;
+    survivors.has_pointers |= record.pointed != nullptr;
+    if (is_new && record.only_in_log()) survivors.bytes_in_log += record.data_bytes;
     split_at_blocks(piece, [&](Piece part) {
       if (part.length < kBlockBytes) covered[part.offset / kBlockBytes] += part.length;
     });
@@ -210,13 +250,26 @@ Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
   return assembler.finish();
 }
 
+std::vector<std::vector<pool::Block>> take_segments(Batch& batch) {
+  std::vector<std::vector<pool::Block>> segments;
+  for (size_t left = batch.blocks.size(); left > 0; left -= segments.back().size()) {
+    segments.emplace_back(std::min<size_t>(left, pool::kMaxSegmentBlocks));
+  }
+  for (size_t i = 0; i < batch.blocks.size(); ++i) {
+    const uint32_t place = batch.places[i];
+    segments[place / pool::kMaxSegmentBlocks][place % pool::kMaxSegmentBlocks] =
+        std::move(batch.blocks[i]);
+  }
+  return segments;
+}
+
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments) {
   map::Extents data;
   map::Extents patches;
   for (size_t i = 0; i < batch.blocks.size(); ++i) {
     const uint64_t number = pool::block_of(batch.blocks[i].tag);
     map::append(number < pool::kFirstPatch ? data : patches,
-                {{number, 1}, address_of(segments, i)});
+                {{number, 1}, address_of(batch, segments, i)});
   }
   data.insert(data.end(), patches.begin(), patches.end());
   return map::overlay(batch.zeros, data);

@@ -19,16 +19,21 @@ struct Survivors {
   Pieces pieces;
   // Blocks that the pieces cover only in part, in order.
   std::vector<uint64_t> partial_blocks;
+  bool has_pointers = false;
+  uint64_t bytes_in_log = 0;  // of the records that lack their data
+  bool are_read_back = true;  // if not, whole blocks are not worth a place in the cache
 };
 
-Survivors find_survivors(const std::vector<TailRecord>& records);
+Survivors find_survivors(std::vector<TailRecord> records);
 
 struct Batch {
   std::vector<pool::Block> blocks;  // in order, and none of them all zeros
+  std::vector<uint32_t> places;     // of each of them, among all the slots of the batch's segments
   // Those that are worth a place in the cache, unpacked, each with its index among the blocks.
   std::vector<std::pair<size_t, pool::Block>> cacheable;
   map::Extents zeros;
   std::vector<pool::LoggedRecord> records;  // by pool::Source::record
+  uint64_t own_bytes = 0;                   // of data that the tail does not hold too
 };
 
 // Every surviving write has its data, and `bases` has what each partial block held before the run.
@@ -37,12 +42,17 @@ struct Batch {
 Batch assemble(const Survivors& survivors, const std::vector<Remains>& bases,
                const packing::Key& key, packing::Keys other_keys = {});
 
-// The map entries for `batch`, whose blocks fill the segments at `segments` in order.
+// The blocks of each segment. Those of `batch` keep only their tags.
+std::vector<std::vector<pool::Block>> take_segments(Batch& batch);
+
+// The map entries for `batch`, once those are at `segments`.
 map::Extents extents_of(const Batch& batch, const std::vector<pool::Address>& segments);
 
 // Where block `index` of a batch went.
-inline pool::Address address_of(const std::vector<pool::Address>& segments, size_t index) {
-  return segments[index / pool::kMaxSegmentBlocks] + index % pool::kMaxSegmentBlocks;
+inline pool::Address address_of(const Batch& batch, const std::vector<pool::Address>& segments,
+                                size_t index) {
+  const uint32_t place = batch.places[index];
+  return segments[place / pool::kMaxSegmentBlocks] + place % pool::kMaxSegmentBlocks;
 }
 
 }  // namespace millpond::disk

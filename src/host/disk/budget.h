@@ -18,15 +18,16 @@ struct Budget {
         pages(divided / 8),
         tails(divided / 4),
         batch(std::min(divided / 32, 32 * kMiB)),
+        least_batch(batch / 16),
         cleaning(divided / 64),
         requests(divided / 4) {}
 
-  // For one of that many loops. They share the blocks, the tails and the requests, and divide the
-  // rest.
+  // For one of that many loops. They share the blocks, the tails, the requests and the batches, and
+  // divide the rest.
   Budget among(uint64_t loops) const {
     Budget part = *this;
     part.pages /= loops;
-    part.batch = std::min(batch, tails / 8 / loops);
+    part.least_batch /= loops;
     part.cleaning /= loops;
     return part;
   }
@@ -43,6 +44,9 @@ struct Budget {
   uint64_t pages;
   uint64_t tails;
   uint64_t batch;  // the most that one destage takes
+  // What any batch counts as. A small one spends its time waiting for syncs and its commit, so it
+  // takes many to fill a pool.
+  uint64_t least_batch;
   uint64_t cleaning;
   // NBD requests in flight. An unacknowledged record shares its request's buffer.
   uint64_t requests;

@@ -16,6 +16,7 @@
 #include "host/disk/meter.h"
 #include "host/disk/recovery_turns.h"
 #include "host/disk/slow_requests.h"
+#include "runtime/io/shared_semaphore.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/pool_guard.h"
 #include "storage/admission/room_poll.h"
@@ -30,6 +31,8 @@ class SnapshotReader;
 
 // Memory for records that are acknowledged and not yet destaged.
 struct TailMemory {
+  bool is_short() const { return used > limit / 4 * 3; }
+
   uint64_t limit = 0;
   std::atomic<uint64_t> used = 0;
   std::atomic<uint64_t> records = 0;
@@ -43,6 +46,7 @@ struct Shared {
   const Budget budget;
   const int64_t crashed_at = 0;  // as in host::Options
   TailMemory tails{.limit = budget.tails};
+  SharedSemaphore destaging{budget.destaging()};
   admission::Unseen unseen{};
   const Remote<cache::HostCache> cache{};
   std::atomic<uint64_t> boots = 0;  // see OwnBoot
@@ -91,7 +95,7 @@ struct Context {
         extras(network.extras()),
         boots(shared.boots),
         tails(shared.tails),
-        destaging(budget.destaging()),
+        destaging(shared.destaging),
         cleaning(budget.cleaning),
         fetching(budget.fetching()),
         slow(network, directory) {
@@ -101,7 +105,6 @@ struct Context {
   void set_budget(const Budget& part) {
     budget = part;
     pages.set_capacity(budget.pages);
-    destaging.set_capacity(budget.destaging());
     cleaning.set_capacity(budget.cleaning);
     fetching.set_capacity(budget.fetching());
   }
@@ -134,7 +137,7 @@ struct Context {
   // A lost copy is worth a short queue.
   pool::Delays delays{env, std::bind_front(pool::ping_drive, std::ref(pool.peers())), 2ms};
   // All in bytes. No disk may hold any of them across a wait that has no end.
-  Semaphore destaging;
+  SharedSemaphore& destaging;
   Semaphore cleaning;
   Semaphore fetching;
   Totals totals;

@@ -33,11 +33,9 @@ constexpr uint64_t kWorthIdleDestage = 4 * kMiB;
 // A log that wants records back this soon would be full before the managers call a pool slow.
 constexpr Duration kShortLogLasts = 5s;
 
-// A small batch spends its time waiting for syncs and its commit, so it takes many to fill a pool.
 // A migrating VM's first write on its new host waits for the whole tail to be destaged.
 constexpr uint64_t kMostMigratingBytes = kMiB;
 
-constexpr size_t kBatchesAtOnce = 32;
 // Besides its data, a batch holds lists of its records and blocks, and then changes to the map.
 constexpr uint64_t kBatchBytesPerRecord = 400;
 // How long a batch may wait for what it reads, or for its commit, and keep the host's memory.
@@ -46,10 +44,12 @@ constexpr uint64_t kProbeBytes = 256 * kKiB;
 constexpr Duration kSamplePatience = 200ms;
 constexpr Duration kBetweenLooksAtCuts = 20s;
 constexpr size_t kBlocksBetweenRests = 64;
+constexpr size_t kRecordsBetweenRests = 2048;
+constexpr Duration kFreeingPause = 2ms;
 constexpr Duration kLeastRetryPause = 10ms;
 constexpr Duration kMostRetryPause = 1s;
 
-Task<> give_back_when_late(Env& env, Semaphore::Permit /*memory*/) {
+Task<> give_back_when_late(Env& env, SharedSemaphore::Permit /*memory*/) {
   co_await env.sleep(kPatience);
 }
 
@@ -184,8 +184,20 @@ Time Destager::due_at() const {
                   std::min(oldest_due_, may_idle ? last_record_ + kIdleTime : kNever));
 }
 
+// A disk that goes on writing frees its leftovers itself, and needs no memory from the heap.
+Task<> Destager::keep_freeing() {
+  for (;;) {
+    while (!tail_.has_leftovers()) co_await dropped_.wait();
+    const bool is_short = context_.tails.is_short();
+    if (is_short || context_.env.now() > last_record_ + kFreeingPause) tail_.free_some_leftovers();
+    co_await context_.env.sleep(is_short ? 0ns : kFreeingPause);
+  }
+}
+
 Task<> Destager::run() {
   Env& env = context_.env;
+  TaskGroup freeing(env);
+  freeing.spawn(keep_freeing());
   Backoff backoff(kLeastRetryPause, kMostRetryPause);
   if (straight_.floor_lags()) floor_due_ = when_quiet_is_due(env);
   while (!ownership_.has_ended()) {
@@ -324,22 +336,24 @@ Task<> Destager::destage(Flight& flight) {
   const Semaphore::Permit writing = co_await writing_.acquire();
   // What arrives during the wait for memory joins the batch only as far as the permit covers it.
   const uint64_t needed = tail_.block_bytes() + tail_.size() * kBatchBytesPerRecord;
-  const uint64_t wanted =
-      std::clamp(needed + needed / 4, budget.destaging() / kBatchesAtOnce, budget.batch);
+  const uint64_t wanted = std::clamp(needed + needed / 4, budget.least_batch, budget.batch);
   const uint64_t share = std::min(wanted, std::max(most_share_, kProbeBytes));
-  Semaphore::Permit memory;
-  if (!flight.is_probe) memory = co_await context_.destaging.acquire(share);
+  SharedSemaphore::Permit memory;
+  if (!flight.is_probe) memory = co_await context_.destaging.acquire(context_.env, share);
 
-  Batch batch = co_await build_in_time(flight, share);
+  Built built = co_await build_in_time(flight, share);
+  Batch& batch = built.batch;
+  const uint64_t entries = std::max(*flight.end - flight.after, batch.blocks.size());
+  memory.shrink_to(std::max(batch.own_bytes + entries * kBatchBytesPerRecord, budget.least_batch));
   pool::Writer writer(context_.pool, stack_.next_segment(),
                       batch.blocks.empty() ? pool::Purpose::kPage : pool::Purpose::kDestage);
   writer.hurry_while([this] { return context_.env.now() < log_is_short_until_; });
-  const std::vector<pool::Address> segments = co_await write(batch, writer);
+  const std::vector<pool::Address> segments = co_await write(built, writer);
   co_await remember(batch, segments);
   map::Extents changes = extents_of(batch, segments);
   const uint64_t blocks = batch.blocks.size() + map::count_data(flight.pointed);
   // What is left takes little memory, and may wait long for the map's pages or for the metadata.
-  batch = {};
+  built = {};
   TaskGroup holder(context_.env);
   holder.spawn(give_back_when_late(context_.env, std::move(memory)));
   co_await publish(flight, std::move(changes), writer);
@@ -401,11 +415,11 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
   co_return bases;
 }
 
-Task<Batch> Destager::build_in_time(Flight& flight, uint64_t share) {
+Task<Destager::Built> Destager::build_in_time(Flight& flight, uint64_t share) {
   if (flight.is_probe) co_return co_await build(flight, share);
   const bool follows = !flight.earlier.is_ready();
   const Time deadline = context_.env.now() + kPatience;
-  Result<Batch> batch =
+  Result<Built> batch =
       co_await attempt(with_timeout(context_.env, kPatience, build(flight, share)));
   // One that follows another may only have waited for that.
   if (!batch && !follows && context_.env.now() >= deadline) {
@@ -456,24 +470,38 @@ std::optional<Batch> Destager::trims_ahead(Flight& flight) {
   return assemble(trims, {}, ownership_.key());
 }
 
-Task<Batch> Destager::build(Flight& flight, uint64_t share) {
+// No record of a flight leaves the tail before that commits.
+Task<std::vector<TailRecord>> Destager::records_of(const Flight& flight) const {
+  std::vector<TailRecord> records;
+  records.reserve(*flight.end - flight.after);
+  for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) {
+    if (!records.empty() && records.size() % kRecordsBetweenRests == 0) {
+      co_await context_.env.sleep(0ns);
+    }
+    records.push_back(tail_.at(seq));
+  }
+  co_return records;
+}
+
+// What the workers are given is destroyed by them too.
+Task<Destager::Built> Destager::build(Flight& flight, uint64_t share) {
   {
     // A snapshot holds the lock from fixing its cut to committing it.
     const Ownership::Lock lock = co_await ownership_.lock();
     ownership_.check();
-    if (std::optional<Batch> trims = trims_ahead(flight)) co_return std::move(*trims);
+    if (std::optional<Batch> trims = trims_ahead(flight)) co_return {std::move(*trims)};
     flight.end = batch_end(flight.after, share);
   }
   wake_.notify_all();
 
-  std::vector<TailRecord> records;
-  records.reserve(*flight.end - flight.after);
-  for (Seq seq = flight.after + 1; seq <= *flight.end; ++seq) records.push_back(tail_.at(seq));
+  std::vector<TailRecord> records = co_await records_of(flight);
   if (records.empty()) co_return {};
-  Survivors survivors = co_await compute(
-      context_.env, [records = std::move(records)] { return find_survivors(records); });
+  Survivors survivors = co_await compute(context_.env, [records = std::move(records)]() mutable {
+    return find_survivors(std::move(records));
+  });
+  survivors.are_read_back = tail_.is_read_back();
   flight.pointed = take_pointers(survivors);
-  co_await load_data(context_, ownership_, survivors.records);
+  if (survivors.bytes_in_log > 0) co_await load_data(context_, ownership_, survivors.records);
 
   std::vector<Remains> bases;
   if (!survivors.partial_blocks.empty()) {
@@ -483,19 +511,22 @@ Task<Batch> Destager::build(Flight& flight, uint64_t share) {
     bases = co_await read_below(survivors.partial_blocks);
     flight.reading_since = kNever;
   }
-  const packing::Key key = ownership_.key();
-  co_return co_await compute(
-      context_.env, [survivors = std::move(survivors), bases = std::move(bases), key,
-                     keys = ownership_.keys()] { return assemble(survivors, bases, key, keys); });
+  auto work = [given = std::pair(std::move(survivors), std::move(bases)), key = ownership_.key(),
+               keys = ownership_.keys(), disk = ownership_.record()]() mutable {
+    const auto [survivors, bases] = std::move(given);
+    Built built{assemble(survivors, bases, key, keys)};
+    built.origin = origin_of(built.batch, survivors, disk);
+    built.segments = take_segments(built.batch);
+    return built;
+  };
+  co_return co_await compute(context_.env, std::move(work));
 }
 
-Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& writer) {
-  const pool::Origin origin = origin_of(batch, tail_, ownership_.record());
+Task<std::vector<pool::Address>> Destager::write(Built& built, pool::Writer& writer) {
   std::vector<Task<pool::Address>> writes;
-  for (auto from = batch.blocks.begin(); from != batch.blocks.end();) {
-    const auto to = from + std::min<ptrdiff_t>(pool::kMaxSegmentBlocks, batch.blocks.end() - from);
-    writes.push_back(writer.write({from, to}, &origin));
-    from = to;
+  writes.reserve(built.segments.size());
+  for (std::vector<pool::Block>& blocks : built.segments) {
+    writes.push_back(writer.write(std::move(blocks), &built.origin));
   }
   co_return co_await gather(context_.env, std::move(writes));
 }
@@ -503,7 +534,7 @@ Task<std::vector<pool::Address>> Destager::write(Batch& batch, pool::Writer& wri
 Task<> Destager::remember(const Batch& batch, const std::vector<pool::Address>& segments) {
   size_t copied = 0;
   for (const auto& [index, block] : batch.cacheable) {
-    context_.pool.remember(address_of(segments, index), block);
+    context_.pool.remember(address_of(batch, segments, index), block);
     if (++copied % kBlocksBetweenRests == 0) co_await context_.env.sleep(0ns);
   }
 }
@@ -549,6 +580,7 @@ Task<bool> Destager::commit(const Flight& flight, const map::LayerMap& map,
     stack_.update({std::move(layer), *revision}, map);
   }
   tail_.drop_through(end);
+  dropped_.notify_all();
   co_return true;
 }
 

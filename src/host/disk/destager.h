@@ -18,6 +18,7 @@
 #include "host/disk/batch.h"
 #include "host/disk/stack.h"
 #include "host/disk/straight.h"
+#include "storage/pool/origin.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::disk {
@@ -78,12 +79,19 @@ class Destager {
     bool is_probe = false;  // it is small, takes none of the host's memory, and may wait for ever
   };
 
+  struct Built {
+    Batch batch;
+    pool::Origin origin{};
+    std::vector<std::vector<pool::Block>> segments{};
+  };
+
   bool lacks_room() const;
   bool is_pressing() const;
   Time due_at() const;
   bool has_batch_to_follow() const;
   Seq batch_end(Seq after, uint64_t most_bytes) const;
 
+  Task<> keep_freeing();
   void sample_map();
   Task<> look_up_sample();
   bool fills_snapshot() const;
@@ -92,12 +100,13 @@ class Destager {
   void launch(TaskGroup& tasks);
   Task<> fly(Flight& flight);
   Task<> destage(Flight& flight);
-  Task<Batch> build_in_time(Flight& flight, uint64_t share);
-  Task<Batch> build(Flight& flight, uint64_t share);
+  Task<Built> build_in_time(Flight& flight, uint64_t share);
+  Task<Built> build(Flight& flight, uint64_t share);
+  Task<std::vector<TailRecord>> records_of(const Flight& flight) const;
   std::optional<Batch> trims_ahead(Flight& flight);
   Task<> publish(Flight& flight, map::Extents changes, pool::Writer& writer);
   Task<std::vector<Remains>> read_below(std::span<const uint64_t> blocks);
-  Task<std::vector<pool::Address>> write(Batch& batch, pool::Writer& writer);
+  Task<std::vector<pool::Address>> write(Built& built, pool::Writer& writer);
   Task<> remember(const Batch& batch, const std::vector<pool::Address>& segments);
   Task<bool> commit(const Flight& flight, const map::LayerMap& map, const pool::Writer& writer);
 
@@ -130,6 +139,7 @@ class Destager {
   Time last_record_;
   Time log_is_short_until_ = Time::min();
   Condition wake_;
+  Condition dropped_;  // records have left the tail
 };
 
 }  // namespace millpond::disk

@@ -1,6 +1,8 @@
 // Getting the data of tail records that are no longer in memory.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 
@@ -9,7 +11,7 @@
 
 namespace millpond::disk {
 
-using TailRecords = std::map<Seq, TailRecord>;
+using TailRecords = absl::flat_hash_map<Seq, TailRecord>;
 
 // Gives `take` the data of each record that `missing` has the size of, from the log, waiting for
 // nodes that are away. Throws kStale if one has been destaged meanwhile, and declares a loss if no

@@ -9,11 +9,12 @@ namespace {
 pool::Origin::Log& log_for(pool::Origin& origin, NodeId node) {
   const auto found = std::ranges::find(origin.logs, node, &pool::Origin::Log::node);
   if (found != origin.logs.end()) return *found;
-  return origin.logs.emplace_back(node, std::vector<bool>(origin.records.size()));
+  return origin.logs.emplace_back(node, std::vector<bool>(origin.records->size()));
 }
 
-void note_holders(pool::Origin& origin, uint32_t number, const Tail& tail, const pb::Disk& disk) {
-  const TailRecord& record = tail.at(origin.records[number].seq);
+void note_holders(pool::Origin& origin, uint32_t number, const Survivors& survivors,
+                  const pb::Disk& disk) {
+  const TailRecord& record = survivors.records.at((*origin.records)[number].seq);
   const auto epoch = std::ranges::find(disk.epochs(), record.epoch, &pb::Epoch::id);
   if (epoch == disk.epochs().end()) return;
   for (int member = 0; member < epoch->members_size(); ++member) {
@@ -60,16 +61,17 @@ void mark_needless_members(pb::Disk& disk) {
 
 // Data stays where it was logged. But large writes to a disk that is no clone are likely to be an
 // image's, which all hosts may read before the cleaner has had time to spread it.
-pool::Origin origin_of(Batch& batch, const Tail& tail, const pb::Disk& disk) {
+pool::Origin origin_of(Batch& batch, const Survivors& survivors, const pb::Disk& disk) {
   constexpr size_t kLargeWriteBlocks = 16;
   const bool is_bulk = batch.blocks.size() >= kLargeWriteBlocks * batch.records.size();
-  pool::Origin origin{.disk = disk.id(),
-                      .records = std::move(batch.records),
-                      .stays = !disk.origin().empty() || !is_bulk};
+  pool::Origin origin{
+      .disk = disk.id(),
+      .records = std::make_shared<std::vector<pool::LoggedRecord>>(std::move(batch.records)),
+      .stays = !disk.origin().empty() || !is_bulk};
   for (const pool::Block& block : batch.blocks) {
     if (!block.source) continue;
-    note_holders(origin, block.source->record, tail, disk);
-    if (block.source->second) note_holders(origin, *block.source->second, tail, disk);
+    note_holders(origin, block.source->record, survivors, disk);
+    if (block.source->second) note_holders(origin, *block.source->second, survivors, disk);
   }
   return origin;
 }

@@ -6,8 +6,8 @@
 
 namespace millpond::disk {
 
-// Takes the batch's records, which must still be in `tail`.
-pool::Origin origin_of(Batch& batch, const Tail& tail, const pb::Disk& disk);
+// Takes the batch's records, which are among `survivors`. On any thread.
+pool::Origin origin_of(Batch& batch, const Survivors& survivors, const pb::Disk& disk);
 
 // Whether every record of the tail was acknowledged by `copies` members of the disk's last epoch,
 // in the boots that it names.

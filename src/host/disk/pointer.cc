@@ -80,8 +80,7 @@ bool PointedBlocks::try_add(const TailRecord& record) {
 }
 
 map::Extents take_pointers(Survivors& survivors) {
-  const auto is_pointer = [](const auto& entry) { return entry.second.pointed != nullptr; };
-  if (std::ranges::none_of(survivors.records, is_pointer)) return {};
+  if (!survivors.has_pointers) return {};
   map::Extents extents;
   Pieces rest;
   for (const Piece& piece : survivors.pieces) {
@@ -95,7 +94,8 @@ map::Extents take_pointers(Survivors& survivors) {
                       std::back_inserter(extents));
   }
   survivors.pieces = std::move(rest);
-  std::erase_if(survivors.records, is_pointer);
+  absl::erase_if(survivors.records,
+                 [](const auto& entry) { return entry.second.pointed != nullptr; });
   return extents;
 }
 

@@ -9,11 +9,18 @@ namespace {
 constexpr uint64_t kRecordBytes = 176;
 // However small a host is, its writes outlast a few seconds in which one node holds up destage.
 constexpr uint64_t kLeastRecords = 8192;
+constexpr size_t kFreedAtOnce = 256;
+constexpr Seq kReadBackRecords = 32768;
 
 }  // namespace
 
+Tail::~Tail() {
+  memory_.records -= size();
+  if (!records_.empty() || has_leftovers()) hold(0);
+}
+
 bool Tail::crowds_memory() const {
-  return memory_.used > memory_.limit / 4 * 3 && held_bytes_ * memory_.holders >= memory_.used;
+  return memory_.is_short() && !has_leftovers() && held_bytes_ * memory_.holders >= memory_.used;
 }
 
 bool Tail::has_too_many_records(size_t spare) const {
@@ -21,9 +28,20 @@ bool Tail::has_too_many_records(size_t spare) const {
          size() * memory_.holders >= memory_.records;
 }
 
+Pieces Tail::find(uint64_t offset, uint64_t length) const {
+  Pieces pieces = overlay_.find(offset, length);
+  if (has_leftovers()) {
+    const auto gone = std::ranges::remove_if(pieces, [&](Piece at) { return at.seq <= destaged_; });
+    pieces.erase(gone.begin(), gone.end());
+  }
+  if (!pieces.empty()) read_back_until_ = last() + kReadBackRecords;
+  return pieces;
+}
+
 void Tail::add(log::Record record, appender::Holders holders) {
   const log::RecordHeader& header = record.header;
   CHECK(header.seq == last() + 1);
+  free_leftovers(1);
   std::shared_ptr<const map::Extents> pointed;
   if (header.kind == log::Kind::kPointer) {
     pointed = std::make_shared<const map::Extents>(follow_pointer(record));
@@ -54,14 +72,27 @@ void Tail::add(log::Record record, appender::Holders holders) {
 void Tail::drop_through(Seq seq) {
   leaving_data_ = false;
   for (; destaged_ < seq; ++destaged_) {
-    const TailRecord& record = records_.front();
-    overlay_.remove(record.range);
+    TailRecord& record = records_.front();
     (record.zero ? zeroed_bytes_ : written_bytes_) -= record.range.length;
     block_bytes_ -= record.block_bytes();
     --memory_.records;
-    hold(held_bytes_ - kRecordBytes - record.data.size());
+    leftovers_.push_back({record.range, std::move(record.data)});
     records_.pop_front();
   }
+  free_some_leftovers();
+}
+
+void Tail::free_some_leftovers() { free_leftovers(kFreedAtOnce); }
+
+void Tail::free_leftovers(size_t most) {
+  if (!has_leftovers()) return;
+  uint64_t bytes = 0;
+  for (; most > 0 && has_leftovers(); --most, leftovers_.pop_back()) {
+    overlay_.remove(leftovers_.back().range);
+    bytes += kRecordBytes + leftovers_.back().data.size();
+  }
+  hold(held_bytes_ - bytes);
+  if (!has_leftovers()) leftovers_.shrink_to_fit();
 }
 
 void Tail::hide(const std::function<bool(Seq)>& is_hidden) {

@@ -32,7 +32,7 @@ class Tail {
  public:
   Tail(TailMemory& memory, Seq destaged) : memory_(memory), destaged_(destaged) {}
   Tail(Tail&&) = default;
-  ~Tail() { drop_through(last()); }
+  ~Tail();
 
   Seq destaged() const { return destaged_; }
   Seq last() const { return destaged_ + records_.size(); }
@@ -47,29 +47,44 @@ class Tail {
   bool has_too_many_records(size_t spare = 0) const;
 
   const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
-  Pieces find(uint64_t offset, uint64_t length) const { return overlay_.find(offset, length); }
+  Pieces find(uint64_t offset, uint64_t length) const;
+  // Whether `find` has found something lately: the guest reads what it writes.
+  bool is_read_back() const { return last() < read_back_until_; }
 
   // The next record in the sequence. A write may come without its data, unlike a pointer. Any
   // member may hold one that a takeover has found, and none is sure to.
   void add(log::Record record,
            appender::Holders holders = {.sent = appender::MemberSet().set(), .durable = {}});
+  // Freeing thousands of records at once would hold up the loop. So all but a few become leftovers,
+  // which no call sees but which still count as memory. Each record that is added frees one, and
+  // usually takes its buffer.
   void drop_through(Seq seq);
+  bool has_leftovers() const { return !leftovers_.empty(); }
+  void free_some_leftovers();
   // From now on `find` gives what it would if these of its present records were not there.
   void hide(const std::function<bool(Seq)>& is_hidden);
   // Leaves to the log whatever data is spoiled, and says whether any was. Slow.
   bool drop_spoiled_data();
 
  private:
+  struct Leftover {
+    Piece range;
+    Bytes data;
+  };
+
+  void free_leftovers(size_t most);
   void hold(uint64_t bytes);
 
   TailMemory& memory_;
   Seq destaged_;
   std::deque<TailRecord> records_;
-  Overlay overlay_;
+  std::vector<Leftover> leftovers_;
+  Overlay overlay_;  // with the leftovers
   uint64_t written_bytes_ = 0;
   uint64_t block_bytes_ = 0;
   uint64_t zeroed_bytes_ = 0;
   uint64_t held_bytes_ = 0;
+  mutable Seq read_back_until_ = 0;
   // The plain records of a long write share one buffer, and any that is kept keeps all of it. So
   // once one has not fitted, none is kept until the next destage.
   bool leaving_data_ = false;

@@ -21,9 +21,16 @@ constexpr int kLooksPerPing = 2;
 
 using WriteMethod = rpc::Method<rpc::Raw, pb::PoolDone>;
 
+// What can be made for all copies at once, on any thread.
+struct Prepared {
+  SealedBlocks sealed;
+  std::vector<bool> logged;  // the blocks that have a source
+  Rope references;           // for a log that holds them all
+};
+
 struct WriteRequest {
   const std::vector<Block>& blocks;
-  SealedBlocks sealed;
+  Prepared prepared;
   const Origin* origin;
   const MayLeave& may_leave;
   Time overdue_at = kNever;  // known once one copy is stored
@@ -40,6 +47,52 @@ SealedBlocks seal(Address address, const std::vector<Block>& blocks) {
                       block.data});
   }
   return sealed;
+}
+
+Rope name_blocks(const std::vector<Block>& blocks, const SealedBlocks& sealed, const Origin& origin,
+                 const std::vector<bool>& named) {
+  ByReference message{.disk = origin.disk};
+  absl::flat_hash_map<uint32_t, uint32_t> numbers(named.size());
+  const auto renumber = [&](uint32_t& record) {
+    const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
+    if (is_new) message.records.push_back((*origin.records)[record]);
+    record = number->second;
+  };
+  message.records.reserve(named.size());
+  message.slots.reserve(named.size());
+  for (size_t slot = 0; slot < named.size(); ++slot) {
+    if (!named[slot]) {
+      message.slots.push_back({std::nullopt, sealed[slot]});
+      continue;
+    }
+    message.slots.push_back({blocks[slot].source, {sealed[slot].seal, {}}});
+    Source& source = *message.slots.back().source;
+    renumber(source.record);
+    if (source.second) renumber(*source.second);
+  }
+  return encode_references(message);
+}
+
+bool is_worth_naming(const std::vector<Block>& blocks, const std::vector<bool>& named) {
+  uint64_t bytes = 0;
+  for (size_t i = 0; i < named.size(); ++i) bytes += named[i] ? blocks[i].data.size() : 0;
+  return bytes >= kLeastReferencedBytes &&
+         std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences);
+}
+
+Prepared prepare(Address address, const std::vector<Block>& blocks, const Origin* origin) {
+  Prepared prepared{.sealed = seal(address, blocks)};
+  if (origin == nullptr) return prepared;
+  for (const Block& block : blocks) prepared.logged.push_back(block.source.has_value());
+  if (is_worth_naming(blocks, prepared.logged)) {
+    prepared.references = name_blocks(blocks, prepared.sealed, *origin, prepared.logged);
+  }
+  return prepared;
+}
+
+Task<Prepared> prepare_aside(Env& env, Address address, SharedBlocks blocks, const Origin* origin) {
+  const std::optional copy = origin == nullptr ? std::nullopt : std::optional(*origin);
+  return compute(env, [=] { return prepare(address, *blocks, copy ? &*copy : nullptr); });
 }
 
 // Throws if the node is in no state to finish a write.
@@ -111,25 +164,6 @@ Task<pb::PoolDone> send(Peers& peers, WriteMethod method, Transfer transfer, Rop
   }
 }
 
-Rope name_blocks(const WriteRequest& write_request, const std::vector<bool>& named) {
-  ByReference message{.disk = write_request.origin->disk};
-  absl::flat_hash_map<uint32_t, uint32_t> numbers;
-  const auto renumber = [&](uint32_t& record) {
-    const auto [number, is_new] = numbers.try_emplace(record, message.records.size());
-    if (is_new) message.records.push_back(write_request.origin->records[record]);
-    record = number->second;
-  };
-  message.slots.reserve(named.size());
-  for (size_t slot = 0; slot < named.size(); ++slot) {
-    message.slots.push_back({std::nullopt, write_request.sealed[slot]});
-    if (!named[slot]) continue;
-    Source& source = message.slots.back().source.emplace(*write_request.blocks[slot].source);
-    renumber(source.record);
-    if (source.second) renumber(*source.second);
-  }
-  return encode_references(message);
-}
-
 // Which blocks `log` holds.
 std::vector<bool> held_by(const Origin::Log& log, const WriteRequest& write_request) {
   std::vector<bool> held;
@@ -142,14 +176,6 @@ std::vector<bool> held_by(const Origin::Log& log, const WriteRequest& write_requ
   return held;
 }
 
-bool is_worth_naming(const WriteRequest& write_request, const std::vector<bool>& named) {
-  uint64_t bytes = 0;
-  for (size_t i = 0; i < named.size(); ++i)
-    bytes += named[i] ? write_request.blocks[i].data.size() : 0;
-  return bytes >= kLeastReferencedBytes &&
-         std::cmp_greater_equal(std::ranges::count(named, true), kLeastReferences);
-}
-
 // False if the copy must be sent by value after all.
 Task<bool> send_by_reference(Peers& peers, Transfer transfer, const WriteRequest& write_request) {
   Health& health = peers.health(transfer.node);
@@ -157,9 +183,13 @@ Task<bool> send_by_reference(Peers& peers, Transfer transfer, const WriteRequest
       write_request.origin ? write_request.origin->log_of(transfer.node) : nullptr;
   if (log == nullptr) co_return false;
   std::vector<bool> named = held_by(*log, write_request);
-  while (peers.env().now() >= health.by_value_until && is_worth_naming(write_request, named)) {
-    const pb::PoolDone answer = co_await send(peers, kWriteByReference, transfer,
-                                              name_blocks(write_request, named), write_request);
+  const auto& [sealed, logged, references] = write_request.prepared;
+  const std::vector<Block>& blocks = write_request.blocks;
+  while (peers.env().now() >= health.by_value_until && is_worth_naming(blocks, named)) {
+    Rope body =
+        named == logged ? references : name_blocks(blocks, sealed, *write_request.origin, named);
+    const pb::PoolDone answer =
+        co_await send(peers, kWriteByReference, transfer, std::move(body), write_request);
     if (answer.log_is_full()) {
       probe("pool.references_refused");
       health.by_value_until = peers.env().now() + kByValueFor;
@@ -184,7 +214,7 @@ Task<> send_copy(Peers& peers, Transfer transfer, WriteRequest& write_request,
   try {
     if (!co_await send_by_reference(peers, transfer, write_request)) {
       Rope body;
-      append_blocks(body, write_request.sealed);
+      append_blocks(body, write_request.prepared.sealed);
       const WriteMethod method = transfer.address.segment.is_straight() ? kWriteStraight : kWrite;
       co_await send(peers, method, transfer, std::move(body), write_request);
     }
@@ -215,10 +245,13 @@ Task<bool> deliver_copies(Peers& peers, Nodes nodes, Transfer transfer, SharedBl
   for (size_t i = 0; i < nodes.size(); ++i) {
     entries[i].emplace(peers.health(nodes[i]).writing, peers.env(), size);
   }
-  const auto seal_all = [address = transfer.address, blocks] { return seal(address, *blocks); };
-  const bool is_quick = blocks->size() < kOffloadBlocks || blocks->front().checksum;
+  const bool is_quick =
+      blocks->size() < kOffloadBlocks || (origin == nullptr && blocks->front().checksum);
   WriteRequest write_request{
-      *blocks, is_quick ? seal_all() : co_await compute(peers.env(), seal_all), origin, may_leave};
+      *blocks,
+      is_quick ? prepare(transfer.address, *blocks, origin)
+               : co_await prepare_aside(peers.env(), transfer.address, blocks, origin),
+      origin, may_leave};
   std::vector<Task<Result<>>> copies;
   for (const NodeId node : nodes) {
     transfer.node = node;

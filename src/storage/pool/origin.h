@@ -18,7 +18,7 @@ struct Origin {
   const Log* log_of(NodeId node) const;
 
   DiskId disk = 0;
-  std::vector<LoggedRecord> records;  // by Source::record
+  std::shared_ptr<const std::vector<LoggedRecord>> records;  // by Source::record
   std::vector<Log> logs;
   bool stays = false;  // its segments should go to nodes that have logged them
 };

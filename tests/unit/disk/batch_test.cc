@@ -164,6 +164,44 @@ TEST(Batch, PacksAPatchThatHasOnlyAZeroing) {
   EXPECT_TRUE(packing::holds_zeros(assemble(survivors, {unread}, kKey).blocks.at(0).data));
 }
 
+TEST(Batch, CopiesNoWholeBlockUnlessTheDiskReadsWhatItWrites) {
+  const Bytes data = Bytes::copy(std::vector(kBlockBytes, kOldByte));
+  Survivors survivors = find_survivors(
+      packed({{.range = {0, kBlockBytes, 1}, .checksum = checksum(data), .data = data}}));
+  for (const bool are_read_back : {false, true}) {
+    survivors.are_read_back = are_read_back;
+    const Batch batch = assemble(survivors, {}, kKey);
+    EXPECT_EQ(batch.cacheable.size(), are_read_back ? 1 : 0);
+    EXPECT_EQ(batch.own_bytes, are_read_back ? kBlockBytes : 0);
+  }
+}
+
+TEST(Batch, FillsItsSegmentsInTheLogsOrderAndKeepsNeighboursTogether) {
+  const Bytes data = Bytes::copy(std::vector(kBlockBytes, kOldByte));
+  std::vector<TailRecord> records;
+  const auto write = [&](uint64_t block) {
+    const Bytes piece = packing::pack(kKey, block * kBlockBytes, data, checksum(data))->pieces;
+    records.push_back({.range = {block * kBlockBytes, kBlockBytes, records.size() + 1},
+                       .is_packed = true,
+                       .checksum = log::data_checksum_of(piece),
+                       .data = piece});
+  };
+  for (uint64_t i = 0; i < 2000; ++i) write(10'000 - 2 * i);
+  write(10'001);
+  Batch batch = assemble(find_survivors(records), {}, kKey);
+  const std::vector<std::vector<pool::Block>> segments = take_segments(batch);
+  ASSERT_EQ(segments.size(), 2);
+  EXPECT_EQ(segments[0][0].tag, 10'000);
+  EXPECT_EQ(segments[0][1].tag, 10'001);
+  EXPECT_EQ(segments[0][2].tag, 9998);
+  const map::Extents extents =
+      extents_of(batch, {{.segment = {.counter = 0}}, {.segment = {.counter = 1}}});
+  EXPECT_EQ(extents.size(), 2000);
+  for (const auto& [blocks, address] : extents) {
+    ASSERT_EQ(segments.at(address->segment.counter).at(address->slot).tag, blocks.first);
+  }
+}
+
 TEST(Batch, AHugeZeroingIsOneExtent) {
   const Survivors survivors = find_survivors({{.range = {0, 16 * kTiB, 1}, .zero = true}});
   EXPECT_EQ(extents_of(assemble(survivors, {}, kKey), {}),

@@ -5,6 +5,7 @@
 
 #include "runtime/base/timing.h"
 #include "runtime/io/serial_writer.h"
+#include "runtime/io/shared_semaphore.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 #include "sim/world/world.h"
@@ -37,6 +38,10 @@ class IoTest : public testing::Test {
   }
   Task<> hold(Semaphore& semaphore, uint64_t amount, int id, Duration duration) {
     const Semaphore::Permit permit = co_await semaphore.acquire(amount);
+    co_await job(id, duration);
+  }
+  Task<> hold(SharedSemaphore& semaphore, uint64_t amount, int id, Duration duration) {
+    const SharedSemaphore::Permit permit = co_await semaphore.acquire(env, amount);
     co_await job(id, duration);
   }
   Task<> note_wake(Condition& condition, Time deadline, int id) {
@@ -166,6 +171,33 @@ TEST_F(IoTest, ASemaphoreServesInOrderEvenAboveItsCapacity) {
   ASSERT_TRUE(run(group.join()));
   EXPECT_THAT(events, ElementsAre(1, 2, 4, 3));
   EXPECT_EQ(semaphore.held(), 0);
+}
+
+TEST_F(IoTest, ASharedSemaphoreServesInOrderEvenAboveItsCapacity) {
+  SharedSemaphore semaphore(10);
+  group.spawn(hold(semaphore, 6, 1, 30ms));
+  group.spawn(hold(semaphore, 99, 2, 20ms));
+  group.spawn(hold(semaphore, 1, 3, 10ms));
+  group.spawn(hold(semaphore, 1, 4, 1ms));
+  ASSERT_TRUE(run(group.join()));
+  EXPECT_THAT(events, ElementsAre(1, 2, 4, 3));
+}
+
+TEST_F(IoTest, ASharedSemaphoreGoesOnWhenAWaiterLeavesOrAPermitShrinks) {
+  SharedSemaphore semaphore(10);
+  SharedSemaphore::Permit held = run(semaphore.acquire(env, 6)).value();
+  TaskGroup large(env);
+  large.spawn(hold(semaphore, 6, 1, 0s));
+  group.spawn(hold(semaphore, 4, 2, 0s));
+  group.spawn(hold(semaphore, 8, 3, 0s));
+  world.run_for(1s);
+  EXPECT_THAT(events, IsEmpty());
+  large.cancel();
+  world.run_for(1s);
+  EXPECT_THAT(events, ElementsAre(2));
+  held.shrink_to(2);
+  world.run_for(1s);
+  EXPECT_THAT(events, ElementsAre(2, 3));
 }
 
 TEST_F(IoTest, ACancelledWaiterLetsThoseBehindItThrough) {
