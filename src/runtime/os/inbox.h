@@ -35,7 +35,8 @@ class Inbox {
 
   bool has_room() const { return size() < std::max(expected_, kReadAheadBytes); }
   // Whether the reader lacks so much that it pays to receive into its own buffer.
-  bool wants_bulk() const { return expected_ >= size() + kBulkBytes; }
+  size_t lacks() const { return expected_ - std::min(expected_, size()); }
+  bool wants_bulk() const { return lacks() >= kBulkBytes; }
   // Space for what the reader lacks. Nothing may be lent from keep() until close_gap().
   std::span<uint8_t> open_gap();
   void close_gap(size_t filled);
