@@ -35,8 +35,7 @@ class Inbox {
 
   bool has_room() const { return size() < std::max(expected_, kReadAheadBytes); }
   // Whether the reader lacks so much that it pays to receive into its own buffer.
-  size_t lacks() const { return expected_ - std::min(expected_, size()); }
-  bool wants_bulk() const { return lacks() >= kBulkBytes; }
+  bool wants_bulk() const { return expected_ >= size() + kBulkBytes; }
   // Space for what the reader lacks. Nothing may be lent from keep() until close_gap().
   std::span<uint8_t> open_gap();
   void close_gap(size_t filled);

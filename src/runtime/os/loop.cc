@@ -56,7 +56,7 @@ Loop::Loop(Backend backend)
       blocking_("blocking", kMaxBlockingThreads, Workers::Priority::kNormal, kBlockingPatience),
       helpers_("helper", background_threads(), Workers::Priority::kNormal) {
   try {
-    if (backend != Backend::kEpoll) driver_ = make_uring_driver(*this, strain_, helpers_);
+    if (backend != Backend::kEpoll) driver_ = make_uring_driver(*this, strain_);
   } catch (const Error& error) {
     if (backend == Backend::kIoUring) throw;
     spdlog::debug("using epoll: {}", error.what());
