@@ -10,7 +10,7 @@ constexpr uint64_t kRecordBytes = 176;
 // However small a host is, its writes outlast a few seconds in which one node holds up destage.
 constexpr uint64_t kLeastRecords = 8192;
 constexpr size_t kFreedAtOnce = 256;
-constexpr Seq kReadBackRecords = 32768;
+constexpr Seq kReadBackRecords = 8192;
 
 }  // namespace
 
@@ -34,9 +34,11 @@ Pieces Tail::find(uint64_t offset, uint64_t length) const {
     const auto gone = std::ranges::remove_if(pieces, [&](Piece at) { return at.seq <= destaged_; });
     pieces.erase(gone.begin(), gone.end());
   }
-  if (!pieces.empty()) read_back_until_ = last() + kReadBackRecords;
+  if (!pieces.empty()) read_back_at_ = last();
   return pieces;
 }
+
+bool Tail::is_read_back() const { return last() < read_back_at_ + kReadBackRecords; }
 
 void Tail::add(log::Record record, appender::Holders holders) {
   const log::RecordHeader& header = record.header;

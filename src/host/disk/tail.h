@@ -48,8 +48,8 @@ class Tail {
 
   const TailRecord& at(Seq seq) const { return records_.at(seq - destaged_ - 1); }
   Pieces find(uint64_t offset, uint64_t length) const;
-  // Whether `find` has found something lately: the guest reads what it writes.
-  bool is_read_back() const { return last() < read_back_until_; }
+  // Whether `find` has found something lately, or the guest has written too little to tell.
+  bool is_read_back() const;
 
   // The next record in the sequence. A write may come without its data, unlike a pointer. Any
   // member may hold one that a takeover has found, and none is sure to.
@@ -84,7 +84,7 @@ class Tail {
   uint64_t block_bytes_ = 0;
   uint64_t zeroed_bytes_ = 0;
   uint64_t held_bytes_ = 0;
-  mutable Seq read_back_until_ = 0;
+  mutable Seq read_back_at_ = destaged_;
   // The plain records of a long write share one buffer, and any that is kept keeps all of it. So
   // once one has not fitted, none is kept until the next destage.
   bool leaving_data_ = false;

@@ -32,7 +32,8 @@ TEST(Tail, TrimsTakeMemoryAndStopOnlyTheDiskThatHasMost) {
 TEST(Tail, IsReadBackForAWhileAfterAReadHasFoundARecord) {
   TailMemory memory{.limit = 8 * kMiB};
   Tail tail(memory, 0);
-  write(tail, kBlockBytes);
+  EXPECT_TRUE(tail.is_read_back());
+  for (int i = 0; i < 10'000; ++i) trim(tail);
   tail.find(kBlockBytes, kBlockBytes);
   EXPECT_FALSE(tail.is_read_back());
   tail.find(0, kBlockBytes);
