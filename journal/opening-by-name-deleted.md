@@ -25,7 +25,11 @@ With it went disks' pins, migrations by name and their clocks, NBD's list of exp
 
 A host of 0.8.4 that still opens by name relies on pins, which this version drops. So the upgrade step turns the setting off first.
 At first only a machine's own file was refused. With one such host left running, its former VM wrote to a disk that had been reset, taken from it, or made anew: three of three tries
-on real processes. So no manager or host of this version starts while one runs. Nothing stops one that is started later with the setting still on.
+on real processes. So no manager or host of this version starts while one runs. A manager of this version also refuses the record of one that is started later.
+
+One that registers through a manager of 0.8.4 still gets in, and that is a known issue. Nothing in that registration depends on the setting, and a host of 0.8.4 outlives every refusal of its
+heartbeats. Stopping it afterwards would be too late, since its former VM reconnects within a second, and the pin may have been dropped long before.
+Only keeping disks' pins until the upgrade is complete would close it, through every removal, rename and creation. That is most of what was deleted.
 
 ## The tests
 

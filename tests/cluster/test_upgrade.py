@@ -5,6 +5,7 @@ import json
 import os
 import random
 import signal
+import subprocess
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -263,6 +264,25 @@ def test_none_starts_beside_a_host_that_opens_by_name(old: Cluster, role: str) -
     old.start(*(name for name in old.processes() if name != "host2"))
     old.create("d", "1M")
     old.write("d", 0, b"\1" * 512)
+
+
+@pytest.mark.parametrize("manager", [
+    "manager0",
+    pytest.param("manager1", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a manager of 0.8.4 lets it in")),
+])
+def test_no_host_that_opens_by_name_starts_in_an_upgrade(old: Cluster, manager: str) -> None:
+    upgrade(old, "manager0")
+    old.kill("host2", *({"manager0", "manager1", "manager2"} - {manager}))
+    settings = old.config.read_text()
+    old.config.write_text(settings.replace("open_by_name = false", "open_by_name = true"))
+    command = [RELEASE, "--config", old.config, "host", "--name=host2"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as host:
+        assert host.stderr is not None
+        verdict = next(line for line in host.stderr if "serves NBD" in line or "by_name" in line)
+        host.kill()
+    old.config.write_text(settings)
+    assert "host host2 runs with `open_by_name`" in verdict
 
 
 def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:

@@ -55,6 +55,10 @@ void LevelKeeper::check(const pb::CommitRequest& commit) const {
       check_level("node", node->name(), node->level());
     } else if (const auto host = record_in(entry, meta::hosts())) {
       check_level("host", host->name(), host->level());
+      // A record that is only being changed, as by `host drain`, starts no host.
+      const pb::Host* known = roster_.host(host->name());
+      if (host->opens_by_name() && (known == nullptr || known->session() != host->session()))
+        throw Error(Code::kInvalid, "host {} {}", host->name(), cluster::kOpensByName);
     } else if (!refused_hosts_.empty()) {
       const SessionId owner = record_in(entry, meta::disks()).value_or(pb::Disk()).owner_session();
       if (refused_hosts_.contains(owner)) throw too_old("host", refused_hosts_.at(owner));
