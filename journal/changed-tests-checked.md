@@ -100,3 +100,15 @@ Read in ad232088 and dfcb4bf4.
 | `LoneRevision.IsChecked…ThatHasCompactedIt` | The same damage and assertion, on the only kind of etcd that is left |
 | `test_growth.py` replaces the test of adding two members by hand | Stricter: it begins with 0.8.4, compares data, and then loses the first machine |
 | `spoil_every_copy` spoils each place in a pool that has the block | As strict: it still requires two pools. The cause that it guesses at was not confirmed |
+
+## The restorations, checked in turn
+
+Read, and not broken, by a model that wrote none of 02057a1a, c8706b3b and aa9376d0.
+
+| Change | Verdict |
+|---|---|
+| `test_commands_take_effect_once_while_managers_are_killed` paces by syncs | Stricter than the version before, and as strict on effects as the first. The first ten lives of a command are the old ones. Later ones still grow without bound, if slowly, so progress is judged only by `ShortLivedManagers` |
+| `ShortLivedManagers` | Stricter. The clones' workload, pace and assertion are the same, and the other four commands are new |
+| `SlowPoolsOnEverySeed` | The old workload, bound and last write. As an expected failure it is looser than one for each seed: it shows only when all 64 are mended, and stops at the first seed that misses |
+| `History.HeedsTheRemoval…` | Its last assertion demanded a loss, and is now the opposite for four choices of sites. The other assertions are the same. Stricter |
+| The last cleaning of `tests/promises` forces snapshots after 30 s | As strict for the promises of 0.8.4, where a reader held no snapshot. **Weaker for 4d:** `holds.py` judges only refusals of `disk` commands, so a snapshot that stays in use for no reason is forced, and nothing reports it. That judge should learn `snapshot rm` |
