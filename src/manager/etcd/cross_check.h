@@ -31,6 +31,8 @@ class CrossCheck {
                         Revision floor, Duration timeout);
   // Returns once a read has shown that there is a new leader.
   Task<> next_election();
+  // Has the whole copies compared.
+  void suspect();
 
  private:
   // One read, of the member that the gateway chooses and of others.
@@ -55,7 +57,6 @@ class CrossCheck {
                                Duration timeout);
   Task<> confirm_failures(const CommitBatch& batch, const Answer<pb::CommitReply>& answer,
                           Duration timeout);
-  void suspect();
   Task<> keep_comparing();
   Task<> compare();
 

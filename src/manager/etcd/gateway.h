@@ -31,6 +31,7 @@ class Gateway {
 
   // The place among the endpoints of the member that gets the next call.
   size_t current() const { return current_; }
+  size_t size() const { return endpoints_.size(); }
   void turn_to(size_t member) { current_ = member; }
 
  private:

@@ -318,7 +318,8 @@ class EtcdStore final : public meta::Store {
   Lane<ReadBatch> urgent_reads_{shared_, meta::Urgency::kUrgent};
   Lane<CommitBatch> commits_{shared_, meta::Urgency::kNormal, kCommitSpacing};
   Lane<CommitBatch> urgent_commits_{shared_, meta::Urgency::kUrgent};
-  Watches watches_{shared_.env, shared_.gateway, shared_.prefix};
+  Watches watches_{shared_.env, shared_.gateway, shared_.prefix,
+                   [this] { shared_.cross_check.suspect(); }};
   Attendance attendance_;
   TaskGroup chores_;
 };

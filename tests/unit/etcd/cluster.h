@@ -22,8 +22,15 @@ namespace millpond::etcd {
 
 class TestCluster {
  public:
-  TestCluster(Env& env, size_t size) : env_(env), pids_(size), has_run_(size) {
-    create_authority(directory_.path());
+  // With `kin`, it has the same authority as that one.
+  TestCluster(Env& env, size_t size, const TestCluster* kin = nullptr)
+      : env_(env), pids_(size), has_run_(size) {
+    if (kin == nullptr) {
+      create_authority(directory_.path());
+    } else {
+      for (const char* file : {"ca.crt", "ca.key"})
+        std::filesystem::copy(kin->directory_ / file, directory_ / file);
+    }
     // A member's ports are free while it is down, so each test process has an address to itself.
     const pid_t pid = getpid();
     const std::string ip =
