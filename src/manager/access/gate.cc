@@ -31,7 +31,7 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
            rpc::Router& router, Handlers handlers)
     : trust_(network.handshake().trust()),
       store_(store),
-      meta_{network.env(), store, 0s, &store.mirror()},
+      meta_{network.env(), store, 0s},
       roster_(roster),
       handlers_(std::move(handlers)),
       keys_(store.recent()),

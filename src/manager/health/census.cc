@@ -14,7 +14,7 @@
 namespace millpond::manager {
 namespace {
 
-// Well within the time for which the managers' ledgers reach back. What has changed since is
+// Well within the time for which the manager knows what has changed. What has changed since is
 // read while somebody waits.
 constexpr Duration kFollowInterval = 1s;
 constexpr int kRestPerReading = 5;
@@ -42,7 +42,7 @@ Task<> Census::keep_following() {
     const Time began = env.now();
     const uint64_t readings = readings_;
     if (!co_await attempt(update())) continue;
-    // Twice in a row means that the ledgers are of no use for now.
+    // Twice in a row means that the manager cannot tell what changes, for now.
     const bool read_all = readings_ != readings;
     read_all_before = read_all && !read_all_before;
     if (read_all && !read_all_before)

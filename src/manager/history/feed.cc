@@ -71,7 +71,7 @@ Task<pb::HistoryAppend> Feed::after(Revision revision) {
 
 Task<> Feed::fetch() {
   const pb::Sight last = sight_after(steps_.back());
-  pb::Changes changes = co_await etcd_.store.changes(last.revision());
+  pb::Changes changes = co_await watched_.changes(last.revision());
   if (changes.session() != session_) co_await confirm(last);
   session_ = changes.session();
   for (; bytes_ > kMostFeedBytes && steps_.size() > 1; steps_.pop_front()) {

@@ -12,7 +12,10 @@ namespace millpond::manager {
 
 class Feed {
  public:
-  Feed(meta::Client etcd, pb::Sight from) : etcd_(etcd) { begin(std::move(from)); }
+  // It takes the changes from `watched`, and holds them against `etcd` itself.
+  Feed(meta::Client etcd, meta::Store& watched, pb::Sight from) : etcd_(etcd), watched_(watched) {
+    begin(std::move(from));
+  }
 
   // Whether it has, or will come to, what follows `revision`.
   bool covers(Revision revision) const { return revision >= steps_.front().revision; }
@@ -37,6 +40,7 @@ class Feed {
   void add(const pb::Change& change);
 
   meta::Client etcd_;
+  meta::Store& watched_;
   std::deque<Step> steps_;  // the first is only there to be followed
   size_t bytes_ = 0;
   std::optional<uint64_t> session_;

@@ -105,7 +105,7 @@ Task<> History::begin(pb::Sight sight) {
                                    .network = parts_.network,
                                    .etcd = etcd,
                                    .leap = leap,
-                                   .feed = {etcd, std::move(sight)},
+                                   .feed = {etcd, parts_.store, std::move(sight)},
                                    .on_change = std::bind_front(&History::count, this),
                                    .on_conflict = std::bind_front(&History::refute, this),
                                    .on_fork =

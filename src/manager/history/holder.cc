@@ -116,7 +116,7 @@ Task<> Holder::follow(pb::Sight from) {
     if (source_.feed.covers(revision_)) {
       own.reset();
     } else if (!own) {
-      own.emplace(source_.etcd, from);
+      own.emplace(source_.etcd, source_.etcd.store, from);
     }
     Result<pb::HistoryAppend> append =
         co_await attempt((own ? *own : source_.feed).after(revision_));

@@ -99,21 +99,6 @@ void Peers::share_records(std::span<const pb::Excerpt> excerpts) {
   }
 }
 
-Task<std::vector<pb::ChangeList>> Peers::ask_ledgers(pb::ChangeQuery query, Duration grace) {
-  std::vector<Task<Result<pb::ChangeList>>> calls;
-  for (const Peer& peer : peers_) {
-    const bool silent = !peer.up && peer.answered + grace < network_.env().now();
-    if (silent || peer.address == self_) continue;
-    calls.push_back(
-        attempt(network_.peer(peer.address).call(cluster::kLedger, query, kTimeout + grace)));
-  }
-  std::vector<pb::ChangeList> answers;
-  for (Result<pb::ChangeList>& answer : co_await gather(network_.env(), std::move(calls))) {
-    if (answer) answers.push_back(std::move(*answer));
-  }
-  co_return answers;
-}
-
 Task<> Peers::watch(Peer& peer) {
   for (;;) {
     const Time next = network_.env().now() + cluster::kPulseInterval;

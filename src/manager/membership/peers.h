@@ -60,8 +60,6 @@ class Peers {
   // Passes on what has been read for takeovers. Each claim goes through its host's own manager,
   // which would otherwise read the same records to check it.
   void share_records(std::span<const pb::Excerpt> excerpts);
-  // Leaves out this manager, and any that does not answer. One that is late has `grace` more.
-  Task<std::vector<pb::ChangeList>> ask_ledgers(pb::ChangeQuery query, Duration grace);
 
  private:
   Task<> watch(Peer& peer);

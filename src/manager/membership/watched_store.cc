@@ -16,9 +16,6 @@ namespace {
 
 // Long enough for etcd to elect a leader between two inspections.
 constexpr Duration kOutage = 3s;
-// A read can see a commit before the manager that sent it has its answer.
-constexpr Duration kLedgerPause = 5ms;
-constexpr Duration kLedgerPatience = 15 * kLedgerPause;
 
 constexpr std::string_view kWentBack =
     "it has gone back in time, so disks would lack their last writes";
@@ -37,6 +34,11 @@ bool reads_only_roster(const pb::ReadRequest& request) {
   return std::ranges::all_of(request.ranges(), [](const pb::KeyRange& range) {
     return in_roster(range.begin()) || range.begin() == meta::lineage_key().text;
   });
+}
+
+bool reads_single_keys(const pb::ReadRequest& request) {
+  return std::ranges::all_of(request.ranges(),
+                             [](const pb::KeyRange& range) { return range.end().empty(); });
 }
 
 // The earliest revision that is known to give the same answer to a read of single keys.
@@ -68,11 +70,10 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   const bool is_urgent = request.urgent();
   const bool needs_copy = request.needs_copy();
   const bool waits = await_copy && (needs_copy || !reads_only_roster(request));
-  const bool are_single = std::ranges::all_of(
-      request.ranges(), [](const pb::KeyRange& range) { return range.end().empty(); });
+  const bool are_single = reads_single_keys(request);
   pb::Sight sight;
   sight.set_leap(leap());
-  pb::ReadReply reply = co_await read_and_compare(std::move(request));
+  pb::ReadReply reply = co_await read_through_follower(std::move(request));
   sight.set_revision(are_single ? last_change_in(reply) : reply.revision());
   if (waits && trusted_ == trusted) co_await await_copy(std::move(sight), needs_copy);
   if (trusted_ != trusted) throw Error(Code::kUnavailable, "the metadata has gone back in time");
@@ -99,7 +100,6 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
       keys, [](std::string_view key) { return key.starts_with(meta::tickets().text); });
   const bool waits = await_copy && (changes || !request.compares().empty());
   const bool needs_copy = request.needs_copy();
-  const uint64_t history = ledger_.history();
   pb::Sight sight;
   sight.set_leap(leap());
   const uint64_t stamp = request.puts().empty() ? 0 : meta::commit_of(request.puts(0));
@@ -112,10 +112,7 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
     throw Error(Code::kUnavailable, "the metadata has gone back in time");
   }
   if (reply && reply->applied() && refutes) distrust();
-  if (reply) {
-    highest_ = std::max(highest_, reply->revision());
-    ledger_.note(history, std::move(keys), *reply);
-  }
+  if (reply) highest_ = std::max(highest_, reply->revision());
   // A failed comparison too: its sender's view of a group may be behind because ours is.
   if (changes_roster) on_roster_change(reply ? reply->revision() : 0);
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
@@ -138,22 +135,6 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   co_return unwrap(reply);
 }
 
-Task<std::optional<meta::Store::Keys>> WatchedStore::changed_keys(pb::ChangeQuery query) {
-  const Duration grace = ledger_grace();
-  for (Duration pause{}, waited{}; (waited += pause) <= kLedgerPatience + grace / 2;
-       pause = std::max(2 * pause, kLedgerPause)) {
-    co_await env_.sleep(pause);
-    std::vector<pb::ChangeList> answers = co_await ask_other_ledgers(query, grace);
-    answers.push_back(ledger_.answer(query));
-    if (std::optional<Keys> keys = Ledger::combine(query, answers)) {
-      probe("manager.ledgers_whole");
-      co_return keys;
-    }
-  }
-  probe("manager.ledgers_have_a_gap");
-  co_return std::nullopt;
-}
-
 // What a process saw before the last leap would keep proving what has been dealt with.
 void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
   if (std::pair(leap, revision) > std::pair(heard_.leap(), heard_.revision())) {
@@ -171,6 +152,27 @@ std::optional<pb::Sight> WatchedStore::sight() const {
 std::optional<std::string> WatchedStore::outage() const {
   if (trusted_ && last_read_ >= env_.now() - kOutage) return std::nullopt;
   return last_failure_;
+}
+
+// Only etcd knows of every commit that has been answered, so it says which revision is the latest.
+// That costs it as much as a read of single keys.
+Task<pb::ReadReply> WatchedStore::read_through_follower(pb::ReadRequest request) {
+  if (request.revision() == 0 && follower_.has_records() && !reads_single_keys(request)) {
+    pb::ReadRequest nothing;
+    nothing.set_urgent(request.urgent());
+    nothing.set_can_wait(request.can_wait());
+    request.set_revision((co_await read_and_compare(std::move(nothing))).revision());
+  }
+  std::optional<pb::ReadReply> reply;
+  if (request.revision() != 0 && request.revision() <= highest_)
+    reply = co_await follower_.read(request);
+  if (!reply) co_return co_await read_and_compare(std::move(request));
+  probe("manager.read_from_memory");
+  reply->set_store_id(cluster_.store_id());
+  reply->set_went_back(store_noticed_);
+  // Heartbeats must not wait for a whole listing.
+  if (std::ranges::any_of(reply->results(), &pb::RangeResult::more)) co_await env_.sleep(0ns);
+  co_return std::move(*reply);
 }
 
 Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
@@ -198,9 +200,8 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
 
 void WatchedStore::distrust() {
   trusted_.reset();
-  ledger_.set_history(0);
   recent_ = {};
-  mirror_.clear();
+  follower_.stop();
 }
 
 void WatchedStore::suspect(std::string_view evidence, uint32_t leap) {
@@ -241,7 +242,6 @@ Task<WatchedStore::Found> WatchedStore::find() {
   found.revision = reply.revision();
   for (const pb::Entry& entry : reply.results(0).entries()) {
     found.cluster = meta::Reader::decode<pb::Cluster>(entry);
-    found.history = meta::history_of(entry);
   }
   for (const pb::Entry& entry : reply.results(1).entries()) {
     found.lineage = meta::Reader::decode<pb::Lineage>(entry);
@@ -332,12 +332,12 @@ Task<> WatchedStore::record_start(Found found) {
 
 void WatchedStore::trust(Found found) {
   const pb::Cluster& cluster = found.cluster.record;
+  if (!trusted_ || cluster.deletion_stopped() != cluster_.deletion_stopped())
+    follower_.start(found.revision);
   if (!trusted_) {
     trusted_ = cluster.deletion_stopped() ? found.cluster.revision : 0;
     highest_ = found.revision;
   }
-  if (cluster.deletion_stopped() != cluster_.deletion_stopped()) mirror_.clear();
-  ledger_.set_history(found.history);
   to_pass_.reset();
   has_leapt_ = false;
   excused_.clear();

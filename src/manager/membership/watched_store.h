@@ -7,11 +7,10 @@
 #include <set>
 #include <string>
 
-#include "manager/membership/ledger.h"
+#include "manager/membership/follower.h"
 #include "manager/membership/recent_records.h"
 #include "manager/membership/unheard.h"
 #include "protocol/meta/lineage.h"
-#include "protocol/meta/mirror.h"
 #include "protocol/meta/records.pb.h"
 #include "protocol/meta/store.h"
 #include "runtime/base/ids.h"
@@ -32,11 +31,14 @@ class WatchedStore : public meta::Store {
  public:
   // With `was_founded`, an empty store is never taken for a new cluster's.
   WatchedStore(Env& env, meta::Store& store, uint32_t copies, bool was_founded)
-      : env_(env), store_(store), copies_(copies), was_founded_(was_founded), mirror_(env) {}
+      : env_(env), store_(store), copies_(copies), was_founded_(was_founded) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
-  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override;
+  Task<std::optional<Keys>> changed_keys(pb::ChangeQuery query) override {
+    return follower_.changed_keys(std::move(query));
+  }
+  Task<pb::Changes> changes(int64_t after) override { return follower_.changes(after); }
   Task<std::vector<Member>> members() override { return store_.members(); }
   Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
     return ask_for_keys(std::move(names));
@@ -72,12 +74,9 @@ class WatchedStore : public meta::Store {
     return cluster != 0 && cluster_.id() != 0 && cluster != cluster_.id();
   }
 
-  // Emptied whenever the store turns out to have gone back.
-  meta::Mirror& mirror() { return mirror_; }
-  // Likewise. It has what was read urgently, as for a failover.
+  // What was read urgently, as for a failover. Emptied if the store turns out to have gone back.
   RecentRecords& recent() { return recent_; }
   void note_read_by_peer(pb::Excerpt records);
-  const Ledger& ledger() const { return ledger_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
   std::optional<std::string> outage() const;
@@ -91,11 +90,6 @@ class WatchedStore : public meta::Store {
   std::function<Task<>(pb::Sight)> have_nodes_remember;
   std::function<Task<Sights>(std::vector<pb::Node>)> ask_what_nodes_remember;
   std::function<bool()> another_manager_serves;
-  // The answers of those other managers that give one.
-  std::function<Task<std::vector<pb::ChangeList>>(pb::ChangeQuery, Duration grace)>
-      ask_other_ledgers;
-  // How much longer than usual a ledger is worth waiting for.
-  std::function<Duration()> ledger_grace;
   std::function<Task<pb::DerivedKeys>(pb::KeyNames)> ask_for_keys;
 
  private:
@@ -103,10 +97,10 @@ class WatchedStore : public meta::Store {
   struct Found : meta::Standing {
     meta::Versioned<pb::Cluster> cluster;
     bool is_being_filled = false;
-    uint64_t history = 0;
     uint64_t store_id = 0;
   };
 
+  Task<pb::ReadReply> read_through_follower(pb::ReadRequest request);
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
   Task<> settle_cluster();
   Task<Found> find();
@@ -126,9 +120,8 @@ class WatchedStore : public meta::Store {
   meta::Store& store_;
   uint32_t copies_;
   bool was_founded_;
-  meta::Mirror mirror_;
   RecentRecords recent_;
-  Ledger ledger_;
+  Follower follower_{env_, store_};  // runs while the store is trusted
 
   pb::Cluster cluster_;  // as last inspected
   pb::Sight seen_;       // then

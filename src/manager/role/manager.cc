@@ -64,8 +64,6 @@ constexpr Duration kListenInterval = 50ms;
 constexpr Duration kBetweenQuestions = 1ms;
 // Counting the gaps goes through every host.
 constexpr Duration kGapsGoodForEachHost = 25us;
-// Doing without a busy manager's ledger means reading every record, which makes this one busy too.
-constexpr Duration kLedgerGraceForEachHost = 500us;
 
 // Keys of the work that one manager does for all.
 constexpr uint64_t kRepairWork = 1;
@@ -95,7 +93,6 @@ class Manager {
   Task<pb::PulseReply> answer_pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
-  Task<pb::ChangeList> ledger(pb::ChangeQuery query) { co_return store_.ledger().answer(query); }
   Task<pb::Echo> note_records(pb::Excerpt records);
   void complete(pb::ClusterStatus& status);
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
@@ -114,7 +111,7 @@ class Manager {
   WatchedStore store_;
   meta::Client meta_;
   meta::CopiedStore copied_store_{store_};
-  meta::Client copied_{env_, copied_store_, std::nullopt, &store_.mirror()};
+  meta::Client copied_{env_, copied_store_};
   Liveness liveness_;
   Recovery recovery_;
   Roster roster_;
@@ -163,7 +160,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     : env_(network.env()),
       checksummed_(store),
       store_(env_, rebased_, options.copies, options.was_founded),
-      meta_{env_, store_, std::nullopt, &store_.mirror()},
+      meta_{env_, store_},
       liveness_(env_),
       recovery_(network, store, store_, liveness_),
       roster_(env_, store_),
@@ -192,7 +189,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                       const pb::Host* host = roster_.host(name);
                       return host == nullptr || hosts_.is_silent(host->session());
                     }}),
-      context_{network,   {env_, store_, kOperatorPatience, &store_.mirror()},
+      context_{network,   {env_, store_, kOperatorPatience},
                roster_,   liveness_,
                overview_, hosts_,
                cleaner_},
@@ -214,10 +211,6 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   };
   store_.another_manager_serves = [this] {
     return std::ranges::any_of(peers_.all(), &Peers::Peer::trusts_store);
-  };
-  store_.ask_other_ledgers = std::bind_front(&Peers::ask_ledgers, &peers_);
-  store_.ledger_grace = [this] {
-    return kLedgerGraceForEachHost * std::ssize(roster_.records().hosts);
   };
   store_.ask_for_keys = std::bind_front(&KeyService::derive, &keys_);
   status_.judge_keys = [this](pb::ClusterStatus& status, size_t open_disks) {
@@ -314,7 +307,6 @@ void Manager::add_routes() {
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
-  on(cluster::kLedger, &Manager::ledger);
   on(kShareRecords, &Manager::note_records);
   router_.on(cluster::kFigures,
              [this](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env_, {}); });

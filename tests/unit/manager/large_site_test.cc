@@ -67,7 +67,7 @@ TEST_F(LargeSite, HostsThatAllLackTheGroupsTakeTurns) {
 
 using Following = Site;
 
-TEST_F(Following, StatusReadsOnlyChangedDisksAndStillNoticesWhatTheLedgersMissed) {
+TEST_F(Following, StatusReadsOnlyChangedDisksAndNoticesWhatWentThroughNoManager) {
   start(2, 3, 1);
   desktops(40, "h0");
   world.run_for(5s);
@@ -81,7 +81,7 @@ TEST_F(Following, StatusReadsOnlyChangedDisksAndStillNoticesWhatTheLedgersMissed
   behind_their_backs.add_erases((meta::disks() / disk("desk-0007").id()).text);
   store.commit_now(behind_their_backs);
   EXPECT_EQ(ask(admin::kStatus).stranded_disks(), 39);
-  EXPECT_GT(read_all(), 0);
+  EXPECT_EQ(read_all(), 0);
 }
 
 using Outage = Site;

@@ -42,6 +42,7 @@ class Site::StoreLink : public meta::Store {
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
     return remote_.commit(std::move(request));
   }
+  Task<pb::Changes> changes(int64_t after) override { return remote_.changes(after); }
 
  private:
   Site& site_;
