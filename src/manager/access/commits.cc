@@ -37,7 +37,7 @@ const pb::Compare* find_failing(const pb::CommitRequest& request, const Changes:
 // With `recent`, a record may be the one that the commit expects and not the present one. Without,
 // all are of one revision, and those that the commit only compares are among them.
 Task<Changes::Entries> read_present(meta::Reader reader, const pb::CommitRequest& request,
-                                    const manager::RecentRecords* recent) {
+                                    const manager::Follower* recent) {
   std::vector<std::string> keys(request.erases().begin(), request.erases().end());
   for (const pb::Entry& put : request.puts()) keys.push_back(put.key());
   std::erase_if(keys, [](const std::string& key) {
@@ -179,7 +179,7 @@ struct Checked {
 // A commit is applied only to the records that it was checked against. So one that expects others
 // needs no check: it contradicts itself.
 Task<Checked> check_against(HostCaller& host, pb::CommitRequest request, meta::Reader reader,
-                            const manager::RecentRecords* recent, const CommitContext& context) {
+                            const manager::Follower* recent, const CommitContext& context) {
   Changes::Entries present = co_await read_present(std::move(reader), request, recent);
   const bool must_fail = find_failing(request, present) != nullptr;
   Checked checked;
@@ -236,10 +236,6 @@ Task<pb::CommitReply> commit_for(HostCaller& host, pb::CommitRequest request,
                "change so much");
   auto [checked, disks, changed] = co_await check(host, std::move(request), context);
   const pb::CommitReply reply = co_await context.commit(checked);
-  for (pb::Entry& put : *checked.mutable_puts()) {
-    put.set_revision(reply.revision());
-    if (reply.applied()) context.recent.note(std::move(put));
-  }
   if (!reply.applied()) {
     if (!disks.empty()) co_await grant_after_failure(host, std::move(disks), reply.revision());
     co_return reply;

@@ -12,7 +12,7 @@ namespace millpond::access {
 struct CommitContext {
   const rpc::Handshake& handshake;
   const manager::Roster& roster;
-  manager::RecentRecords& recent;
+  const manager::Follower& recent;
   KeyRights& keys;
   std::function<Task<pb::CommitReply>(pb::CommitRequest)> commit;
 };

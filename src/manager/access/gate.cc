@@ -34,8 +34,8 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
       meta_{network.env(), store, 0s},
       roster_(roster),
       handlers_(std::move(handlers)),
-      keys_(store.recent()),
-      commits_{network.handshake(), roster, store.recent(), keys_, handlers_.commit},
+      keys_(store.follower()),
+      commits_{network.handshake(), roster, store.follower(), keys_, handlers_.commit},
       tasks_(network.env()) {
   router.for_hosts(cluster::kRead, std::bind_front(&Gate::read, this));
   router.for_hosts(cluster::kCommit, std::bind_front(&Gate::commit, this));

@@ -25,7 +25,6 @@ Task<> KeyRights::walk_chains(HostCaller& host, bool afresh) {
     std::erase_if(due, [&](LayerId id) {
       return id == 0 || (!afresh && known.walked.contains(id)) || !seen.insert(id).second;
     });
-    // In a takeover, the claim and other hosts' clones have mostly brought them here.
     for (const LayerId id : due) {
       if (afresh || fetched.contains(id)) continue;
       if (const auto entry = recent_.find((meta::layers() / id).text))

@@ -8,14 +8,14 @@
 #include <vector>
 
 #include "manager/access/host_caller.h"
-#include "manager/membership/recent_records.h"
+#include "manager/membership/follower.h"
 
 namespace millpond::access {
 
 // It remembers what it has found out, and forgets nothing: nor can a key be taken back.
 class KeyRights {
  public:
-  explicit KeyRights(const manager::RecentRecords& recent) : recent_(recent) {}
+  explicit KeyRights(const manager::Follower& recent) : recent_(recent) {}
 
   // For each name.
   Task<std::vector<bool>> may_have(HostCaller& host, const pb::KeyNames& names);
@@ -34,7 +34,7 @@ class KeyRights {
   Task<> walk_chains(HostCaller& host, bool afresh);
   static void note(Known& known, const pb::Layer& layer);
 
-  const manager::RecentRecords& recent_;
+  const manager::Follower& recent_;
   std::map<std::string, Known> known_;
 };
 

@@ -1,6 +1,5 @@
 #include "manager/commands/attach_reads.h"
 
-#include "manager/membership/peers.h"
 #include "manager/membership/takeover_reads.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/attachments.h"
@@ -58,7 +57,6 @@ Task<std::vector<pb::Excerpt>> read_excerpts(Context& context, std::span<const M
     }
   }
   std::vector<pb::Excerpt> found = co_await read_for_takeovers(reader, std::move(takeovers));
-  context.peers->share_records(found);
   std::vector<pb::Excerpt> excerpts(moves.size());
   for (size_t i = 0, next = 0; i < moves.size(); ++i) {
     if (present[i]) excerpts[i] = std::move(found[next++]);

@@ -14,7 +14,6 @@
 namespace millpond::manager {
 
 class Erasures;
-class Peers;
 class Quotas;
 
 class AuditedStore;
@@ -46,7 +45,6 @@ struct Context {
   std::function<Task<uint32_t>()> make_tenant_key = {};
   // Says that there are new backup jobs. Empty if this manager knows of no bucket.
   std::function<void()> announce_backups = {};
-  Peers* peers = nullptr;
   Quotas* quotas = nullptr;
   Erasures* erasures = nullptr;
   bool has_bucket = false;
@@ -55,7 +53,7 @@ struct Context {
   // A copy that reads and commits through `store`.
   Context through(meta::Store& store) const {
     Context copy = *this;
-    std::construct_at(&copy.meta, meta::Client{env(), store, meta.patience, meta.mirror});
+    std::construct_at(&copy.meta, meta::Client{env(), store, meta.patience});
     return copy;
   }
 };

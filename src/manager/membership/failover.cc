@@ -197,7 +197,6 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
     disks.push_back(std::move(disk));
     records.push_back(std::move(excerpts[i]));
   }
-  peers_.share_records(records);
   start_moves(std::move(disks), std::move(records));
 
   std::set<std::string> empty;

@@ -25,6 +25,11 @@ class Follower {
   void stop();
 
   bool has_records() const { return versions_ != nullptr; }
+  // The record as that revision wrote it, or else as it last was, which may be out of date.
+  std::optional<pb::Entry> find(const std::string& key,
+                                std::optional<Revision> written = {}) const {
+    return versions_ ? versions_->find(key, written) : std::nullopt;
+  }
   // These wait a little for a revision that is on its way.
   Task<std::optional<pb::ReadReply>> read(const pb::ReadRequest& request);
   Task<std::optional<meta::Store::Keys>> changed_keys(pb::ChangeQuery query);

@@ -1,10 +1,7 @@
 #include "manager/membership/peers.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 
-#include "manager/membership/recent_records.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
@@ -22,10 +19,6 @@ uint64_t weight(uint64_t seed, uint64_t key) {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   const uint64_t mixed = (seed ^ key) * kGoldenRatio;
   return (mixed ^ mixed >> 32) * kGoldenRatio;
-}
-
-Task<> send_records(rpc::Network& network, std::string manager, pb::Excerpt records) {
-  co_await attempt(network.peer(manager).call(kShareRecords, std::move(records), kTimeout));
 }
 
 }  // namespace
@@ -75,27 +68,6 @@ void Peers::introduce(const pb::Pulse& pulse, pb::PulseReply& reply) {
   if (!pulse.manager().empty()) last_calls_[pulse.manager()] = now;
   for (const auto& [address, called] : last_calls_) {
     if (now - called < kIntroducedFor) reply.add_other_managers(address);
-  }
-}
-
-void Peers::share_records(std::span<const pb::Excerpt> excerpts) {
-  constexpr int kEntriesInACall = 512;
-  std::vector<pb::Excerpt> parts;
-  absl::flat_hash_set<std::string_view> shared;
-  for (const pb::Excerpt& excerpt : excerpts) {
-    for (const pb::Entry& entry : excerpt.entries()) {
-      if (entry.revision() == 0 || !RecentRecords::keeps(entry.key()) ||
-          !shared.insert(entry.key()).second)
-        continue;
-      if (parts.empty() || parts.back().entries_size() == kEntriesInACall) {
-        parts.emplace_back().set_revision(excerpt.revision());
-      }
-      *parts.back().add_entries() = entry;
-    }
-  }
-  for (const Peer& peer : peers_) {
-    if (!peer.up || peer.address == self_) continue;
-    for (const pb::Excerpt& part : parts) tasks_.spawn(send_records(network_, peer.address, part));
   }
 }
 

@@ -5,19 +5,15 @@
 #include <functional>
 #include <map>
 #include <set>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "protocol/cluster/methods.h"
-#include "protocol/meta/store.pb.h"
 #include "runtime/base/ids.h"
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::manager {
-
-inline constexpr rpc::Method<pb::Excerpt, pb::Echo> kShareRecords{0x0205};
 
 // Managers do not agree on the split: for a moment two may both take a piece of work, or neither.
 // All such work is done by compare-and-swap, so that only wastes effort.
@@ -57,9 +53,6 @@ class Peers {
   // Tells nodes and hosts of the managers that have lately called this one, whether or not its own
   // configuration lists them.
   void introduce(const pb::Pulse& pulse, pb::PulseReply& reply);
-  // Passes on what has been read for takeovers. Each claim goes through its host's own manager,
-  // which would otherwise read the same records to check it.
-  void share_records(std::span<const pb::Excerpt> excerpts);
 
  private:
   Task<> watch(Peer& peer);

@@ -70,6 +70,17 @@ const std::string* Versions::value_at(const History& history, Revision revision,
   return &*std::prev(later)->value;
 }
 
+std::optional<pb::Entry> Versions::find(const std::string& key,
+                                        std::optional<Revision> written) const {
+  pb::KeyRange range;
+  range.set_begin(key);
+  pb::RangeResult result;
+  read(range, written.value_or(revision_), result);
+  if (result.entries().empty() || (written && result.entries(0).revision() != *written))
+    return std::nullopt;
+  return std::move(*result.mutable_entries(0));
+}
+
 std::optional<pb::ReadReply> Versions::read(const pb::ReadRequest& request) const {
   // If it is from before a recovery, the store leaves nothing out.
   const auto is_too_early = [this](const pb::KeyRange& range) {

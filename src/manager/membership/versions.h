@@ -29,6 +29,8 @@ class Versions {
   // For each later revision.
   void apply(pb::Change change);
 
+  // As that revision wrote it, or else as it is now.
+  std::optional<pb::Entry> find(const std::string& key, std::optional<Revision> written) const;
   // As the calls of a Store. Nothing for a revision that is not kept.
   std::optional<pb::ReadReply> read(const pb::ReadRequest& request) const;
   std::optional<meta::Store::Keys> changed_keys(const pb::ChangeQuery& query) const;

@@ -67,7 +67,6 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   if (request.revision() != 0 && request.revision() < trusted) {
     throw Error(Code::kStale, "the metadata has gone back in time");
   }
-  const bool is_urgent = request.urgent();
   const bool needs_copy = request.needs_copy();
   const bool waits = await_copy && (needs_copy || !reads_only_roster(request));
   const bool are_single = reads_single_keys(request);
@@ -77,15 +76,7 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   sight.set_revision(are_single ? last_change_in(reply) : reply.revision());
   if (waits && trusted_ == trusted) co_await await_copy(std::move(sight), needs_copy);
   if (trusted_ != trusted) throw Error(Code::kUnavailable, "the metadata has gone back in time");
-  for (const pb::RangeResult& result : reply.results()) {
-    if (is_urgent && result.entries_size() == 1) recent_.note(result.entries(0));
-  }
   co_return reply;
-}
-
-void WatchedStore::note_read_by_peer(pb::Excerpt records) {
-  if (!trusted_ || records.revision() < *trusted_) return;
-  for (pb::Entry& entry : *records.mutable_entries()) recent_.note(std::move(entry));
 }
 
 Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
@@ -200,7 +191,6 @@ Task<pb::ReadReply> WatchedStore::read_and_compare(pb::ReadRequest request) {
 
 void WatchedStore::distrust() {
   trusted_.reset();
-  recent_ = {};
   follower_.stop();
 }
 

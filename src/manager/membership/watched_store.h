@@ -8,7 +8,6 @@
 #include <string>
 
 #include "manager/membership/follower.h"
-#include "manager/membership/recent_records.h"
 #include "manager/membership/unheard.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/records.pb.h"
@@ -74,9 +73,7 @@ class WatchedStore : public meta::Store {
     return cluster != 0 && cluster_.id() != 0 && cluster != cluster_.id();
   }
 
-  // What was read urgently, as for a failover. Emptied if the store turns out to have gone back.
-  RecentRecords& recent() { return recent_; }
-  void note_read_by_peer(pb::Excerpt records);
+  const Follower& follower() const { return follower_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
   std::optional<std::string> outage() const;
@@ -120,7 +117,6 @@ class WatchedStore : public meta::Store {
   meta::Store& store_;
   uint32_t copies_;
   bool was_founded_;
-  RecentRecords recent_;
   Follower follower_{env_, store_};  // runs while the store is trusted
 
   pb::Cluster cluster_;  // as last inspected

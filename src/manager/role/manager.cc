@@ -93,7 +93,6 @@ class Manager {
   Task<pb::PulseReply> answer_pulse(pb::Pulse pulse);
   Task<pb::IncumbentReply> incumbent(pb::IncumbentQuery query);
   Task<pb::SilenceReply> is_silent(pb::SilenceQuery query);
-  Task<pb::Echo> note_records(pb::Excerpt records);
   void complete(pb::ClusterStatus& status);
   Task<pb::DiskInfo> paced_disk_info(pb::DiskInfoRequest request);
   Task<pb::HelloReply> hello(pb::HelloRequest request);
@@ -220,7 +219,6 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     erasures_.describe(status);
   };
   status_.complete = std::bind_front(&Manager::complete, this);
-  context_.peers = &peers_;
   context_.has_bucket = options.has_bucket;
   if (!options.was_founded && options.note_founded)
     tasks_.spawn(once_founded(options.note_founded));
@@ -307,7 +305,6 @@ void Manager::add_routes() {
   on(cluster::kPulse, &Manager::pulse);
   on(cluster::kIncumbent, &Manager::incumbent);
   on(cluster::kIsSilent, &Manager::is_silent);
-  on(kShareRecords, &Manager::note_records);
   router_.on(cluster::kFigures,
              [this](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env_, {}); });
   router_.on(cluster::kFormerPool,
@@ -436,11 +433,6 @@ Task<pb::SilenceReply> Manager::is_silent(pb::SilenceQuery query) {
   pb::SilenceReply reply;
   reply.set_silent(hosts_.is_silent(query.session()));
   co_return reply;
-}
-
-Task<pb::Echo> Manager::note_records(pb::Excerpt records) {
-  store_.note_read_by_peer(std::move(records));
-  co_return {};
 }
 
 Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
