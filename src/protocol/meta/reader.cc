@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "protocol/meta/client.h"
-#include "protocol/meta/mirror.h"
 #include "protocol/meta/retry.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
@@ -11,6 +10,7 @@ namespace millpond::meta {
 namespace {
 
 constexpr size_t kParallelReads = 8;
+constexpr uint32_t kPageEntries = 500;
 
 Task<pb::ReadReply> read_after_commits(Store& store, pb::ReadRequest request) {
   pb::CommitRequest nothing;
@@ -67,8 +67,7 @@ Task<std::optional<Store::Keys>> Reader::changed_keys(std::string prefix, Bookma
 Task<std::optional<std::vector<pb::Entry>>> Reader::changes(std::string prefix, Bookmark since) {
   const std::optional<Store::Keys> keys = co_await changed_keys(prefix, since);
   if (!keys) co_return std::nullopt;
-  const bool mirrored = client_.mirror != nullptr && Mirror::keeps(prefix) && !keys->empty();
-  auto found = co_await (mirrored ? client_.mirror->get(*this, prefix, *keys) : get_entries(*keys));
+  auto found = co_await get_entries(*keys);
   std::vector<pb::Entry> entries(keys->size());
   for (size_t i = 0; i < entries.size(); ++i) {
     if (found[i]) entries[i] = std::move(*found[i]);
@@ -153,12 +152,17 @@ Task<std::vector<pb::Entry>> Reader::list_entries(std::string prefix) {
 }
 
 Task<> Reader::scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit) {
-  if (client_.mirror != nullptr && Mirror::keeps(prefix)) {
-    co_return co_await client_.mirror->scan(*this, std::move(prefix), visit);
-  }
-  for (pb::KeyRange rest = prefix_range(std::move(prefix)); rest.begin() != rest.end();) {
-    const Page page = co_await read_page(*this, rest);
-    for (const auto& entry : page.entries) visit(*entry);
+  if (prefix == disks().text || prefix == layers().text || prefix == all_snapshots().text)
+    probe("meta.long_listing");
+  pb::ReadRequest request;
+  pb::KeyRange& rest = *request.add_ranges() = prefix_range(std::move(prefix));
+  rest.set_limit(kPageEntries);
+  for (;;) {
+    const pb::ReadReply reply = co_await read(request);
+    const pb::RangeResult& page = reply.results(0);
+    std::ranges::for_each(page.entries(), std::cref(visit));
+    if (!page.more() || page.entries().empty()) co_return;
+    rest.set_begin(page.entries().rbegin()->key() + '\0');
   }
 }
 

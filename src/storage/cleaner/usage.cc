@@ -1,6 +1,5 @@
 #include "storage/cleaner/usage.h"
 
-#include "protocol/meta/mirror.h"
 #include "runtime/io/task_group.h"
 #include "runtime/io/usual_time.h"
 #include "storage/cleaner/liveness.h"
@@ -116,9 +115,7 @@ Task<Census> Usage::relatives_of(std::vector<LayerId> layers, Time since) {
   meta::Store::Keys keys;
   for (const auto& [id, layer] : relatives.layers) keys.push_back((meta::layers() / id).text);
   meta::Reader reader(tools_.meta, meta::Urgency::kNormal, relatives.revision);
-  meta::Mirror* mirror = tools_.meta.mirror;
-  const auto entries = co_await (mirror != nullptr ? mirror->get(reader, meta::layers().text, keys)
-                                                   : reader.get_entries(keys));
+  const auto entries = co_await reader.get_entries(std::move(keys));
   auto layer = relatives.layers.begin();
   for (const std::optional<pb::Entry>& entry : entries) {
     if (!entry) throw Error(Code::kStale, "the metadata has gone back in time");

@@ -32,7 +32,7 @@ TEST_F(ManyDisks, AQuestionAboutOneScansNothingAndSeesTheLatestChange) {
   desktops(600);
   admin::require_success(ask(admin::kSnapshotEach, each("mon", "desk-")));
   world.run_for(10s);
-  const ProbeCount scans("meta.mirror_scanned");
+  const ProbeCount scans("meta.long_listing");
   auto request = about<pb::DiskInfoRequest>("desk-0007");
   request.set_freed(true);
   snapshot("desk-0007@tue");

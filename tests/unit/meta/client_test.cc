@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/meta/mirror.h"
 #include "runtime/base/probe.h"
 #include "sim/world/memory_store.h"
 #include "unit/probe_count.h"
@@ -143,58 +142,6 @@ TEST_F(MetaTest, ListingsAndBatchesOfAnySizeAreAtOneRevision) {
     EXPECT_EQ(got[i]->record.size(), i);
   }
   EXPECT_FALSE(got.back());
-}
-
-TEST_F(MetaTest, AMirrorListsWhatTheStoreHoldsAtAnyRevision) {
-  const ProbeCount reached("meta.page_read_again");
-  Mirror mirror(process.env());
-  const Client mirrored{process.env(), store, std::nullopt, &mirror};
-  std::vector<Key<pb::Disk>> keys;
-  std::vector<Revision> revisions;
-  const auto listing = [&](Client through, Revision at) {
-    Reader reader(through, Urgency::kNormal, at);
-    std::vector<std::string> entries;
-    for (const pb::Entry& entry : run(reader.list_entries(disks().text))) {
-      entries.push_back(entry.SerializeAsString());
-    }
-    return entries;
-  };
-  Env& env = process.env();
-  rival_puts({cluster_key().text});
-  for (int round = 0; round < 40; ++round) {
-    memory.names_changes = round % 3 != 0;
-    // The keys grow in number, lopsidedly, and then dwindle.
-    const uint64_t additions = round < 20 ? env.random() % 2000 : env.random() % 3;
-    const uint64_t removals = round < 20 ? env.random() % 3 : env.random() % 3000;
-    for (uint64_t i = 0; i < additions; ++i) {
-      rival_puts(keys.emplace_back(disks() / (env.random() >> (round % 2 * 8))));
-    }
-    for (int i = 0; i < 10; ++i) rival_puts(keys[env.random() % keys.size()], env.random());
-    for (uint64_t i = 0; i < removals; ++i) rival_erases(keys[env.random() % keys.size()]);
-    revisions.push_back(memory.revision());
-    for (const Revision at : {Revision{0}, revisions[env.random() % revisions.size()]}) {
-      ASSERT_TRUE(listing(mirrored, at) == listing(client, at)) << "round " << round;
-    }
-  }
-  EXPECT_GT(reached(), 0);
-}
-
-TEST_F(MetaTest, AMirrorFetchesOnlyWhatHasChanged) {
-  Mirror mirror(process.env());
-  const auto entries_fetched = [&] {
-    store.entries_read = 0;
-    Reader reader({process.env(), store, std::nullopt, &mirror});
-    run(reader.list(disks()));
-    return store.entries_read;
-  };
-  for (int i = 0; i < 20'000; ++i) rival_puts(disks() / process.env().random());
-  EXPECT_EQ(entries_fetched(), 20'000);
-  rival_puts(a);
-  EXPECT_EQ(entries_fetched(), 1);
-  rival_erases(a);
-  EXPECT_LE(entries_fetched(), 1000);
-  mirror.clear();
-  EXPECT_EQ(entries_fetched(), 20'000);
 }
 
 TEST_F(MetaTest, APatientClientGivesUp) {
