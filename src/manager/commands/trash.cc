@@ -238,7 +238,7 @@ Task<> sweep_trash(Context& context, std::function<bool(DiskId)> is_mine) {
   Env& env = context.env();
   for (std::map<std::pair<DiskId, Revision>, Stay> stays;;) {
     co_await env.sleep(kTrashSweepInterval);
-    meta::Reader reader(context.meta, meta::Urgency::kAtLeisure);
+    meta::Reader reader(context.meta, meta::Urgency::kAtLeisure, context.roster.lately());
     const auto entries = co_await attempt(reader.list(meta::trash()));
     if (!entries || entries->empty()) continue;
     // Restored metadata may show in the trash a disk that has been brought back since.

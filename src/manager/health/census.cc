@@ -39,6 +39,7 @@ Task<> Census::keep_following() {
   UsualTime reading;
   for (bool read_all_before = false;;) {
     co_await env.sleep(kFollowInterval);
+    if (read_at_.revision != 0 && read_at_.revision == context_.roster.lately()) continue;
     const Time began = env.now();
     const uint64_t readings = readings_;
     if (!co_await attempt(update())) continue;

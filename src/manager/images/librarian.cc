@@ -160,15 +160,15 @@ Task<pb::Image> Librarian::make(LayerId layer, std::string name, uint64_t size, 
   }
 }
 
-Task<> Librarian::run() {
+Task<> Librarian::run(std::function<Revision()> lately) {
   for (;;) {
     co_await meta_.env.sleep(kUpkeepInterval);
-    if (!co_await attempt(look_after_all())) probe("images.upkeep_put_off");
+    if (!co_await attempt(look_after_all(lately()))) probe("images.upkeep_put_off");
   }
 }
 
-Task<> Librarian::look_after_all() {
-  meta::Reader reader(meta_);
+Task<> Librarian::look_after_all(Revision at) {
+  meta::Reader reader(meta_, meta::Urgency::kNormal, at);
   const std::vector<meta::Versioned<pb::Image>> all = co_await reader.list(images::records());
   std::set<LayerId> listed;
   for (const auto& [image, revision] : all) listed.insert(image.layer());

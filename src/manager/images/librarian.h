@@ -20,7 +20,8 @@ class Librarian {
   // `meta` has a patience. `is_mine` shares the upkeep of images among the managers.
   Librarian(meta::Client meta, rpc::Router& router, std::function<bool(LayerId)> is_mine);
 
-  Task<> run();
+  // Its upkeep reads at the revision that `lately` gives.
+  Task<> run(std::function<Revision()> lately);
 
   // Of the snapshot that has or had `layer`, as of `since` or later.
   Task<int> count_clones(LayerId layer, Time since);
@@ -43,7 +44,7 @@ class Librarian {
   Task<pb::ImagesDone> find(pb::FindImagesRequest request);
   Task<pb::Image> name(pb::NameImageRequest request);
   Task<pb::Image> make(LayerId layer, std::string name, uint64_t size, bool memory_only);
-  Task<> look_after_all();
+  Task<> look_after_all(Revision at);
   Task<Paths> present_paths(meta::Reader& reader, std::set<LayerId> layers);
   Task<std::set<LayerId>> find_removed(const Paths& paths);
   Task<> mark_removed(meta::Versioned<pb::Image> image);

@@ -117,7 +117,7 @@ Task<> Erasures::run() {
 
 // Finished ones count too, in case this manager hears only a node with an old drive.
 Task<> Erasures::look() {
-  meta::Reader reader(context_.meta, meta::Urgency::kAtLeisure);
+  meta::Reader reader(context_.meta, meta::Urgency::kAtLeisure, context_.roster.lately());
   pb::TenantNumbers unknown;
   std::vector<pb::FormerTenant> pending;
   for (const auto& [tenant, revision] : co_await reader.list(meta::all_former_tenants())) {

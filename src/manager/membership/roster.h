@@ -35,6 +35,7 @@ class Roster {
   // References into them last until the caller next suspends.
   const Records& records() const { return records_; }
   const pb::Host* host(const std::string& name) const;
+  Revision lately() const { return store_.lately(); }
   Condition& changed() { return changed_; }
 
   // Has the records read again, unless they are from `revision` or later. Zero always does.

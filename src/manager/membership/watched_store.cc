@@ -16,6 +16,8 @@ namespace {
 
 // Long enough for etcd to elect a leader between two inspections.
 constexpr Duration kOutage = 3s;
+// A little longer than inspections are apart.
+constexpr Duration kLately = 1200ms;
 
 constexpr std::string_view kWentBack =
     "it has gone back in time, so disks would lack their last writes";
@@ -138,6 +140,10 @@ void WatchedStore::hear_of(uint64_t cluster, uint32_t leap, Revision revision) {
 
 std::optional<pb::Sight> WatchedStore::sight() const {
   return trusted_ ? std::optional(seen_) : std::nullopt;
+}
+
+Revision WatchedStore::lately() const {
+  return follower_.has_records() && inspected_ >= env_.now() - kLately ? highest_ : 0;
 }
 
 std::optional<std::string> WatchedStore::outage() const {
@@ -328,6 +334,7 @@ void WatchedStore::trust(Found found) {
     trusted_ = cluster.deletion_stopped() ? found.cluster.revision : 0;
     highest_ = found.revision;
   }
+  inspected_ = env_.now();
   to_pass_.reset();
   has_leapt_ = false;
   excused_.clear();

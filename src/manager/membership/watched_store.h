@@ -73,6 +73,9 @@ class WatchedStore : public meta::Store {
     return cluster != 0 && cluster_.id() != 0 && cluster != cluster_.id();
   }
 
+  // For a reader that polls, and can do with a revision that is a second old: it then costs etcd
+  // nothing. That has every commit of this manager. Zero, for the latest, while etcd is silent.
+  Revision lately() const;
   const Follower& follower() const { return follower_; }
 
   // Why the store cannot be used, once reads have been failing for a moment.
@@ -133,6 +136,7 @@ class WatchedStore : public meta::Store {
   bool store_noticed_ = false;       // ReadReply.went_back, which stays set, has been acted on
   std::optional<Revision> trusted_;  // reads from here on see the flag if it is due
   Time last_read_ = Time::min();     // with success
+  Time inspected_ = Time::min();     // likewise
   std::string last_failure_ = "it has not answered yet";
 };
 

@@ -239,7 +239,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, sweeps));
   tasks_.spawn(cleaner_.run());
-  tasks_.spawn(librarian_.run());
+  tasks_.spawn(librarian_.run(std::bind_front(&WatchedStore::lately, &store_)));
   for (const auto& service : options.services) tasks_.spawn(service(service_parts_));
   tasks_.spawn(repair::maintain(
       network, overview_.directory(), copied_,
