@@ -185,5 +185,13 @@ TEST_F(Followers, GiveNothingOnceTheStoreHasGoneBack) {
   EXPECT_FALSE(world.run(process("h0"), attempt(managers.read(everything_at(lost)))));
 }
 
+TEST_F(Followers, LeaveEtcdAloneWhileNothingChanges) {
+  desktops(3);
+  world.run_for(2min);
+  const uint64_t reads = store.reads;
+  world.run_for(1min);
+  EXPECT_LT(store.reads - reads, 8 * 60) << "three managers inspect it once a second";
+}
+
 }  // namespace
 }  // namespace millpond::manager
