@@ -14,7 +14,7 @@ busy in etcd. By arithmetic that is about 65 us of etcd's CPU for each record li
   dead hosts, which matter most.
 - **Ask for what has changed.** etcd can filter a range by revision, and counts the keys before it filters.
   A kept page plus its changes holds every key that is there, so equal counts prove that it holds no other.
-  If they differ, that page of 500 is read again. The result is exact at any revision. This is `meta::Mirror`.
+  If they differ, that page of 500 is read again. The result is exact at any revision. This was `meta::Mirror`, until [one follower](one-follower.md) replaced it.
 
 ## Measured
 

@@ -40,3 +40,47 @@ Whatever judges etcd still reads etcd itself: inspections, the feed's checks of 
 | Read everything again in each new session | A slow member would then cost a full reading, just when etcd is slow |
 | Serve the latest revision that the watch has brought | It misses commits through other managers |
 
+## What it replaced
+
+| Deleted | Now |
+|---|---|
+| `Ledger`, and managers' questions to each other | `Versions::changed_keys`. A manager of 0.8.4 gets no answer in an upgrade, and lists in full, as it does when a peer is down |
+| `RecentRecords`, and the call that shared it | Hosts' commits are checked against the follower's records |
+| `Mirror` | Listings are pages of the follower's |
+
+The census of `status`, the images' upkeep, the trash and erasures poll at the revision of the last inspection, and so cost etcd nothing.
+The reaper does not, since it counts its looks, and those must fail while etcd is away.
+
+## Measured
+
+Cores of three managers and three members, beside three nodes and three idle hosts, over 15 s. The machine's load was over 100, and each figure is one run. Equal runs differed by a tenth.
+
+| | Managers | etcd | In all |
+|---|---|---|---|
+| Before, 45 s after the last write | 0.047 | 0.106 | 0.153 |
+| After | 0.045 | 0.095 | 0.139 |
+| etcd with its managers paused | | 0.044 | |
+| The same with `GOMAXPROCS` of 2 or 1, not 4. Not kept: see [control-plane.md](control-plane.md) | | 0.029, 0.031 | |
+
+**The target of 0.1 is missed**, and a storm was not measured. My guess that the follower would halve etcd's work was wrong for an idle cluster: nearly all its reads are a reader's first,
+and the follower alone showed no gain beyond the noise. Before, 5 s after the last write, the managers sent 25 transactions a second:
+
+| A second | Whose | Now |
+|---|---|---|
+| 3 | Inspections | The same |
+| 3 | Each drive's look at the lineage | The same |
+| 3 | The census of `status` | None |
+| 5 | The cleaners, with their empty commits | No second reads |
+| 2.2 | Images, trash and erasures | None |
+| 3 | The reaper and schedules | No second reads |
+| 6 | The rest, mostly hosts' and the roster's | Fewer second reads |
+
+Each costs about 3 ms in all. etcd's own heartbeats and the managers' timers leave room for nine at most.
+
+## Next
+
+1. Answer a drive's look from the next inspection, and let the quiet cleaner and the schedules poll as the census does. That is about six transactions a second.
+2. `Roster` and `Bulletin` still count keys to find erasures, though now in memory. They should use `Reader::follow`. `takeover_reads` could go, since hosts' later reads no longer reach etcd.
+3. Delete what is left in common headers: `Client::mirror`, `kLedger`, `ChangeList`, and `names_changes` in the simulator's store.
+4. Measure a storm, which now has six streams of changes in place of three, and a large site. Each manager there reads every record at its start, 4,000 at a time, and keeps the audit log and boot sets too.
+5. Every manager still sends each change to each holder.
