@@ -29,6 +29,8 @@ Each rule has a test, and a break in `tests/rules/breaks/follower.toml`.
 - **Rule.** A revision whose values have been forgotten is not served from memory.
 - **Rule.** Nothing is served from memory once etcd is known to have gone back. The records are dropped, and read again when it is trusted.
 
+At first a read that memory could not answer went to etcd at the revision just named. The simulator compacted that in between, and a starting node exited. It now asks for the latest again.
+
 Whatever judges etcd still reads etcd itself: inspections, the feed's checks of the lineage, and the filling of a node's copy. The feed only shares the watch.
 
 ## Not chosen

@@ -154,7 +154,8 @@ std::optional<std::string> WatchedStore::outage() const {
 // Only etcd knows of every commit that has been answered, so it says which revision is the latest.
 // That costs it as much as a read of single keys.
 Task<pb::ReadReply> WatchedStore::read_through_follower(pb::ReadRequest request) {
-  if (request.revision() == 0 && follower_.has_records() && !reads_single_keys(request)) {
+  const Revision asked_for = request.revision();
+  if (asked_for == 0 && follower_.has_records() && !reads_single_keys(request)) {
     pb::ReadRequest nothing;
     nothing.set_urgent(request.urgent());
     nothing.set_can_wait(request.can_wait());
@@ -163,6 +164,8 @@ Task<pb::ReadReply> WatchedStore::read_through_follower(pb::ReadRequest request)
   std::optional<pb::ReadReply> reply;
   if (request.revision() != 0 && request.revision() <= highest_)
     reply = co_await follower_.read(request);
+  // The revision that etcd has just named may be compacted by now.
+  request.set_revision(asked_for);
   if (!reply) co_return co_await read_and_compare(std::move(request));
   probe("manager.read_from_memory");
   reply->set_store_id(cluster_.store_id());

@@ -174,6 +174,21 @@ TEST_F(Followers, AReadReflectsEveryEarlierCommit) {
   EXPECT_GE(from_memory(), 50);
 }
 
+TEST_F(Followers, NoCompactionFailsAReadOfTheLatestRevision) {
+  world.run_for(5s);
+  for (size_t i = 1; i <= 20; ++i) {
+    for (Duration wait = 0ms; wait < 50ms; wait += 1ms) {
+      world.after(wait, [&] {
+        store.commit_now(putting("other", 1));
+        store.commit_now(putting("other", 2));
+        store.compact(store.revision());
+      });
+    }
+    EXPECT_EQ(listed(), 0);
+    world.run_for(2s);
+  }
+}
+
 TEST_F(Followers, GiveNothingOnceTheStoreHasGoneBack) {
   const sim::MemoryStore::Copy old = store.save();
   for (uint64_t i = 0; i < 10; ++i) store.commit_now(putting("key/a", i));
