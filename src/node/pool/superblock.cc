@@ -49,7 +49,14 @@ Task<> write_copy(File& file, uint64_t home, const Superblock& superblock,
 
 // Throws kNotFound if the block has no trace of a superblock.
 Task<Superblock> read_copy(File& file, uint64_t home) {
-  const auto superblock = load<Superblock>(co_await file.read(home * kBlockBytes, kBlockBytes));
+  // A node that cannot read it does not start.
+  constexpr int kTries = 4;
+  Result<Bytes> block;
+  for (int i = 0; i < kTries; ++i) {
+    block = co_await attempt(file.read(home * kBlockBytes, kBlockBytes));
+    if (block) break;
+  }
+  const auto superblock = load<Superblock>(unwrap(std::move(block)));
   if (superblock.magic != Superblock().magic) throw Error(Code::kNotFound, "it is not there");
   if (superblock.checksum != checksum_of(superblock)) throw Error(Code::kDamaged, "it is damaged");
   co_return superblock;
