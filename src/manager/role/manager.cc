@@ -188,9 +188,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                       const pb::Host* host = roster_.host(name);
                       return host == nullptr || hosts_.is_silent(host->session());
                     }}),
-      context_{network,   {env_, store_, kOperatorPatience},
-               roster_,   liveness_,
-               overview_, hosts_,
+      context_{network, {env_, store_, kOperatorPatience}, roster_, liveness_, overview_, hosts_,
                cleaner_},
       status_(context_, store_, peers_, failover_),
       chronicle_(context_, peers_),

@@ -59,7 +59,8 @@ LOOP_TEST(Watches, GoOnWhicheverMemberIsPaused) {
     const int64_t made = (co_await read_patiently(env, *store, key)).revision();
     Result<pb::Changes> changes;
     for (const Time limit = env.now() + 60s; env.now() < limit;) {
-      if ((changes = co_await attempt(store->changes(made - 1)))) break;
+      changes = co_await attempt(store->changes(made - 1));
+      if (changes) break;
     }
     EXPECT_EQ(unwrap(changes).changes(0).puts(0).key(), key);
     cluster.signal(paused, SIGCONT);

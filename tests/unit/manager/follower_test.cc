@@ -127,7 +127,7 @@ TEST_F(FollowerTest, ItsVersionsAreTheStoresAtEveryRevisionThatTheyKeep) {
     store.commit_now(request);
     versions.apply(world.run(process, store.changes(versions.revision())).changes(0));
 
-    const Revision at = std::max<Revision>(1, store.revision() - env.random() % 100);
+    const Revision at = std::max(1L, store.revision() - static_cast<Revision>(env.random() % 100));
     pb::ReadRequest read = everything_at(at);
     read.mutable_ranges(0)->set_limit(env.random() % 12);
     read.add_ranges()->set_begin(any_key());
