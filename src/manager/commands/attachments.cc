@@ -209,7 +209,7 @@ Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> pre
 uint64_t token_for(const Context& context, const pb::AttachRequest& request,
                    const std::string& host, const pb::Snapshot& snapshot) {
   const bool is_for_all = host.empty() || request.any_host() || request.for_libvirt() ||
-                          context.overview.directory().view().level() < cluster::kTenantsLevel;
+                          context.overview.level() < cluster::kTenantsLevel;
   return is_for_all ? meta::id_of(snapshot) : meta::token_on(host, snapshot);
 }
 

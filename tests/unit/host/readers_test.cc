@@ -115,5 +115,14 @@ TEST_P(SnapshotReaders, OpenANameOnlyOnTheHostThatItIsFor) {
     EXPECT_EQ(open(1, printed(admin::kAttach, request, "d@s"), newcomer())->read(0), 1);
 }
 
+// Such a manager has no view of the cluster until it has given the node time to report.
+TEST_P(SnapshotReaders, GetNoNameForAllHostsFromAManagerThatHasJustStarted) {
+  spare->process.kill();
+  restart(*cluster.members(sim::Role::kManager)[0], [] {});
+  const std::string name = name_for(pb::Attachment::VM, 0, "d@s");
+  EXPECT_EQ(open(0, name, newcomer())->read(0), 1);
+  EXPECT_FALSE(try_open(1, name, newcomer()));
+}
+
 }  // namespace
 }  // namespace millpond::host
