@@ -465,12 +465,14 @@ Task<> Operator::remove_snapshot() {
   Tick& asked = stage_.history.snapshots[snapshot].removal_asked;
   asked = std::min(asked, start);
   std::vector refusals{Code::kNotFound};
+  if (request.force()) forced_snapshots_.insert(snapshot);
   if (!request.force()) refusals.push_back(Code::kBusy);
   const Fate fate = co_await command(admin::kRemoveSnapshots, request, refusals);
   if (fate == Fate::kRefused) co_return;
   snapshots_.erase(snapshot);
-  // No reader is recorded during an upgrade.
-  if (fate != Fate::kDone || request.force() || asked != start || stage_.plan.upgrades) co_return;
+  // A command with force may have done the work meanwhile. No reader is recorded during an upgrade.
+  if (forced_snapshots_.contains(snapshot) || stage_.plan.upgrades) co_return;
+  if (fate != Fate::kDone || asked != start) co_return;
   const History& history = stage_.history;
   for (const History::Session& session : history.sessions) {
     if (session.snapshot != snapshot || session.opened > start || session.closed < start) continue;

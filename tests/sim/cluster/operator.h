@@ -94,6 +94,7 @@ class Operator {
   Random& random_;
   std::set<size_t> disks_;
   std::set<size_t> snapshots_;
+  std::set<size_t> forced_snapshots_;  // whose removal by force has been asked for
   std::map<size_t, uint64_t> snapshot_sizes_;
   Libvirt libvirt_{stage_};
   std::map<size_t, DiskUse> disk_uses_;
