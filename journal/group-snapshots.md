@@ -22,7 +22,8 @@ then either been applied or never will be. No clock is trusted: the cuts are one
 owner says that it was still paused when told to resume, which was after all had paused.
 
 Locking is a step of its own, before the pause, so a host that is dead or slow to commit pauses nobody.
-The price is that an owner commits nothing for up to 5 s after a manager dies. The limit of 24 disks
+The price is that an owner commits nothing for a while after a manager dies. That was 5 s, and the simulator found a leaving client held up by it.
+Now the manager repeats its first step every 0.4 s, and an owner gives up after 2 s of silence. The limit of 24 disks
 comes from the size of one etcd transaction.
 
 In 400 seeds of the simulator, owners took up 816 shared cuts, and forestalled a manager 24 times.

@@ -5,25 +5,29 @@
 namespace millpond::host {
 namespace {
 
+// A manager repeats OPEN several times within this.
+constexpr Duration kLongestSilence = 2s;
+
 Error given_up() { return {Code::kStale, "the disk has stopped waiting for the snapshot"}; }
 
 }  // namespace
 
 Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
+  const Key key{order.attempt(), order.disk()};
+  if (const auto part = parts_.find(key); part != parts_.end()) part->second.heard_at = env_.now();
   if (order.step() == pb::CutOrder::OPEN) {
     co_await disks_.require_owned(order.disk());
     co_return {};
   }
-  const Key key{order.attempt(), order.disk()};
   if (order.step() == pb::CutOrder::LOCK) {
     std::shared_ptr<OwnedDisk> owned = co_await disks_.require_owned(order.disk());
-    if (parts_.try_emplace(key, owned->disk->record().term()).second) {
+    if (parts_.try_emplace(key, owned->disk->record().term(), env_.now()).second) {
       tasks_.spawn(take_part(key, std::move(owned)));
     }
   }
   const auto found = parts_.find(key);
   if (found == parts_.end()) throw given_up();
-  const auto [term, cut] = found->second;
+  const auto [term, heard_at, cut] = found->second;
 
   pb::CutReply reply;
   switch (order.step()) {
@@ -46,9 +50,22 @@ Task<pb::CutReply> SharedCuts::take_step(pb::CutOrder order) {
   co_return reply;
 }
 
+// The disk's other commits wait for the cut, and so does a client that is leaving.
+Task<> SharedCuts::abandon_once_silent(Key key) {
+  const Part& part = parts_.at(key);
+  while (env_.now() < part.heard_at + kLongestSilence) {
+    co_await env_.sleep_until(part.heard_at + kLongestSilence);
+  }
+  probe("host.shared_cut_fell_silent");
+  part.cut.abandon(given_up());
+}
+
 Task<> SharedCuts::take_part(Key key, std::shared_ptr<OwnedDisk> owned) {
   const disk::SharedCut cut = parts_.at(key).cut;
+  TaskGroup watch(env_);
+  watch.spawn(abandon_once_silent(key));
   const Result<> shared = co_await attempt(owned->disk->share_cut(cut));
+  watch.cancel();
   if (!shared) probe("host.shared_cut_abandoned");
   cut.abandon(!shared && shared.error().code() == Code::kNoSpace ? shared.error() : given_up());
   parts_.erase(key);

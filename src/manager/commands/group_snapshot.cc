@@ -19,6 +19,7 @@ static_assert(4 * kMostDisks < meta::kMaxOperations);
 // One disk that cannot pause must not have the others paused again and again.
 constexpr int kMostPauses = 4;
 constexpr Duration kStepTimeout = 2s;
+constexpr Duration kBetweenSignsOfLife = 400ms;
 
 class GroupSnapshot {
  public:
@@ -53,10 +54,13 @@ class GroupSnapshot {
   Task<bool> take() {
     // A clone opens only once its parent is destaged, which a lock on the parent would hold up.
     co_await wait_until_open();
+    TaskGroup signs_of_life(context_.env());
     // One at a time and in order, so that two commands cannot each hold what the other wants.
     for (Member& member : members_) {
       member.locked_at = member.disk.record.owner();
-      if (!member.locked_at.empty()) co_await step(member, pb::CutOrder::LOCK);
+      if (member.locked_at.empty()) continue;
+      signs_of_life.spawn(keep_locked(member));
+      co_await step(member, pb::CutOrder::LOCK);
     }
     // Before the pause: the commit then proves that disks with no owner had none throughout.
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
@@ -76,6 +80,14 @@ class GroupSnapshot {
     }
     check_cut_in_time(context_);
     co_return co_await commit();
+  }
+
+  // An owner that hears nothing takes this manager for dead. A copy's answers change nothing.
+  Task<> keep_locked(Member copy) {
+    for (;;) {
+      co_await context_.env().sleep(kBetweenSignsOfLife);
+      co_await attempt(step(copy, pb::CutOrder::OPEN));
+    }
   }
 
   Task<> wait_until_open() {

@@ -1,4 +1,5 @@
 // Where a snapshot cuts its disk's writes, and what its removal does to those who use it.
+#include "protocol/control/host_methods.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/metadata_copies.h"
 #include "unit/host/site.h"
@@ -111,6 +112,35 @@ TEST_P(Snapshots, OfAGroupHoldNoWriteWithoutThoseBeforeItThoughOneHostIsLate) {
       ASSERT_GE(held(1 - late), held(late)) << lead / 1ms;
     }
   }
+}
+
+TEST_P(Snapshots, OfAGroupSoonLeaveADiskUnlockedIfTheirManagerFallsSilent) {
+  pb::CutOrder lock;
+  lock.set_disk(record().id());
+  lock.set_attempt(1);
+  world.run(stage.process, stage.network.peer("host0:1").call(control::kCut, lock, 1s));
+  const Time began = stage.env.now();
+  snapshot("d@alone");
+  EXPECT_GT(stage.env.now() - began, 1s);
+  EXPECT_LT(stage.env.now() - began, 3s);
+}
+
+TEST_P(Snapshots, OfAGroupKeepADiskLockedWhileTheirManagerGivesSignsOfLife) {
+  pb::CutOrder order;
+  order.set_disk(record().id());
+  order.set_attempt(1);
+  order.set_term(record().term());
+  const auto takes = [&](pb::CutOrder::Step step) {
+    order.set_step(step);
+    rpc::Caller& owner = stage.network.peer("host0:1");
+    return world.run(stage.process, attempt(owner.call(control::kCut, order, 1s))).has_value();
+  };
+  ASSERT_TRUE(takes(pb::CutOrder::LOCK));
+  for (int i = 0; i < 4; ++i) {
+    world.run_for(1s);
+    ASSERT_TRUE(takes(pb::CutOrder::OPEN));
+  }
+  EXPECT_TRUE(takes(pb::CutOrder::PAUSE));
 }
 
 TEST_P(Snapshots, OfAGroupLeaveAParentUnlockedWhileItsCloneWaitsForIt) {
