@@ -44,7 +44,7 @@ std::string Crowd::disk_name(std::string_view habit, size_t index) {
   return fmt::format("{}-{:04}", habit, index + 1);
 }
 
-Task<> Crowd::make_image(bool compresses) {
+Task<> Crowd::make_image() {
   data_ = Bytes::allocate(kMiB);
   // It starts with blocks that differ, and each of the rest has the start of the first.
   stage_.random.fill({data_.mutable_data(), kVariedBytes});
@@ -61,11 +61,10 @@ Task<> Crowd::make_image(bool compresses) {
   disk.set_size(kImageBytes);
   co_await stage_.admin.call(admin::kCreateDisk, disk);
   NbdClient client = co_await attach_and_open(stage_, "image", Cluster::host_name(0));
-  // Unless the image compresses, a read takes its full size of caches and links.
+  // The image does not compress, so a read takes its full size of caches and links.
   Bytes noise = Bytes::allocate(kMiB);
   for (uint64_t at = 0; at < noise.size(); at += kVariedBytes) {
-    std::memcpy(noise.mutable_data() + at, data_.data() + (compresses ? kVariedBytes : 0),
-                kVariedBytes);
+    std::memcpy(noise.mutable_data() + at, data_.data(), kVariedBytes);
   }
   for (uint64_t offset = 0; offset < kImageDataBytes; offset += kMiB) {
     client.send({.command = nbd::kCmdWrite, .cookie = offset, .offset = offset, .length = kMiB},
@@ -78,7 +77,7 @@ Task<> Crowd::make_image(bool compresses) {
 }
 
 Task<> Crowd::add(Habit habit) {
-  if (habits_.empty()) co_await make_image(habit.image_compresses);
+  if (habits_.empty()) co_await make_image();
   if (habit.tenant_weight != 0) co_await make_tenant(stage_.admin, habit);
   pb::CloneRequest clone;
   clone.set_snapshot("image@gold");

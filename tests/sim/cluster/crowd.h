@@ -16,10 +16,9 @@ struct Habit {
   double reads = 0;
   uint32_t write_bytes = kBlockBytes;  // reads are of one block
   int depth = 16;
-  std::vector<size_t> hosts{};    // to which they are dealt; none means all
-  bool compresses = false;        // to a quarter
-  bool image_compresses = false;  // likewise. The first habit decides
-  uint32_t tenant_weight = 0;     // if set, the name has a tenant, which is made with this weight
+  std::vector<size_t> hosts{};  // to which they are dealt; none means all
+  bool compresses = false;      // to a quarter
+  uint32_t tenant_weight = 0;   // if set, the name has a tenant, which is made with this weight
 };
 
 // What one kind of request did in a stretch of time. A latency counts from when it was due.
@@ -67,7 +66,7 @@ class Crowd {
     std::optional<TaskGroup> tasks;
   };
 
-  Task<> make_image(bool compresses);
+  Task<> make_image();
   Task<> open(Desktop& desktop, size_t host);
   void start(Desktop& desktop);
   Task<> restart(Desktop& desktop, size_t host);

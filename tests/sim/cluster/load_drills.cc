@@ -537,9 +537,8 @@ void drill_rack(Score& score, double fill, const RackTargets& targets) {
   plan.pool_bytes = 16 * kGiB;
   plan.cache_bytes = 16 * kMiB;
   plan.host_bytes = kGiB;
-  plan.repair_delay = 1h;
-  Habit lost{
-      .name = "lost", .writes = 52, .reads = 15, .compresses = true, .image_compresses = true};
+  plan.repair_delay = 75s;
+  Habit lost{.name = "lost", .writes = 52, .reads = 15, .compresses = true};
   Habit survivors = lost;
   survivors.name = "survivor";
   for (int host = 0; host < plan.hosts; ++host) {
@@ -571,7 +570,7 @@ void drill_rack(Score& score, double fill, const RackTargets& targets) {
   score.at_most("seconds until the last lost desktop has written", in_seconds(trial.now() - kLoss),
                 3);
 
-  const Duration end = kLoss + 90s;
+  const Duration end = kLoss + plan.repair_delay;
   while (trial.now() < end && disks_short_of_a_copy(trial.stage, kRack) > 0) {
     trial.run_until(trial.now() + 1s);
   }
