@@ -68,7 +68,6 @@ TEST_P(Assumptions, AHostWhoseClockStoodStillAnswersNothing) {
 // It falls back on its memory after a second without a manager.
 TEST_P(Assumptions, NorDoesItOpenTheDiskFromItsMemory) {
   wires.cut(host(0), manager());
-  client.reset();
   bool is_taken = false;
   TaskGroup meanwhile(stage.env);
   meanwhile.spawn(take_it_soon(is_taken));

@@ -40,7 +40,8 @@ class LostCopies : public Site {
 INSTANTIATE_TEST_SUITE_P(Seeds, LostCopies, kSeeds);
 
 TEST_P(LostCopies, ReturnAtOnceIfNothingQueuesThoughTheDiskIsBusy) {
-  write_mebibytes(3);
+  write_mebibytes(1);
+  ASSERT_EQ(record().destaged(), 0);
   restart(*first);
   for (int i = 0; i < 30 && record().destaged() == 0; ++i) {
     client->write(0, 2);
