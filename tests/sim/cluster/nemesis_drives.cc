@@ -433,6 +433,14 @@ Task<> Nemesis::remove_node(Member& node) {
       const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));
       if (removed || removed.error().code() == Code::kNotFound) break;
       spdlog::info("{} cannot be removed yet: {}", drive.name, removed.error().what());
+      // A drain that was ordered while too few nodes answered can be lost with etcd.
+      if (stage_.plan.loses_etcd && node.retired &&
+          std::string_view(removed.error().what()).contains("empty it first")) {
+        probe("sim.drain_repeated");
+        pb::MemberRequest again;
+        again.set_name(drive.name);
+        co_await attempt(stage_.admin.call(admin::kDrainNode, again));
+      }
     }
   }
   spdlog::warn("{} has been removed", node.name());
