@@ -295,8 +295,6 @@ Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {
     const bool is_narrow = slow_calls >= kLongCallsNeeded;
     while (slow_calls == 0 && watch.suspicions < kSuspicionsNeeded) co_await watch.suspected.wait();
     co_await env_.sleep((is_narrow ? 4s : 500ms) + Duration(env_.random() % (1s / 1ns)));
-    // A link that has a queue shows no speed of its own, and its guests would wait for this too.
-    if (!is_narrow && co_await has_queue(id, watch)) continue;
     const Duration own = co_await time_for_padding(id);
     const auto next = std::next(watches_.find(id));
     const NodeId rival = (next == watches_.end() ? watches_.begin() : next)->first;
@@ -308,16 +306,6 @@ Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {
       watch.narrow_bytes_per_second = 2 * kPaddingBytes * (1s / 1ns) / (own / 1ns);
     }
   }
-}
-
-Task<bool> Lookout::has_queue(NodeId id, const Watch& watch) {
-  const pb::NodeView* node = directory_.node(id);
-  if (node == nullptr) co_return false;
-  const Time began = env_.now();
-  co_await attempt(call(node->node().log_address()));
-  if (watch.answers.empty()) co_return false;
-  const Duration best = std::ranges::min(watch.answers, {}, &Answer::took).took;
-  co_return env_.now() - began > 2 * best + 2ms;
 }
 
 // What the padding adds to a call, there and back. A queue delays a short call as much.

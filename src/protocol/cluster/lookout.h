@@ -64,7 +64,6 @@ class Lookout {
   Task<> examine(pb::Node node, pb::NodeIds& sound);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);
-  Task<bool> has_queue(NodeId id, const Watch& watch);
   Task<Duration> time_for_padding(NodeId id);
   Task<> call(std::string address, size_t padding = 0);
 
