@@ -36,3 +36,6 @@ And a commit that was sent again waited for etcd's latest revision, which kept m
 | 10 s | 1.2 to 5.2 for a client that waits. One that hangs up after 20 s took about 30 on two seeds |
 
 What is left has `SlowPoolsOnEverySeed.ShouldDelayItNoMoreWhenAWriteOutlastsTheManagersPatience`, at 10 s, and `SlowPools.ShouldSoonLetInAClientThatHangsUpAndTriesAgain`, at 30 s. Nodes then pass for stalled and sound by turns, and each turn is a new epoch, whose commit the client's leaving and its next opening wait behind.
+
+The same happens at 5 s, more rarely. Of 200 seeds, `SlowPools.DelayItNoMoreWhenAWriteTakesFiveSeconds` fails on five (7, 83, 99, 115 and 119), and `…WhileOtherRecordsKeepChanging` on 112.
+In the two that were read, the opening's second commit waited two and a half writes for the copy, while another disk changed its epoch. So a change of timing may fail one of the three seeds that run. It is not mended.

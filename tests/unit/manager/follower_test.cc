@@ -196,6 +196,8 @@ TEST_F(Followers, GiveNothingOnceTheStoreHasGoneBack) {
   const Revision lost = store.revision();
   store.put_back(old);
   world.run_for(5s);
+  while (store.revision() <= lost) store.commit_now(putting("key/b", 1));
+  world.run_for(5s);
   meta::Store& managers = hosts["h0"].uplink->meta().store;
   EXPECT_FALSE(world.run(process("h0"), attempt(managers.read(everything_at(lost)))));
 }
