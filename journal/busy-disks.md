@@ -73,3 +73,17 @@ It stayed at 530 to 600 MiB/s, against 601 for 0.8.4. **The target of 2.5 GiB/s 
 
 Receiving long messages on a helper thread (1cd619aa) gave 429 and 601 MiB/s, or 603 and 634 if it spun, against 536 and 603 without. It was reverted.
 Taking a straight write's checksums once removes a pass and a wait for a background thread. It gained nothing that these runs could show.
+
+## Together with the other work on requests
+
+One run at 408d9575 or just before, with a load of about 70 beside it.
+
+| | A second | p99 over median | Host's µs | Nodes' |
+|---|---|---|---|---|
+| One disk's writes | 58,200 | 3.5 | 28 | 24 |
+| Eight disks' | 76,800 | 8.3 | 33 | 29 |
+| First writes to clones | 65,600 | 6.3 | 39 | 35 |
+| Eight disks' uncached reads | 72,200 | 6.2 | 27 | 29 |
+| A stream, in MiB | 523 | 4.2 | 2,500 | 5,400 |
+
+The stream cost nodes 5.4 ms a MiB, where earlier runs had 3.1 to 3.6. The cause was not found. Writes that were late and went through the log too would explain it.

@@ -90,7 +90,8 @@ Prepared prepare(Address address, const std::vector<Block>& blocks, const Origin
   return prepared;
 }
 
-Task<Prepared> prepare_aside(Env& env, Address address, SharedBlocks blocks, const Origin* origin) {
+Task<Prepared> prepare_aside(Env& env, Address address, const SharedBlocks& blocks,
+                             const Origin* origin) {
   const std::optional copy = origin == nullptr ? std::nullopt : std::optional(*origin);
   return compute(env, [=] { return prepare(address, *blocks, copy ? &*copy : nullptr); });
 }
