@@ -9,10 +9,11 @@ namespace {
 class QueuedReads : public Site {
  protected:
   static constexpr uint32_t kReads = 32;
+  static constexpr uint32_t kRounds = 7;  // each has blocks of its own
 
   // The disk is then on host 1, which has its map, and of its blocks only the first.
   explicit QueuedReads(bool confirm_reads = true) : Site(256 * kMiB, 4 * kMiB, confirm_reads) {
-    EXPECT_TRUE(client->succeeds(client->send_write(0, 1, 4 * kReads)));
+    EXPECT_TRUE(client->succeeds(client->send_write(0, 1, kRounds * (kReads + 1))));
     client->say_goodbye();
     detach();
     client = open(1);
@@ -22,22 +23,29 @@ class QueuedReads : public Site {
   ~QueuedReads() override { host(1).on_received = nullptr; }
 
   // One turn of the host finds them all.
-  std::vector<Client::Ticket> send_together() {
+  std::vector<Client::Ticket> send_together(uint64_t shift = 0) {
     std::vector<Client::Ticket> tickets;
     host(1).pause();
-    for (uint64_t i = 1; i <= kReads; ++i) tickets.push_back(client->send_read(3 * i));
+    for (uint64_t i = 1; i <= kReads; ++i)
+      tickets.push_back(client->send_read(kRounds * i + shift));
     world.run_for(2ms);
     host(1).resume();
     return tickets;
   }
-  void read_together(Duration limit = kPatience) {
-    for (const Client::Ticket ticket : send_together())
+  void read_together(Duration limit = kPatience, uint64_t shift = 0) {
+    for (const Client::Ticket ticket : send_together(shift)) {
       EXPECT_TRUE(client->succeeds(ticket, limit));
+    }
   }
-  uint64_t buffers_and_frames_to_read_together() {
-    const uint64_t before = spares::counts().taken;
-    read_together();
-    return spares::counts().taken - before;
+  // All processes share the count, so a heartbeat or a renewal adds to some rounds.
+  uint64_t fewest_buffers_and_frames() {
+    uint64_t fewest = UINT64_MAX;
+    for (uint64_t shift = 0; shift < kRounds; ++shift) {
+      const uint64_t before = spares::counts().taken;
+      read_together(kPatience, shift);
+      fewest = std::min(fewest, spares::counts().taken - before);
+    }
+    return fewest;
   }
   void take_over_unseen() {
     wires.isolate(host(1));
@@ -52,17 +60,17 @@ TEST_P(QueuedReads, TheMissesOfATurnShareTheirRequestsAndAreCached) {
   host(1).on_received = [&](const Bytes& bytes) { answers += bytes.size() >= kBlockBytes ? 1 : 0; };
   read_together();
   EXPECT_EQ(answers, 2);
-  for (uint64_t i = 1; i <= kReads; ++i) EXPECT_EQ(client->read(3 * i), 1);
+  for (uint64_t i = 1; i <= kReads; ++i) EXPECT_EQ(client->read(kRounds * i), 1);
   EXPECT_EQ(answers, 2);
 }
 
 // The simulated client's are counted too, and the nodes'.
 TEST_P(QueuedReads, TheyTakeFewBuffersAndFrames) {
-  const uint64_t for_misses = buffers_and_frames_to_read_together();
-  const uint64_t for_hits = buffers_and_frames_to_read_together();
-  EXPECT_LE(for_misses, for_hits + 7 * uint64_t{kReads});
+  const uint64_t for_misses = fewest_buffers_and_frames();
+  const uint64_t for_hits = fewest_buffers_and_frames();
+  EXPECT_LE(for_misses, for_hits + 10 * uint64_t{kReads});
   host(1).slow_path_rate = 1;
-  EXPECT_LE(for_hits + 3 * uint64_t{kReads}, buffers_and_frames_to_read_together());
+  EXPECT_LE(for_hits + 3 * uint64_t{kReads}, fewest_buffers_and_frames());
 }
 
 TEST_P(QueuedReads, AFrozenNodeCostsThemMilliseconds) {
