@@ -112,3 +112,22 @@ Read, and not broken, by a model that wrote none of 02057a1a, c8706b3b and aa937
 | `SlowPoolsOnEverySeed` | The old workload, bound and last write. As an expected failure it is looser than one for each seed: it shows only when all 64 are mended, and stops at the first seed that misses |
 | `History.HeedsTheRemoval…` | Its last assertion demanded a loss, and is now the opposite for four choices of sites. The other assertions are the same. Stricter |
 | The last cleaning of `tests/promises` forces snapshots after 30 s | As strict for the promises of 0.8.4, where a reader held no snapshot. **Weaker for 4d:** `holds.py` judges only refusals of `disk` commands, so a snapshot that stays in use for no reason is forced, and nothing reports it. That judge should learn `snapshot rm` |
+
+## Leases, takeovers and confirmations
+
+Read from b2958b4e to 4c474a93 by a model that wrote none of them. No break was run. [The runs](takeovers-tried.md) are told apart.
+
+| Change | Verdict |
+|---|---|
+| The rack drills' image compressed, and their repair delay was an hour (8d63a24f) | **Was weaker**: reads took a quarter of the links, and no rebuild began. 4c474a93 put the first workload back. `rack` passes with it, and the two on narrow links miss, as the known issues say |
+| `ATakeoverTimesItsPhases` runs with `confirm_reads` off | The same assertions. It times the wait for a lease, which only such a host still causes |
+| `ConfirmingAReadCostsNoMore…` counts at the first log, not the spare | As strict: the spare is no longer asked. It did not cover an upgrade, which now has a test |
+| The breaks `epoch-end-last`, `attach-lease`, `lease-drift`, `absence-damaged-answer`, `lost-copies-go-first` and `orders-records-are-read-again` | The same faults in the new code |
+| The break `handover-needs-witnesses` | **Weaker.** It now takes out the question to the logs too, so nothing shows that a test needs `has_witnesses` itself. That alone refuses when an ended epoch of this term has lost two logs |
+| Two bounds of `LostCopies` grew by 8 s, to 2 s short of the repair delay (0ac645ce) | Looser, but still within the rule that they test |
+| `LostCopiesInSmallLogs` has larger logs, filled by a host that cannot destage. `ReturnAtOnce…` writes less, and `NorDoesItOpen…` keeps its client | The same assertions. The last two were changed because they missed their breaks |
+| The simulated operator gives a third of its attaches a host for each name | As strict, and covers more |
+| The simulator excuses a removal under a reader if a forced one was asked for meanwhile (ba320190) | As promise 4d allows |
+| The simulated operator repeats a drain that was lost with etcd (f0c0d1a4) | **Wider than the assumption**, which asks that only of a command given while fewer than two domains answered. It repeats any, so it would hide the loss of one that the nodes' copy should have had |
+
+`tests/promises` now judges 4d, and a refused removal no longer excuses a reader's error. `test_read_fails` forces its removal, which would otherwise break 4d. Nobody else has checked these.
