@@ -18,6 +18,9 @@ differ by a quarter.** That machine gave Vitastor under half its usual rates. So
 | zstd on every block | 3.84 | 18.1; 39.78% | 7.7; 84.39% |
 | zstd after a slightly stricter sample | 0.18 | 17.7; 39.80% | 5.0; 84.39% |
 
+Those samples alone were a mistake. They miss noise that repeats nearby, as the storm's data does, and its bytes sent for each one written rose from 0.58 to 0.86.
+So 256 adjoining bytes must now look random too. That was not timed. On 20,000 blocks of each of the storm's three kinds, it stores exactly what LZ4 alone does.
+
 Backing off loses five sixths of the saving on mixed data. Under fio's data LZ4 still has over a quarter of its former share of the profile.
 
 ## The cipher

@@ -13,20 +13,24 @@ namespace {
 
 constexpr int kZstdLevel = 1;
 
-// Samples of a whole block show what is already compressed or encrypted, for a seventh of what LZ4
-// takes to find that out. Random bytes have 162 values among 256, give or take 5, and no runs. The
-// stride is a power of two, so that a pattern which repeats is sampled at the same places.
-bool looks_random(ByteSpan data) {
-  constexpr size_t kStride = 64;
+// Of 64 samples of four bytes. Random ones have 162 values, give or take 5, and no runs.
+bool samples_look_random(ByteSpan data, size_t stride) {
+  constexpr size_t kSamples = 64;
   constexpr size_t kSampleBytes = 4;
   constexpr int kLeastValues = 140;
-  if (data.size() != kBlockBytes) return false;
   std::array<uint8_t, 256> seen{};
-  for (size_t at = 0; at < kBlockBytes; at += kStride) {
+  for (size_t at = 0; at < kSamples * stride; at += stride) {
     if (std::memcmp(&data[at], &data[at + kSampleBytes / 2], kSampleBytes / 2) == 0) return false;
     for (const uint8_t value : data.subspan(at, kSampleBytes)) seen[value] = 1;
   }
   return std::accumulate(seen.begin(), seen.end(), 0) >= kLeastValues;
+}
+
+// Samples show what is already compressed or encrypted, far sooner than LZ4 finds that out. Those
+// of the whole block find zeros and repeated sectors, and adjoining ones find repeats nearby.
+bool looks_random(ByteSpan data) {
+  return data.size() == kBlockBytes && samples_look_random(data, 64) &&
+         samples_look_random(data.subspan(kBlockBytes / 2), 4);
 }
 
 // Both give zero if it does not fit.

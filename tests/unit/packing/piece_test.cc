@@ -93,10 +93,18 @@ TEST(Pieces, ShrinkWhereverNoiseHasZerosOrRepeats) {
   }
 }
 
-// Only the samples are noise, so any codec that was tried would have shrunk it.
+TEST(Pieces, ShrinkIfNoiseRepeatsNearby) {
+  Rope parts;
+  for (uint64_t seed = 0; seed < 64; ++seed) parts.insert(parts.end(), 2, noise(32, seed));
+  EXPECT_LT(packed(flatten(parts)).size(), kBlockBytes);
+}
+
+// Half of it is zeros but for the samples, so any codec that was tried would have shrunk it.
 TEST(Pieces, ThatLookRandomAreNotTried) {
   Bytes data = noise(kBlockBytes, 1);
-  for (size_t at = 0; at < kBlockBytes; at += 64) std::fill_n(data.mutable_data() + at + 4, 60, 0);
+  for (size_t at = 0; at < kBlockBytes; at += 64) {
+    if (at < kBlockBytes / 2) std::fill_n(data.mutable_data() + at + 4, 60, 0);
+  }
   EXPECT_EQ(packed(data).size(), kMostPieceBytes);
 }
 
