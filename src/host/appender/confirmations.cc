@@ -29,10 +29,7 @@ Task<> Confirmations::run() {
   for (bool was_late = false;;) {
     while (waiting_.empty()) co_await due_.wait();
     const Time now = env.now();
-    static const bool all = getenv("TRIAL_ALL") != nullptr;
-    static const bool overlap = getenv("TRIAL_OVERLAP") != nullptr;
-    begin_round(now, was_late || all);
-    if (overlap) unconfirmed_.clear();
+    begin_round(now, was_late);
     const Duration patience = std::clamp(4 * hedging_.usual(), kLeastPatience, kRoundsOverlapAfter);
     if (!unconfirmed_.empty()) co_await confirmed_.wait_until(now + patience);
     const bool was_of_all = std::exchange(was_late, !unconfirmed_.empty());

@@ -1,17 +1,14 @@
 #include "runtime/os/strain.h"
 
-#include <algorithm>
 #include <ctime>
 
 namespace millpond::os {
 namespace {
 
 constexpr Duration kSpan = 20ms;
-// Shares of a core. Help lowers the share, so between the two only a span without it shows whether
-// it is still needed. That comes ever more seldom while the answer is yes.
+// Shares of a core. Help lowers the share, so it ends only well below where it began.
 constexpr double kStrained = 0.7;
 constexpr double kRelaxed = 0.2;
-constexpr Duration kLongestTerm = 1s;
 constexpr size_t kLeastHelpedBytes = 32 * kKiB;
 
 }  // namespace
@@ -27,19 +24,8 @@ void Strain::watch(Time now, Duration polled) {
   if (now < since_ + kSpan) return;
   const Duration worked = thread_cpu_time() - polled;
   const double share = 1.0 * (worked - worked_before_) / (now - since_);
-  static const bool old = getenv("TRIAL_OLD") != nullptr;
-  static const bool never = getenv("TRIAL_NEVER") != nullptr;
-  if (never) return;
-  if (old) {
-    if (share > kStrained) least_helped_ = kLeastHelpedBytes;
-    if (share < kRelaxed) least_helped_ = SIZE_MAX;
-  } else if (!wants_help()) {
-    term_ = share > kStrained ? std::clamp(2 * term_, kSpan, kLongestTerm) : 0ns;
-    helped_until_ = now + term_;
-    if (term_ > 0ns) least_helped_ = kLeastHelpedBytes;
-  } else if (share < kRelaxed || (share < kStrained && now >= helped_until_)) {
-    least_helped_ = SIZE_MAX;
-  }
+  if (share > kStrained) least_helped_ = kLeastHelpedBytes;
+  if (share < kRelaxed) least_helped_ = SIZE_MAX;
   since_ = now;
   worked_before_ = worked;
 }

@@ -20,8 +20,6 @@ class Strain {
  private:
   Time since_;
   Duration worked_before_{};
-  Duration term_{};  // of the help
-  Time helped_until_;
   size_t least_helped_ = SIZE_MAX;
 };
 
