@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kLeastPatience = 2ms;
 // On a slow link, a read that waited for the round before its own would take twice as long.
 constexpr Duration kRoundsOverlapAfter = 20ms;
+constexpr int kRoundsInFlight = 6;  // at most, since they take the link from writes
 
 }  // namespace
 
@@ -30,8 +31,12 @@ Task<> Confirmations::run() {
     while (waiting_.empty()) co_await due_.wait();
     const Time now = env.now();
     begin_round(now, was_late);
-    const Duration patience = std::clamp(4 * hedging_.usual(), kLeastPatience, kRoundsOverlapAfter);
+    const Duration usual = hedging_.usual();
+    const Duration overlap_after = std::max(kRoundsOverlapAfter, usual / kRoundsInFlight);
+    const Duration patience = std::clamp(4 * usual, kLeastPatience, overlap_after);
     if (!unconfirmed_.empty()) co_await confirmed_.wait_until(now + patience);
+    // Such a round is not late, and asking again would only fill the link further.
+    if (usual > patience) unconfirmed_.clear();
     const bool was_of_all = std::exchange(was_late, !unconfirmed_.empty());
     if (was_late) end_late_round(env.now(), was_of_all);
   }

@@ -25,6 +25,10 @@ constexpr Duration kOutOfReachAfter = 2500ms;
 // A path with the wrong MTU passes only small packets, so now and then a call fills a jumbo frame.
 constexpr size_t kFullFrameBytes = 10 * kKiB;
 constexpr Duration kFullFrameInterval = 4s;
+// On a full link those calls take guests' bandwidth. If it began to drop large packets, its queue
+// would be gone.
+constexpr Duration kQueuedFrom = 50ms;
+constexpr Duration kFullFramePutOffBy = 8s;
 
 constexpr Duration kLookBack = 10s;
 constexpr size_t kAnswersNeeded = 5;
@@ -189,7 +193,10 @@ Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
   Time full_frame_due = env_.now();
   while (const pb::NodeView* node = directory_.node(id)) {
     const Time asked = env_.now();
-    const size_t padding = asked >= full_frame_due ? kFullFrameBytes : 0;
+    const bool is_queued =
+        !watch.answers.empty() && watch.answers.back().took >= kQueuedFrom && watch.failures == 0;
+    const bool is_due = asked >= full_frame_due + (is_queued ? kFullFramePutOffBy : 0ns);
+    const size_t padding = is_due ? kFullFrameBytes : 0;
     const Result<> answered = co_await call_both(node->node(), padding);
     const Time now = env_.now();
     watch.failures = answered ? 0 : watch.failures + 1;
