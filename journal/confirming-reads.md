@@ -50,7 +50,7 @@ The cached read's CPU on the nodes rose from 100 to 153 µs. In the same single 
 
 **The targets are missed.** The nodes' cost fell by a third in the synthetic storm, where half was wanted, and by two fifths in the recorded one, where two thirds were. Confirming still doubles a desktop's wait.
 I had expected the protobuf and the tasks to be most of it. But a bare exchange between two sleeping threads costs each 35 to 46 µs here, and a round is two of them.
-Three fifths of a host's time in the synthetic storm are the kernel's, and no function of ours has over 2%.
+Three fifths of a host's time in the synthetic storm are the kernel's, and the costliest function of ours has 2%.
 
 ## Not chosen
 
