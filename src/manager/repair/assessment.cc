@@ -30,7 +30,12 @@ std::set<GroupId> moved_in_parts(const Picture& present) {
     if (node.presence == Presence::kAway) node.presence = Presence::kLost;
   }
   const cleaner::Surplus surplus = surplus_in(std::move(picture));
-  if (!surplus.is_urgent) return {};
+  uint64_t bytes = 0;
+  for (const auto& [id, part] : surplus.bytes) bytes += part;
+  // With less room than that the cleaner tries, but no segment need fit.
+  if (!surplus.is_urgent || surplus.room < std::min(bytes, pool::kMaxSegmentBlocks * kBlockBytes)) {
+    return {};
+  }
   const auto ids = std::views::keys(surplus.bytes);
   return {ids.begin(), ids.end()};
 }

@@ -282,12 +282,11 @@ cleaner::Surplus surplus_in(Picture picture) {
       if (node.takes_groups() && !picture.is_missing(group, id)) rooms[node.domain] += group.bytes;
     }
   }
-  surplus.is_urgent = homeless > 0 && pool::placeable(rooms, picture.copies) >= homeless &&
-                      surplus.room >= std::min(homeless, pool::kMaxSegmentBlocks * kBlockBytes);
-  if (!surplus.is_urgent) {
-    surplus.bytes = in_the_way(picture, rooms, homeless);
-    surplus.is_urgent = !surplus.bytes.empty();
-  }
+  // The cleaner takes the segments that fit, and each that goes makes room for the next.
+  const bool can_split =
+      homeless > 0 && surplus.room > 0 && pool::placeable(rooms, picture.copies) >= homeless;
+  if (!can_split) surplus.bytes = in_the_way(picture, rooms, homeless);
+  surplus.is_urgent = !surplus.bytes.empty();
   if (homeless == 0 && whole) surplus.bytes = excess_in(picture);
   return surplus;
 }
