@@ -23,6 +23,19 @@ bool continues_listing(const pb::ReadRequest& request) {
   return request.ranges_size() == 1 && request.ranges(0).begin().ends_with('\0');
 }
 
+Task<> require_same_at(Revision revision, pb::ReadRequest request, meta::Store& store,
+                       const Versions& versions) {
+  request.set_revision(revision);
+  const pb::ReadReply theirs = co_await store.read(request);
+  const auto is_same = [](const pb::RangeResult& a, const pb::RangeResult& b) {
+    const auto bytes = [](const pb::Entry& entry) { return entry.SerializeAsString(); };
+    return std::ranges::equal(a.entries(), b.entries(), {}, bytes, bytes);
+  };
+  if (!std::ranges::equal(theirs.results(), versions.read(request)->results(), is_same)) {
+    throw Error(Code::kStale, "etcd has another history");
+  }
+}
+
 }  // namespace
 
 void Follower::start(Revision revision) {
@@ -125,16 +138,15 @@ void Follower::note_put(const std::string& key) {
 Task<> Follower::confirm() {
   pb::ReadRequest request;
   request.set_urgent(true);
-  request.set_revision(versions_->revision());
   for (const std::string& key : last_put_) request.add_ranges()->set_begin(key);
-  const pb::ReadReply theirs = co_await store_.read(request);
-  const auto is_same = [](const pb::RangeResult& a, const pb::RangeResult& b) {
-    const auto bytes = [](const pb::Entry& entry) { return entry.SerializeAsString(); };
-    return std::ranges::equal(a.entries(), b.entries(), {}, bytes, bytes);
-  };
-  if (!std::ranges::equal(theirs.results(), versions_->read(request)->results(), is_same)) {
-    throw Error(Code::kStale, "etcd has another history");
+  const Revision last = versions_->revision();
+  // An erasure leaves no id behind, so what it erased is compared too.
+  if (const std::optional<pb::Changes> kept = versions_->changes(last - 1);
+      kept && kept->changes(0).puts().empty() && !kept->changes(0).erases().empty()) {
+    request.add_ranges()->set_begin(kept->changes(0).erases(0));
+    co_await require_same_at(last - 1, request, store_, *versions_);
   }
+  co_await require_same_at(last, std::move(request), store_, *versions_);
 }
 
 void Follower::want(Revision revision) {

@@ -33,6 +33,12 @@ class FollowerTest : public testing::Test {
 
   void put(const std::string& key) { store.commit_now(putting(key, env.random())); }
 
+  void erase(const std::string& key) {
+    pb::CommitRequest request;
+    request.add_erases(key);
+    store.commit_now(request);
+  }
+
   // At the latest revision. False if it has no answer.
   bool answers() {
     const pb::ReadRequest request = everything_at(store.revision());
@@ -67,6 +73,13 @@ TEST_F(FollowerTest, AnswersWithoutReadingTheStore) {
   EXPECT_EQ(store.reads, reads);
 }
 
+TEST_F(FollowerTest, LoadsRecordsThatFillSeveralPages) {
+  for (int i = 0; i < 9000; ++i) put(std::to_string(i));
+  follower.start(store.revision());
+  world.run_for(5s);
+  EXPECT_TRUE(answers());
+}
+
 TEST_F(FollowerTest, SkipsNoRevisionThatTheWatchLeavesOut) {
   store.lost_change_rate = 0.5;
   for (int i = 0; i < 40; ++i) put(std::to_string(i));
@@ -83,10 +96,27 @@ TEST_F(FollowerTest, GraftsNothingOntoAHistoryThatTheStoreHasLeft) {
   expect_to_recover();
 }
 
+TEST_F(FollowerTest, NoticesALostHistoryThatLeftNoPutBehind) {
+  for (const bool is_put_first : {false, true}) {
+    for (int i = 0; i < 20; ++i) put(std::to_string(i));
+    const sim::MemoryStore::Copy old = store.save();
+    if (is_put_first) put("brief");
+    erase(is_put_first ? "brief" : "a");
+    EXPECT_TRUE(answers());
+    store.put_back(old);
+    for (const char* key : {"b", "c", "d"}) put(key);
+    expect_to_recover();
+  }
+}
+
 TEST_F(FollowerTest, KeepsItsRecordsThroughARestartOfTheStore) {
   const ProbeCount began_again("follower.began_again");
   store.put_back(store.save());
   put("b");
+  erase("a");
+  EXPECT_TRUE(answers());
+  store.put_back(store.save());
+  put("c");
   EXPECT_TRUE(answers());
   EXPECT_EQ(began_again(), 0);
 }
