@@ -131,3 +131,16 @@ Read from b2958b4e to 4c474a93 by a model that wrote none of them. No break was 
 | The simulated operator repeats a drain that was lost with etcd (f0c0d1a4) | **Wider than the assumption**, which asks that only of a command given while fewer than two domains answered. It repeats any, so it would hide the loss of one that the nodes' copy should have had |
 
 `tests/promises` now judges 4d, and a refused removal no longer excuses a reader's error. `test_read_fails` forces its removal, which would otherwise break 4d. Nobody else has checked these.
+
+## The follower, and two excuses of the simulator
+
+Read by a model that wrote none of 37a95cee, f8aa4a60, ba320190 and f0c0d1a4.
+
+| Change | Verdict |
+|---|---|
+| `Following.Status…` | Stricter. The count must still show an erasure that went through no manager, and now with no full reading. So it no longer reaches the census's full reading after a gap |
+| `ManyDisks.AQuestionAboutOne…` | As strict. The new probe fires for the same three prefixes, and for clients that had no mirror too |
+| The ledger's tests | As strict. Gaps are in `SkipsNoRevision…`, other histories in `GraftsNothing…`, and foreign commits in `AReadReflectsEveryEarlierCommit`. `Bulletins` moved unchanged |
+| The mirror's tests | They had 20,000 keys, and no test of the follower filled a page of its first reading. `LoadsRecordsThatFillSeveralPages` now does. Otherwise as strict, by `ItsVersionsAreTheStores…` and `AnswersWithoutReadingTheStore` |
+| A removal under a reader is excused if a forced one began meanwhile | As strict wherever the judge can tell which command removed the snapshot. Only that overlap is newly excused |
+| The operator repeats a drain that has vanished | **Weaker.** The guarantee excuses a drain that was given while fewer than two failure domains answered. The operator repeats any, on every seed that may lose etcd. A drain that was lost in another way used to hang the run, and now passes. It should ask how many domains answered |

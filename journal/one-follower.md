@@ -24,7 +24,7 @@ Each rule has a test, and a break in `tests/rules/breaks/follower.toml`.
 - **Rule.** Only etcd says which revision is the latest. So a read reflects every commit that was answered before it, through any manager.
 - **Rule.** A change counts only if two members give it. A member with one damaged revision can skip one commit of a batch, and keep its count of revisions. The nodes' copy used to believe one.
 - **Rule.** The records skip no revision. After a gap or a compaction they are read again.
-- **Rule.** They go on in a new session of the watch only if etcd still has their last eight puts, at their revision. Each value has the random id of its commit.
+- **Rule.** They go on in a new session of the watch only if etcd still has their last eight puts, at their revision. Each value has the random id of its commit. If the last revision only erased, etcd must have had the same record just before it.
 - **Rule.** A change that fails its checksum is not served from memory. Reads then go to etcd, which reports it.
 - **Rule.** A revision whose values have been forgotten is not served from memory.
 - **Rule.** Nothing is served from memory once etcd is known to have gone back. The records are dropped, and read again when it is trusted.
@@ -78,6 +78,21 @@ and the follower alone showed no gain beyond the noise. Before, 5 s after the la
 | 6 | The rest, mostly hosts' and the roster's | Fewer second reads |
 
 Each costs about 3 ms in all. etcd's own heartbeats and the managers' timers leave room for nine at most.
+
+## Tried on real processes
+
+By a model that did not write it, once each, with three managers and three members, at a load of about 100. A disk was made or removed through one manager, and then listed through another. No listing was out of date.
+
+| Trial | Slowest |
+|---|---|
+| Each member paused in turn; then random pauses of up to 0.4 s | 4.5 s for four commands, just after a member woke; 1.9 s |
+| A manager paused through 100 MB of changes, without and with a compaction | 4.3 s and 0.7 s for its first listing |
+| All managers started on 9,000 clones and 40,000 other records | 3.5 s for the first listing. Each had at most 140 MB |
+| The same on 4,000 records of 16 kB, the bytes of a full audit log | A manager peaked at 640 MB, and a member at 2.1 GB. With pages of 250 records, 390 MB and 1.5 GB. Not changed, since the comparison of members reads 4,000 too |
+| One, two and three managers of this version among those of 0.8.4 | 0.9 s for four commands |
+
+Reading found one bug. A new session compared only puts, so it missed that etcd had lost an erasure, or a put and its erasure.
+That check still has only puts to go by if the records were read in full at just such a revision, and no change has been applied since.
 
 ## Next
 
