@@ -15,7 +15,7 @@ constexpr uint64_t kThreadsPerFile = 32;
 // A longer transfer may take several places in a device's queue.
 constexpr uint64_t kBytesPerRequest = 128 * kKiB;
 // At a time, by a loop, to or from a file in memory.
-constexpr size_t kMostCopiedBytes = 256 * kKiB;
+constexpr size_t kLongestCopyOnLoop = 256 * kKiB;
 constexpr size_t kMostCopiedInATurn = kMiB;
 constexpr uint64_t kUsualQueueDepth = 64;
 constexpr uint64_t kGreatestQueueDepth = 4096;
@@ -78,7 +78,7 @@ FileCalls::FileCalls(Loop& loop, DeviceLoad& load, Medium medium)
 // io_uring makes any transfer itself.
 bool FileCalls::is_left_to_loop(const FileCall& call) const {
   return medium_ == Medium::kMemory && loop_.backend() == Backend::kIoUring &&
-         call.kind != FileCall::Kind::kSync && call.buffer.size() <= kMostCopiedBytes &&
+         call.kind != FileCall::Kind::kSync && call.buffer.size() <= kLongestCopyOnLoop &&
          (call.kind == FileCall::Kind::kRead || threads_->held() == 0) &&
          copied_ < kMostCopiedInATurn;
 }
