@@ -53,3 +53,9 @@ Destage also held the loop for 16 to 27 ms at a time, which was the p99. It has 
 fio took 10 µs a write on its one thread, so no server could have passed 100,000 a second there.
 
 Not tried: workers that spin briefly between runs, and answers by range.
+
+## Tried by another model
+
+About 1.4 million requests on real processes, with trims, kills, freezes, snapshots, forced takeovers and 348 moves between loops, gave no wrong byte.
+Overlapping requests that are in flight together now change places more often: in 69 of 1,244 bursts with trims, where 0.8.4 had none in 517, and in 6 of 1,278 with writes alone, against 3 of 551.
+By reading, a write that finds no room leaves its run and queues behind trims that came later. NBD allows any order there, and no promise gives one, so it stays.

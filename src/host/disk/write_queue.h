@@ -19,7 +19,7 @@ class WriteQueue {
 
   // As nbd::Export::try_write.
   bool try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket);
-  // Numbers what workers are still packing, so that a request of another kind does not pass it.
+  // Packs what workers still have, and numbers all of it that need not wait for room.
   void flush();
   // The client has left. What has arrived is numbered if it need not wait, and otherwise dropped.
   void close();
