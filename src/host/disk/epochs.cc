@@ -13,8 +13,6 @@
 namespace millpond::disk {
 namespace {
 
-using Need = RecoveryTurns::Need;
-
 // An epoch that is open makes a takeover wait for its logs too.
 constexpr Duration kLongestOverlap = 20s;
 // Beyond this a tail would be destaged for its age anyway.
@@ -100,8 +98,8 @@ Task<> Epochs::begin_next() {
   *moved.add_epochs()->mutable_members() = context_.links.log_set();
   const bool is_whole = keeps_copies(tail_, moved, context_.links.copies());
   auto stalls = watch_for_stall(context_.env, appender_);
-  const RecoveryTurns::Turn turn =
-      co_await context_.recovery.take(is_whole ? Need::kOther : Need::kLostCopy, [&] {
+  const RecoveryTurns::Turn turn = co_await context_.recovery.take(
+      is_whole ? RecoveryTurns::Need::kOther : RecoveryTurns::Need::kLostCopy, [&] {
         return lacks_logs() || !context_.links.outdated(appender_.epoch().members()) || stalls();
       });
 
@@ -130,8 +128,9 @@ Task<> Epochs::end_previous() {
       appender::same_members(epochs[epochs.size() - 2].members(), appender_.epoch().members());
   const Time due = was_wedged ? env.now() : std::min(latest, env.now() + kLongestOverlap / 2);
   auto stalls = watch_for_stall(env, appender_);
-  const RecoveryTurns::Turn turn = co_await context_.recovery.take(
-      Need::kEnd, [&] { return env.now() >= due || appender_.wants_new_epoch() || stalls(); });
+  const RecoveryTurns::Turn turn = co_await context_.recovery.take(RecoveryTurns::Need::kEnd, [&] {
+    return env.now() >= due || appender_.wants_new_epoch() || stalls();
+  });
 
   const Ownership::Lock lock = co_await ownership_.lock();
   const Seq end = appender_.acknowledged();
@@ -189,7 +188,7 @@ Task<> Epochs::restore_copies(Seq through, Time latest, bool is_inherited) {
   }
   RecoveryTurns& turns = context_.recovery;
   const RecoveryTurns::Turn turn =
-      co_await (!yields ? turns.take(Need::kDestage, cannot_wait)
+      co_await (!yields ? turns.take(RecoveryTurns::Need::kDestage, cannot_wait)
                         : turns.take_if_harmless([&] { return would_destage_hurt(is_inherited); },
                                                  cannot_wait));
   if (!is_over() && env.now() >= latest) probe("disk.yielded_to_the_end");
