@@ -158,7 +158,7 @@ bool must_be_given(const Context& context, const pb::Host& host) {
   const auto is_beside = [machine = host_of(host.address())](const pb::Node& node) {
     return host_of(node.log_address()) == machine;
   };
-  return context.overview.directory().view().level() >= cluster::kTenantsLevel &&
+  return context.overview.level() >= cluster::kTenantsLevel &&
          std::ranges::none_of(context.roster.records().nodes, is_beside);
 }
 
