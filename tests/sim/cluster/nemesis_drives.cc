@@ -16,6 +16,47 @@ constexpr Duration kPollInterval = 500ms;
 // Longer than it takes the managers to notice that a node has gone or restarted.
 constexpr Duration kNoticeTime = 4s;
 
+// Returns false if the guarantees ask for it to be repeated after a recovery: the manager found too
+// few failure domains to answer. That they may only have yet to register is a known issue.
+Task<bool> order_drain(Stage& stage, std::string drive) {
+  const auto shortages = [] {
+    const auto found = probe_counts().find("history.too_few_holders");
+    return found == probe_counts().end() ? 0 : found->second;
+  };
+  const uint64_t before = shortages();
+  pb::MemberRequest request;
+  request.set_name(drive);
+  while (!co_await attempt(stage.admin.call(admin::kDrainNode, request))) {
+    co_await stage.env.sleep(kPollInterval);
+  }
+  co_return shortages() == before;
+}
+
+// The cluster refuses until it can do without the node. Only a drain in `may_be_lost` is repeated.
+Task<> insist_on_removal(Stage& stage, Member& node, std::vector<Member*>& removed_nodes,
+                         std::set<std::string> may_be_lost) {
+  for (const node::DriveOptions& drive : node.drives) {
+    pb::MemberRequest request;
+    request.set_name(drive.name);
+    // Only an operator can say that a node is gone for good, whose partners have restarted since.
+    request.set_force(!node.process.powered());
+    for (;;) {
+      co_await stage.env.sleep(2 * kPollInterval);
+      const auto removed = co_await attempt(stage.admin.call(admin::kRemoveNode, request));
+      if (removed || removed.error().code() == Code::kNotFound) break;
+      spdlog::info("{} cannot be removed yet: {}", drive.name, removed.error().what());
+      if (may_be_lost.contains(drive.name) &&
+          std::string_view(removed.error().what()).contains("empty it first")) {
+        probe("sim.drain_repeated");
+        if (co_await order_drain(stage, drive.name)) may_be_lost.erase(drive.name);
+      }
+    }
+  }
+  spdlog::warn("{} has been removed", node.name());
+  probe("sim.node_removed");
+  if (node.retired && std::ranges::count(removed_nodes, &node) == 0) removed_nodes.push_back(&node);
+}
+
 // Most of a pool is data, so its own records get an even chance each.
 std::optional<uint64_t> pick_in_pool(Drive& pool, Random& random) {
   const uint64_t home = poolstore::kSuperblockHomes.at(random.below(2)) * kBlockBytes;
@@ -410,42 +451,15 @@ Task<> Nemesis::drain_node() {
   if (!one_to_spare || stage_.plan.pool_may_fill || node == nullptr || node->damaged) co_return;
   spdlog::warn("{} is drained", node->name());
   node->retired = true;
+  std::set<std::string> may_be_lost;
   for (const node::DriveOptions& drive : node->drives) {
-    pb::MemberRequest request;
-    request.set_name(drive.name);
-    while (!co_await attempt(stage_.admin.call(admin::kDrainNode, request))) {
-      co_await stage_.env.sleep(kPollInterval);
-    }
+    const bool must_last = co_await order_drain(stage_, drive.name);
+    if (!must_last && stage_.plan.loses_etcd) may_be_lost.insert(drive.name);
   }
-  co_await remove_node(*node);
+  co_await insist_on_removal(stage_, *node, removed_, std::move(may_be_lost));
   node->process.cut_power();
 }
 
-// The cluster refuses until it can do without the node.
-Task<> Nemesis::remove_node(Member& node) {
-  for (const node::DriveOptions& drive : node.drives) {
-    pb::MemberRequest request;
-    request.set_name(drive.name);
-    // Only an operator can say that a node is gone for good, whose partners have restarted since.
-    request.set_force(!node.process.powered());
-    for (;;) {
-      co_await stage_.env.sleep(2 * kPollInterval);
-      const auto removed = co_await attempt(stage_.admin.call(admin::kRemoveNode, request));
-      if (removed || removed.error().code() == Code::kNotFound) break;
-      spdlog::info("{} cannot be removed yet: {}", drive.name, removed.error().what());
-      // A drain that was ordered while too few nodes answered can be lost with etcd.
-      if (stage_.plan.loses_etcd && node.retired &&
-          std::string_view(removed.error().what()).contains("empty it first")) {
-        probe("sim.drain_repeated");
-        pb::MemberRequest again;
-        again.set_name(drive.name);
-        co_await attempt(stage_.admin.call(admin::kDrainNode, again));
-      }
-    }
-  }
-  spdlog::warn("{} has been removed", node.name());
-  probe("sim.node_removed");
-  if (node.retired && std::ranges::count(removed_, &node) == 0) removed_.push_back(&node);
-}
+Task<> Nemesis::remove_node(Member& node) { return insist_on_removal(stage_, node, removed_, {}); }
 
 }  // namespace millpond::sim

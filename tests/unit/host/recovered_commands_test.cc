@@ -1,6 +1,7 @@
 // A command that succeeds has taken effect, though etcd was lost and recovered while it ran.
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -15,6 +16,25 @@ class RecoveredCommands : public Site {
     co_await stage.env.sleep(delay);
     cluster.store().wipe();
     is_lost = true;
+  }
+  Task<> drain_as_soon_as_it_is_served(pb::MemberRequest request) {
+    rpc::Caller& peer = stage.network.peer(cluster.manager_addresses().front());
+    while (!co_await attempt(peer.call(admin::kDrainNode, request, 5s))) {
+      co_await stage.env.sleep(1ms);
+    }
+  }
+  void drain_during_a_recovery(const pb::MemberRequest& drain) {
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+    cluster.store().wipe();
+    for (sim::Member* member : cluster.members()) cluster.start(*member);
+    world.run_for(5s);
+    pb::RecoverRequest recovery;
+    recovery.set_id(stage.env.random() | 1);
+    std::optional<Result<pb::RecoverReply>> reply;
+    Condition answered;
+    TaskGroup tasks(stage.env);
+    tasks.spawn(deliver(stage.admin.call(admin::kRecover, recovery), reply, answered));
+    world.run(stage.process, drain_as_soon_as_it_is_served(drain), kPatience);
   }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveredCommands, kSeeds);
@@ -44,6 +64,25 @@ TEST_P(RecoveredCommands, AreNotCalledDoneIfTheRecoveryLacksThem) {
     EXPECT_TRUE(!reply->has_value() || exists(name)) << name;
     world.run_for(5s);
   }
+}
+
+// The copy is not made anew until the nodes have registered, and no commit waits for it meanwhile.
+// The drain races them, so there are several rounds.
+TEST_P(RecoveredCommands, ADrainThatIsGivenDuringARecoveryOutlastsTheNext) {
+  bool has_lasted = true;
+  for (int round = 0; round < 12 && has_lasted; ++round) {
+    pb::MemberRequest drain;
+    drain.set_name(spare->name());
+    drain_during_a_recovery(drain);
+    restart(*cluster.members(sim::Role::kManager)[0], [&] { cluster.store().wipe(); });
+    world.run_for(5s);
+    recover();
+    has_lasted = std::ranges::any_of(cluster.store().records(meta::nodes()), &pb::Node::draining);
+    drain.set_cancel(true);
+    command(admin::kDrainNode, drain);
+    world.run_for(5s);
+  }
+  expect_to_fail("a drain that was done while every node answered comes back", has_lasted);
 }
 
 }  // namespace
