@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -107,6 +108,22 @@ TEST_F(FollowerTest, NoticesALostHistoryThatLeftNoPutBehind) {
     for (const char* key : {"b", "c", "d"}) put(key);
     expect_to_recover();
   }
+}
+
+TEST_F(FollowerTest, NoticesTheLossOfTheErasureAtWhichItReadEverything) {
+  put("b");
+  const sim::MemoryStore::Copy old = store.save();
+  erase("a");
+  follower.start(store.revision());
+  world.run_for(1s);
+  ASSERT_TRUE(answers());
+  store.put_back(old);
+  put("c");
+  put("d");
+  const pb::ReadRequest request = everything_at(store.revision());
+  const std::optional<pb::ReadReply> reply = world.run(process, follower.read(request));
+  expect_to_fail("it answers as the store does, or not at all",
+                 !reply || reply->DebugString() == store.read_now(request).DebugString());
 }
 
 TEST_F(FollowerTest, KeepsItsRecordsThroughARestartOfTheStore) {
