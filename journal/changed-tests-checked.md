@@ -130,7 +130,7 @@ Read from b2958b4e to 4c474a93 by a model that wrote none of them. No break was 
 | The simulator excuses a removal under a reader if a forced one was asked for meanwhile (ba320190) | As promise 4d allows |
 | The simulated operator repeats a drain that was lost with etcd (f0c0d1a4) | **Wider than the assumption**, which asks that only of a command given while fewer than two domains answered. It repeats any, so it would hide the loss of one that the nodes' copy should have had |
 
-`tests/promises` now judges 4d, and a refused removal no longer excuses a reader's error. `test_read_fails` forces its removal, which would otherwise break 4d. Nobody else has checked these.
+`tests/promises` now judges 4d, and a refused removal no longer excuses a reader's error. `test_read_fails` forces its removal, which would otherwise break 4d.
 
 ## The follower, and two excuses of the simulator
 
@@ -144,3 +144,26 @@ Read by a model that wrote none of 37a95cee, f8aa4a60, ba320190 and f0c0d1a4.
 | The mirror's tests | They had 20,000 keys, and no test of the follower filled a page of its first reading. `LoadsRecordsThatFillSeveralPages` now does. Otherwise as strict, by `ItsVersionsAreTheStores…` and `AnswersWithoutReadingTheStore` |
 | A removal under a reader is excused if a forced one began meanwhile | As strict wherever the judge can tell which command removed the snapshot. Only that overlap is newly excused |
 | The operator repeats a drain that has vanished | **Weaker.** The guarantee excuses a drain that was given while fewer than two failure domains answered. The operator repeats any, on every seed that may lose etcd. A drain that was lost in another way used to hang the run, and now passes. It should ask how many domains answered |
+
+## The lost drain, promise 4d and a turn's buffers
+
+Seed 8, replayed without f0c0d1a4, shows that the checkers were right. Its drains were answered at 16.18 to 16.30 s, during a recovery. Every node had run since 13.28 s, but the first registered at 16.32 s.
+No copy is filled until all but one failure domain have, and no commit waits for it meanwhile. etcd was emptied again at 17.22 s. So **the product lost a drain that the guarantee does not excuse**.
+It is a known issue, with an expected failure. Nodes register by such commits, so these cannot simply wait.
+
+The operator now repeats a drain only if a manager found too few domains to answer while it was being given. That is the guarantee's excuse and the known issue. It takes the manager's word, for any commit in that time.
+400 seeds pass, and only seed 8 repeats a drain. Nobody else has checked this change.
+
+The rest were read by a model that wrote none of them. No break was run.
+
+| Change | Verdict |
+|---|---|
+| `answers.py` (33adfa9f) | Stricter. A refused removal no longer excuses a reader's error, and no excuse is new |
+| `run.py` | As strict. Two readers join the same workload. They draw from its seed, so later draws differ |
+| `test_read_fails` | As strict. The planted half is the same. The excuse of a removal without force is now in `test_refused_removal_excuses_no_error` |
+| `ATakeoverTimesItsPhases` | The same assertions, but now only with `confirm_reads` off. It no longer shows that a default host reports its four phases |
+| `ConfirmingAReadCostsNoMore…` | As strict, and it counts the right traffic: the first log gets 18 kB for 200 reads, and at most 0.2 kB in an idle 0.1 s. With 41 disks it gets 2 to 9% more |
+| The nemesis draws `strain_rate` and `slow_path_rate` | As strict, and covers both paths. No fault or bound changed. Every seed is another run than before, and none takes only the slow path |
+| The operator's use of `hosts` | As strict. The record and its judges are the same, and it draws nothing. Each request has one name, so only unit tests match several names to their hosts |
+| `KeepsItsRecordsThroughARestartOfTheStore` | Stricter. It keeps its first restart, and adds one after an erasure |
+| `TheyTakeFewBuffersAndFrames` allows a miss 10 more than a hit, not 7, in the quietest of seven rounds (44c0d16f) | **Looser, but it still tells the paths apart.** On its three seeds a miss takes 6.2 to 7.8 more, and 53 to 57 on the slow path. The reads are now further apart; the old ones took 5.3 on the one seed whose hits had no noise. Two more for each miss would pass |

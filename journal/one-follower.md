@@ -93,6 +93,7 @@ By a model that did not write it, once each, with three managers and three membe
 
 Reading found one bug. A new session compared only puts, so it missed that etcd had lost an erasure, or a put and its erasure.
 That check still has only puts to go by if the records were read in full at just such a revision, and no change has been applied since.
+That is a known issue, with an expected failure. Counting etcd's keys would miss one erasure in place of another, and reading from an earlier revision fails after a compaction. Both would add to ordinary starts, and neither was built.
 
 ## Next
 
