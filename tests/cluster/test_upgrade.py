@@ -101,8 +101,17 @@ def replace_master_key(cluster: Cluster) -> None:
     """Returns once the new one is in use. Stored data may still have the former."""
     (new := cluster.dir / "recovery.key").write_text(os.urandom(32).hex() + "\n")
     cluster.cli("key", "replace", new)
+
+    def shows_the_new_key() -> bool:
+        shown = cluster.cli("key", "show", status=None)
+        # The release fails if the cluster changes to the new key between two of its questions.
+        if cluster.program == str(RELEASE) and "not this cluster's recovery key" in shown.stderr:
+            return False
+        assert shown.returncode == 0, shown
+        return shown.stdout == new.read_text()
+
     wait_until(lambda: "not in use yet" not in str(cluster.status()["problems"])
-               and cluster.cli("key", "show").stdout == new.read_text(), "the new key")
+               and shows_the_new_key(), "the new key")
 
 
 def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
