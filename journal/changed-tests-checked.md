@@ -167,3 +167,13 @@ The rest were read by a model that wrote none of them. No break was run.
 | The operator's use of `hosts` | As strict. The record and its judges are the same, and it draws nothing. Each request has one name, so only unit tests match several names to their hosts |
 | `KeepsItsRecordsThroughARestartOfTheStore` | Stricter. It keeps its first restart, and adds one after an erasure |
 | `TheyTakeFewBuffersAndFrames` allows a miss 10 more than a hit, not 7, in the quietest of seven rounds (44c0d16f) | **Looser, but it still tells the paths apart.** On its three seeds a miss takes 6.2 to 7.8 more, and 53 to 57 on the slow path. The reads are now further apart; the old ones took 5.3 on the one seed whose hits had no noise. Two more for each miss would pass |
+
+# dea72b1c, e1de80b6 and 527219ae
+
+Read, and not run, by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The simulated operator repeats a drain | Stricter than f0c0d1a4, and **weaker** than before that. It excuses a drain that is lost because no node had registered, which is an open bug with an expected failure of its own. Narrow it when that is fixed |
+| `replace_master_key` polls again | As strict for this version. Only 0.8.4's own race is borne with |
+| `warm_as_one_swarm` tries again | The assertions are the same, and one warming must meet them all. A swarm that stalled for 2 s only now and then would no longer be noticed |
