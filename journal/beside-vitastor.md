@@ -69,4 +69,25 @@ Both keep both p99s within 10 ms at 180 synthetic desktops, and neither does at 
 - **fio's compressible data is a run of zeros**, so `--compressible` gives it a pattern of short matches. fio starts each write at the pattern's beginning, so 4 KiB writes all carry one block. Only storms have varied compressible data in small writes.
 - **`bench/request_cost.py` measured no TLS** in this version: it set a variable that nothing reads. It now uses `dev up --tls`.
 
-Not measured: files on a drive, and either system on a quiet machine.
+## After the work on the request path
+
+7fa0b607 and Vitastor ran at the same time, on eight cores each of the same VM, with the other sixteen idle. **Each figure is one run.** The commands are those above.
+
+| | Millpond | Vitastor | Over Vitastor |
+|---|---|---|---|
+| Synthetic, 240: p99 of writes; of reads, ms | 2.8; 2.9 | 2.2; 1.1 | 0.8; 0.4 |
+| Recorded, 240: the same | 9.6; 10 | 52; 11 | 5.4; 1.1 |
+| Its median wait, s | 8.1 | 12.6 | 1.6 |
+| One disk: thousand writes; reads a second | 79; 100 | 48; 42 | 1.7; 2.4 |
+| Eight disks | 90; 101 | 45; 174 | 2.0; 0.6 |
+| First writes to clones | 94 | 57 | 1.7 |
+| One write; one uncached read, µs | 81; 110 | 363; 177 | 4.5; 1.6 |
+| Deep writes' p99 over their median | 3.4 | 2.3 | 0.7 |
+| Sequential writes; reads, MiB/s | 790; 1,988 | 841; 1,243 | 0.9; 1.6 |
+
+Vitastor's rates hardly rose once the machine was quiet, and are still about half of those in the independent comparison. So load was not the cause.
+Either this VM suits it less, or our set-up of it is worse. Until that is known, **these ratios flatter us**, and none belongs in the manual.
+
+It still wins the synthetic storm, where a request costs our hosts 80 µs, no less than in 0.8.4: a lone request gains nothing from runs and turns.
+
+Not measured: files on a drive.

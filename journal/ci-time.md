@@ -109,3 +109,6 @@ What did not help:
 - The guess that one needless thing ruled the simulated world was wrong. No function has 6% of two shares of the plain `host_test`. Sanitized, 28% is ASan's
   runtime, 18% the kernel and 6% its fake stacks. A smaller quarantine, or no fake stacks, would find fewer bugs.
 - Units for the plain build's tests were not built. Those files take 1,600 of its 5,100 job seconds, so at most 50 s of the run.
+
+A whole run of a5ac5b98 took 1,468 s, though builds and other tests shared the machine for most of it, and its sanitized build had to be mended and resumed.
+Two names that clash only in the sanitized build's units had gone unnoticed until then, since nobody had made that build.
