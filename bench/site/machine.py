@@ -12,6 +12,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 from pathlib import Path
@@ -19,6 +20,12 @@ from typing import IO, Any, Callable
 
 IDLE_PER_HOST = 30
 FIRST_PORT = 7500  # each process has the next three: two to serve on, and one for metrics
+
+
+def copy_with_times(lines: IO[bytes], file: Path) -> None:
+    with open(file, "ab", buffering=0) as log:
+        for line in lines:
+            log.write(b"%.2f %s" % (time.time(), line))
 
 
 class Machine:
@@ -118,7 +125,13 @@ class Machine:
         self._spawn(f"probe-{arguments[0]}", [program, *arguments], output)
 
     def _spawn(self, name: str, command: list[str], output: IO[str] | None) -> None:
-        with open(self.options.out / f"{name}.log", "a") as log:
+        file = self.options.out / f"{name}.log"
+        if name == "client":
+            self.processes[name] = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE)
+            progress = self.processes[name].stderr
+            threading.Thread(target=copy_with_times, args=(progress, file)).start()
+            return
+        with open(file, "a") as log:
             self.processes[name] = subprocess.Popen(command, stdout=output or log, stderr=log)
 
     def kill(self, names: list[str]) -> None:
