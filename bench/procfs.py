@@ -34,6 +34,7 @@ class Device(NamedTuple):
     writes: int = 0
     written_bytes: int = 0
     write_seconds: float = 0
+    busy_seconds: float = 0  # with any request under way
 
 
 def device_under(folder: Path) -> Device:
@@ -49,4 +50,5 @@ def device_under(folder: Path) -> Device:
         writes=fields[4],
         written_bytes=fields[6] * SECTOR,
         write_seconds=fields[7] / 1000,
+        busy_seconds=fields[9] / 1000,
     )

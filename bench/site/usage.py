@@ -49,7 +49,7 @@ class Usage:
         self.samples: list[dict[str, Any]] = []
 
     def sample(self, second: int) -> None:
-        user, nice, system, _, blocked, irq, softirq, stolen = map(int, rows("/proc/stat")[0][1:9])
+        user, nice, system, _, _, irq, softirq, stolen = map(int, rows("/proc/stat")[0][1:9])
         disk = device_under(self.data)
         links = [row for row in rows("/proc/net/dev")[2:] if row[0] != "lo"]
         pids = {name: each.pid for name, each in self.processes.items() if each.poll() is None}
@@ -59,7 +59,7 @@ class Usage:
                 "cores": os.cpu_count(),
                 "busy_seconds": (user + nice + system + irq + softirq) / TICKS,
                 "stolen_seconds": stolen / TICKS,
-                "blocked_seconds": blocked / TICKS,
+                "disk_busy_seconds": disk.busy_seconds,
                 "disk_read_bytes": disk.read_bytes,
                 "disk_written_bytes": disk.written_bytes,
                 "disk_writes": disk.writes,
