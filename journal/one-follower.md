@@ -24,7 +24,7 @@ Each rule has a test, and a break in `tests/rules/breaks/follower.toml`.
 - **Rule.** Only etcd says which revision is the latest. So a read reflects every commit that was answered before it, through any manager.
 - **Rule.** A change counts only if two members give it. A member with one damaged revision can skip one commit of a batch, and keep its count of revisions. The nodes' copy used to believe one.
 - **Rule.** The records skip no revision. After a gap or a compaction they are read again.
-- **Rule.** They go on in a new session of the watch only if etcd still has their last eight puts, at their revision. Each value has the random id of its commit. If the last revision only erased, etcd must have had the same record just before it.
+- **Rule.** They go on in a new session of the watch only if etcd still has their last eight *marks*, which are puts with the random id of their commit, and tells every later change again alike.
 - **Rule.** A change that fails its checksum is not served from memory. Reads then go to etcd, which reports it.
 - **Rule.** A revision whose values have been forgotten is not served from memory.
 - **Rule.** Nothing is served from memory once etcd is known to have gone back. The records are dropped, and read again when it is trusted.
@@ -92,8 +92,9 @@ By a model that did not write it, once each, with three managers and three membe
 | One, two and three managers of this version among those of 0.8.4 | 0.9 s for four commands |
 
 Reading found one bug. A new session compared only puts, so it missed that etcd had lost an erasure, or a put and its erasure.
-That check still has only puts to go by if the records were read in full at just such a revision, and no change has been applied since.
-That is a known issue, with an expected failure. Counting etcd's keys would miss one erasure in place of another, and reading from an earlier revision fails after a compaction. Both would add to ordinary starts, and neither was built.
+Comparing what the last revision had erased left two holes: another erasure before the same last one, and records that were read in full at an erasure.
+Counting etcd's keys would miss one erasure in place of another. So what follows the last mark is now replayed, and records whose last changes were never seen are read again.
+They are then read at the next mark, since the latest revision of an idle cluster may always be the erasure of a ticket. That costs one more reading, in a start that falls on an erasure.
 
 ## Next
 

@@ -23,18 +23,23 @@ bool continues_listing(const pb::ReadRequest& request) {
   return request.ranges_size() == 1 && request.ranges(0).begin().ends_with('\0');
 }
 
-Task<> require_same_at(Revision revision, pb::ReadRequest request, meta::Store& store,
-                       const Versions& versions) {
-  request.set_revision(revision);
-  const pb::ReadReply theirs = co_await store.read(request);
-  const auto is_same = [](const pb::RangeResult& a, const pb::RangeResult& b) {
-    const auto bytes = [](const pb::Entry& entry) { return entry.SerializeAsString(); };
-    return std::ranges::equal(a.entries(), b.entries(), {}, bytes, bytes);
-  };
-  if (!std::ranges::equal(theirs.results(), versions.read(request)->results(), is_same)) {
-    throw Error(Code::kStale, "etcd has another history");
-  }
+// Each value has the random id of its commit, which no other history has at that revision.
+bool marks_history(const pb::Entry& entry) try {
+  return meta::commit_of(entry) != 0;
+} catch (const Error&) {
+  return false;
 }
+
+bool has_mark(const pb::Change& change) {
+  return std::ranges::any_of(change.puts(), marks_history);
+}
+
+bool are_same_puts(const auto& a, const auto& b) {
+  const auto contents = [](const pb::Entry& entry) { return std::tie(entry.key(), entry.value()); };
+  return std::ranges::equal(a, b, {}, contents, contents);
+}
+
+[[noreturn]] void give_up_records() { throw Error(Code::kStale, "etcd may have another history"); }
 
 }  // namespace
 
@@ -46,20 +51,22 @@ void Follower::start(Revision revision) {
 
 void Follower::stop() {
   task_.cancel();
+  next_mark_ = 0;
   forget();
 }
 
 void Follower::forget() {
   versions_.reset();
   is_loading_ = false;
-  last_put_.clear();
+  marked_keys_.clear();
+  marked_ = 0;
   session_.reset();
   wanted_ = 0;
   changed_.notify_all();
 }
 
 Task<> Follower::run(Revision revision) {
-  for (UsualTime loading(1s);; revision = 0) {
+  for (UsualTime loading(1s);; revision = std::exchange(next_mark_, 0)) {
     const Time began = env_.now();
     is_loading_ = true;
     const bool is_loaded = (co_await attempt(load(revision))).has_value();
@@ -80,15 +87,14 @@ Task<> Follower::load(Revision revision) {
   range.set_begin(std::string(1, '\0'));
   range.set_limit(kKeysLoadedAtOnce);
   std::unique_ptr<Versions> versions;
-  Revision newest = 0;
   for (bool more = true; more;) {
     pb::ReadReply reply = co_await reader.read(request);
     if (!versions) versions = std::make_unique<Versions>(reader.revision());
     more = reply.results(0).more();
     if (more) range.set_begin(reply.results(0).entries().rbegin()->key() + '\0');
     for (pb::Entry& entry : *reply.mutable_results(0)->mutable_entries()) {
-      if (entry.revision() > newest) note_put(entry.key());
-      newest = std::max(newest, entry.revision());
+      if (entry.revision() > marked_ && marks_history(entry))
+        note_mark(entry.key(), entry.revision());
       versions->load(std::move(entry));
     }
   }
@@ -111,7 +117,11 @@ Task<> Follower::follow() {
 
 Task<> Follower::fetch() {
   pb::Changes changes = co_await store_.changes(versions_->revision());
+  // Records that are read again at a mark can be confirmed.
+  const auto marked = std::ranges::find_if(changes.changes(), has_mark);
+  next_mark_ = marked == changes.changes().end() ? 0 : marked->revision();
   if (changes.session() != session_) co_await confirm();
+  next_mark_ = 0;
   session_ = changes.session();
   for (pb::Change& change : *changes.mutable_changes()) {
     if (change.revision() != versions_->revision() + 1) {
@@ -122,31 +132,50 @@ Task<> Follower::fetch() {
         throw Error(Code::kDamaged, "the record {} is damaged", put.key());
       }
     }
-    if (!change.puts().empty()) note_put(change.puts(0).key());
+    const auto mark = std::ranges::find_if(change.puts(), marks_history);
+    if (mark != change.puts().end()) note_mark(mark->key(), change.revision());
     versions_->apply(std::move(change));
   }
 }
 
-void Follower::note_put(const std::string& key) {
-  last_put_.push_back(key);
-  if (last_put_.size() > kKeysConfirmed) last_put_.pop_front();
+void Follower::note_mark(const std::string& key, Revision revision) {
+  marked_keys_.push_back(key);
+  if (marked_keys_.size() > kKeysConfirmed) marked_keys_.pop_front();
+  marked_ = revision;
 }
 
-// The store may have been put back since the last session, and have passed this revision again.
-// Each value has the random id of its commit, so the last ones would differ. Or a compaction may
-// have taken the erasures out of the next revision, and then this read fails.
+// The store may have been put back since the last session, and have passed this revision again. The
+// last marks show that it has the same history up to them. Or a compaction may have taken the
+// erasures out of what follows, and then their read fails.
 Task<> Follower::confirm() {
+  const Revision last = versions_->revision();
+  // What followed the marks is not known if it came before the records were read.
+  if (marked_ != last && !versions_->changes(marked_)) give_up_records();
   pb::ReadRequest request;
   request.set_urgent(true);
-  for (const std::string& key : last_put_) request.add_ranges()->set_begin(key);
-  const Revision last = versions_->revision();
-  // An erasure leaves no id behind, so what it erased is compared too.
-  if (const std::optional<pb::Changes> kept = versions_->changes(last - 1);
-      kept && kept->changes(0).puts().empty() && !kept->changes(0).erases().empty()) {
-    request.add_ranges()->set_begin(kept->changes(0).erases(0));
-    co_await require_same_at(last - 1, request, store_, *versions_);
+  request.set_revision(marked_);
+  for (const std::string& key : marked_keys_) request.add_ranges()->set_begin(key);
+  const pb::ReadReply reply = co_await store_.read(request);
+  const auto is_same = [](const pb::RangeResult& a, const pb::RangeResult& b) {
+    return are_same_puts(a.entries(), b.entries()) &&
+           (a.entries().empty() || a.entries(0).revision() == b.entries(0).revision());
+  };
+  if (!std::ranges::equal(reply.results(), versions_->read(request)->results(), is_same))
+    give_up_records();
+
+  // An erasure leaves no mark, so the store must tell each later change again.
+  for (Revision same = marked_; same < last;) {
+    const pb::Changes theirs = co_await store_.changes(same);
+    const pb::Changes ours = *versions_->changes(same);
+    for (int i = 0; i < std::min(theirs.changes_size(), ours.changes_size()); ++i) {
+      const pb::Change& a = theirs.changes(i);
+      const pb::Change& b = ours.changes(i);
+      if (a.revision() != ++same || !are_same_puts(a.puts(), b.puts()) ||
+          !std::ranges::equal(a.erases(), b.erases())) {
+        give_up_records();
+      }
+    }
   }
-  co_await require_same_at(last, std::move(request), store_, *versions_);
 }
 
 void Follower::want(Revision revision) {

@@ -42,7 +42,7 @@ class Follower {
   Task<> follow();
   Task<> fetch();
   Task<> confirm();
-  void note_put(const std::string& key);
+  void note_mark(const std::string& key, Revision revision);
   void forget();
   void want(Revision revision);
   Task<bool> reach(Revision revision, Duration patience);
@@ -52,8 +52,10 @@ class Follower {
   meta::Store& store_;
   std::unique_ptr<Versions> versions_;
   bool is_loading_ = false;
-  std::deque<std::string> last_put_;
-  std::optional<uint64_t> session_;  // in which the store last continued the records
+  std::deque<std::string> marked_keys_;  // of the last puts that have the id of their commit
+  Revision marked_ = 0;                  // the last of those
+  Revision next_mark_ = 0;               // that the store has, while the records are in doubt
+  std::optional<uint64_t> session_;      // in which the store last continued the records
   Revision wanted_ = 0;
   Time progressed_;  // or began to wait
   Condition wanted_more_;

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -120,10 +119,31 @@ TEST_F(FollowerTest, NoticesTheLossOfTheErasureAtWhichItReadEverything) {
   store.put_back(old);
   put("c");
   put("d");
-  const pb::ReadRequest request = everything_at(store.revision());
-  const std::optional<pb::ReadReply> reply = world.run(process, follower.read(request));
-  expect_to_fail("it answers as the store does, or not at all",
-                 !reply || reply->DebugString() == store.read_now(request).DebugString());
+  expect_to_recover();
+}
+
+TEST_F(FollowerTest, NoticesAnotherErasureBeforeTheSameLastOne) {
+  for (int i = 0; i < 20; ++i) put(std::to_string(i));
+  const sim::MemoryStore::Copy old = store.save();
+  for (const char* key : {"0", "2"}) erase(key);
+  ASSERT_TRUE(answers());
+  store.put_back(old);
+  for (const char* key : {"1", "2"}) erase(key);
+  put("b");
+  expect_to_recover();
+}
+
+TEST_F(FollowerTest, ReadsEverythingOnlyOnceMoreThoughEachPutIsSoonErased) {
+  erase("a");
+  follower.start(store.revision());
+  world.run_for(1s);
+  const ProbeCount began_again("follower.began_again");
+  for (int i = 0; i < 5; ++i) {
+    put("brief");
+    erase("brief");
+    expect_to_recover();
+  }
+  EXPECT_EQ(began_again(), 1);
 }
 
 TEST_F(FollowerTest, KeepsItsRecordsThroughARestartOfTheStore) {
