@@ -26,6 +26,10 @@ To wait without exception is a deadlock, since a node registers by a commit. It 
 So while fewer than `copies` domains answer, requests go on unless they say `needs_copy`. These do: hosts' commits that put a layer or an owned disk, the commits of
 the cleaner and of repair, every read by which a node releases or drops, and a read before the cleaner erases segments or a tenant's key is erased. A command exits with 3, as before.
 
+Commands about nodes and hosts must work with the nodes down, so they do not exit with 3 for that. But after a recovery "too few" also meant nodes that answered and had yet to register,
+and a drain that was given then was lost with the next etcd. A repeated drain that found its work done waited for nothing either. So each such command now ends by waiting for the copy,
+unless after 0.6 s too few nodes are up or answer for one to be made. Filling nodes before they register would only have shortened that time, and exit 3 for all would break scripts that remove lost nodes.
+
 ## Wrong guesses
 
 - All of the cleaner's reads first needed the copy. `check` and `disk ls` read through the cleaner, and `check` hung with the nodes down. Now one wait stands before its only call to erase.

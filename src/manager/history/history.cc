@@ -16,6 +16,8 @@ constexpr Duration kHistoryTick = 250ms;
 // Long enough to find that a holder is silent, and for one that has just started to catch up.
 constexpr Duration kLongestWaitForCopy = 3s;
 constexpr Duration kShortestShortage = 1s;
+// Long enough to ask each failing holder again, and to choose anew.
+constexpr Duration kSecondLook = 600ms;
 constexpr Duration kBetweenDrops = 5s;
 
 }  // namespace
@@ -81,6 +83,19 @@ Task<bool> History::insist(pb::Sight sight) {
   while (!has(sight) && co_await changed_.wait_until(deadline)) {
   }
   co_return has(sight);
+}
+
+Task<> History::await_unless_nodes_are_down(pb::Sight sight) {
+  for (const Time began = env_.now();
+       !co_await await(sight, /*needs_copy=*/false) && is_awaited_;) {
+    if (env_.now() - began >= kSecondLook && !is_copy_coming()) {
+      probe("history.nodes_are_down");
+      break;
+    }
+    if (env_.now() - began >= kLongestWaitForCopy)
+      throw Error(Code::kUnavailable, "the nodes' copy of the metadata has yet to be made");
+    co_await changed_.wait_until(env_.now() + kHistoryTick);
+  }
 }
 
 Task<> History::run() {
@@ -186,12 +201,28 @@ void History::choose_holders() {
 
 // After a power cut etcd may have come back old, and only the last holders could tell.
 bool History::may_fill() const {
+  return may_fill_once_up([](const pb::Node& /*node*/) { return false; });
+}
+
+bool History::may_fill_once_up(const std::function<bool(const pb::Node&)>& comes_up) const {
   if (!is_recorded_ || source_->has_found_copy) return true;
   std::set<std::string_view> unheard;
   for (const pb::Node& node : parts_.roster.records().nodes) {
-    if (!parts_.liveness.node_up(node.boot())) unheard.insert(node.domain());
+    if (!parts_.liveness.node_up(node.boot()) && !comes_up(node)) unheard.insert(node.domain());
   }
   return unheard.size() < needed_;
+}
+
+bool History::is_copy_coming() const {
+  const auto answers = [this](const Holder& each) {
+    return each.is_worth_awaiting() || each.is_held_back() ||
+           parts_.liveness.node_up(each.node().boot());
+  };
+  const auto comes_up = [&](const pb::Node& node) {
+    const auto found = holders_.find(node.boot());
+    return found == holders_.end() || answers(found->second);
+  };
+  return !source_ || (domains_of(answers) >= needed_ && may_fill_once_up(comes_up));
 }
 
 size_t History::domains_of(const std::function<bool(const Holder&)>& counts) const {

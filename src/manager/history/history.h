@@ -37,6 +37,9 @@ class History {
   Task<bool> await(pb::Sight sight, bool needs_copy);
   // Waits some seconds for that, whoever is up, and returns whether it has come about.
   Task<bool> insist(pb::Sight sight);
+  // As `await`, but it goes on without the copy only once it has seen that too few nodes run for
+  // one. Nodes that are slow, or have yet to register, are waited for.
+  Task<> await_unless_nodes_are_down(pb::Sight sight);
 
   uint32_t leap() const { return parts_.store.leap(); }
 
@@ -55,6 +58,8 @@ class History {
   std::vector<const pb::Node*> ranked_nodes() const;
   void choose_holders();
   bool may_fill() const;
+  bool may_fill_once_up(const std::function<bool(const pb::Node&)>& comes_up) const;
+  bool is_copy_coming() const;
   void count();
   size_t domains_of(const std::function<bool(const Holder&)>& counts) const;
   bool has(const pb::Sight& sight) const;

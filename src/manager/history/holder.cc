@@ -48,7 +48,7 @@ Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> metho
 void Holder::note_failure(bool is_lasting) {
   is_failing_ |= is_lasting;
   answers_ = !is_lasting;
-  is_current_ = false;
+  is_current_ = is_held_back_ = false;
 }
 
 Task<> Holder::run() {
@@ -74,12 +74,14 @@ Task<> Holder::bring_up_to_date() {
   if (state.has_sight()) co_await require_continued(state.sight());
   if (state.has_sight() && state.sight().leap() == source_.leap) {
     source_.has_found_copy = answers_ = true;
+    is_held_back_ = false;
     co_await follow(state.sight());
     // A store that has gone back lacks those revisions too, and must not replace the copy.
     co_await require_continued((co_await call(cluster::kDescribeHistory, {})).sight());
   }
   is_current_ = false;
   answers_ = source_.may_fill();
+  is_held_back_ = !answers_;
   if (!answers_) throw Error(Code::kUnavailable, "it has no copy, and those that may are down");
   co_await fill();
 }

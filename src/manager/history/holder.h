@@ -40,6 +40,8 @@ class Holder {
   bool is_failing() const { return is_failing_; }
   // It has not, or has answered again.
   bool is_worth_awaiting() const { return answers_; }
+  // It answers, but is not filled until more nodes have been heard.
+  bool is_held_back() const { return is_held_back_; }
   // The last error since it was current, the node's or etcd's.
   const std::string& trouble() const { return trouble_; }
 
@@ -61,6 +63,7 @@ class Holder {
   bool is_current_ = false;
   bool is_failing_ = false;
   bool answers_ = true;
+  bool is_held_back_ = false;
   std::string trouble_;
   TaskGroup task_;
 };

@@ -12,4 +12,15 @@ Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   return attempt;
 }
 
+Task<meta::Standing> standing_after(meta::Client meta, uint32_t leap) {
+  // A host may have made the commit, through another manager.
+  meta::Reader reader(meta, meta::Urgency::kUrgent);
+  meta::Standing now = co_await meta::read_standing(reader);
+  // What is noted now may lack it. Its asker repeats it, under the same intent.
+  if (now.lineage.record.leap() != leap) {
+    throw Error(Code::kUnavailable, "the metadata was recovered while the command ran");
+  }
+  co_return now;
+}
+
 }  // namespace millpond::manager

@@ -10,11 +10,15 @@
 #include "manager/commands/unhurried_store.h"
 #include "manager/history/history.h"
 #include "protocol/admin/client.h"
+#include "protocol/admin/noted.h"
 #include "runtime/base/outcome.h"
 
 namespace millpond::manager {
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent);
+
+// A state that has the changes of a command which began in that `leap`.
+Task<meta::Standing> standing_after(meta::Client meta, uint32_t leap);
 
 // Only nodes could tell if etcd came back without the change. The command began in that `leap`.
 template <class Reply>
@@ -23,13 +27,7 @@ Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& 
   if constexpr (std::same_as<Reply, pb::Outcomes>) {
     if (std::ranges::none_of(reply.outcomes(), is_done)) co_return;
   }
-  // A host may have made the commit, through another manager.
-  meta::Reader reader(meta, meta::Urgency::kUrgent);
-  const meta::Standing now = co_await meta::read_standing(reader);
-  // What is noted now may lack it. Its asker repeats it, under the same intent.
-  if (now.lineage.record.leap() != leap) {
-    throw Error(Code::kUnavailable, "the metadata was recovered while the command ran");
-  }
+  const meta::Standing now = co_await standing_after(meta, leap);
   if (now.lineage.revision == 0 || co_await history.insist(now.sight())) co_return;
   const Error unnoted =
       left_open(Error(Code::kUndecided,
@@ -65,8 +63,12 @@ Task<Reply> carry_out(Context& shared, Askers& askers, History& history, uint16_
     const uint32_t leap = history.leap();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
     if (context.attempt.in_doubt) asker.outlast_attempt();
+    const meta::Client meta{shared.env(), below, shared.meta.patience};
     if (reply && must_be_noted) {
-      co_await require_noted({shared.env(), below, shared.meta.patience}, history, leap, *reply);
+      co_await require_noted(meta, history, leap, *reply);
+    } else if (reply && admin::kIsAnyOf<Request, pb::MemberRequest, pb::ResumeDeletionRequest>) {
+      // Their commits go on while nodes register, and a repeat that finds its work done makes none.
+      co_await history.await_unless_nodes_are_down((co_await standing_after(meta, leap)).sight());
     }
     co_return unwrap(std::move(reply));
   } else {

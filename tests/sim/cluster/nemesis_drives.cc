@@ -16,11 +16,10 @@ constexpr Duration kPollInterval = 500ms;
 // Longer than it takes the managers to notice that a node has gone or restarted.
 constexpr Duration kNoticeTime = 4s;
 
-// Returns false if the guarantees ask for it to be repeated after a recovery: the manager found too
-// few failure domains to answer. That they may only have yet to register is a known issue.
+// Returns false if the guarantees ask for it to be repeated after a recovery: the nodes were down.
 Task<bool> order_drain(Stage& stage, std::string drive) {
   const auto shortages = [] {
-    const auto found = probe_counts().find("history.too_few_holders");
+    const auto found = probe_counts().find("history.nodes_are_down");
     return found == probe_counts().end() ? 0 : found->second;
   };
   const uint64_t before = shortages();

@@ -1,7 +1,6 @@
 // A command that succeeds has taken effect, though etcd was lost and recovered while it ran.
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -82,7 +81,22 @@ TEST_P(RecoveredCommands, ADrainThatIsGivenDuringARecoveryOutlastsTheNext) {
     command(admin::kDrainNode, drain);
     world.run_for(5s);
   }
-  expect_to_fail("a drain that was done while every node answered comes back", has_lasted);
+  EXPECT_TRUE(has_lasted);
+}
+
+TEST_P(RecoveredCommands, ARepeatedDrainWaitsForTheCopyOfItsFirstAttempt) {
+  pb::MemberRequest drain;
+  drain.set_name(spare->name());
+  rpc::Caller& peer = stage.network.peer(cluster.manager_addresses().front());
+  const auto is_done = [&] {
+    return world.run(stage.process, attempt(peer.call(admin::kDrainNode, drain, 20s))).has_value();
+  };
+  delay_destage(30s);
+  ASSERT_FALSE(is_done());
+  ASSERT_TRUE(std::ranges::any_of(cluster.store().records(meta::nodes()), &pb::Node::draining));
+  EXPECT_FALSE(is_done());
+  delay_destage(1ms);
+  EXPECT_TRUE(eventually(is_done, 5min));
 }
 
 }  // namespace
