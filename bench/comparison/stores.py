@@ -94,6 +94,7 @@ class Millpond(Store):
     ) -> None:
         self.client = client or binary  # of storms
         self.layout = layout  # flags of `dev up` and their values, in place of the usual ones
+        self.flags: list[str] = []  # all those of the running cluster
         self.binary = binary
         self.written_bytes = written_bytes
         self.dir = scratch / "pond"
@@ -110,12 +111,15 @@ class Millpond(Store):
         if storm:
             sizer = self.client if "--old" in storm else self.binary
             size = run(sizer, "bench", "size", *storm).split()
+        # The peers' processes share their client's session too. Earlier versions lack the option.
+        if "--one-session" in self.cli("dev", "up", "--help"):
+            size += ["--one-session", "true"]
         flags = [*size, *self.layout, *["--tls", "true"] * self.tls]
-        size = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
+        self.flags = [word for pair in dict(zip(flags[::2], flags[1::2])).items() for word in pair]
         self.dir.mkdir()
         self.detached.clear()
         try:
-            self.cli("dev", "up", self.dir, *size)
+            self.cli("dev", "up", self.dir, *self.flags)
             self.write_pools()
             self.configure_hosts()
             self.wait_for_logs()
@@ -192,7 +196,7 @@ class Millpond(Store):
     def empty_caches(self, names: Sequence[str]) -> None:
         self.finish_writes(names)
         self.cli("dev", "down", self.dir)
-        self.cli("dev", "up", self.dir)
+        self.cli("dev", "up", self.dir, *self.flags)
 
     def restart_hosts(self) -> None:
         for name, pid in self.processes().items():

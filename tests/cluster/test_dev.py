@@ -141,6 +141,17 @@ def test_processes_are_detached_and_inherit_nothing(cluster: Cluster) -> None:
     assert all(pid and os.getsid(pid) == pid for pid in pids(cluster).values())
 
 
+def test_a_benchmarks_processes_stay_in_its_session(cluster: Cluster) -> None:
+    assert "--one-session true" in run(MILLPOND, "bench", "size", "--desktops=30").stdout
+    weight = Path("/proc/self/autogroup")
+    before = weight.exists() and weight.read_text()
+    cluster.kill("node2")
+    run(MILLPOND, "dev", "up", cluster.dir, "--one-session", "true")
+    pid = pids(cluster)["node2"]
+    assert pid and os.getsid(pid) == os.getsid(0) and os.getpgid(pid) == pid
+    assert (weight.exists() and weight.read_text()) == before
+
+
 def test_a_frozen_process_stays_frozen_when_its_starter_ends(cluster: Cluster) -> None:
     # With the manager frozen, the starter waits for the node to be listed.
     cluster.kill("node2")

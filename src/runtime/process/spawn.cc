@@ -36,14 +36,14 @@ Error cannot_run(const Command& command, int number) {
   return os::failure(number, "run", command.front());
 }
 
-pid_t start(const Command& command, int out, int err, bool detached) {
+pid_t start(const Command& command, int out, int err, int detachment) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, out, STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, err, STDERR_FILENO);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
   posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  if (detached) posix_spawn_file_actions_addchdir_np(&actions, "/");
+  if (detachment != 0) posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
@@ -53,7 +53,7 @@ pid_t start(const Command& command, int out, int err, bool detached) {
   sigfillset(&signals);
   posix_spawnattr_setsigdefault(&attributes, &signals);
   constexpr int kFlags = POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF;
-  posix_spawnattr_setflags(&attributes, detached ? kFlags | POSIX_SPAWN_SETSID : kFlags);
+  posix_spawnattr_setflags(&attributes, static_cast<int16_t>(kFlags | detachment));
 
   pid_t pid = 0;
   const int failure = posix_spawnp(&pid, command.front().c_str(), &actions, &attributes,
@@ -87,10 +87,11 @@ void reset_inheritance() {
   }
 }
 
-pid_t start_detached(const Command& command, const std::filesystem::path& log) {
+pid_t start_detached(const Command& command, const std::filesystem::path& log, Session session) {
   const os::Descriptor file(os::must(
       open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), "write", log.native()));
-  return start(command, file.get(), file.get(), true);
+  return start(command, file.get(), file.get(),
+               session == Session::kOwn ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
 }
 
 std::string run(const Command& command, const std::function<void(std::string_view)>& on_output) {
@@ -101,7 +102,7 @@ std::string run(const Command& command, const std::function<void(std::string_vie
   // posix_spawn cannot ask for this itself.
   Command tethered{"/usr/bin/setpriv", "--pdeathsig", "KILL"};
   tethered.insert(tethered.end(), command.begin(), command.end());
-  const pid_t pid = start(tethered, os::Descriptor(ends[1]).get(), errors.get(), false);
+  const pid_t pid = start(tethered, os::Descriptor(ends[1]).get(), errors.get(), 0);
   absl::Cleanup abandon = [pid] {
     kill(pid, SIGKILL);
     reap(pid);

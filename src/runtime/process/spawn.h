@@ -18,8 +18,12 @@ using Command = std::vector<std::string>;
 // Undoes what a parent may have left to this process, and it cannot work with. Call it first.
 void reset_inheritance();
 
-// Starts `command` in a session of its own, with its output appended to `log`.
-pid_t start_detached(const Command& command, const std::filesystem::path& log);
+// In this session it still has a process group of its own, which a terminal's signals do not reach.
+// But if it is stopped when this process ends, the kernel sends it SIGHUP and SIGCONT.
+enum class Session : bool { kOwn, kThis };
+
+// Starts `command` with its output appended to `log`.
+pid_t start_detached(const Command& command, const std::filesystem::path& log, Session session);
 
 // Runs `command` to its end, passing on its standard output as it comes. `on_output` is also called
 // with nothing a few times a second; if it throws, or this process dies, the program is killed.

@@ -93,7 +93,7 @@ void add_sizing(CLI::App& family, Context& context) {
     }
     fmt::print(
         "--nodes {} --hosts {} --log-size {} --pool-size {} --host-memory {} --commit-memory "
-        "true\n",
+        "true --one-session true\n",
         size.nodes, size.hosts, config::exact_size(size.log_bytes),
         config::exact_size(size.pool_bytes), config::exact_size(memory));
   });

@@ -88,6 +88,10 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
                   "Whether connections are encrypted, as between machines; default false")
       ->type_name("BOOL");
   command
+      .add_option("--one-session", layout.one_session,
+                  "Whether the processes stay in this session, as suits a benchmark; default false")
+      ->type_name("BOOL");
+  command
       .add_option("--commit-memory", layout.commit_memory,
                   "Whether caches take all their memory at the start; default false")
       ->type_name("BOOL");

@@ -96,7 +96,7 @@ std::vector<Process> processes(const config::Config& config) {
   return all;
 }
 
-void launch(const config::Config& config, Process& process) {
+void launch(const config::Config& config, Process& process, process::Session session) {
   // A process that was killed a moment ago may still hold what its successor needs. If something
   // else holds a port, the successor will say so.
   if (const std::optional<Identity> previous = Identity::load(process.pid_file)) {
@@ -110,10 +110,12 @@ void launch(const config::Config& config, Process& process) {
   std::ofstream(process.log, std::ios::app) << kStartMark << '\n';
   process.pid = process::start_detached({fs::read_symlink("/proc/self/exe"), process.role, "--name",
                                          process.name, "--config", config.file},
-                                        process.log);
+                                        process.log, session);
   // Linux may share cores out by session, and a node's threads would then together count for no
   // more than a host's one. This gives it nine times the weight, if we are allowed to.
-  if (process.role == "node") std::ofstream(fmt::format("/proc/{}/autogroup", *process.pid)) << -10;
+  if (process.role == "node" && session == process::Session::kOwn) {
+    std::ofstream(fmt::format("/proc/{}/autogroup", *process.pid)) << -10;
+  }
   // It is a child that has not been reaped, so it exists.
   Identity::of(*process.pid)->save(process.pid_file);
 }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/process/spawn.h"
 #include "tools/config/config.h"
 
 namespace millpond::dev {
@@ -27,7 +28,7 @@ struct Process {
 std::vector<Process> processes(const config::Config& config);
 
 // Starts `process`, detached, with this program.
-void launch(const config::Config& config, Process& process);
+void launch(const config::Config& config, Process& process, process::Session session);
 
 // Why a process that this one launched has ended, with its last words. Nothing while it runs.
 std::optional<std::string> cause_of_death(const Process& process);

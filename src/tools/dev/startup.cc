@@ -194,11 +194,11 @@ bool can_join(const std::vector<Process>& all, const Process& process) {
 }
 
 pb::ClusterStatus start_all(const config::Config& config, os::Descriptor lock,
-                            const OnWait& on_wait) {
+                            process::Session session, const OnWait& on_wait) {
   std::vector<Process> launched;
   for (Process& process : processes(config)) {
     if (process.pid) continue;
-    launch(config, process);
+    launch(config, process, session);
     launched.push_back(process);
   }
   lock = os::Descriptor();
@@ -220,7 +220,9 @@ pb::ClusterStatus up(const fs::path& dir, const Layout& layout, const OnWait& on
   if (layout.drives) reload_nodes(processes(config));
   const bool is_new = !fs::exists(processes(config).front().pid_file);
   try {
-    return start_all(config, std::move(lock), on_wait);
+    return start_all(config, std::move(lock),
+                     layout.one_session ? process::Session::kThis : process::Session::kOwn,
+                     on_wait);
   } catch (const Error& error) {
     if (!is_new) {
       throw Error(error.code(), "{}\nThe others still run: `millpond dev down {}` stops them",
@@ -241,7 +243,7 @@ bool start(const fs::path& dir, const std::string& name, const OnWait& on_wait) 
                 dir.string());
   }
   if (process->pid) return true;
-  launch(config, *process);
+  launch(config, *process, process::Session::kOwn);
   lock = os::Descriptor();
   return Watch(config, {*process}, on_wait)
       .run(can_join(all, *process) ? kStartLimit : kMistakeShowsWithin, &Watch::until_joined);
