@@ -12,7 +12,6 @@ from typing import Any
 import pytest
 from cluster import MIB, PATIENCE, assert_same, wait_until
 from s3 import Server
-from test_restore import OpenBug, require
 from test_second_site import Sites
 
 SIZE = 256 * 1024
@@ -329,10 +328,6 @@ def test_a_disk_that_a_rehearsal_once_removed_outlasts_its_sites_demotion(pair: 
     assert_same(first.read("drilled:db"), data)
 
 
-open_bug = pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
-
-
-@open_bug
 def test_a_disk_removed_at_a_new_site_that_has_no_points_stays_removed(pair: Pair) -> None:
     new_tenant(pair, "bare")
     for name in ("db", "gone"):
@@ -341,10 +336,47 @@ def test_a_disk_removed_at_a_new_site_that_has_no_points_stays_removed(pair: Pai
     pair.second.cli("disk", "rm", "bare:gone")
     pair.wait_for_notices("bare", REMOVED, 1)
     pair.restore("bare")
-    require(list(pair.disks("bare")) == ["db"], "the removed disk has come back")
+    assert list(pair.disks("bare")) == ["db"]
 
 
-@open_bug
+def test_a_rehearsal_that_was_cleared_away_leaves_nothing_out_of_a_later_restore(
+    pair: Pair,
+) -> None:
+    new_tenant(pair, "cleared")
+    data = {name: pair.add(f"cleared:{name}") for name in ("db", "web")}
+    pair.restore("cleared")
+    pair.second.cli("disk", "rm", "cleared:db", "cleared:web")
+    pair.second.cli("backup", "restore", "cleared:db", *pair.key)  # as far as one may have come
+    pair.restore("cleared")
+    assert pair.contents("cleared") == data
+
+
+def test_a_successors_removal_counts_everywhere_though_it_has_no_points(pair: Pair) -> None:
+    first, heirs = pair.first, ("--tenant", "heirs", "backup")
+    new_tenant(pair, "heirs")
+    for name in ("db", "idle", "busy"):
+        pair.add(f"heirs:{name}")
+    pair.restore("heirs", "--take-over")
+    pair.second.cli("disk", "rm", "heirs:idle", "heirs:busy")
+    pair.wait_for_notices("heirs", REMOVED, 2)
+    pair.change("heirs:busy")
+    first.cli("disk", "rename", "heirs:db", "heirs:old")
+    first.cli("disk", "rm", "heirs:old")
+    pair.wait_for_notices("heirs", REMOVED, 3)
+    assert not any(each["disk_removed"] for each in first.json(*heirs, "ls"))
+    sites = Sites(first.dir.parent, pair.bucket.server)
+    sites.bucket = pair.bucket
+    try:
+        third = sites.start("d")
+        said = third.cli(*heirs, "restore", "--all", *pair.key, status=3).stderr
+        (site,) = re.findall(r"busy was removed at site (\w+)", said)
+        third.cli(*heirs, "restore", "--all", *pair.key, "--site", site)
+        assert [disk["name"] for disk in third.json("--tenant", "heirs", "disk", "ls")] == ["db"]
+    finally:
+        for cluster in sites.clusters:
+            cluster.destroy()
+
+
 def test_a_rehearsal_keeps_no_disk_from_counting_as_removed(pair: Pair) -> None:
     """To the bucket, a rehearsal that says no more is as one that has been destroyed."""
     new_tenant(pair, "tried")
@@ -353,10 +385,9 @@ def test_a_rehearsal_keeps_no_disk_from_counting_as_removed(pair: Pair) -> None:
     pair.wait_for_notices("tried", HELD, 1)
     pair.first.cli("disk", "rm", "tried:db")
     pair.wait_for_notices("tried", REMOVED, 1)
-    require(pair.first.json("backup", "ls", "tried:db")[0]["disk_removed"], "it counts as held")
+    assert pair.first.json("backup", "ls", "tried:db")[0]["disk_removed"]
 
 
-@open_bug
 def test_a_lost_notice_of_removal_is_written_again(pair: Pair) -> None:
     new_tenant(pair, "unsaid")
     pair.add("unsaid:gone")
@@ -364,9 +395,9 @@ def test_a_lost_notice_of_removal_is_written_again(pair: Pair) -> None:
     pair.add("unsaid:db")  # a backup ends only once its site's notices are in the bucket
     (notice,) = pair.bucket.objects("notices/unsaid/")
     pair.bucket.delete(notice)
-    pair.add("unsaid:later")
+    pair.change("unsaid:db")
     pair.restore("unsaid")
-    require("gone" not in pair.disks("unsaid"), "the removed disk has come back")
+    assert "gone" not in pair.disks("unsaid")
 
 
 def test_a_tenant_gets_nothing_of_an_earlier_one_of_its_name(pair: Pair) -> None:

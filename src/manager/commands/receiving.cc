@@ -45,6 +45,9 @@ Task<> describe_held_tenant(meta::Reader& reader, std::string name, pb::HeldDisk
   for (const pb::Disk& disk : co_await lasting_disks(reader, std::move(listing))) {
     *reply.add_disks() = describe_briefly(disk);
   }
+  co_await reader.scan<pb::DiskNotice>(meta::disk_notices(), [&](const pb::DiskNotice& notice) {
+    if (notice.tenant() == name) *reply.add_notices() = notice;
+  });
 }
 
 Task<pb::HeldDisk> describe_held(meta::Reader& reader, pb::Disk disk) {
@@ -203,6 +206,9 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
     co_await drop_partial_point(reader, transaction, disk);
   }
   if (!resumes) co_await lay_on(context, reader, transaction, disk, base);
+  if (request.has_tenant_number() && request.tenant_number() != disk.tenant()) {
+    throw Error(Code::kNotFound, "tenant {} has been removed", tenant);
+  }
   disk.set_size(request.size());
   disk.mutable_standby()->mutable_receiving()->set_identity(request.identity());
   disk.mutable_standby()->mutable_receiving()->set_base(base_layer);
@@ -386,11 +392,24 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
   co_return false;
 }
 
-Task<bool> try_promote(Context& context, const pb::Disk& seen, uint64_t intent,
+Task<bool> try_take_over(Context& context, meta::Reader& reader, const pb::Disk& disk,
+                         Revision revision) {
+  const auto last = co_await reader.get(meta::disk_notices() / meta::first_id_of(disk));
+  if (disk.ancestry().empty() || (last && last->record.took_over())) co_return true;
+  meta::Transaction transaction(context.meta);
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD, true);
+  transaction.expect(meta::disks() / disk.id(), revision);
+  co_return (co_await transaction.commit()).has_value();
+}
+
+Task<bool> try_promote(Context& context, const pb::Disk& seen, const pb::PromoteRequest& request,
                        Discarding& discarding) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
-  if (!disk.has_standby()) co_return true;
+  if (!disk.has_standby()) {
+    if (!request.takes_over()) co_return true;
+    co_return co_await try_take_over(context, reader, disk, revision);
+  }
   if (disk.standby().snapshot().empty()) {
     throw Error(Code::kNotFound, "no point of disk {} has arrived whole: restore it, or remove it",
                 disk.name());
@@ -406,8 +425,9 @@ Task<bool> try_promote(Context& context, const pb::Disk& seen, uint64_t intent,
   const Quotas::Charge charge =
       co_await context.quotas->charge_growth(reader, transaction, before, disk.size());
   disk.clear_standby();
-  begin_incarnation(disk, intent);
-  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD);
+  begin_incarnation(disk, request.intent().id());
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD,
+                        request.takes_over());
   co_return co_await commit_disk(transaction, disk, revision);
 }
 
@@ -485,7 +505,7 @@ Task<pb::Outcomes> promote(Context& context, pb::PromoteRequest request) {
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
     return converge(context, [&, seen = unwrap(disks[i]), discarding = Discarding()] mutable {
-      return try_promote(context, seen, request.intent().id(), discarding);
+      return try_promote(context, seen, request, discarding);
     });
   });
 }

@@ -6,7 +6,7 @@
 namespace millpond::manager {
 
 Task<> leave_notice(Context& context, meta::Reader& reader, meta::Transaction& transaction,
-                    const pb::Disk& disk, pb::DiskNotice::Fate fate) {
+                    const pb::Disk& disk, pb::DiskNotice::Fate fate, bool takes_over) {
   // A standby is only a copy of the disk, and one that is gone has had its notice.
   if (fate == pb::DiskNotice::REMOVED && (disk.has_standby() || disk.removed() || disk.trashed())) {
     co_return;
@@ -26,7 +26,15 @@ Task<> leave_notice(Context& context, meta::Reader& reader, meta::Transaction& t
   notice.set_generation(takeover.generation);
   notice.set_taken_at(takeover.number);
   notice.set_order(reader.revision() + 1);
-  transaction.put(meta::disk_notices() / notice.first_id(), notice);
+  notice.set_written(context.env().unix_seconds());
+  notice.set_took_over(takes_over);
+  const meta::Key<pb::DiskNotice> key = meta::disk_notices() / notice.first_id();
+  if (fate == pb::DiskNotice::REMOVED && takeover.generation != 0) {
+    const auto last = co_await reader.get(key);
+    transaction.expect(key, last ? last->revision : 0);
+    notice.set_took_over(last && last->record.took_over());
+  }
+  transaction.put(key, notice);
 }
 
 Task<> expect_following(meta::Reader& reader, meta::Transaction& transaction,

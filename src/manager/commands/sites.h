@@ -8,7 +8,7 @@ namespace millpond::manager {
 
 // Has `transaction` leave a notice for the bucket, if that may have points of the disk.
 Task<> leave_notice(Context& context, meta::Reader& reader, meta::Transaction& transaction,
-                    const pb::Disk& disk, pb::DiskNotice::Fate fate);
+                    const pb::Disk& disk, pb::DiskNotice::Fate fate, bool takes_over = false);
 
 // Every change by a follower has this, so none comes after a promotion has begun. Throws kBusy.
 // Any other caller names no tenant.

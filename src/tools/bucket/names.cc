@@ -128,9 +128,9 @@ std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uin
 }
 
 std::string notice_name(const Notice& notice) {
-  return fmt::format("notices/{}/{:016x}-{:016x}-{:x}-{:x}-{:x}-{:x}", notice.series.tenant,
+  return fmt::format("notices/{}/{:016x}-{:016x}-{:x}-{:x}-{:x}-{:d}-{:x}", notice.series.tenant,
                      notice.series.site, notice.series.disk, notice.order, notice.generation,
-                     notice.taken_at, std::to_underlying(notice.fate));
+                     notice.taken_at, notice.took_over, std::to_underlying(notice.fate));
 }
 
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
@@ -170,14 +170,15 @@ std::vector<KeyObject> list_keys(Store& store, const std::string& stem) {
 
 std::vector<NoticeObject> list_notices(Store& store, const std::string& stem) {
   std::vector<NoticeObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, "notices/" + stem, 1, 6)) {
-    const uint64_t fate = std::min<uint64_t>(numbers[5], std::to_underlying(Fate::kHeld));
+  for (const auto& [listed, folders, numbers] : list_kind(store, "notices/" + stem, 1, 7)) {
+    const uint64_t fate = std::min<uint64_t>(numbers[6], std::to_underlying(Fate::kHeld));
     all.push_back({listed,
                    {.series = {folders[0], numbers[0], numbers[1]},
                     .fate = static_cast<Fate>(fate),
                     .generation = static_cast<uint32_t>(numbers[3]),
                     .taken_at = numbers[4],
-                    .order = numbers[2]}});
+                    .order = numbers[2],
+                    .took_over = numbers[5] != 0}});
   }
   return all;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "tools/bucket/series.h"
 
@@ -17,9 +18,12 @@ struct Notice {
   uint32_t generation = 0;  // these two as in meta::Takeover
   uint64_t taken_at = 0;
   uint64_t order = 0;  // the site's highest counts, whenever it arrives
+  // The site has said that it succeeds the one that it has the disk from. Otherwise it has taken a
+  // copy, as a rehearsal does.
+  bool took_over = false;
 
   bool outranks(const Notice& other) const {
-    return order != other.order ? order > other.order : fate < other.fate;
+    return std::tie(order, other.fate, took_over) > std::tie(other.order, fate, other.took_over);
   }
 };
 

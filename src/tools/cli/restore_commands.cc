@@ -35,6 +35,7 @@ struct RestoreArguments {
   bool demote = false;
   bool as_is = false;
   bool with_removed = false;
+  bool take_over = false;
 };
 
 struct OpenBucket {
@@ -90,9 +91,11 @@ Task<std::vector<std::string>> list_standbys(admin::Client& admin, std::string t
 }
 
 // Gives how many it has promoted.
-Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<std::string> names) {
+Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<std::string> names,
+                           bool takes_over) {
   if (names.empty()) co_return 0;
   pb::PromoteRequest request;
+  request.set_takes_over(takes_over);
   request.mutable_intent()->set_must_be_noted(true);
   request.mutable_names()->Assign(names.begin(), names.end());
   const pb::Outcomes outcomes = co_await admin.call(admin::kPromote, request);
@@ -169,7 +172,19 @@ class Restoration {
     });
     std::set<std::string> ready(standbys.begin(), standbys.end());
     ready.insert(summary.received.begin(), summary.received.end());
-    const size_t refused = standbys.size() - co_await promote_disks(context_, admin_, standbys);
+    const bool takes_over = arguments_.take_over || !arguments_.all;
+    const size_t promoted = co_await promote_disks(context_, admin_, standbys, takes_over);
+    const size_t refused = standbys.size() - promoted;
+    // No other site has a disk that was removed, so this one cannot have just a copy.
+    std::set<std::string> taken(summary.revived.begin(), summary.revived.end());
+    if (takes_over) {
+      taken.insert(summary.received.begin(), summary.received.end());
+      taken.insert(summary.present.begin(), summary.present.end());
+      for (const std::string& name : standbys) taken.erase(name);
+    }
+    std::erase_if(taken, [&](const std::string& name) { return summary.failures.contains(name); });
+    const std::vector rest(taken.begin(), taken.end());
+    co_await promote_disks(context_, admin_, rest, true);
     co_await give_settings(tenant, disks.settings());
     fmt::print(stderr, "Tenant {}: {} made ready, {} there already, {} failed; {} in {:.1f} s.\n",
                tenant, count_text(ready.size() - refused, "disk"), summary.present.size(),
@@ -361,7 +376,7 @@ Task<> promote_as_they_are(Context& context, std::vector<std::string> names, adm
   for (std::string& name : names) name = context.scope.full(name);
   const bool is_all = names.empty();
   if (is_all) names = co_await list_standbys(admin, context.scope.tenant);
-  const size_t promoted = co_await promote_disks(context, admin, names);
+  const size_t promoted = co_await promote_disks(context, admin, names, true);
   if (is_all && promoted == names.size()) co_await forget_following(context.scope.tenant, admin);
   fmt::print(stderr, "Promoted {}.\n", count_text(promoted, "disk"));
 }
@@ -407,13 +422,16 @@ void add_restore_commands(CLI::App& family, Context& context) {
   auto& arguments = context.make<RestoreArguments>();
   CLI::App& restore = add_command(
       family, "restore", "Make a disk from a restore point, or all disks from their newest",
-      {"backup restore alice@mon alice-mon", "backup restore --all --recovery-key first-site.key"});
+      {"backup restore alice@mon alice-mon",
+       "backup restore --all --take-over --recovery-key first-site.key"});
   CLI::Option* point = restore.add_option("DISK", arguments.point,
                                           "DISK@SNAP, DISK@IDENTITY, or DISK for its newest point");
   restore.add_option("NAME", arguments.name, "The new disk; by default DISK");
   restore.add_flag("--all", arguments.all, "Every tenant, or with --tenant that one")
       ->excludes(point);
   restore.add_flag("--with-removed", arguments.with_removed, "Also the disks that were removed")
+      ->needs("--all");
+  restore.add_flag("--take-over", arguments.take_over, "This site succeeds theirs: no rehearsal")
       ->needs("--all");
   add_source_options(restore, arguments);
   restore.callback([&] { run_restore(context, arguments); });

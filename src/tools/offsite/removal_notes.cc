@@ -7,7 +7,6 @@
 #include "manager/commands/sites.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/standby.h"
-#include "runtime/io/task_group.h"
 #include "runtime/io/usual_time.h"
 
 namespace millpond::offsite {
@@ -17,19 +16,10 @@ namespace {
 constexpr int kRestPerComparison = 30;
 constexpr Duration kLeastBetweenComparisons = 2s;
 constexpr Duration kMostBetweenComparisons = 5min;
-constexpr size_t kParallelErasures = 64;
 
 Task<bool> has_changed(meta::Reader& reader, std::string prefix, meta::Bookmark since) {
   const auto keys = co_await reader.changed_keys(std::move(prefix), since);
   co_return !keys || !keys->empty();
-}
-
-bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site) {
-  return {{left.tenant(), site, left.first_id()},
-          static_cast<bucket::Fate>(left.fate()),
-          left.generation(),
-          left.taken_at(),
-          static_cast<uint64_t>(left.order())};
 }
 
 // A disk that is here may have come back: from the trash, the bucket or older metadata.
@@ -37,15 +27,8 @@ std::optional<bucket::Notice> correction_of(const bucket::Notice& last, const pb
   const auto [generation, number] = meta::takeover_by(last.series.site, disk.ancestry());
   const bucket::Fate fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld;
   if (last.fate == fate && last.generation == generation) return std::nullopt;
-  return bucket::Notice{last.series, fate, generation, number, last.order + 1};
-}
-
-// One that has been replaced meanwhile stays.
-Task<> erase_notice(meta::Client meta, meta::Versioned<pb::DiskNotice> told) {
-  meta::Transaction transaction(meta);
-  transaction.expect(meta::disk_notices() / told.record.first_id(), told.revision);
-  transaction.erase(meta::disk_notices() / told.record.first_id());
-  co_await transaction.commit();
+  const bool took_over = last.took_over && fate == bucket::Fate::kHeld;
+  return bucket::Notice{last.series, fate, generation, number, last.order + 1, took_over};
 }
 
 // A clone names the disk, so it is not one that the metadata has forgotten. False if it is here.
@@ -66,6 +49,15 @@ Task<bool> note_removed_image(manager::Context& context, const pb::BackupJob& jo
 
 }  // namespace
 
+bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site) {
+  return {{left.tenant(), site, left.first_id()},
+          static_cast<bucket::Fate>(left.fate()),
+          left.generation(),
+          left.taken_at(),
+          static_cast<uint64_t>(left.order()),
+          left.took_over()};
+}
+
 Task<> RemovalNotes::cover(pb::BackupJob job, Time asked) {
   if (!job.removed_from().empty()) {
     if (co_await note_removed_image(context_, job)) asked = context_.env().now();
@@ -73,13 +65,21 @@ Task<> RemovalNotes::cover(pb::BackupJob job, Time asked) {
   co_await look_.since(asked, [this] { return compare(); });
 }
 
+Task<> RemovalNotes::compare_if_due() {
+  meta::Reader reader(context_.meta);
+  const Time now = context_.env().now();
+  if (now < next_comparison_) {
+    if (!co_await has_changed(reader, meta::disk_names().text, compared_at_) &&
+        !co_await has_changed(reader, meta::disk_notices().text, compared_at_)) {
+      co_return;
+    }
+  }
+  co_await look_.since(now, [this] { return compare(); });
+}
+
 Task<> RemovalNotes::compare() {
   meta::Reader first(context_.meta);
   const meta::Bookmark here = co_await first.bookmark();
-  if (!co_await has_changed(first, meta::disk_names().text, compared_at_) &&
-      !co_await has_changed(first, meta::disk_notices().text, compared_at_)) {
-    co_return;
-  }
   const pb::BucketAccess access = access_to(options_);
   const auto list = [](bucket::Repository& repository, const std::stop_token&) {
     return repository.notices();
@@ -91,11 +91,12 @@ Task<> RemovalNotes::compare() {
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) co_return;
   const uint64_t site = cluster->record.id();
-  const auto left = co_await reader.list(meta::disk_notices());
   std::map<uint64_t, bucket::Notice> news;
-  for (const auto& [record, revision] : left) {
-    notices.add(news[record.first_id()] = notice_from(record, site));
-  }
+  co_await reader.scan<pb::DiskNotice>(meta::disk_notices(), [&](const pb::DiskNotice& left) {
+    const bucket::Notice notice = notice_from(left, site);
+    const bucket::Notice* told = notices.find(left.first_id(), site);
+    if (told == nullptr || notice.outranks(*told)) notices.add(news[left.first_id()] = notice);
+  });
   if (!notices.empty()) {
     co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
       const bucket::Notice* last = notices.find(meta::first_id_of(disk), site);
@@ -108,10 +109,7 @@ Task<> RemovalNotes::compare() {
     repository.add_notices({all.begin(), all.end()});
   };
   co_await bucket_.run(access, tell);
-  std::vector<Task<>> erasures;
-  erasures.reserve(left.size());
-  for (const auto& told : left) erasures.push_back(erase_notice(context_.meta, told));
-  co_await run_all(context_.env(), std::move(erasures), kParallelErasures);
+  next_comparison_ = context_.env().now() + kMostBetweenComparisons;
   compared_at_ = here;
 }
 
@@ -124,7 +122,7 @@ Task<> RemovalNotes::keep_up(std::function<bool()> leads) {
         std::clamp(std::exchange(rest, {}), kLeastBetweenComparisons, kMostBetweenComparisons));
     if (!leads()) continue;
     const Time began = env.now();
-    const Result<> done = co_await attempt(look_.since(began, [this] { return compare(); }));
+    const Result<> done = co_await attempt(compare_if_due());
     rest = (done ? kRestPerComparison : 1) * usual.after(env.now() - began);
     const std::string trouble = done ? "" : done.error().what();
     if (std::exchange(last_trouble, trouble) != trouble && !done) {

@@ -1,5 +1,5 @@
-// Brings the bucket the notices that commands have left: of disks that were removed, given up or
-// taken over here. A disk that is only missing, as after a forced recovery, gets none.
+// Gives the bucket the notices that the metadata has and it lacks: of disks that were removed,
+// given up or taken here. A disk that is only missing, as after a forced recovery, has none.
 #pragma once
 
 #include "protocol/admin/backups.h"
@@ -7,6 +7,8 @@
 #include "tools/offsite/shared_look.h"
 
 namespace millpond::offsite {
+
+bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site);
 
 class RemovalNotes {
  public:
@@ -21,12 +23,14 @@ class RemovalNotes {
 
  private:
   Task<> compare();
+  Task<> compare_if_due();
 
   manager::Context& context_;
   const std::optional<bucket::Options> options_;
   BucketClient bucket_{context_.env()};
   SharedLook look_{context_.env()};
   meta::Bookmark compared_at_;
+  Time next_comparison_ = Time::min();  // though nothing has changed here
 };
 
 }  // namespace millpond::offsite

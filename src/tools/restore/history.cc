@@ -52,21 +52,38 @@ const pb::RestorePoint* last_named(const Points& points,
   return last;
 }
 
-// `last` is its site's last point of the disk. Another site may have taken the disk over, and have
-// no point of it yet. That one's removal counts only if it is among `heirs` and the first has not
-// gone on. That the first has given the disk up does not say to whom.
-bool is_removed(const pb::RestorePoint& last, const bucket::Notices& notices,
+// `last` is its site's last point of the disk. Other sites may have taken the disk, and have no
+// point of it yet. One that has only a copy, as a rehearsal does, neither keeps it nor removes it.
+// Throws kInvalid if an operator must choose.
+bool is_removed(const pb::RestorePoint& last, const Listing& listing, Sites sites,
                 const std::set<uint64_t>& heirs) {
-  const bucket::Notice* own = notices.find(last.disk_id(), site_of(&last));
-  if (own != nullptr && own->fate == bucket::Fate::kHeld) return false;
-  bool was_removed = own != nullptr && own->fate == bucket::Fate::kRemoved;
-  for (const auto& [site, notice] : notices.of(last.disk_id())) {
-    if (site == site_of(&last) || notice.generation < generation_of(last)) continue;
-    if (notice.fate == bucket::Fate::kHeld) return false;
-    if (notice.fate != bucket::Fate::kRemoved || notice.generation == generation_of(last)) continue;
-    was_removed |= heirs.contains(site) && last.position().number() <= notice.taken_at;
+  const bucket::Notice* own = listing.notices.find(last.disk_id(), site_of(&last));
+  // It has had the disk since before it wrote `last`, unless it has taken it back.
+  if (own != nullptr && own->fate == bucket::Fate::kHeld && own->generation > generation_of(last)) {
+    return false;
   }
-  return was_removed;
+  const bool is_held = own != nullptr && own->fate == bucket::Fate::kHeld;
+  bool was_removed = own != nullptr && own->fate == bucket::Fate::kRemoved;
+  uint64_t rival = 0;
+  for (const auto& [site, notice] : listing.notices.of(last.disk_id())) {
+    if (site == site_of(&last) || notice.generation < generation_of(last)) continue;
+    if (notice.fate == bucket::Fate::kHeld &&
+        (notice.took_over || listing.backing_up.contains({notice.series.tenant, site}))) {
+      return false;
+    }
+    if (notice.fate != bucket::Fate::kRemoved || notice.generation == generation_of(last)) continue;
+    // With no cluster there is no restore, and points go only once their own site agrees.
+    const bool is_successor = notice.took_over && sites.own != 0 && sites.chosen != site_of(&last);
+    const bool has_gone_on = last.position().number() > notice.taken_at;
+    was_removed |= (is_successor || (heirs.contains(site) && !is_held)) && !has_gone_on;
+    was_removed |= is_successor && sites.chosen == site;
+    if (is_successor) rival = site;
+  }
+  if (was_removed || rival == 0) return was_removed;
+  throw Error(Code::kInvalid,
+              "disk {} was removed at site {:016x}, which had taken it over, and has later points "
+              "at site {:016x}. Choose one with --site",
+              last.name().disk(), rival, site_of(&last));
 }
 
 // The other sites whose history a cluster takes: those whose key it has been given. A rehearsal,
@@ -103,11 +120,15 @@ const pb::RestorePoint& judge_disk(BucketDisk& disk, const Listing& listing, Sit
   const auto counts = [&](const pb::RestorePoint& point) {
     return !disk.newest || site_of(&point) == site_of(&*disk.newest);
   };
-  disk.is_removed = std::ranges::all_of(last_of_each_site(disk.points), [&](const auto* last) {
-    return !counts(*last) || is_removed(*last, listing.notices, heirs);
-  });
   const pb::RestorePoint& named = *last_named(disk.points, counts);
   disk.name = named.name().disk();
+  try {
+    disk.is_removed = std::ranges::all_of(last_of_each_site(disk.points), [&](const auto* last) {
+      return !counts(*last) || is_removed(*last, listing, sites, heirs);
+    });
+  } catch (const Error& error) {
+    if (disk.newest) disk.newest = std::unexpected(error);
+  }
   return named;
 }
 
@@ -213,9 +234,20 @@ std::string spare_name(const std::string& name, uint64_t id) {
 
 Listing Listing::read(bucket::Repository& repository, const bucket::Selection& selection) {
   Listing listing;
-  listing.points = repository.list(selection, &listing.faults);
+  std::set<bucket::Series> all;
+  const auto takes = [&](const bucket::Series& series) {
+    all.insert(series);
+    return !selection.takes || selection.takes(series);
+  };
+  listing.points = repository.list({selection.tenant, selection.disk, takes}, &listing.faults);
   listing.notices = repository.notices(
       selection.disk.empty() ? selection.tenant : std::string(meta::tenant_of(selection.disk)));
+  for (const bucket::Series& series : all) {
+    const bucket::Notice* notice = listing.notices.find(series.disk, series.site);
+    if (notice != nullptr && notice->generation != 0) {
+      listing.backing_up.emplace(series.tenant, series.site);
+    }
+  }
   return listing;
 }
 

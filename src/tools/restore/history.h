@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/meta/standby.h"
@@ -41,7 +42,7 @@ struct BucketDisk {
   std::string name{};  // its last, or a spare one if another disk has had that since
   Result<pb::RestorePoint> newest{};
   std::optional<Error> doubt{};  // a point that cannot be opened may be newer
-  bool is_removed = false;       // a site has removed it, and none holds it
+  bool is_removed = false;       // see "Notices" in docs/formats/bucket.md
 };
 using BucketDisks = std::map<uint64_t, BucketDisk>;  // by first id
 
@@ -51,6 +52,8 @@ struct Listing {
   Points points{};
   std::vector<bucket::Verified::Fault> faults{};
   bucket::Notices notices{};
+  // Each tenant with the sites that have backed up a disk which they took from another.
+  std::set<std::pair<std::string, uint64_t>> backing_up{};
 };
 BucketDisks disks_in(const Listing& listing, Sites sites);
 

@@ -4,6 +4,7 @@
 
 #include "protocol/admin/methods.h"
 #include "protocol/meta/tenants.h"
+#include "tools/offsite/removal_notes.h"
 
 namespace millpond::restore {
 namespace {
@@ -19,6 +20,32 @@ Error name_is_taken(const BucketDisk& disk) {
       "a disk named {0} exists, and has never had the point {1}@{2}. Rename it, or restore that "
       "point under another name",
       disk.name, disk.newest->name().disk(), disk.newest->snapshot()};
+}
+
+// This cluster knows better than the bucket what it has, and what it has removed. Beside disks that
+// it had restored earlier and still has, its removal of a copy holds too. Once those are gone, that
+// was a rehearsal.
+void add_own_notices(bucket::Notices& notices, const pb::HeldDisks& here) {
+  std::set<uint64_t> ordinary;
+  for (const pb::HeldDisk& disk : here.disks()) {
+    if (!disk.has_standby()) ordinary.insert(disk.first_id());
+    notices.add({.series = {here.tenant().name(), here.site(), disk.first_id()},
+                 .fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld,
+                 .generation = meta::takeover_by(here.site(), disk.ancestry()).generation,
+                 .order = UINT64_MAX,
+                 .took_over = true});
+  }
+  int64_t restored_at = INT64_MAX;
+  for (const pb::DiskNotice& each : here.notices()) {
+    if (each.fate() == pb::DiskNotice::HELD && ordinary.contains(each.first_id())) {
+      restored_at = std::min(restored_at, each.order());
+    }
+  }
+  for (const pb::DiskNotice& each : here.notices()) {
+    bucket::Notice notice = offsite::notice_from(each, here.site());
+    notice.took_over |= each.order() > restored_at;
+    notices.add(notice);
+  }
 }
 
 }  // namespace
@@ -37,14 +64,7 @@ Task<> TenantDisks::read(std::string tenant, uint64_t site, uint64_t pinned) {
   const auto list = [repository = means_.repository, tenant, pinned, sites = sites_,
                      here](const std::stop_token&) {
     Listing listing = Listing::read(*repository, {.tenant = tenant});
-    // This cluster knows better what it has than its notices in the bucket do.
-    for (const pb::HeldDisk& disk : here.disks()) {
-      listing.notices.add(
-          {.series = {tenant, sites.own, disk.first_id()},
-           .fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld,
-           .generation = meta::takeover_by(sites.own, disk.ancestry()).generation,
-           .order = UINT64_MAX});
-    }
+    add_own_notices(listing.notices, here);
     std::pair found(choose_tenant(listing.points, here.tenant(), sites, pinned),
                     disks_in(listing, sites));
     keep_tenant(found.second, found.first.id);
@@ -71,7 +91,9 @@ const pb::HeldDisk* TenantDisks::held(uint64_t id) const {
 }
 
 void TenantDisks::take_removed() {
-  for (auto& [id, disk] : disks_) disk.is_removed = false;
+  for (auto& [id, disk] : disks_) {
+    if (std::exchange(disk.is_removed, false)) revived_.insert(id);
+  }
 }
 
 bool TenantDisks::has_only_removed() const {
@@ -166,6 +188,7 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
                        Summary& summary) const {
   const pb::HeldDisk* here = held(id);
   const std::string& name = here != nullptr ? here->name() : disk.name;
+  if (revived_.contains(id)) summary.revived.push_back(name);
   if (disk.is_removed) {
     if (here == nullptr || here->has_standby()) summary.removed.push_back(name);
     return;

@@ -15,6 +15,7 @@ class TenantDisks {
     std::vector<std::string> received;
     std::vector<std::string> present;  // ordinary disks that have, or have had, their newest point
     std::vector<std::string> removed;  // at their site. Each has its name here, if it has one
+    std::vector<std::string> revived;  // those, after `take_removed`
     Receiver::Failures failures;
   };
 
@@ -59,6 +60,7 @@ class TenantDisks {
   Sites sites_;
   TenantChoice choice_;
   BucketDisks disks_;
+  std::set<uint64_t> revived_;
 };
 
 }  // namespace millpond::restore

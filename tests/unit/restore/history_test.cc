@@ -70,6 +70,11 @@ bucket::Notice notice(uint64_t site, bucket::Fate fate, uint32_t generation = 0,
   return {.series = {"default", site, disk << 32}, .fate = fate, .generation = generation};
 }
 
+bucket::Notice as_successor(bucket::Notice notice) {
+  notice.took_over = true;
+  return notice;
+}
+
 bucket::Notices notices(std::initializer_list<bucket::Notice> all) {
   bucket::Notices made;
   for (const bucket::Notice& each : all) made.add(each);
@@ -115,7 +120,7 @@ TEST(History, HeedsARemovalOnlyAtTheSiteOfTheNewestPoint) {
 
 TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
   Listing listing{{named(point(kA, 5), "db", 1)}};
-  listing.notices = notices({notice(kA, kRemoved), notice(kB, kHeld, 1)});
+  listing.notices = notices({notice(kA, kRemoved), as_successor(notice(kB, kHeld, 1))});
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
   EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db"));
   listing.notices = notices({notice(kA, kRemoved), notice(kB, kRemoved, 1)});
@@ -123,7 +128,7 @@ TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
   // B was lost, and A has taken the disk back.
   const pb::RestorePoint at_b = named(point(kB, 6, ancestry_after(listing.points[0])), "db", 1);
   listing.points.push_back(named(point(kA, 7, ancestry_after(at_b)), "db", 1));
-  listing.notices = notices({notice(kA, kRemoved, 2), notice(kB, kHeld, 1)});
+  listing.notices = notices({notice(kA, kRemoved, 2), as_successor(notice(kB, kHeld, 1))});
   EXPECT_THAT(present_names(listing), testing::IsEmpty());
 }
 
@@ -149,6 +154,28 @@ TEST(History, TakesNoRehearsalsRemovalForThatOfADemotedSitesSuccessor) {
   EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("new"));
   listing.points[0].mutable_position()->set_number(1);
   EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("db", "new")) << "A went on";
+}
+
+TEST(History, KeepsNoDiskForACopyUntilItsSiteBacksTheTenantUp) {
+  Listing listing{{named(point(kA, 5), "db", 1)}};
+  listing.notices = notices({notice(kA, kRemoved), notice(kB, kHeld, 1)});
+  EXPECT_THAT(present_names(listing, {}), testing::IsEmpty());
+  listing.backing_up = {{"default", kB}};
+  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db"));
+}
+
+TEST(History, HeedsASuccessorsRemovalAndAsksIfTheFirstSiteHasGoneOn) {
+  Listing listing{{named(point(kA, 5), "db", 1)}};
+  listing.notices = notices({as_successor(notice(kB, kRemoved, 1))});
+  for (const uint64_t site : {kA, kB, kC}) {
+    EXPECT_THAT(present_names(listing, {site}), testing::IsEmpty());
+  }
+  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db")) << "A may still have it";
+  listing.points[0].mutable_position()->set_number(1);
+  EXPECT_FALSE(disks_in(listing, {kC}).begin()->second.newest);
+  EXPECT_TRUE(disks_in(listing, {kC, kA}).begin()->second.newest);
+  EXPECT_THAT(present_names(listing, {kC, kA}), testing::ElementsAre("db"));
+  EXPECT_THAT(present_names(listing, {kC, kB}), testing::IsEmpty());
 }
 
 TEST(History, NeverMixesTenantsOfOneNameUnasked) {
