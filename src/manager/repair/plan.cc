@@ -261,6 +261,7 @@ Promised room_to_rebuild(Picture picture) {
 
 cleaner::Surplus surplus_in(Picture picture) {
   const cleaner::RoomForImages for_images = room_for_images(picture);
+  const bool untroubled = is_untroubled(picture);
   Plan unused;
   replace_lost(picture, unused, UINT32_MAX);
   replace_unwanted(picture, unused, UINT32_MAX);
@@ -269,7 +270,8 @@ cleaner::Surplus surplus_in(Picture picture) {
     if (node.takes_groups()) rooms[node.domain] += node.room;
   }
   cleaner::Surplus surplus{.room = pool::placeable(rooms, picture.copies).value_or(0),
-                           .for_images = for_images};
+                           .for_images = for_images,
+                           .is_untroubled = untroubled};
   uint64_t homeless = 0;
   bool whole = true;
   for (const GroupState& group : picture.groups) {

@@ -179,9 +179,11 @@ std::vector<NodeId> wanted_image_group(const Picture& picture) {
   return members;
 }
 
+bool is_untroubled(const Picture& picture) { return trouble_in(picture) == Trouble::kNone; }
+
 cleaner::RoomForImages room_for_images(const Picture& picture) {
   cleaner::RoomForImages room;
-  if (!picture.wants_third_copies || trouble_in(picture) != Trouble::kNone) return room;
+  if (!picture.wants_third_copies || !is_untroubled(picture)) return room;
   room.in_all = std::min(room_left(picture).value_or(0), room_in_three_domains(picture));
   for (const GroupState& group : picture.groups) {
     if (!pool::has_third_copy(group.record) || group.is_moving()) continue;

@@ -16,6 +16,8 @@ void plan_third_copies(Picture& picture, Plan& plan);
 // The nodes for another group for images. Empty if there are enough.
 std::vector<NodeId> wanted_image_group(const Picture& picture);
 
+// Whether every group has all its copies within reach, and guests a tenth of their room.
+bool is_untroubled(const Picture& picture);
 cleaner::RoomForImages room_for_images(const Picture& picture);
 
 // As it would be once every third copy has been given up.

@@ -181,6 +181,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
                 .images = {.list = [this] { return librarian_.layers(); },
                            .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
                            .quiet_time = options.repair_delay},
+                .cold_after = options.cold_after,
                 .has_data_to_convert = std::bind_front(&Manager::has_data_to_convert, this),
                 .trusted_hosts = std::bind_front(&Manager::trusted_hosts, this),
                 .is_silent =

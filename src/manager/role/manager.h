@@ -19,6 +19,7 @@ struct Options {
   std::vector<std::string> managers;  // all of them, with this one
   uint32_t copies = 2;                // used when the cluster is first set up
   Duration repair_delay = 75s;        // how long a node may be away before its copies are rebuilt
+  Duration cold_after = 48h;          // the age at which data is recompressed
   bool keep_rebuild_room = true;      // see manager/membership/pool_limit.h
   // The addresses of those members of etcd on this machine that have no room. Called each second.
   std::function<std::vector<std::string>()> full_etcd_members{};

@@ -11,7 +11,9 @@
 namespace millpond::packing {
 namespace {
 
-constexpr int kZstdLevel = 1;
+constexpr int kThoroughLevel = 1;
+// The first that looks for matches of three bytes in so little. See journal/cold-data.md.
+constexpr int kUtmostLevel = 12;
 
 // Of 64 samples of four bytes. Random ones have 162 values, give or take 5, and no runs.
 bool samples_look_random(ByteSpan data, size_t stride) {
@@ -40,11 +42,12 @@ size_t compress_lz4(ByteSpan data, std::span<uint8_t> to) {
                               static_cast<int>(to.size()));
 }
 
-size_t compress_zstd(ByteSpan data, std::span<uint8_t> to) {
+size_t compress_zstd(ByteSpan data, Effort effort, std::span<uint8_t> to) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> kContext{
       ZSTD_createCCtx(), ZSTD_freeCCtx};
+  const int level = effort == Effort::kUtmost ? kUtmostLevel : kThoroughLevel;
   const size_t size =
-      ZSTD_compressCCtx(kContext.get(), to.data(), to.size(), data.data(), data.size(), kZstdLevel);
+      ZSTD_compressCCtx(kContext.get(), to.data(), to.size(), data.data(), data.size(), level);
   return ZSTD_isError(size) != 0 ? 0 : size;
 }
 
@@ -73,7 +76,7 @@ Compressed compress(ByteSpan data, Effort effort, uint8_t* scratch) {
   if (looks_random(data)) return {Codec::kNone, data};
   const std::span to(scratch, data.size() / 16 * 15);
   const bool is_quick = effort == Effort::kQuick;
-  const size_t size = is_quick ? compress_lz4(data, to) : compress_zstd(data, to);
+  const size_t size = is_quick ? compress_lz4(data, to) : compress_zstd(data, effort, to);
   if (size == 0) return {Codec::kNone, data};
   return {is_quick ? Codec::kLz4 : Codec::kZstd, to.first(size)};
 }

@@ -8,6 +8,7 @@ namespace millpond::packing {
 enum class Effort : uint8_t {
   kQuick,     // a guest is waiting
   kThorough,  // the data will be read far more often than it is written
+  kUtmost,    // it is cold, and nobody is waiting
 };
 
 // The numbers are stored: never change one.

@@ -78,6 +78,12 @@ void unpack_piece(const Key& key, uint64_t block, const PieceHeader& header, Byt
   }
 }
 
+const Key& key_for(const Keys& keys, const PieceHeader& header) {
+  const Key* key = keys.find(header.key());
+  if (key == nullptr) throw Error(Code::kNoKey, "{} is missing", describe(header.key()));
+  return *key;
+}
+
 bool unpacks_to(const Key& key, uint64_t offset, ByteSpan pieces, uint32_t data_checksum) try {
   BlockBuffer data;
   uint32_t sum = 0;
@@ -114,6 +120,36 @@ std::optional<Packed> pack(const Key& key, uint64_t offset, ByteSpan data, uint3
   return Packed{std::move(pieces), sum};
 }
 
+std::optional<Packed> recompress(const Keys& keys, uint64_t block, ByteSpan pieces) {
+  std::vector<uint8_t> smaller;
+  BlockBuffer data;
+  for (ByteSpan left = pieces; !left.empty();) {
+    const PieceHeader header = header_of(left);
+    const Key& key = key_for(keys, header);
+    unpack_piece(key, block, header, left, data.data());
+    std::array<uint8_t, kMostPieceBytes> piece;
+    const size_t size = pack_piece(key, block * kBlockBytes + header.start(),
+                                   ByteSpan(data).subspan(header.start(), header.length()),
+                                   Effort::kUtmost, piece.data());
+    const ByteSpan better =
+        size < header.size() ? ByteSpan(piece).first(size) : left.first(header.size());
+    smaller.insert(smaller.end(), better.begin(), better.end());
+    left = left.subspan(header.size());
+  }
+  // Two pieces that add up to a block would pass for a plain one.
+  Packed packed{Bytes::copy(smaller.size() == kBlockBytes ? pieces : ByteSpan(smaller))};
+  packed.checksum = checksum(packed.pieces);
+  unpack(keys, block, pieces, data.data());
+  try {
+    BlockBuffer again;
+    unpack(keys, block, packed.pieces, again.data());
+    if (again == data) return packed;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
 PieceList split(const Bytes& pieces, size_t count) {
   PieceList list;
   list.reserve(count);
@@ -141,9 +177,7 @@ void unpack(const Keys& keys, uint64_t block, ByteSpan pieces, uint8_t* to) {
   if (header_of(pieces).length() < kBlockBytes) std::fill_n(to, kBlockBytes, 0);
   while (!pieces.empty()) {
     const PieceHeader header = header_of(pieces);
-    const Key* key = keys.find(header.key());
-    if (key == nullptr) throw Error(Code::kNoKey, "{} is missing", describe(header.key()));
-    unpack_piece(*key, block, header, pieces, to);
+    unpack_piece(key_for(keys, header), block, header, pieces, to);
     pieces = pieces.subspan(header.size());
   }
 }

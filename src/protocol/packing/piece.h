@@ -25,6 +25,10 @@ struct Packed {
 std::optional<Packed> pack(const Key& key, uint64_t offset, ByteSpan data, uint32_t data_checksum,
                            Effort effort = Effort::kQuick);
 
+// The pieces of one block, each compressed as well as it can be and under the key that it has. They
+// are given only if they unpack as `pieces` do, and are never larger. Throws as unpack() does.
+std::optional<Packed> recompress(const Keys& keys, uint64_t block, ByteSpan pieces);
+
 // That the first piece names. It checks nothing.
 KeyName key_of(ByteSpan pieces);
 

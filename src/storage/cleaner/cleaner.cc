@@ -81,7 +81,7 @@ struct Cleaner::State {
         rekeyer(env, executor, options.is_mine),
         accounts(tools, scales, options.is_mine, images),
         rotation(env, stock, accounts, images, options.open_segments),
-        relocator(tools, accounts, images),
+        relocator(tools, accounts, images, options.cold_after),
         collector(tools, executor, cluster, accounts, relocator) {
     executor.change_notifier().is_dead = options.is_silent;
   }
@@ -92,7 +92,8 @@ struct Cleaner::State {
     co_await reader.get(meta::cluster_key());
     relocator.set_converting(has_data_to_convert());
     const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
-    if (reader.revision() != revision || rekeys || relocator.has_work()) last_change = env.now();
+    if (reader.revision() != revision || rekeys || relocator.has_work() || relocator.has_cold())
+      last_change = env.now();
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
@@ -111,6 +112,7 @@ struct Cleaner::State {
     executor.change_notifier().note(touched);
     reshaper.note(touched);
     rekeyer.note(census, touched);
+    relocator.note(census, touched);
     stock.note_records(read_all ? LayerSet() : touched);
     touched.merge(stock.take_touched());
     accounts.note(touched);

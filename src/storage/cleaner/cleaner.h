@@ -30,6 +30,7 @@ struct Options {
   uint64_t page_cache_bytes = 256 * kMiB;
   uint64_t open_segments = kOpenSegments;
   ImageOptions images = {};
+  Duration cold_after = 48h;  // the age at which data is recompressed
   // Whether every machine reads packed blocks, and some node still has plain ones of guests.
   std::function<bool()> has_data_to_convert = [] { return false; };
   // The addresses of the hosts that are serving, and may be given any key.

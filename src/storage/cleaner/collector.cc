@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/pool/recompressed.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -24,6 +25,8 @@ constexpr Duration kAbandonedAfter = 15s;
 constexpr uint64_t kMinOrderBlocks = 2 * uint64_t{kSmallBlocks};
 constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
+// An owner does not destage meanwhile.
+constexpr uint64_t kMostRecompressedInOrder = pool::kMaxSegmentBlocks;
 
 // The segments of the absorbed layers that are too many, those with the least to move first.
 std::vector<Candidate> crowding_segments(const Holding& holding) {
@@ -42,11 +45,16 @@ std::vector<Candidate> crowding_segments(const Holding& holding) {
   return crowding;
 }
 
+bool is_recompressed(const Candidate& victim) { return pool::is_recompressed(victim.segment.id); }
+
 // Adds one order's worth from the front of `victims`, and at least one. Returns how many.
 size_t add_victims(std::span<const Candidate> victims, uint64_t most_live, pb::Cleaning& order) {
+  if (order.recompresses()) most_live = std::min(most_live, kMostRecompressedInOrder);
   size_t count = 0;
   for (uint64_t live = 0, read = 0; count < std::min(victims.size(), kMaxOrderVictims); ++count) {
     const Candidate& victim = victims[count];
+    // Survivors that were mixed with others would lose their mark, and be written once more.
+    if (is_recompressed(victim) != is_recompressed(victims.front())) break;
     live += victim.most_size();
     read += victim.segment.blocks;
     if (count > 0 && (live > most_live || read > 2 * kMaxOrderBlocks)) break;
@@ -210,10 +218,12 @@ bool Collector::may_order(const Census::Layer& layer) const {
 Task<> Collector::clean(Round& round, Holding victims) {
   Env& env = tools_.meta.env;
   const Census::Layer& layer = *round.census.find(victims.layer);
+  std::ranges::stable_partition(victims.segments, std::not_fn(is_recompressed));
   std::span<const Candidate> waiting = victims.segments;
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
     order.set_converts(victims.converts);
+    order.set_recompresses(victims.recompresses);
     for (const LayerId id : accounts_.at(victims.layer).spent_layers(layer)) order.add_forget(id);
     const auto taken = waiting.first(add_victims(waiting, round.order_blocks, order));
     waiting = waiting.subspan(taken.size());

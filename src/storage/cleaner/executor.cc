@@ -29,7 +29,7 @@ Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning o
   if (!takes_orders(layer)) throw Error(Code::kBusy, "an earlier order is late");
   if (!layer.owner.empty()) co_return co_await send_to_owner(layer.owner, std::move(order));
   LayerWriter::Job job{order, options_.is_of_image(order.layer()),
-                       order.converts() ? host_for_keys("") : ""};
+                       order.converts() || order.recompresses() ? host_for_keys("") : ""};
   const auto [cleaned, committed] =
       co_await in_time(network_.env(), writer_, &LayerWriter::carry_out, std::move(job));
   cleaned_bytes_ += cleaned.written_bytes();

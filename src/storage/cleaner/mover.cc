@@ -1,5 +1,6 @@
 #include "storage/cleaner/mover.h"
 
+#include "protocol/meta/catalog.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
@@ -14,6 +15,7 @@ constexpr uint32_t kReadBlocks = 128;
 constexpr size_t kLookupsInFlight = 16;
 constexpr size_t kLeastApartBlocks = 16;
 constexpr Duration kBootListPatience = 500ms;
+constexpr int kMostLayersSearched = 64;
 
 }  // namespace
 
@@ -22,6 +24,30 @@ Task<> Mover::learn_boot_order() {
   if (extents.empty()) co_return;
   const Result<map::BootList> list = co_await attempt(with_timeout(
       tools_.meta.env, kBootListPatience, map::read_boot_list(tools_.pool, std::move(extents))));
+  if (list) boot_order_ = BootOrder(*list);
+}
+
+// It is in whichever layer the disk was filling when its boots last changed.
+Task<map::BootList> Mover::read_latest_boot_list(pb::Layer layer) {
+  meta::Reader reader(tools_.meta);
+  const DiskId id = layer.disk() != 0 ? layer.disk() : layer.made_for();
+  const auto disk = co_await reader.get(meta::disks() / id);
+  LayerId next = disk ? disk->record.layer() : layer.id();
+  for (int depth = 0; next != 0 && depth < kMostLayersSearched; ++depth) {
+    const auto found = co_await reader.get(meta::layers() / next);
+    if (!found) break;
+    map::Extents extents =
+        co_await map::LayerMap(tools_.pages, found->record).lookup(map::kBootListBlocks);
+    if (!extents.empty()) co_return co_await map::read_boot_list(tools_.pool, std::move(extents));
+    next = found->record.parent();
+  }
+  co_return {};
+}
+
+Task<> Mover::recompress(const pb::Layer& layer) {
+  recompresses_ = true;
+  const Result<map::BootList> list = co_await attempt(
+      with_timeout(tools_.meta.env, 4 * kBootListPatience, read_latest_boot_list(layer)));
   if (list) boot_order_ = BootOrder(*list);
 }
 
@@ -134,7 +160,7 @@ Task<> Mover::write_fuller_kind() {
   const auto from = of_boot ? survivors_.begin() : others.begin();
   const auto to = of_boot ? others.begin() : survivors_.end();
   std::ranges::sort(from, to, {}, &Survivor::rank);
-  co_await write_by_key({from, to});
+  co_await write_by_kind({from, to});
   survivors_.erase(from, to);
 }
 
@@ -142,18 +168,22 @@ Task<> Mover::write_survivors() {
   std::ranges::sort(survivors_, {}, &Survivor::rank);
   for (std::span<Survivor> left = survivors_; !left.empty();) {
     const size_t count = std::min<size_t>(left.size(), pool::kMaxSegmentBlocks);
-    co_await write_by_key(left.first(count));
+    co_await write_by_kind(left.first(count));
     left = left.subspan(count);
   }
   survivors_.clear();
 }
 
 // Blocks with a former key will soon be dead, and others must not keep them on the drive.
-Task<> Mover::write_by_key(std::span<Survivor> survivors) {
+Task<> Mover::write_by_kind(std::span<Survivor> survivors) {
   const auto later = std::ranges::stable_partition(
       survivors, [](const Survivor& each) { return each.listed.tenant != packing::kSecondTenant; });
-  co_await write_segment({survivors.begin(), later.begin()});
-  co_await write_segment(later);
+  for (const std::span part : {std::span(survivors.begin(), later.begin()), std::span(later)}) {
+    const size_t apart =
+        recompresses_ ? std::ranges::count_if(part, BootOrder::is_of_boot, &Survivor::rank) : 0;
+    co_await write_segment(part.first(apart));
+    co_await write_segment(part.subspan(apart));
+  }
 }
 
 Task<> Mover::write_segment(std::span<Survivor> survivors) {
@@ -166,19 +196,27 @@ Task<> Mover::write_segment(std::span<Survivor> survivors) {
   *cleaned_.add_survivors() = to_message(segment);
 }
 
+std::optional<pb::Repacking> Mover::repacking_for(std::span<const Survivor> survivors) const {
+  if (recompresses_ && !BootOrder::is_of_boot(survivors.front().rank)) {
+    pb::Repacking how;
+    how.set_recompresses(true);
+    return how;
+  }
+  const auto is_plain = [](const Survivor& each) { return each.listed.bytes == kBlockBytes; };
+  return std::ranges::any_of(survivors, is_plain) ? conversion_ : std::nullopt;
+}
+
 Task<pool::StoredSegment> Mover::store(std::span<Survivor> survivors) {
+  std::optional<pb::Repacking> repacking = repacking_for(survivors);
   if (remote_ == nullptr) {
     std::vector<pool::Block> blocks;
     for (Survivor& each : survivors) blocks.push_back(std::move(each.block));
-    if (conversion_) blocks = co_await pool::repack(tools_.pool, std::move(blocks), *conversion_);
+    if (repacking) blocks = co_await pool::repack(tools_.pool, std::move(blocks), *repacking);
     const pool::Address first = co_await sink_.write(blocks);
     co_return pool::segment_of(first, blocks);
   }
   std::vector<pool::ListedBlock> listed;
   for (const Survivor& each : survivors) listed.push_back(each.listed);
-  std::optional<pb::Repacking> repacking;
-  if (std::ranges::count(listed, uint32_t{kBlockBytes}, &pool::ListedBlock::bytes) > 0)
-    repacking = conversion_;
   const pool::Copied copied = co_await remote_->copy(std::move(listed), std::move(repacking));
   cleaned_.set_written_blocks(cleaned_.written_blocks() + survivors.size());
   cleaned_.set_written_bytes(cleaned_.written_bytes() + copied.stored_bytes);

@@ -25,6 +25,9 @@ class Mover {
   // The blocks of the layer's boot list are then put together, in its order. Others follow by
   // number.
   Task<> learn_boot_order();
+  // Packed blocks are recompressed from now on. Those that the layer's disk reads at boot are only
+  // put together, since zstd is four times slower to unpack.
+  Task<> recompress(const pb::Layer& layer);
   // Their survivors share segments with no others, unless they are too few to be worth one. A
   // victim with a live block that cannot be read is not emptied.
   Task<> empty(const Victims& victims);
@@ -40,6 +43,7 @@ class Mover {
     uint64_t number() const { return pool::block_of(listed.tag); }
   };
 
+  Task<map::BootList> read_latest_boot_list(pb::Layer layer);
   Task<> empty(pool::StoredSegment victim);
   Task<std::vector<pool::Address>> find_in_map(pool::Address first, uint32_t count);
   Task<std::vector<Survivor>> read(pool::Address first, uint32_t count);
@@ -47,8 +51,9 @@ class Mover {
   Task<> find_out(uint64_t block, pool::Address address, uint8_t& live);
   Task<> write_fuller_kind();
   Task<> write_survivors();
-  Task<> write_by_key(std::span<Survivor> survivors);
+  Task<> write_by_kind(std::span<Survivor> survivors);
   Task<> write_segment(std::span<Survivor> survivors);
+  std::optional<pb::Repacking> repacking_for(std::span<const Survivor> survivors) const;
   Task<pool::StoredSegment> store(std::span<Survivor> survivors);
 
   Tools tools_;
@@ -57,6 +62,7 @@ class Mover {
   pool::RemoteCopier* remote_;
   pb::Cleaned& cleaned_;
   std::optional<pb::Repacking> conversion_;
+  bool recompresses_ = false;
   BootOrder boot_order_;
   std::vector<Survivor> survivors_;
   std::vector<map::Extent> moves_;  // in the order of writing

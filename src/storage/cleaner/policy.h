@@ -108,7 +108,9 @@ double benefit_for_cost(const Candidate& candidate);
 struct Holding {
   LayerId layer = 0;
   std::vector<Candidate> segments;
-  bool converts = false;  // see pb::Cleaning
+  // See pb::Cleaning.
+  bool converts = false;
+  bool recompresses = false;
 };
 
 // The victims that meet the goal, and small segments that are due to be merged. The best layers

@@ -1,5 +1,9 @@
 #include "storage/cleaner/relocator.h"
 
+#include <spdlog/spdlog.h>
+
+#include "protocol/cluster/level.h"
+#include "protocol/pool/recompressed.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::cleaner {
@@ -12,12 +16,26 @@ constexpr uint64_t kMostMisplacedBytes = 256 * kMiB;
 // Plain blocks are converted this many to a round or, while guests write, an order a second.
 constexpr uint64_t kMostConvertedBlocks = 16 * kMaxOrderBlocks;
 constexpr Duration kBusyConversionInterval = 1s;
+// In one round. Each order takes a third of a second of a core.
+constexpr size_t kMostCoolingLayers = 32;
+constexpr uint64_t kMostRecompressedBlocks = 4 * kMaxOrderBlocks;
+constexpr uint64_t kMostRecompressedOfLayer = kMaxOrderBlocks;
+constexpr int kMostRecompressionTries = 4;
+// Large writes pass the logs by. This is for each drive, in the seconds of Space::inflow.
+constexpr uint64_t kMostQuietInflow = 16 * kMiB / kBlockBytes;
+
+// Where LZ4 has saved under a sixteenth, zstd will not pay for the copying.
+bool is_compressible(const pool::StoredSegment& segment) {
+  return segment.packed_size != 0 && 16 * segment.packed_size < 15 * segment.blocks;
+}
 
 }  // namespace
 
 Task<> Relocator::add_work(const Round& round, std::vector<Holding>& work) {
   co_await add_surplus(round, work);
   add_unconverted(round, add_misplaced(round, work), work);
+  follow_ages(round.census);
+  if (has_cold() && may_recompress(round)) add_cold(round, work);
 }
 
 Task<> Relocator::add_surplus(const Round& round, std::vector<Holding>& work) {
@@ -129,6 +147,69 @@ void Relocator::add_unconverted(const Round& round, bool images_may_move,
     });
     if (victims.segments.empty()) continue;
     probe("cleaner.converted");
+    work.push_back(std::move(victims));
+  }
+}
+
+// An open layer costs little to look at again, and may have had segments out of reach.
+void Relocator::follow_ages(const Census& census) {
+  const std::optional<LayerSet> colder = ages_.advance(census, tools_.meta.env.now());
+  if (!colder) return;
+  for (const LayerId id : *colder) {
+    if (accounts_.closed().contains(id)) cooling_.try_emplace(id);
+  }
+  for (const auto& [id, account] : accounts_.all()) cooling_.try_emplace(id);
+  for (const LayerId id : std::exchange(put_off_, {})) cooling_.try_emplace(id);
+}
+
+bool Relocator::may_recompress(const Round& round) const {
+  const pb::ClusterView& view = tools_.pool.peers().directory().view();
+  const bool is_quiet =
+      images_.is_calm() && round.space.inflow <= kMostQuietInflow * view.nodes_size();
+  return view.level() >= cluster::kTenantsLevel && is_quiet && surplus_.is_untroubled &&
+         !round.is_behind && !converts_;
+}
+
+// Images are left alone: hosts' cache files know their blocks by their segments.
+void Relocator::add_cold(const Round& round, std::vector<Holding>& work) {
+  LayerSet busy;
+  for (const Holding& victims : work) busy.insert(victims.layer);
+  uint64_t left = kMostRecompressedBlocks;
+  size_t layers = 0;
+  for (auto next = cooling_.begin(); next != cooling_.end();) {
+    if (left == 0 || layers == kMostCoolingLayers) break;
+    const auto entry = next++;
+    auto& [id, cooling] = *entry;
+    const bool is_closed = accounts_.closed().contains(id);
+    if (images_.is_of_image(id) || (!is_closed && !accounts_.all().contains(id))) {
+      cooling_.erase(entry);
+      continue;
+    }
+    const Census::Layer& layer = *round.census.find(id);
+    if (is_closed && layer.can_clean) ++layers;
+    if (busy.contains(id) || !round.may_order(layer)) continue;
+    Holding victims = accounts_.at(id).holding(layer, tools_.meta.env.now());
+    victims.recompresses = true;
+    std::erase_if(victims.segments, [this](const Candidate& each) {
+      return each.live == 0 || pool::is_recompressed(each.segment.id) ||
+             !is_compressible(each.segment) || !ages_.is_cold(each.segment.id);
+    });
+    if (victims.segments.size() < cooling.left) cooling = {victims.segments.size()};
+    if (victims.segments.empty() || ++cooling.tries > kMostRecompressionTries) {
+      if (!victims.segments.empty()) put_off_.insert(id);
+      cooling_.erase(entry);
+      continue;
+    }
+    uint64_t taken = 0;
+    std::erase_if(victims.segments, [&](const Candidate& each) {
+      if (taken >= kMostRecompressedOfLayer) return true;
+      taken += each.most_size();
+      return false;
+    });
+    spdlog::debug("recompressing {} of {} segments of layer {:016x}", victims.segments.size(),
+                  cooling.left, id);
+    left -= std::min(left, taken);
+    ++layers;
     work.push_back(std::move(victims));
   }
 }

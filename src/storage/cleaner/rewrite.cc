@@ -1,12 +1,14 @@
 #include "storage/cleaner/rewrite.h"
 
 #include "protocol/keys/names.h"
+#include "protocol/pool/recompressed.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
 #include "storage/cleaner/liveness.h"
 #include "storage/cleaner/mover.h"
 #include "storage/cleaner/rekeying.h"
 #include "storage/pool/reach.h"
+#include "storage/pool/writer.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -132,6 +134,14 @@ uint64_t blocks_in_victims(const pb::Cleaning& order) {
   return blocks;
 }
 
+bool moves_only_recompressed(const pb::Cleaning& order) {
+  const auto is_marked = [](const pb::Segment& victim) {
+    return pool::is_recompressed(from_message(victim).id);
+  };
+  return blocks_in_victims(order) > 0 && std::ranges::all_of(order.victims(), is_marked) &&
+         std::ranges::all_of(order.cold_victims(), is_marked);
+}
+
 // They become zeros, not gaps: views rely on a layer keeping an entry for every block that had one.
 map::Extents zeros_for_unread(const pb::Cleaning& order) {
   map::Extents zeros;
@@ -191,7 +201,12 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
     mover.convert(conversion);
     keys::add_to(layer, name);
   }
-  if (blocks_in_victims(order) >= kLeastBlocksToArrange) co_await mover.learn_boot_order();
+  if (order.recompresses()) {
+    co_await mover.recompress(layer);
+    probe(layer.disk() == 0 ? "cleaner.recompressed_frozen" : "cleaner.recompressed_writable");
+  } else if (blocks_in_victims(order) >= kLeastBlocksToArrange) {
+    co_await mover.learn_boot_order();
+  }
   co_await mover.empty(order.victims());
   co_await mover.empty(order.cold_victims());
   (co_await mover.finish()).store_in(layer);
@@ -206,10 +221,11 @@ Task<Rewritten> rewrite_patiently(Tools tools, pb::Layer layer, pb::Cleaning ord
 
 }  // namespace
 
-Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
+Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::Writer& writer,
                         meta::Transaction& transaction, pool::RemoteCopier* remote) {
+  if (order.recompresses() || moves_only_recompressed(order)) writer.mark_recompressed();
   return tools.pool.reach().unless_stuck(
-      rewrite_patiently(tools, std::move(layer), std::move(order), sink, transaction, remote));
+      rewrite_patiently(tools, std::move(layer), std::move(order), writer, transaction, remote));
 }
 
 uint64_t memory_for(const pb::Cleaning& order) {
@@ -217,7 +233,7 @@ uint64_t memory_for(const pb::Cleaning& order) {
   constexpr uint64_t kExtentBytes = 3 * sizeof(map::Extent);
   const uint64_t blocks = blocks_in_victims(order) + (order.rekeys() ? kRekeyedBlocks : 0);
   return std::min<uint64_t>(blocks, pool::kMaxSegmentBlocks) * pool::kMostStoredBytes *
-             (order.converts() || order.rekeys() ? 2 : 1) +
+             (order.converts() || order.rekeys() || order.recompresses() ? 2 : 1) +
          (blocks + (order.absorb() != 0 ? kMergeExtents : 0)) * kExtentBytes;
 }
 
@@ -228,7 +244,8 @@ bool is_final(const pb::Layer& layer, pool::SegmentId segment) {
     return layer.disk() == 0 || std::pair(segment.writer_term(), segment.counter) <
                                     std::pair(layer.straight_term(), layer.straight_floor());
   }
-  return std::pair(segment.term, segment.counter) < std::pair(layer.term(), layer.floor());
+  return std::pair(segment.term, pool::writer_counter(segment)) <
+         std::pair(layer.term(), layer.floor());
 }
 
 pb::Segment to_message(const pool::StoredSegment& segment) {

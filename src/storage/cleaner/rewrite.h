@@ -9,7 +9,8 @@
 
 namespace millpond::pool {
 class RemoteCopier;
-}
+class Writer;
+}  // namespace millpond::pool
 
 namespace millpond::cleaner {
 
@@ -38,7 +39,7 @@ struct Rewritten {
 // other records to `transaction`; the caller expects and puts the layer's own, with a new floor,
 // and commits. Every block reads as before. Throws kStale if the order is out of date.
 // With `remote`, only the pages of maps pass through this machine.
-Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::SegmentSink& sink,
+Task<Rewritten> rewrite(Tools tools, pb::Layer layer, pb::Cleaning order, pool::Writer& writer,
                         meta::Transaction& transaction, pool::RemoteCopier* remote = nullptr);
 
 // About the most bytes that rewrite() holds for `order`.

@@ -22,6 +22,7 @@ struct Surplus {
   uint64_t room = 0;                  // how many of them other groups can take at once
   bool is_urgent = false;             // a rebuild or a drain waits for it
   RoomForImages for_images;
+  bool is_untroubled = false;  // no copy is missing or away, and guests have room to spare
 };
 
 }  // namespace millpond::cleaner

@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "protocol/pool/recompressed.h"
+
 namespace millpond::map {
 namespace {
 
@@ -25,6 +27,9 @@ static_assert(sizeof(Header) == 6);
 
 enum Field : uint8_t { kFirst, kCount, kLayer, kTerm, kCounter, kGroup, kSlot, kExtents, kData };
 static_assert(kData + 1 == Page::kColumns);
+// A leaf has no use for this column, and there the mark takes one bit. It would widen every
+// counter.
+constexpr Field kIsRecompressed = kExtents;
 
 // Gathers what the size of a page depends on: its layers, and the spread of each column.
 class Layout {
@@ -48,6 +53,10 @@ class Layout {
         fields[kTerm] = address->segment.term;
         fields[kCounter] = address->segment.counter;
         fields[kGroup] = address->group;
+        if (height_ == 0) {
+          fields[kCounter] = pool::writer_counter(address->segment);
+          fields[kIsRecompressed] = pool::is_recompressed(address->segment) ? 1 : 0;
+        }
       }
     }
     if (height_ > 0) {
@@ -233,8 +242,9 @@ Extent Page::extent(size_t row) const {
     const pool::Address& home = *summary_.extent.address;
     return {range(row), pool::Address{home.segment, home.group, narrow(kSlot)}};
   }
-  const pool::SegmentId segment{word_at(&bytes_[sizeof(Header) + (layer - 1) * sizeof(LayerId)]),
-                                narrow(kTerm), narrow(kCounter)};
+  pool::SegmentId segment{word_at(&bytes_[sizeof(Header) + (layer - 1) * sizeof(LayerId)]),
+                          narrow(kTerm), narrow(kCounter)};
+  if (height_ == 0 && field(kIsRecompressed, row) != 0) segment.counter |= pool::kRecompressed;
   return {range(row), pool::Address{segment, narrow(kGroup), narrow(kSlot)}};
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/keys/names.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/base/checksum.h"
+#include "runtime/base/pieces.h"
 #include "storage/pool/delivery.h"
 #include "storage/pool/reach.h"
 #include "storage/pool/unpacking.h"
@@ -18,7 +19,19 @@ constexpr uint32_t kMostCopiedInOneRead = 128;
 constexpr uint32_t kLeastSkippedSlots = 16;
 constexpr size_t kCopiersReadsInFlight = 4;
 
+// That takes some milliseconds, for which a guest's write may wait for the worker.
+constexpr size_t kRecompressedAtOnce = 16;
+
+Block recompress(Block block, const packing::Keys& keys) {
+  if (!is_packed(block.data)) return block;
+  const uint64_t number = disk_block_of(block.tag);
+  std::optional<packing::Packed> packed = packing::recompress(keys, number, block.data);
+  if (!packed) throw Error(Code::kDamaged, "block {} has changed in this machine's memory", number);
+  return {block.tag, std::move(packed->pieces), packed->checksum};
+}
+
 Block pack_again(Block block, const packing::Keys& keys, const pb::Repacking& how) {
+  if (how.recompresses()) return recompress(std::move(block), keys);
   if (is_packed(block.data)) {
     if (how.only_plain()) return block;
     // Twice, so that a change in memory before the checksum is taken shows too.
@@ -40,15 +53,23 @@ ListedBlock listing_of(Address address, const Block& block) {
 }
 
 Task<std::vector<Block>> repack(Client& client, std::vector<Block> blocks, pb::Repacking how) {
-  std::vector<packing::KeyName> names{keys::name_of(how.key())};
+  std::vector<packing::KeyName> names;
+  if (!how.recompresses()) names.push_back(keys::name_of(how.key()));
   for (const Block& block : blocks) {
     if (is_packed(block.data) && !how.only_plain()) packing::list_keys(block.data, names);
   }
   const packing::Keys found = co_await client.keys().get(std::move(names));
-  co_return co_await compute(client.peers().env(), [all = std::move(blocks), found, how]() mutable {
-    for (Block& block : all) block = pack_again(std::move(block), found, how);
-    return std::move(all);
-  });
+  std::vector<Block> packed;
+  for (const auto part :
+       in_pieces(blocks, how.recompresses() ? kRecompressedAtOnce : kMaxSegmentBlocks)) {
+    std::vector<Block> some(part.begin(), part.end());
+    some = co_await compute(client.peers().env(), [all = std::move(some), found, how]() mutable {
+      for (Block& block : all) block = pack_again(std::move(block), found, how);
+      return std::move(all);
+    });
+    std::ranges::move(some, std::back_inserter(packed));
+  }
+  co_return packed;
 }
 
 Task<std::vector<Block>> Copier::read(Address first, uint32_t count) {

@@ -1,5 +1,6 @@
 #include "storage/pool/writer.h"
 
+#include "protocol/pool/recompressed.h"
 #include "runtime/base/probe.h"
 #include "storage/pool/client_state.h"
 #include "storage/pool/delivery.h"
@@ -100,7 +101,8 @@ Task<Address> Writer::have_written(uint32_t count, uint32_t size, Send send, con
   Client::State& state = *client_.state_;
   while (true) {
     const Placement placement = co_await place(size, origin);
-    const Address address{.segment = next_, .group = placement.group};
+    Address address{.segment = next_, .group = placement.group};
+    if (marks_recompressed_) address.segment.counter |= kRecompressed;
     ++next_.counter;
     sent_.push_back({address.segment, address.group});
     const Transfer transfer{.address = address,

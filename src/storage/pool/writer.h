@@ -26,6 +26,9 @@ class Writer : public SegmentSink {
   // Segments go to groups for images, while any can give them a third copy.
   void prefer_image_groups() { for_image_ = true; }
 
+  // Segments get that mark in their names: see protocol/pool/recompressed.h.
+  void mark_recompressed() { marks_recompressed_ = true; }
+
   Task<Address> write(std::vector<Block> blocks) override {
     return write(std::move(blocks), nullptr);
   }
@@ -60,6 +63,7 @@ class Writer : public SegmentSink {
   std::map<GroupId, Revision> groups_;
   std::vector<StoredSegment> sent_;
   bool for_image_ = false;
+  bool marks_recompressed_ = false;
   mutable bool prepared_ = false;
 };
 

@@ -105,6 +105,8 @@ void add_layout(CLI::App& command, dev::Layout& layout) {
       ->group("");
   add_duration(command, "--repair-delay", layout.repair_delay,
                "How long a node may be away before its copies are rebuilt; default 75s");
+  add_duration(command, "--cold-after", layout.cold_after,
+               "The age at which data is recompressed; default 2d");
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ class Loader {
     }
     cluster.allow({"machine", "key_file", "copies", "encrypt", "encrypt_locally", "commit_memory",
                    "repair_delay", "etcd_ca_file", "etcd_cert_file", "etcd_key_file", "etcd_token",
-                   "keep_rebuild_room", "master_key_file"});
+                   "keep_rebuild_room", "master_key_file", "cold_after"});
     config_.file = file;
     config_.commit_memory = cluster.flag("commit_memory", service_folder() != nullptr);
     config_.machine = cluster.text("machine", machine_name());
@@ -150,6 +150,10 @@ class Loader {
     shared.master_key = std::bind_front(load_master_key, config_.master_key);
     shared.copies = cluster.integer("copies", shared.copies, kMinCopies, kMaxCopies);
     shared.repair_delay = cluster.duration("repair_delay", shared.repair_delay);
+    shared.cold_after = cluster.duration("cold_after", shared.cold_after);
+    if (shared.cold_after < 1s)
+      cluster.refuse("cold_after",
+                     "it must be at least 1s. To recompress next to nothing, say 365d");
     shared.keep_rebuild_room = cluster.flag("keep_rebuild_room", shared.keep_rebuild_room);
     for (const Section& section : processes(root, "manager")) {
       section.allow({"address", "metrics_address", "page_address", "api_address", "api_cert_file",

@@ -83,6 +83,9 @@ class Planner {
     }
     if (layout_.commit_memory) draft_.set("cluster", "", {"commit_memory", *layout_.commit_memory});
     if (layout_.tls) draft_.set("cluster", "", {"encrypt_locally", *layout_.tls});
+    if (layout_.cold_after) {
+      draft_.set("cluster", "", {"cold_after", fmt::format("{}ms", *layout_.cold_after / 1ms)});
+    }
     if (layout_.repair_delay) {
       draft_.set("cluster", "", {"repair_delay", fmt::format("{}ms", *layout_.repair_delay / 1ms)});
     }

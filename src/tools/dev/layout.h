@@ -25,6 +25,7 @@ struct Layout {
   std::optional<bool> commit_memory;
   std::optional<bool> tls;
   std::optional<Duration> repair_delay;
+  std::optional<Duration> cold_after;
   // Of the processes that are started now. Linux may share cores out by session, and a busy
   // machine's threads then wait for 10 ms beside idle cores: this cuts a storm's p99 to a third. It
   // is off since a process that is frozen as `dev up` ends would be woken. Turn it on to measure,

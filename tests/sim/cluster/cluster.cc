@@ -255,6 +255,7 @@ Task<> Cluster::run_role(Member& member) {
                              .managers = manager_addresses(),
                              .copies = static_cast<uint32_t>(plan_.copies),
                              .repair_delay = plan_.repair_delay,
+                             .cold_after = plan_.cold_after,
                              .keep_rebuild_room = plan_.keeps_rebuild_room,
                              .was_founded = member.knows_cluster,
                              .note_founded = [&member] { member.knows_cluster = true; },

@@ -72,6 +72,7 @@ Plan Plan::draw(Random& random) {
   plan.confirm_reads = random.chance(0.6);
   plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
   plan.unused_stay = Random(random).one_of<Duration>({1min, 2s, 300ms, 300ms, 1min});
+  plan.cold_after = Random(random).one_of<Duration>({1s, 48h, 1s, 4s, 48h, 1s, 48h});
   return plan;
 }
 

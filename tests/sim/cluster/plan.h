@@ -34,6 +34,7 @@ struct Plan {
   uint64_t destage_limit;
   uint64_t open_segments = 0;  // that a manager holds in memory; zero for the usual
   Duration repair_delay;
+  Duration cold_after = 48h;
   bool pool_may_fill;
   bool keeps_rebuild_room = true;
   bool confirm_reads = true;

@@ -11,11 +11,14 @@
 namespace millpond::cleaner {
 namespace {
 
-Bytes data_of(uint64_t seed, size_t noise) {
+Bytes data_of(uint64_t seed, size_t noise, bool has_text) {
   Bytes data = Bytes::allocate(kBlockBytes);
   std::memset(data.mutable_data(), 0, kBlockBytes);
   for (size_t at = 0; at < noise; at += sizeof seed, seed = mix(seed, at)) {
     std::memcpy(data.mutable_data() + at, &seed, sizeof seed);
+  }
+  for (size_t at = noise; has_text && at < kBlockBytes; at += 16, seed = mix(seed, at)) {
+    fmt::format_to(data.mutable_data() + at, "invoice {:07} ", seed % 1000);
   }
   return data;
 }
@@ -24,18 +27,29 @@ Task<> copy_views(Env& env, const cluster::Directory& from, cluster::Directory& 
   for (;; co_await env.sleep(200ms)) to.update(from.view());
 }
 
+Task<> tell_of_trouble(Env& env, Cleaner& cleaner, const bool& is_untroubled) {
+  for (;; co_await env.sleep(200ms)) cleaner.set_surplus({.is_untroubled = is_untroubled});
+}
+
 }  // namespace
 
 Task<> Site::run_cleaner(Env& env, std::function<bool(LayerId)> is_mine) {
   rpc::Network own_network(env, handshake);
   cluster::Directory own_directory;
   own_directory.update(directory.view());
-  Cleaner cleaner(own_network, own_directory, {env, store},
-                  {.is_mine = std::move(is_mine),
-                   .page_cache_bytes = 64 * kKiB,
-                   .open_segments = open_segments,
-                   .has_data_to_convert = [this] { return converts; }});
+  Options options{.is_mine = std::move(is_mine),
+                  .page_cache_bytes = 64 * kKiB,
+                  .open_segments = open_segments,
+                  .has_data_to_convert = [this] { return converts; }};
+  if (cold_after) {
+    options.cold_after = *cold_after;
+    options.images = {.list = [this] { return images; },
+                      .logged_bytes = [this] { return logged_each_second * (world.now() / 1s); },
+                      .quiet_time = 5s};
+  }
+  Cleaner cleaner(own_network, own_directory, {env, store}, options);
   TaskGroup tasks(env);
+  if (cold_after) tasks.spawn(tell_of_trouble(env, cleaner, is_untroubled));
   tasks.spawn(copy_views(env, directory, own_directory));
   co_await cleaner.run();
 }
@@ -73,8 +87,8 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
     std::vector<pool::Block> blocks;
     for (; entry != data.end() && blocks.size() < 256; ++entry) {
       const auto [block, seed] = *entry;
-      const Bytes plain =
-          fixed_data.contains(block) ? fixed_data.at(block) : data_of(seed, noise_in(block));
+      const Bytes plain = fixed_data.contains(block) ? fixed_data.at(block)
+                                                     : data_of(seed, noise_in(block), has_text);
       blocks.push_back({block, plain, checksum(plain)});
       if (!packs_with) continue;
       blocks.back() = pool::pack(blocks.back(), *packs_with);

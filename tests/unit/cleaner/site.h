@@ -89,9 +89,15 @@ class Site : public pool::Rig {
   std::optional<packing::Key> packs_with;
   // How many bytes of a block do not compress.
   std::function<size_t(uint64_t block)> noise_in = [](uint64_t) { return kKiB; };
+  bool has_text = false;  // in place of zeros, after that
   bool converts = false;
   std::map<uint64_t, Bytes> fixed_data;  // what write() gives these blocks
   uint64_t open_segments = kOpenSegments;
+  // With this, cleaners are also told of the rest.
+  std::optional<Duration> cold_after;
+  std::set<LayerId> images;
+  uint64_t logged_each_second = 0;
+  bool is_untroubled = true;
 
  private:
   Task<> run_cleaner(Env& env, std::function<bool(LayerId)> is_mine);

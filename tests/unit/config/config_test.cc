@@ -150,6 +150,11 @@ TEST(Config, RefusesACacheWhereANodeStoresData) {
               testing::ThrowsMessage<Error>(HasSubstr("cache: node a stores data there")));
 }
 
+TEST(Config, HasDataGoColdInTwoDaysAndNeverAtOnce) {
+  EXPECT_EQ(Draft(kFile, kSample).parse().managers[0].options.cold_after, 48h);
+  EXPECT_THAT(mistake("copies = 3", "cold_after = 0"), HasSubstr("at least 1s"));
+}
+
 TEST(Config, HasHostsConfirmReadsByDefault) {
   EXPECT_TRUE(Draft(kFile, kSample).parse().hosts[0].confirm_reads);
 }

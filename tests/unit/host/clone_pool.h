@@ -35,6 +35,7 @@ class ClonePool {
     uint64_t image_bytes = 0;
     uint64_t log_bytes = 8 * kMiB;
     bool keeps_rebuild_room = true;
+    Duration cold_after = 48h;
   };
   static constexpr uint64_t kImageStart = kGiB / 2 / kPieceBytes;
 
@@ -146,6 +147,7 @@ class ClonePool {
     made.cache_bytes = kMiB;
     made.host_bytes = 16 * kMiB;
     made.repair_delay = 5s;
+    made.cold_after = shape.cold_after;
     return made;
   }
   static std::string name_of(int host) { return fmt::format("desk{}", host); }

@@ -4,6 +4,7 @@
 #include <rapidcheck.h>
 
 #include "fixture.h"
+#include "protocol/pool/recompressed.h"
 
 namespace millpond::map {
 namespace {
@@ -59,6 +60,16 @@ TEST(Page, TheStoredFormatIsFixed) {
                                       3, 0xac, 2, 1, 1, 1, 0,     // first, count, layer
                                       0, 1,    0, 9, 0, 3, 0, 20, 0, 0, 0, 0, 0b01101000, 0b01};
   EXPECT_EQ(Page::encode(0, rows), expected);
+}
+
+TEST(Page, TheMarkOfRecompressionTakesOneBitOfALeafsRow) {
+  Rows rows;
+  for (uint32_t i = 0; i < 800; ++i) rows.push_back(Row::of({{i, 1}, pool::Address{{7, 1, i}}}));
+  const size_t unmarked = Page::encode(0, rows).size();
+  rows[5].extent.address->segment.counter |= pool::kRecompressed;
+  const std::vector<uint8_t> bytes = Page::encode(0, rows);
+  EXPECT_EQ(bytes.size(), unmarked + rows.size() / 8);
+  for (const size_t row : {4, 5}) EXPECT_EQ(Page(bytes, kHome).row(row), rows[row]);
 }
 
 TEST(Page, RefusesEveryTruncationAndALaterVersion) {

@@ -1,12 +1,29 @@
 #include "protocol/packing/piece.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <zstd.h>
 
 #include <random>
 
 #include "protocol/packing/cipher.h"
 #include "runtime/base/checksum.h"
+
+namespace {
+bool zstd_is_faulty = false;
+}
+
+// The library's, but it can be made to compress other bytes than it is given.
+extern "C" size_t ZSTD_compressCCtx(ZSTD_CCtx* cctx, void* dst, size_t room,
+                                    const void* src,  // NOLINT
+                                    size_t size, int level) {
+  static const auto kReal =
+      reinterpret_cast<decltype(&ZSTD_compressCCtx)>(dlsym(RTLD_NEXT, "ZSTD_compressCCtx"));
+  std::string data(static_cast<const char*>(src), size);
+  if (zstd_is_faulty) data.back() ^= 1;
+  return kReal(cctx, dst, room, data.data(), size, level);
+}
 
 namespace millpond::packing {
 namespace {
@@ -40,6 +57,51 @@ Result<Bytes> unpacked(ByteSpan pieces, uint64_t block = kBlock, const Keys& key
     return std::unexpected(error);
   }
   return data;
+}
+
+TEST(Recompression, KeepsEachPiecesKeyAndSectors) {
+  const Key other{{.owner = 8, .tenant = 5}, {4, 5, 6}};
+  Keys keys(kKey);
+  keys.add(other);
+  const Bytes both = flatten(Rope{packed(prose(1536), kBlock * kBlockBytes + 512),
+                                  packed(prose(1024), kBlock * kBlockBytes + 3072, other)});
+  const Packed smaller = recompress(keys, kBlock, both).value();
+  EXPECT_LT(smaller.pieces.size(), both.size());
+  EXPECT_EQ(smaller.checksum, checksum(smaller.pieces));
+  EXPECT_EQ(*unpacked(smaller.pieces, kBlock, keys), *unpacked(both, kBlock, keys));
+  const PieceList pieces = split(smaller.pieces, 2);
+  EXPECT_EQ(key_of(pieces[0]), kKey.name);
+  EXPECT_EQ(key_of(pieces[1]), other.name);
+}
+
+TEST(Recompression, LeavesAloneWhatItCannotShrink) {
+  for (const Bytes& data : {noise(kBlockBytes, 1), Bytes::zeros(kBlockBytes)}) {
+    EXPECT_EQ(recompress(Keys(kKey), kBlock, packed(data)).value().pieces, packed(data));
+  }
+}
+
+TEST(Recompression, NeverGivesTheSizeOfAPlainBlock) {
+  const Bytes front = packed(noise(3584, 1));
+  int near_misses = 0;
+  for (unsigned values = 40; values < 128; ++values) {
+    for (uint64_t seed = 0; seed < 8; ++seed) {
+      const Bytes back = noise(512, seed, values);
+      const uint64_t at = kBlock * kBlockBytes + 3584;
+      if (front.size() + packed(back, at, kKey, Effort::kUtmost).size() != kBlockBytes) continue;
+      ++near_misses;
+      const Bytes both = flatten(Rope{front, packed(back, at)});
+      EXPECT_EQ(recompress(Keys(kKey), kBlock, both).value().pieces, both);
+    }
+  }
+  EXPECT_GT(near_misses, 0);
+}
+
+TEST(Recompression, GivesNothingThatUnpacksToOtherBytes) {
+  const Bytes piece = packed(prose(kBlockBytes));
+  zstd_is_faulty = true;
+  EXPECT_FALSE(recompress(Keys(kKey), kBlock, piece));
+  zstd_is_faulty = false;
+  EXPECT_TRUE(recompress(Keys(kKey), kBlock, piece));
 }
 
 TEST(Pieces, GiveBackAnyRunOfSectors) {

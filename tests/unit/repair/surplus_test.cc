@@ -33,5 +33,28 @@ TEST(Surplus, HasAGroupOfTheOtherNodesIfTheRoomIsOnTheSurvivor) {
   EXPECT_THAT(surplus_in(picture).bytes, testing::IsEmpty());
 }
 
+TEST(Surplus, IsTroubledWhileACopyIsAwayOrGuestsAreShortOfRoom) {
+  pb::ClusterView view;
+  view.set_copies(2);
+  Picture picture(view, {});
+  for (NodeId id = 1; id <= 2; ++id) {
+    picture.nodes[id] = {.id = id,
+                         .presence = Presence::kServing,
+                         .readable = true,
+                         .domain = std::to_string(id),
+                         .boot = "first",
+                         .capacity = 128 * kMiB};
+  }
+  picture.add_group({1, 2});
+  picture.guest_capacity = 100 * kMiB;
+  picture.guest_room = 11 * kMiB;
+  EXPECT_TRUE(surplus_in(picture).is_untroubled);
+  picture.guest_room = 9 * kMiB;
+  EXPECT_FALSE(surplus_in(picture).is_untroubled);
+  picture.guest_room = 11 * kMiB;
+  picture.nodes[2].presence = Presence::kAway;
+  EXPECT_FALSE(surplus_in(picture).is_untroubled);
+}
+
 }  // namespace
 }  // namespace millpond::repair
