@@ -14,7 +14,7 @@ host could see. Most tests ran with the setting on, so the default was the less 
 | Keep it for `dev up` alone | The same code, and the same bugs for whoever tries Millpond first |
 | Delete it | Chosen. `qemu:///session` takes a token |
 
-With it went disks' pins, migrations by name and their clocks, NBD's list of exports, and a host's memory of when the metadata went back.
+With it went the judging of disks' pins, migrations by name and their clocks, NBD's list of exports, and a host's memory of when the metadata went back.
 
 ## What stays
 
@@ -23,13 +23,21 @@ With it went disks' pins, migrations by name and their clocks, NBD's list of exp
 - A VM under libvirt opens a snapshot by its plain name, so snapshots keep their pins.
 - `Migration.for_attachment`, `DetachOrder.for_good` and `Figures.all_hosts_poll` are still sent, since 0.8.4 reads them.
 
-A host of 0.8.4 that still opens by name relies on pins, which this version drops. So the upgrade step turns the setting off first.
+A host of 0.8.4 that still opens by name relies on pins, which this version at first dropped. So the upgrade step turns the setting off first.
 At first only a machine's own file was refused. With one such host left running, its former VM wrote to a disk that had been reset, taken from it, or made anew: three of three tries
 on real processes. So no manager or host of this version starts while one runs. A manager of this version also refuses the record of one that is started later.
 
-One that registers through a manager of 0.8.4 still gets in, and that is a known issue. Nothing in that registration depends on the setting, and a host of 0.8.4 outlives every refusal of its
-heartbeats. Stopping it afterwards would be too late, since its former VM reconnects within a second, and the pin may have been dropped long before.
-Only keeping disks' pins until the upgrade is complete would close it, through every removal, rename and creation. That is most of what was deleted.
+One that registers through a manager of 0.8.4 still gets in. With old nodes, those two are a whole system of 0.8.4, so only a record in etcd can change what they do.
+The setting reaches one decision in that host, `may_come_by_name`, and two kinds of record bear on it:
+
+| Option | Outcome |
+|---|---|
+| Spoil the hosts' records, or raise the cluster's level, so that old managers admit no host | It cannot depend on the setting. No old host could restart with the new manager down, and no machine could go back |
+| Feign a leap, after which that host refuses every QEMU that is older than its own start | It would not cover a VM that came later, and a leap means much else |
+| Stop the host once it is seen | Too late: its former VM reconnects within a second |
+| **Keep disks' pins until the upgrade is complete** | Chosen. I had guessed that this was most of what was deleted. It is 50 lines, since this version only passes pins on, and never judges by them |
+
+So a former VM is kept out just as 0.8.4 would have done. The refusals above stay, since this version takes no part in a migration by name.
 
 ## The tests
 

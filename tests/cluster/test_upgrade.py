@@ -275,14 +275,52 @@ def test_none_starts_beside_a_host_that_opens_by_name(old: Cluster, role: str) -
     old.write("d", 0, b"\1" * 512)
 
 
-@pytest.mark.parametrize("manager", [
-    "manager0",
-    pytest.param("manager1", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a manager of 0.8.4 lets it in")),
-])
-def test_no_host_that_opens_by_name_starts_in_an_upgrade(old: Cluster, manager: str) -> None:
+def test_former_vms_stay_out_of_a_host_that_opens_by_name_again(
+    old: Cluster, clients: Clients
+) -> None:
+    off = old.config.read_text()
+    on = off.replace("open_by_name = false", "open_by_name = true")
+    old.config.write_text(on)
+    restart_as(RELEASE, old, "host0")
+    vms = {}
+    for disk in ("taken", "reset", "remade", "renamed", "replaced"):
+        old.create(disk, "1M")
+        old.cli("snapshot", "create", f"{disk}@s")
+        vms[disk] = clients.vm(disk)
+        assert vms[disk].does("write")
+    old.config.write_text(off)
+    restart_as(RELEASE, old, "host0")
+    upgrade(old, "manager0", "host1")
+
+    old.kill("host0", "manager1", "manager2")
+    for disk in vms:  # Their attachments end on a host of this version.
+        writer = clients.vm(old.attach(disk, "host1", "--force"), "host1")
+        assert writer.does("write")
+        writer.quit()
+        old.cli("disk", "detach", disk, "--force")
+    old.cli("disk", "rollback", "reset@s")
+    for disk in ("remade", "replaced"):
+        old.cli("snapshot", "rm", f"{disk}@s")
+        old.cli("disk", "rm", disk)
+    old.cli("disk", "rename", "renamed", "elsewhere")
+    for disk in ("remade", "renamed", "other"):
+        old.create(disk, "1M")
+    old.cli("disk", "rename", "other", "replaced")
+
+    old.kill("manager0")
+    old.config.write_text(on)
+    old.program = str(RELEASE)
+    old.start("manager1", "host0")
+    old.wait_for_member("host0", up=True)
+    for disk, vm in vms.items():
+        vm.add(disk, old.socket(), drive="again")
+        assert "has been taken from it" in vm.refusal, disk
+        assert clients.vm(disk).does("write")
+
+
+def test_an_upgraded_manager_lets_no_host_start_that_opens_by_name(old: Cluster) -> None:
     upgrade(old, "manager0")
-    old.kill("host2", *({"manager0", "manager1", "manager2"} - {manager}))
+    old.kill("host2", "manager1", "manager2")
     settings = old.config.read_text()
     old.config.write_text(settings.replace("open_by_name = false", "open_by_name = true"))
     command = [RELEASE, "--config", old.config, "host", "--name=host2"]

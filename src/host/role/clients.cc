@@ -1,5 +1,7 @@
 #include "host/role/clients.h"
 
+#include "protocol/cluster/level.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/migration.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
@@ -167,7 +169,10 @@ void Clients::tidy(pb::Disk& disk) const {
     const pb::Client& client = attachment.client();
     const Outcome outcome = outcome_of(disk.id(), attachment);
     if (!meta::is_live(disk, attachment)) {
-      gone.push_back(client);
+      const bool is_pin = meta::leaves_pin(attachment) &&
+                          context_.directory.view().level() < cluster::kOwnLevel &&
+                          (outcome == Outcome::kStays || !has_exited(client));
+      if (!is_pin) gone.push_back(client);
       continue;
     }
     if (outcome == Outcome::kStays) continue;

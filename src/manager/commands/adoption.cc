@@ -4,6 +4,7 @@
 #include "manager/commands/offers.h"
 #include "manager/commands/orders.h"
 #include "manager/commands/quotas.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/lifecycle.h"
 #include "runtime/base/outcome.h"
 
@@ -64,6 +65,7 @@ Task<bool> try_adopt(Context& context, const pb::AdoptRequest& request, const me
     meta::end_attachments(disk);
     disk.set_name(path.disk);
     meta::take_name(transaction, disk);
+    co_await meta::inherit_pins(reader, transaction, disk);
   }
   meta::give_up_name(transaction, source);
   disk.set_size(source.size());

@@ -8,6 +8,7 @@
 #include "manager/commands/sites.h"
 #include "manager/commands/trash.h"
 #include "protocol/meta/doubt.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/obstacle.h"
@@ -99,6 +100,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());
   meta::take_name(transaction, disk);
+  co_await meta::inherit_pins(reader, transaction, disk);
   transaction.expect(meta::disks() / disk.id(), present.revision);
   transaction.put(meta::disks() / disk.id(), disk);
   co_return (co_await transaction.commit()).has_value();

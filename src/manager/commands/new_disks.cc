@@ -6,6 +6,8 @@
 #include "manager/commands/offers.h"
 #include "manager/commands/quotas.h"
 #include "manager/commands/release.h"
+#include "protocol/cluster/level.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/receipts.h"
 
 namespace millpond::manager {
@@ -26,8 +28,10 @@ Task<Receipts> read_receipts(meta::Reader& reader, const NewDisks& new_disks) {
   co_return co_await reader.get_all(std::move(keys));
 }
 
-Task<bool> commit_piece(meta::Client client, const NewDisks& new_disks, const pb::Layer* parent,
-                        const Piece& piece, const meta::Transaction& guard, uint32_t tenant) {
+Task<bool> commit_piece(Context& context, meta::Reader& reader, const NewDisks& new_disks,
+                        const pb::Layer* parent, const Piece& piece, const meta::Transaction& guard,
+                        uint32_t tenant) {
+  const meta::Client& client = context.meta;
   meta::Transaction transaction(client);
   transaction.include(guard);
   pb::Receipt receipt;
@@ -40,6 +44,8 @@ Task<bool> commit_piece(meta::Client client, const NewDisks& new_disks, const pb
     const pb::Layer layer = meta::new_layer(client.env, disk, parent);
     disk.set_layer(layer.id());
     meta::take_name(transaction, disk);
+    if (context.roster.records().cluster.level() < cluster::kOwnLevel)
+      co_await meta::inherit_pins(reader, transaction, disk);
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);
     if (disk.made_temporary()) meta::mark_temporary(transaction, disk.intent(), disk);
@@ -117,7 +123,7 @@ Task<bool> create_pieces(Context& context, meta::Reader& reader, const NewDisks&
   std::vector<Task<bool>> commits;
   commits.reserve(pieces.size());
   for (const Piece& piece : pieces) {
-    commits.push_back(commit_piece(context.meta, new_disks, parent ? &*parent : nullptr, piece,
+    commits.push_back(commit_piece(context, reader, new_disks, parent ? &*parent : nullptr, piece,
                                    expectations, charge.tenant));
   }
   const auto applied = co_await gather(context.env(), std::move(commits), kParallelCommits);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
@@ -178,9 +179,13 @@ void make_idle(pb::Disk& disk, pb::Attachment& attachment, LastRecord last) {
 }
 
 void end_attachments(pb::Disk& disk, const AttachmentFilter& doomed, LastRecord last) {
-  erase_attachments(disk, doomed, last);
+  for (pb::Attachment* attachment : select(disk, doomed)) {
+    retire(disk, *attachment, last);
+    attachment->set_state(pb::Attachment::ENDED);
+  }
   remove_if(disk, [&](const pb::Attachment& attachment) {
-    return !is_live(disk, attachment) && attachment.role() != pb::Attachment::WRITER;
+    return !is_live(disk, attachment) && attachment.role() != pb::Attachment::WRITER &&
+           !leaves_pin(attachment);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/former_clients.h"
 #include "protocol/meta/receipts.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
@@ -171,6 +172,7 @@ void list_as_owned(Transaction& transaction, const pb::Disk& disk) {
 
 void give_up_name(Transaction& transaction, const pb::Disk& disk) {
   transaction.erase(disk_names() / disk.name());
+  pass_on_pins(transaction, disk);
   // Clones share an intent, and commits that change one key cannot share a batch.
   if (disk.made_temporary()) transaction.erase(temporaries() / disk.intent());
 }
