@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from collections import defaultdict
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Iterable
 
@@ -17,6 +18,7 @@ from .servers import RACKS, Server, Site, tied
 
 TAKEN_OVER = re.compile(r"(?:taking|took) over disk (desk[^\s:]+)")
 RECORDS_TAKEN = re.compile(r"taking over disk (desk[^\s:]+): (\d+) records")
+SURVEYED = re.compile(r"^(\S+ \S+) .*taking over disk desk", re.M)
 
 
 class Desktops:
@@ -93,6 +95,11 @@ class Desktops:
             for disk, count in RECORDS_TAKEN.findall(host.log.read_text(errors="replace")):
                 records[disk].append(int(count))
         return records
+
+    def surveys(self) -> list[float]:
+        """When each takeover had claimed its disk and surveyed the logs, in Unix time."""
+        return [datetime.fromisoformat(stamp).timestamp() for host in self.site.all("host")
+                for stamp in SURVEYED.findall(host.log.read_text(errors="replace"))]
 
     def reconnect(self) -> None:
         self._tell(self.host_of, "reconnect")

@@ -157,12 +157,14 @@ def lose_rack(site: Site, desktops: Desktops, how: str, lose: Callable[[int], No
     counts, commits = Counts(hosts), site.commits_by_disk(members[0])
     desktops.reports()
     reads, calm_from = desktops.reads_of_metadata(managers), now()
+    calm_cpu = cpu_by_role(others)
     time.sleep(2)
     usual = max(report["longest_wait"] for report in desktops.reports())
     cpu = cpu_by_role(others)
+    usual_cpu = listed(cpu - calm_cpu, 2)
     reads_then = desktops.reads_of_metadata(managers)
     usual_reads = (reads_then - reads) / (now() - calm_from)
-    began = now()
+    began, unix_began = now(), time.time()
     lose(rack)
     desktops.stop(lost)
     if platform:
@@ -186,6 +188,9 @@ def lose_rack(site: Site, desktops: Desktops, how: str, lose: Callable[[int], No
     commits_then, cpu = site.commits_by_disk(members[0]), cpu_by_role(others) - cpu
     yield (f"A rack {how}: the last of {len(lost)} disks is {'attached' if platform else 'taken'}, "
            "s", f"{placed - began:.2f}")
+    surveys = sorted(at - unix_began for at in desktops.surveys())
+    yield "  claimed and surveyed: the first, half, 90%, the last, s", ", ".join(
+        f"{surveys[round(share * (len(surveys) - 1))]:.2f}" for share in (0, 0.5, 0.9, 1))
     yield "  its desktop has written, s", f"{own['last_served'] - began:.2f}"
     yield "  the others' longest wait, and before, ms", f"{longest * 1000:.0f}, {usual * 1000:.0f}"
     yield "  their epochs replaced", str(sum(counts.read().epochs()))
@@ -198,6 +203,7 @@ def lose_rack(site: Site, desktops: Desktops, how: str, lose: Callable[[int], No
         f"{statistics.mean(len(takeovers[disk]) for disk in lost):.2f}; "
         f"{statistics.mean(max(takeovers[disk], default=0) for disk in lost):.0f}")
     yield "  CPU meanwhile, ms", listed(cpu)
+    yield "    in a second, before", usual_cpu
     if phases := counts.by_label("takeover_phase_time_seconds_sum"):
         yield "  the mean takeover, ms", listed(phases, len(lost))
 

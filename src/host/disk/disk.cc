@@ -24,7 +24,8 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
       reading_{context, ownership_, stack_, tail_, boots_},
       tasks_(context.env) {}
 
-Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch) {
+Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch& stopwatch,
+                  Pause pause) {
   context_.pool.connect_ahead();
   Recovered recovered;
   if (needs_recovery_) {
@@ -47,7 +48,8 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stop
   tasks_.spawn(destager_.run());
   if (needs_recovery_) {
     stopwatch.end_phase("chain");
-    co_await begin_first_epoch(context_, ownership_, recovered, [this] { destager_.hurry(); });
+    co_await begin_first_epoch(
+        context_, ownership_, recovered, [this] { destager_.hurry(); }, std::move(pause));
     stopwatch.end_phase("epoch");
   }
   ownership_.check();

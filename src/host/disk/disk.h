@@ -27,8 +27,10 @@ class Disk {
   Disk(Context& context, Transit transit, const Expected& expected);
 
   // Recovers the log and loads the chain. Nothing else may be called before it returns.
-  Task<> open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch stopwatch);
+  Task<> open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch& stopwatch, Pause pause);
 
+  // The last record of its history, while its takeover pauses.
+  Seq recovered_through() const { return tail_.last(); }
   // Until then, opening it has accepted no loss.
   bool has_recovered() const { return has_recovered_; }
   const pb::Disk& record() const { return ownership_.record(); }

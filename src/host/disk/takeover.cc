@@ -273,13 +273,20 @@ Task<Recovered> recover(Context& context, Ownership& ownership, bool accept_loss
 }
 
 Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered& recovered,
-                         std::function<void()> on_stall) {
+                         std::function<void()> on_stall, Pause pause) {
   pb::Epoch epoch;
   do {
     co_await context.links.wait_for_log_set();
     epoch = ownership.draft_epoch();
   } while (!co_await append_again(context, ownership, epoch, recovered, on_stall));
 
+  // Nothing else that the commit brings may wait.
+  const pb::Disk& taken = ownership.record();
+  std::function<void(pb::Disk&)> joined;
+  if (pause && taken.cuts().empty() && taken.loss().empty() && !taken.has_obstacle() &&
+      !recovered.is_doubtful && recovered.skipped.empty()) {
+    joined = co_await pause();
+  }
   const auto edit = [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
     for (pb::Epoch& old : *disk.mutable_epochs()) {
       if (!old.has_end()) old.set_end(recovered.mark);
@@ -288,9 +295,11 @@ Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered
     disk.clear_loss();
     disk.clear_obstacle();
     meta::add_skipped_logs(disk, recovered.skipped);
-    if (!recovered.is_doubtful) return;
-    disk.set_doubtful_term(disk.term());
-    meta::note_doubt(disk);
+    if (recovered.is_doubtful) {
+      disk.set_doubtful_term(disk.term());
+      meta::note_doubt(disk);
+    }
+    if (joined) joined(disk);
   };
   co_await ownership.commit(co_await ownership.lock(), meta::Urgency::kUrgent, edit);
   if (!recovered.skipped.empty()) probe("takeover.log_skipped");

@@ -43,9 +43,12 @@ struct Recovered {
 // only while `era` lasts, only if the order has not lapsed, and never for a snapshot or its clones.
 Task<Recovered> recover(Context& context, Ownership& ownership, bool accept_loss, meta::Era era);
 
+// Runs just before a takeover's last commit. It gives a change, or none, to join that.
+using Pause = std::function<Task<std::function<void(pb::Disk&)>>()>;
+
 // Gets the records past the mark into a new epoch, and commits that as the only open one. The logs
 // may be too full to take them: `on_stall` must then have them destaged, which does as well.
 Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered& recovered,
-                         std::function<void()> on_stall);
+                         std::function<void()> on_stall, Pause pause = {});
 
 }  // namespace millpond::disk

@@ -147,9 +147,14 @@ void add(pb::Disk& disk, pb::Attachment attachment, bool must_write, meta::LastR
 // `edit` joins the commit that claims the disk, if there is one, and is run again afterwards.
 Task<pb::Disk> Attaching::bring(pb::AttachOrder order, OwnedDisks::Edit edit) {
   const OwnedDisks::Edit tidied = clients_.tidying(std::move(edit));
-  const std::shared_ptr<OwnedDisk> owned = co_await disks_.attach(order, {.edit = tidied});
-  co_await clients_.update(owned, tidied, meta::era_of(order));
-  owned->attached_at = context_.env.now();
+  const bool is_for_vm =
+      order.has_attachment() && order.attachment().kind() != pb::Attachment::TOOL;
+  const auto aim = is_for_vm ? OwnedDisks::Wish::kAttach : OwnedDisks::Wish::kOther;
+  const std::shared_ptr<OwnedDisk> owned =
+      co_await disks_.attach(order, {.edit = tidied, .aim = aim});
+  if (!owned->is_opening()) co_await clients_.update(owned, tidied, meta::era_of(order));
+  owned->was_attached = true;
+  disks_.attended_at = context_.env.now();
   co_return owned->disk->record();
 }
 

@@ -15,7 +15,8 @@ namespace {
 // After this, an active client of a disk that is here opens it from memory.
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
-// A later one reads first, so that an outage of the metadata leaves no commit of it waiting.
+// Of the loop's last commit for an attachment. A later opening reads first, so that an outage of
+// the metadata leaves no commit of it waiting.
 constexpr Duration kOpeningFollowsWithin = 3s;
 // For the client before, which may have hung up unnoticed.
 constexpr Duration kTurnPatience = 2s;
@@ -162,8 +163,12 @@ Task<Exports::Found> Exports::find_disk(std::string name, bool or_from_memory) {
 // The usual opening, of an attachment that has just been made, needs no read. Only one that will
 // commit comes this way, and none that the record in memory would refuse.
 std::optional<Exports::Found> Exports::recall_disk_for(const Caller& caller) const try {
-  const std::shared_ptr<OwnedDisk> here = disks_.find(caller.name.path.disk);
-  if (!here || context_.env.now() > here->attached_at + kOpeningFollowsWithin) return std::nullopt;
+  std::shared_ptr<OwnedDisk> here = disks_.find(caller.name.path.disk);
+  if (!here) here = disks_.find_paused(caller.name.path.disk);
+  if (!here || !here->was_attached ||
+      context_.env.now() > disks_.attended_at + kOpeningFollowsWithin) {
+    return std::nullopt;
+  }
   Found found{
       .record = here->disk->record(), .revision = here->disk->revision(), .is_unchecked = true};
   pb::Disk disk = found.record;
@@ -175,7 +180,8 @@ std::optional<Exports::Found> Exports::recall_disk_for(const Caller& caller) con
   clients_.tidy(disk);
   const pb::Attachment own = find_for(disk, caller);
   if (!takes_one_connection(own)) return std::nullopt;
-  open_attachment(disk, caller, own, {}, disks_.last_record(disk));
+  open_attachment(disk, caller, own, {},
+                  here->is_paused ? here->disk->recovered_through() : disks_.last_record(disk));
   return found;
 } catch (const Error&) {
   return std::nullopt;
@@ -313,13 +319,15 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
   }
   pb::AttachOrder order;
   order.set_disk(disk.id());
-  const std::shared_ptr<OwnedDisk> owned = co_await disks_.attach(order, {.edit = open});
+  const std::shared_ptr<OwnedDisk> owned =
+      co_await disks_.attach(order, {.edit = open, .aim = OwnedDisks::Wish::kOpen});
   if (seen.revision > owned->disk->revision()) {
     co_await disks_.see_through(owned, owned->disk->refresh());
   }
   Task<> opening = clients_.update(owned, open);
   co_await (seen.is_unchecked ? from_metadata(context_.env, kLongPatience, std::move(opening))
                               : std::move(opening));
+  if (seen.is_unchecked) disks_.attended_at = context_.env.now();
   co_return co_await serve(use, owned);
 }
 

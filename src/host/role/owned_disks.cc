@@ -27,6 +27,10 @@ constexpr Duration kRetryPause = 10ms;
 constexpr Duration kSourcePatience = 10s;
 constexpr Duration kBetweenLooksAtAnImage = 5s;
 constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
+constexpr Duration kClientComesWithin = 2s;
+// Meanwhile nothing restores a tail's lost copies, which may then take 5/6 of the repair delay.
+constexpr Duration kLongestPause = 4s;
+constexpr int kPausesInARepairDelay = 6;
 
 template <class Kept>
 Task<> keeping(Kept /*alive*/, Task<> call) {
@@ -52,6 +56,14 @@ OwnedDisks::Edit unless_it_throws(OwnedDisks::Edit edit) {
       probe("host.claimed_without_attachment");
     }
   };
+}
+
+bool is_done(const OwnedDisks::Edit& edit, const pb::Disk& disk) try {
+  pb::Disk edited = disk;
+  edit(edited);
+  return edited.SerializeAsString() == disk.SerializeAsString();
+} catch (const Error&) {
+  return false;
 }
 
 // The disk's record. One that has been removed has an empty one in the next term, unless it may be
@@ -132,14 +144,21 @@ std::shared_ptr<OwnedDisk> OwnedDisks::find(const std::string& name) const {
   return nullptr;
 }
 
+std::shared_ptr<OwnedDisk> OwnedDisks::find_paused(const std::string& name) const {
+  for (const auto& [id, owned] : held_) {
+    if (owned->is_paused && owned->surely_has_name(name)) return owned;
+  }
+  return nullptr;
+}
+
 std::optional<Seq> OwnedDisks::last_record(const pb::Disk& disk) const {
   if (disk.epochs().empty()) return disk.destaged();
   const auto found = held_.find(disk.id());
-  if (found == held_.end() || found->second->is_opening() ||
-      found->second->disk->record().term() != disk.term()) {
-    return std::nullopt;
-  }
-  return found->second->disk->numbered();
+  if (found == held_.end()) return std::nullopt;
+  const OwnedDisk& owned = *found->second;
+  if (owned.is_joined) return owned.disk->recovered_through();
+  if (owned.is_opening() || owned.disk->record().term() != disk.term()) return std::nullopt;
+  return owned.disk->numbered();
 }
 
 Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish wish) {
@@ -152,6 +171,9 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::attach(pb::AttachOrder order, Wish 
     }
     order.clear_records();
     const std::shared_ptr<OwnedDisk> owned = entry->second;
+    // A failover that has come second has nothing to add.
+    if (!fresh && !order.has_read_by_ns())
+      owned->wanted.set(wish.aim == Wish::kOpen ? wish.edit : Edit());
     const auto opened = co_await attempt(owned->opened.get());
     // An operator's order has been carried out, even if the disk is already on its way elsewhere.
     const bool obeyed = fresh && is_operators(order);
@@ -233,7 +255,8 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
   order.set_migration(migration);
   co_await despite_lost_races([&] { return ask_for_vm(network_, uplink_, disk, migration); });
   co_await despite_lost_races([&] { return ask_absent_source(disk, migration); });
-  const std::shared_ptr<OwnedDisk> owned = co_await attach(order, {std::move(unwanted), finish});
+  const std::shared_ptr<OwnedDisk> owned =
+      co_await attach(order, {.unwanted = std::move(unwanted), .edit = finish});
   co_await see_through(owned, owned->disk->refresh());
   co_await see_through(owned, owned->disk->update(finish));
   co_return owned;
@@ -280,7 +303,7 @@ void OwnedDisks::resume_writes(uint64_t ticket) {
 
 // A connection that has written does not look at the record again, so a disk that has moved leaves.
 Task<> OwnedDisks::resume_once_current(std::shared_ptr<OwnedDisk> owned) {
-  while (owned->is_opening()) co_await owned->changed.wait();
+  co_await owned->until_opened_or_over();
   while (owned->serving() && !co_await attempt(owned->disk->refresh())) {
     co_await context_.env.sleep(kRetryPause);
   }
@@ -364,7 +387,7 @@ Task<bool> OwnedDisks::abandon_unopened(const pb::DetachOrder& order) {
   const DiskId disk = order.disk();
   while (held_.contains(disk) && held_.at(disk)->is_opening()) {
     const std::shared_ptr<OwnedDisk> owned = held_.at(disk);
-    co_await owned->changed.wait();
+    co_await owned->until_opened_or_over();
   }
   if (held_.contains(disk) || !unopened_.contains(disk)) co_return false;
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
@@ -434,7 +457,7 @@ Task<std::optional<pb::Disk>> OwnedDisks::edit(DiskId disk, Edit change, bool su
     const auto found = held_.find(disk);
     const std::shared_ptr<OwnedDisk> owned = found == held_.end() ? nullptr : found->second;
     // Its claim may be opening an attachment.
-    while (owned && owned->is_opening()) co_await owned->changed.wait();
+    if (owned) co_await owned->until_opened_or_over();
     if (owned && !owned->is_over() && !owned->disk->has_ended()) {
       Result<> done;
       if (surely) done = co_await attempt(see_through(owned, owned->disk->refresh()));
@@ -521,12 +544,41 @@ void OwnedDisks::spawn_for(DiskId disk, Task<> work) {
 }
 
 Task<> OwnedDisks::open(OwnedDisk& owned, pb::AttachOrder order, Wish wish) {
-  const disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
+  disk::TakeoverTimes::Stopwatch stopwatch(context_.env, takeover_times_);
   owned.disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
   owned.tenancy.emplace(tenancies_, *owned.disk);
-  co_await owned.disk->open(order.accept_loss(), meta::era_of(order), stopwatch);
+  disk::Pause pause;
+  if (wish.aim == Wish::kAttach) pause = [&] { return await_client(owned, wish.edit, stopwatch); };
+  co_await owned.disk->open(order.accept_loss(), meta::era_of(order), stopwatch, std::move(pause));
   owned.enter(OwnedDisk::State::kServing);
   owned.opened.set();
+}
+
+// The old owner is fenced, and nobody can read or write before the commit that follows.
+Task<OwnedDisks::Edit> OwnedDisks::await_client(OwnedDisk& owned, Edit attach,
+                                                disk::TakeoverTimes::Stopwatch& stopwatch) {
+  if (owned.wanted.is_ready() || !is_done(attach, owned.disk->record())) co_return {};
+  Env& env = context_.env;
+  const Duration repair_delay =
+      1ms * static_cast<int64_t>(context_.directory.view().repair_delay_ms());
+  const Time latest = env.now() + std::min(kLongestPause, repair_delay / kPausesInARepairDelay);
+  const auto deadline = [&] { return std::min(latest, attended_at + kClientComesWithin); };
+  attended_at = env.now();
+  owned.is_paused = true;
+  owned.opened.set();
+  while (!owned.wanted.is_ready() && env.now() < deadline())
+    co_await attempt(owned.wanted.get(deadline()));
+  owned.is_paused = false;
+  stopwatch.end_phase("client");
+  owned.wanted.set();
+  const Edit opening = co_await owned.wanted.get();
+  if (!opening) co_return {};
+  probe("host.opened_with_epoch");
+  co_return [&owned, opening = unless_it_throws(opening)](pb::Disk& record) {
+    owned.is_joined = true;
+    opening(record);
+    owned.is_joined = false;
+  };
 }
 
 std::shared_ptr<OwnedDisk> OwnedDisks::adopt(std::unique_ptr<disk::Disk> disk) {

@@ -42,6 +42,11 @@ class OwnedDisks {
     Promise<> unwanted;
     // Joins the commit that claims the disk, if there is one and it does not throw.
     Edit edit;
+    enum Aim : uint8_t {
+      kOther,
+      kAttach,  // the takeover pauses, if its claim has left `edit` nothing to do
+      kOpen,    // `edit` also joins the last commit of a takeover that pauses
+    } aim;
   };
 
   OwnedDisks(rpc::Network& network, cluster::Uplink& uplink, disk::Context& context, Here here)
@@ -57,10 +62,17 @@ class OwnedDisks {
   std::shared_ptr<OwnedDisk> find(DiskId disk) const;
   std::shared_ptr<OwnedDisk> find(const std::string& name) const;
 
+  // Null unless its takeover waits for a client.
+  std::shared_ptr<OwnedDisk> find_paused(const std::string& name) const;
+  // When an attachment was last made or opened on this loop. Until a platform has attached all its
+  // disks, or started all their VMs, that is never long ago, however slow the machines are.
+  Time attended_at = Time::min();
+
   // The number of a disk's last record, unless its log is elsewhere or still to be recovered.
   std::optional<Seq> last_record(const pb::Disk& disk) const;
 
-  // Gives the disk, serving. The work goes on if the caller is cancelled.
+  // Gives the disk, serving or, to Wish::kAttach, paused. The work goes on if the caller is
+  // cancelled.
   Task<std::shared_ptr<OwnedDisk>> attach(pb::AttachOrder order, Wish wish = {});
   // As attach, for the destination of `migration`, which it finishes.
   Task<std::shared_ptr<OwnedDisk>> take_by_migration(DiskId disk, uint64_t migration,
@@ -119,6 +131,7 @@ class OwnedDisks {
   Task<> follow_abandoned(pb::Disk before);
   void spawn_for(DiskId disk, Task<> work);
   Task<> open(OwnedDisk& owned, pb::AttachOrder order, Wish wish);
+  Task<Edit> await_client(OwnedDisk& owned, Edit attach, disk::TakeoverTimes::Stopwatch& stopwatch);
   Task<> keep(std::shared_ptr<OwnedDisk> owned, DiskId disk, std::optional<Task<>> opening);
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,

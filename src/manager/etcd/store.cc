@@ -22,6 +22,10 @@ namespace {
 
 // Enough to overlap the network and etcd's sync, and few enough for batches to fill.
 constexpr int kBatchesInFlight = 3;
+// A batch that times out is applied all the same, and then sent again. So they shrink while etcd
+// takes more than this share of the timeout for one, and grow again when it takes less.
+constexpr int kBatchesInATimeout = 2;
+constexpr size_t kLargestBatch = 128;
 // How far past the head of a queue a batch looks for requests that do not conflict.
 constexpr int kLookAhead = 256;
 
@@ -117,7 +121,12 @@ class Lane {
     queue_.push_back(call);
     arrived_.notify_all();
     const absl::Cleanup abandon = [&] { call->abandoned = true; };
-    co_await call->settled.wait_until(shared_.env.now() + timeout_ + 1s);
+    // Whoever is turned away from a queue that moves comes back, and must then find out what became
+    // of the first try.
+    for (Time since = shared_.env.now(); !call->result; since = answered_) {
+      co_await call->settled.wait_until(since + timeout_ + 1s);
+      if (!urgent_ || answered_ <= since) break;
+    }
     if (!call->result) throw Error(Code::kUnavailable, "etcd did not answer in time");
     co_return unwrap(std::move(*call->result));
   }
@@ -152,10 +161,13 @@ class Lane {
       shared_.rushing += rushes;
       next_batch_ =
           std::max(next_batch_, shared_.env.now() - kUnspacedBatches * spacing_) + spacing_;
+      const Time sent = shared_.env.now();
       Result<std::vector<Reply>> replies = co_await attempt(exchange(batch));
+      resize_batches(calls.size(), shared_.env.now() - sent);
       shared_.rushing -= rushes;
       if (rushes != 0) shared_.rush_until = shared_.env.now() + kRushLasts;
       if (replies) {
+        answered_ = shared_.env.now();
         for (size_t i = 0; i < calls.size(); ++i) calls[i]->settle(std::move((*replies)[i]));
       } else if (replies.error().code() != Code::kUnavailable && calls.size() > 1) {
         requeue_singly(calls, *batch);
@@ -165,6 +177,13 @@ class Lane {
         for (const auto& call : calls) call->settle(std::unexpected(replies.error()));
       }
     }
+  }
+
+  // A small one's time says nothing of its size.
+  void resize_batches(size_t size, Duration took) {
+    if (size < kEnoughCompany) return;
+    const size_t fitting = size * (timeout_ / kBatchesInATimeout) / std::max<Duration>(took, 1ms);
+    batch_size_ = std::clamp(fitting, kEnoughCompany, std::min(2 * batch_size_, kLargestBatch));
   }
 
   Time due() const {
@@ -187,7 +206,7 @@ class Lane {
       } else if ((!call.alone || calls.empty()) && batch.try_add(call.request)) {
         calls.push_back(*at);
         at = queue_.erase(at);
-        if (call.alone) break;
+        if (call.alone || calls.size() == batch_size_) break;
       } else {
         ++at;
         ++passed_over;
@@ -252,6 +271,8 @@ class Lane {
   Duration spacing_;
   Time last_batch_;
   Time next_batch_;
+  size_t batch_size_ = kLargestBatch;
+  Time answered_ = Time::min();
   std::list<std::shared_ptr<Call>> queue_;
   Condition arrived_;
   TaskGroup senders_;

@@ -16,12 +16,14 @@ class Announcements {
   void note(const pb::AttachRequest& request, Time now) {
     if (now >= sweep_at_) {
       sweep_at_ = now + admin::kAnnouncementLasts;
-      absl::erase_if(by_name_, [now](const auto& each) { return each.second.until <= now; });
+      absl::erase_if(by_name_, [now](const auto& each) { return each.second.is_forgotten(now); });
     }
     for (int i = 0; i < request.names_size(); ++i) {
       by_name_[request.names(i)] = {admin::host_for(request, i), now + admin::kAnnouncementLasts};
     }
   }
+
+  bool is_empty() const { return by_name_.empty(); }
 
   // Whether one is to take it from its owner.
   bool will_move(const pb::Disk& disk, Time now) const {
@@ -30,8 +32,16 @@ class Announcements {
            found->second.host != disk.owner();
   }
 
+  // Where one has lately wanted it, or empty. The command may only be too slow to say so again.
+  std::string host_for(const pb::Disk& disk, Time now) const {
+    const auto found = by_name_.find(disk.name());
+    return found == by_name_.end() || found->second.is_forgotten(now) ? "" : found->second.host;
+  }
+
  private:
   struct Announcement {
+    bool is_forgotten(Time now) const { return now >= until + 10s; }
+
     std::string host;
     Time until;
   };

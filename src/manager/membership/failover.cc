@@ -21,6 +21,9 @@ constexpr Duration kStartGrace = 30s;
 // By when the manager whose share a disk is would have moved it, if it could.
 constexpr Duration kStandInDelay = 5s;
 constexpr Duration kCommandsFirstFor = 1s;
+// Each disk that leaves a lost host adds this, up to that time from now. Moves of a failover would
+// only queue behind those. But a trickle must not hold up a disk whose command is stuck.
+constexpr Duration kCreditForADisk = 50ms;
 // One that lasts longer is stuck at a log, and leaves its place to another.
 constexpr Duration kMoveCountsFor = 2s;
 
@@ -121,6 +124,7 @@ void Failover::review_hosts() {
     // A manager that has dropped out has left this one a part of its share.
     if (loss.looking || (now < loss.next_look && managers >= loss.managers)) continue;
     loss.looking = true;
+    loss.is_left_to_commands &= managers >= loss.managers;
     loss.managers = managers;
     due.emplace_back(name);
   }
@@ -136,9 +140,8 @@ Task<> Failover::look_at(std::vector<std::string> hosts) {
     loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
     const bool is_empty = empty && empty->contains(host);
     loss.next_look = meta_.env.now() + (is_empty ? kRecheckInterval : loss.pause);
-    if (std::exchange(loss.is_left_to_commands, false)) {
-      loss.next_look = loss.commands_first_until;
-    } else if (!is_empty && meta_.env.now() < loss.commands_first_until) {
+    if (!is_empty && meta_.env.now() < loss.commands_first_until) {
+      if (loss.is_left_to_commands) loss.pause = {};
       loss.next_look = std::min(loss.next_look, loss.commands_first_until);
     }
   }
@@ -147,6 +150,7 @@ Task<> Failover::look_at(std::vector<std::string> hosts) {
 Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::string host) {
   Holdings holdings{.owned = co_await reader.list(meta::owned_by(host))};
   Loss& loss = losses_.at(host);
+  loss.disks = std::ssize(holdings.owned);
   loss.commands_first_until =
       std::min(loss.commands_first_until, meta_.env.now() + kCommandsFirstFor);
   const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay && !peers_.outheard();
@@ -166,10 +170,42 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   co_return holdings;
 }
 
+Task<> Failover::credit_commands(meta::Reader reader, const std::vector<std::string>& hosts) {
+  if (announcements.is_empty()) co_return;
+  std::vector<std::string> left;
+  std::ranges::copy_if(hosts, std::back_inserter(left),
+                       [this](const std::string& host) { return losses_.at(host).disks > 0; });
+  Duration credit{};
+  for (size_t first = 0; first < left.size(); first += meta::kMaxOperations) {
+    pb::ReadRequest request;
+    for (size_t i = first; i < std::min(left.size(), first + meta::kMaxOperations); ++i) {
+      *request.add_ranges() = meta::prefix_range(meta::owned_by(left[i]).text);
+      request.mutable_ranges()->rbegin()->set_changed_after(reader.revision());
+    }
+    const pb::ReadReply reply = co_await reader.read(std::move(request));
+    for (size_t i = first; const pb::RangeResult& now : reply.results()) {
+      int64_t& disks = losses_.at(left[i++]).disks;
+      const int64_t before = std::exchange(disks, now.count());
+      credit += kCreditForADisk * std::max<int64_t>(before - disks, 0);
+    }
+  }
+  if (credit == 0s) co_return;
+  const Time now = meta_.env.now();
+  for (auto& [host, loss] : losses_) {
+    Time& until = loss.commands_first_until;
+    if (until != kNever) until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
+  }
+}
+
 // Returns those that own nothing any more.
 Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   meta::Reader reader(meta_, meta::Urgency::kUrgent);
   co_await reader.read({});
+  co_await attempt(credit_commands(reader, hosts));
+  std::erase_if(hosts, [this](const std::string& host) {
+    const Loss& loss = losses_.at(host);
+    return loss.is_left_to_commands && meta_.env.now() < loss.commands_first_until;
+  });
   std::vector<Task<Result<Holdings>>> reads;
   reads.reserve(hosts.size());
   for (const std::string& host : hosts) reads.push_back(attempt(read_holdings(reader, host)));
@@ -222,15 +258,26 @@ bool Failover::is_left_to_command(const pb::Disk& disk) const {
   return now < losses_.at(disk.owner()).commands_first_until && announcements.will_move(disk, now);
 }
 
+// A command's host gets one try.
+bool Failover::is_worth_trying(const std::string& host, const pb::Disk& disk) const {
+  const pb::Host* record = roster_.host(host);
+  return record != nullptr && host != disk.owner() && !hosts_.failure_of(*record) &&
+         liveness_.host_seen_since(record->session(), meta_.env.now() - kSilence / 2) &&
+         hosts_.voice_of(record->session()) == Liveness::Voice::kHeard &&
+         !moves_.contains(disk.id());
+}
+
 // The reads may have been slow, so silence is judged afresh.
 bool Failover::may_move(const pb::Disk& disk) {
   return hosts_.is_silent(disk.owner_session()) && admit(disk.id(), disk.owner_session());
 }
 
 void Failover::start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records) {
-  const std::vector<std::string> targets = hosts_.place(disks);
+  std::vector<std::string> targets = hosts_.place(disks);
   std::map<std::string, size_t> counts;
   for (size_t i = 0; i < disks.size(); ++i) {
+    const std::string wanted = announcements.host_for(disks[i], meta_.env.now());
+    if (is_worth_trying(wanted, disks[i])) targets[i] = wanted;
     ++counts[disks[i].owner()];
     Move& last = moves_[disks[i].id()];
     last.to = roster_.host(targets[i])->session();

@@ -17,7 +17,8 @@ namespace millpond::manager {
 // moves of a disk, and can hold back one whose hosts keep dying of it. The count and the hold are
 // in the owner's list too, for whichever manager comes after it. The hosts that are lost together
 // are read together, so that a rack costs few requests to etcd. A disk that a command is about to
-// attach is left to that for a moment, or it would move twice.
+// attach is left to that for a moment, and for as long as the lost disks keep leaving. After that
+// it goes to the command's host, or it would move twice.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,
@@ -35,6 +36,7 @@ class Failover {
     Duration pause{};
     Time commands_first_until = kNever;  // set once its disks have been read
     bool is_left_to_commands = false;    // all this manager's share was, at the last look
+    int64_t disks = 0;                   // that it owned then
     bool looking = false;
     ptrdiff_t managers = 0;  // that shared the work at the last look
   };
@@ -59,7 +61,9 @@ class Failover {
   Task<> look_at(std::vector<std::string> hosts);
   Task<Holdings> read_holdings(meta::Reader reader, std::string host);
   Task<std::set<std::string>> evacuate(std::vector<std::string> hosts);
+  Task<> credit_commands(meta::Reader reader, const std::vector<std::string>& hosts);
   bool is_left_to_command(const pb::Disk& disk) const;
+  bool is_worth_trying(const std::string& host, const pb::Disk& disk) const;
   bool may_move(const pb::Disk& disk);
   void start_moves(std::vector<pb::Disk> disks, std::vector<pb::Excerpt> records);
   bool is_held_elsewhere(const pb::DiskRef& ref) const;

@@ -70,6 +70,12 @@ Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
     co_await travel(1);
   }
 
+  if (time_for_a_commit > 0s) {
+    Duration& turn = busy_until_[request.urgent()];
+    turn = std::max(turn, world_.now()) + time_for_a_commit;
+    co_await world_.sleep(turn - world_.now());
+  }
+
   // From here the commit goes ahead, even if its caller dies.
   const bool late = random.chance(late_commit_rate);
   const Promise<pb::CommitReply> applied;

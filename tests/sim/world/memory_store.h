@@ -68,6 +68,8 @@ class MemoryStore final : public meta::Store {
 
   Latency latency{200us, 2ms};  // each way
   Duration timeout = 2s;        // after which a call with no answer throws
+  // Commits queue, the urgent ones by themselves, and each takes this long.
+  Duration time_for_a_commit{};
   bool available = true;
   // Until then it has no leader. Calls are lost, and fail once managers have noticed the next.
   Duration leaderless_until{};
@@ -99,6 +101,7 @@ class MemoryStore final : public meta::Store {
   Revision revision_ = 1;
   Revision compacted_ = 0;
   bool is_damaged_ = false;
+  std::map<bool, Duration> busy_until_;  // by urgency
   // Commits on their way hold this weakly, since the world may run on without the store.
   std::shared_ptr<MemoryStore*> self_ = std::make_shared<MemoryStore*>(this);
 };

@@ -407,12 +407,13 @@ Task<> read_in_a_long_rush(Env& env) {
 TEST(Store, HoldsReadsBackOnlyAtTheStartOfARush) { os::run(read_in_a_long_rush); }
 
 // Returns a tracer, which ends with the process.
-pid_t delay_syncs(pid_t process) {
+pid_t delay_syncs(pid_t process, Duration delay = 500ms) {
   const std::string pid = std::to_string(process);
+  const std::string inject = fmt::format("-einject=fdatasync:delay_exit={}ms", delay / 1ms);
   const pid_t tracer = fork();
   if (tracer != 0) return tracer;
-  execlp("strace", "strace", "-qqf", "-o/dev/null", "-etrace=fdatasync",
-         "-einject=fdatasync:delay_exit=500ms", "-p", pid.c_str(), nullptr);
+  execlp("strace", "strace", "-qqf", "-o/dev/null", "-etrace=fdatasync", inject.c_str(), "-p",
+         pid.c_str(), nullptr);
   _exit(127);
 }
 
@@ -432,6 +433,35 @@ Task<> commit_to_a_slow_drive(Env& env) {
   waitpid(tracer, nullptr, 0);
 }
 TEST(Store, StaysWithAMemberWhoseDriveIsSlow) { os::run(commit_to_a_slow_drive); }
+
+// It takes longer than a call waits for a silent etcd.
+Task<> queue_for_a_slow_drive(Env& env) {
+  TestCluster cluster(env, 3);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+  std::vector<pid_t> tracers;
+  for (size_t i = 0; i < 3; ++i) tracers.push_back(delay_syncs(cluster.pid(i), 200ms));
+  std::vector<Task<Result<pb::CommitReply>>> commits;
+  for (int i = 0; i < 12 * 3 * 128; ++i) {
+    pb::CommitRequest request = change(std::to_string(i), 0, "");
+    request.set_urgent(true);
+    commits.push_back(attempt(store->commit(request)));
+  }
+  int turned_away = 0;
+  int failed = 0;  // a busy machine may really hold etcd up
+  for (const auto& reply : co_await gather(env, std::move(commits))) {
+    if (reply) continue;
+    ++(std::string_view(reply.error().what()).contains("did not answer in time") ? turned_away
+                                                                                 : failed);
+  }
+  EXPECT_TRUE(turned_away == 0 || failed > 0) << turned_away;
+  for (const pid_t tracer : tracers) {
+    kill(tracer, SIGKILL);
+    waitpid(tracer, nullptr, 0);
+  }
+}
+TEST(Store, TurnsNobodyAwayFromAQueueThatMoves) { os::run(queue_for_a_slow_drive); }
 
 }  // namespace
 }  // namespace millpond::etcd

@@ -3,6 +3,7 @@
 
 #include "protocol/admin/audit.h"
 #include "protocol/control/host_methods.h"
+#include "protocol/log/record.h"
 
 #include "protocol/meta/catalog.h"
 #include "unit/host/clients_site.h"
@@ -178,7 +179,7 @@ struct DoomedRack {
 class AttachAfterALoss : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, AttachAfterALoss, kSeeds);
 
-TEST_P(AttachAfterALoss, CostsThreeCommitsAndNoReadForEachDisk) {
+TEST_P(AttachAfterALoss, CostsTwoCommitsAndNoReadForEachDisk) {
   constexpr size_t kFew = 12;
   constexpr size_t kMany = 108;
   // The platform asks before the hosts are silent, while etcd has a leader or has none.
@@ -187,10 +188,118 @@ TEST_P(AttachAfterALoss, CostsThreeCommitsAndNoReadForEachDisk) {
     const auto few = DoomedRack(GetParam(), kFew).recover(election, 300ms);
     const auto many = DoomedRack(GetParam(), kMany).recover(election, 300ms);
     EXPECT_EQ(failovers(), 0);
-    EXPECT_EQ(many.commits, 3 * kMany);
+    EXPECT_EQ(many.commits, 2 * kMany);
     EXPECT_LT(many.reads, few.reads + (kMany - kFew) / 3);
     EXPECT_LT(many.time, 3s);
   }
+}
+
+// More than a command moves at once, and for longer than a hold or a verdict lasts.
+TEST(AttachAfterALargeLoss, IsOnlySlowerWhenTheMetadataIs) {
+  constexpr size_t kDisks = 2400;
+  constexpr Duration kForACommit = 1300us;
+  DoomedRack rack(1, kDisks);
+  rack.store.time_for_a_commit = kForACommit;
+  const ProbeCount failovers("manager.failover");
+  const auto cost = rack.recover(1s, 1s);
+  EXPECT_EQ(failovers(), 0);
+  EXPECT_EQ(cost.commits, 2 * kDisks);
+  EXPECT_LT(cost.reads, kDisks / 5);
+  EXPECT_LT(cost.time, 2500ms + 2 * kDisks * kForACommit);
+}
+
+// Too few leave in a second to hold the failover up.
+TEST_P(AttachAfterALoss, MovesEachDiskOnceHoweverSlowTheMetadataIs) {
+  constexpr size_t kDisks = 48;
+  DoomedRack rack(GetParam(), kDisks);
+  const uint32_t term = rack.disks().front().term();
+  rack.store.time_for_a_commit = 60ms;
+  EXPECT_LE(rack.recover(0s, 1s).commits, 3 * kDisks);
+  for (const pb::Disk& disk : rack.disks()) EXPECT_EQ(disk.term(), term + 1);
+}
+
+TEST_P(AttachAfterALoss, ThatIsLateFindsEachDiskOnItsHost) {
+  DoomedRack rack(GetParam(), 12);
+  const pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  TaskGroup slow(rack.stage.env);
+  slow.spawn(rack.stage.admin.announce(request));
+  rack.cut_power(0s);
+  rack.time_until_all_have_moved();
+  for (const pb::Disk& disk : rack.disks()) {
+    const auto place = std::ranges::find(request.names(), disk.name()) - request.names().begin();
+    EXPECT_EQ(disk.owner(), request.hosts(static_cast<int>(place)));
+  }
+}
+
+TEST_P(AttachAfterALoss, ForHostsThatAreLostTooLeavesTheChoiceToTheFailover) {
+  DoomedRack rack(GetParam(), 6);
+  TaskGroup stuck(rack.stage.env);
+  stuck.spawn(rack.stage.admin.announce(rack.attach_on(std::array<size_t, 2>{5, 1})));
+  rack.cut_power(0s);
+  EXPECT_LT(rack.time_until_all_have_moved(), 3s);
+}
+
+TEST_P(AttachAfterALoss, HoldsNoDiskUpForATrickleOfOthers) {
+  constexpr size_t kDisks = 24;
+  DoomedRack rack(GetParam(), kDisks);
+  const pb::AttachRequest all = rack.attach_on(DoomedRack::kOthers);
+  TaskGroup stuck(rack.stage.env);
+  stuck.spawn(rack.stage.admin.announce(all));
+  rack.cut_power(0s);
+  for (int i = 0; i < 4; ++i) {
+    pb::AttachRequest one;
+    one.add_names(all.names(i));
+    one.set_host(all.hosts(i));
+    rack.command(admin::kAttach, one);
+    rack.world.run_for(250ms);
+  }
+  EXPECT_LT(rack.time_until_all_have_moved(), 3s);
+}
+
+bool has_own_epoch(const pb::Disk& disk) {
+  return log::term_of(disk.epochs().rbegin()->id()) == disk.term();
+}
+
+TEST_P(AttachAfterALoss, EndsTheOldEpochsThoughNoClientComes) {
+  DoomedRack rack(GetParam(), 6);
+  rack.cut_power(0s);
+  const pb::Outcomes attached = rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  EXPECT_TRUE(std::ranges::none_of(rack.disks(), has_own_epoch));
+  rack.world.run_for(2200ms);
+  EXPECT_TRUE(std::ranges::all_of(rack.disks(), has_own_epoch));
+  for (const auto& client : rack.start(attached)) EXPECT_EQ(client->read(0), 1);
+}
+
+TEST_P(AttachAfterALoss, KeepsNoCommandWaitingForTheClient) {
+  DoomedRack rack(GetParam(), 2);
+  rack.cut_power(0s);
+  rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  const Duration began = rack.world.now();
+  pb::SnapshotRequest snapshot;
+  snapshot.set_snapshot("desk0@now");
+  rack.command(admin::kCreateSnapshot, snapshot);
+  pb::DetachRequest detach;
+  detach.add_names("desk1");
+  admin::require_success(rack.command(admin::kDetach, detach));
+  EXPECT_LT(rack.world.now() - began, 1s);
+}
+
+// The record changes behind the owner's back.
+TEST_P(AttachAfterALoss, EndsTheOldEpochsThoughItsClientIsRefused) {
+  DoomedRack rack(GetParam(), 1);
+  rack.cut_power(0s);
+  const pb::Outcomes attached = rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  pb::Disk disk = rack.disks().front();
+  disk.clear_attachments();
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key((meta::disks() / disk.id()).text);
+  put.set_value(meta::encode_value(1, disk));
+  rack.store.commit_now(commit);
+  EXPECT_THAT([&] { rack.start(attached); },
+              testing::ThrowsMessage<Error>(HasSubstr("no attachment")));
+  EXPECT_TRUE(has_own_epoch(rack.disks().front()));
+  EXPECT_EQ(rack.disks().front().term(), disk.term());
 }
 
 TEST_P(AttachAfterALoss, PutsEachDiskOnItsHostAndLogsThat) {

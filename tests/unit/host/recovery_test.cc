@@ -157,6 +157,24 @@ TEST_P(Recovery, ATailThatOnlyItsHostHasIsDestagedBeforeAHandover) {
   EXPECT_EQ(open(1)->read(0), 1);
 }
 
+// The logs of its new epoch answer, and have none of its records.
+TEST_P(Recovery, ATailWhoseLogsWereReplacedIsDestagedBeforeAHandover) {
+  spare_metadata_copies(nodes());
+  client->write(0, 1);
+  client->say_goodbye();
+  const uint64_t epoch = record().epochs().rbegin()->id();
+  for (sim::Member* node : {first, second}) restart(*node);
+  while (record().epochs().rbegin()->id() == epoch) world.run_for(100us);
+  delay_destage(2500ms);
+  const ProbeCount hurried("disk.left_with_its_tail");
+  ASSERT_EQ(record().destaged(), 0);
+  TaskGroup faults(stage.env);
+  faults.spawn(after(2s, [&] { delay_destage(1ms); }));
+  attach(1);
+  EXPECT_EQ(hurried(), 0);
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
 // A host's share of the budget is two turns.
 class Turns : public testing::Test {
  protected:
