@@ -12,6 +12,7 @@ namespace millpond::os {
 namespace {
 
 constexpr ptrdiff_t kStepBytes = 4 * kMiB;
+constexpr uintptr_t kHugePageBytes = 2 * kMiB;
 constexpr int kLargestKept = 32 * kMiB;
 // Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
 constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
@@ -28,6 +29,21 @@ void touch(uint8_t* from, const uint8_t* to, const std::atomic<bool>& stopping) 
     madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
     sched_yield();
   }
+}
+
+// A host that wakes for one request finds none of its pages in the TLB, so huge ones spare it
+// over a twentieth of its CPU time. They are only asked for here, just before they are touched: see
+// prefer_huge_pages.
+void commit_step(uint8_t* start) {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, for what has small pages already
+  const auto huge_page_of = [](uint8_t* at) {
+    return at - reinterpret_cast<uintptr_t>(at) % kHugePageBytes;
+  };
+  uint8_t* const from = huge_page_of(start);
+  const size_t size = huge_page_of(start + kStepBytes) - from;
+  madvise(from, size, MADV_HUGEPAGE);
+  touch(from, from + size, false);
+  madvise(from, size, kCollapse);
 }
 
 }  // namespace
@@ -75,9 +91,7 @@ Task<> commit_heap(Env& env, uint64_t bytes) {
   starts.reserve(steps.size());
   for (Bytes& step : steps) starts.push_back((step = Bytes::allocate(kStepBytes)).mutable_data());
   steps.clear();
-  for (uint8_t* const from : starts) {
-    co_await env.offload([from] { touch(from, from + kStepBytes, false); });
-  }
+  for (uint8_t* const from : starts) co_await env.offload([from] { commit_step(from); });
 }
 
 uint64_t resident_bytes_of(pid_t pid) {

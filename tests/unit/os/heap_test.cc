@@ -1,0 +1,37 @@
+// The pages of a committed heap.
+#include "runtime/os/heap.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "runtime/os/os.h"
+
+namespace millpond::os {
+namespace {
+
+#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
+// Whether it gets them is the kernel's choice.
+bool asks_for_huge_pages(const void* data) {
+  const auto address = reinterpret_cast<uintptr_t>(data);
+  std::ifstream maps("/proc/self/smaps");
+  bool holds_it = false;
+  for (std::string line; std::getline(maps, line);) {
+    char* rest = nullptr;
+    const uintptr_t from = std::strtoull(line.c_str(), &rest, 16);
+    if (*rest == '-') holds_it = from <= address && address < std::strtoull(rest + 1, nullptr, 16);
+    if (holds_it && line.starts_with("VmFlags:")) return line.contains(" hg");
+  }
+  return false;
+}
+
+TEST(Heaps, OnceCommittedAskForHugePages) {
+  if (!std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled")) GTEST_SKIP();
+  run([](Env& env) { return commit_heap(env, 32 * kMiB); });
+  const Bytes bytes = Bytes::allocate(16 * kMiB);
+  EXPECT_TRUE(asks_for_huge_pages(bytes.data() + bytes.size() / 2));
+}
+#endif
+
+}  // namespace
+}  // namespace millpond::os
