@@ -33,6 +33,18 @@ and `recover` lifts them. Members ask the managers twice a second whether a reco
 - The request's id goes into etcd's token. A member that missed it is of another cluster, so a majority may found without it. With the old token its longer log would win the next roll call.
 - A first plan left the request in a file, for the member's next start. That start can be a month later. Asking again at the start needs no file.
 
+## A cluster that is founded by mistake
+
+A manager whose files are from before the first start cannot tell an emptied etcd from a new one. It founded a cluster, every node exited, and `recover` refused to replace an etcd that was in use.
+
+| Option | Why not, or why |
+|---|---|
+| Found only once a blank node has been heard | A manager could not be used before its nodes, and a reinstalled machine has a blank node |
+| Listen for some seconds first | It delays every first start, and the nodes may start later |
+| **A cluster that has no node is not served while a node of another runs** | Taken. It holds no data, so `recover` may replace it. Nodes and hosts wait, and bind themselves to no cluster that has no node |
+
+Once a blank node has joined it, it looks like any cluster that is offered a wrong drive. That case remains a known issue, and the nodes say what to do.
+
 ## Credentials after force
 
 A forced recovery cannot know what was revoked after the state that it takes. Nodes could note the last revocation, so that credentials end only if one is missing. But force means that the nodes

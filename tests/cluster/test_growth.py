@@ -6,7 +6,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
-from signal import SIGKILL, SIGTERM
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from typing import Iterator
 
 import pytest
@@ -192,7 +192,41 @@ def test_a_reinstalled_manager_founds_no_cluster_in_an_empty_etcd(site: RunningS
     site.assert_stored("c")
 
 
-def test_nodes_say_how_to_undo_a_cluster_founded_by_mistake(site: RunningSite) -> None:
+@pytest.mark.parametrize("others", ["stop", "run on"])
+def test_a_cluster_that_was_founded_by_mistake_gives_way(site: RunningSite, others: str) -> None:
+    site.init()
+    for name in "bc":
+        site.join(name)
+    site.start("abc")
+    site.await_machines("a", 3)
+    site.store("a")
+    if others == "stop":
+        site.stop("abc", "host", "node")
+    site.stop("abc", "manager", "etcd")
+    for name in "abc":
+        shutil.rmtree(site.machines[name].dir / "data/etcd")
+    for mark in site.root.glob("*/certs/*.founded"):
+        mark.unlink()  # as in a copy from before the first start
+    running = list(site.processes.values())
+    for process in running:
+        process.send_signal(SIGSTOP)
+    site.start("abc", "etcd", "manager")
+    wait_until(lambda: len(list(site.root.glob("*/certs/*.founded"))) == 6, "a new cluster")
+    for process in running:
+        process.send_signal(SIGCONT)
+    if others == "stop":
+        site.start("abc", "host", "node")
+    everyone = dict(site.processes)
+
+    for name in "abc":
+        site.await_problem(name, "a node runs whose pool is of an earlier cluster")
+    site.recover("a")
+    site.assert_stored("c")
+    site.await_machines("a", 3)
+    assert site.processes == everyone
+
+
+def test_nodes_say_how_to_undo_a_cluster_that_has_a_node_of_its_own(site: RunningSite) -> None:
     def empty_etcd() -> None:
         for name in "abc":
             shutil.rmtree(site.machines[name].dir / "data/etcd")
@@ -205,10 +239,13 @@ def test_nodes_say_how_to_undo_a_cluster_founded_by_mistake(site: RunningSite) -
     site.store("a")
     site.kill("abc")
     empty_etcd()
+    site.lose("b")
+    site.join("b")
     for mark in site.root.glob("*/certs/*.founded"):
-        mark.unlink()  # as in a copy from before the first start
+        mark.unlink()
     site.start("abc", "etcd", "manager")
-    wait_until(lambda: len(list(site.root.glob("*/certs/*.founded"))) == 6, "a new cluster")
+    site.start("b", "node")
+    wait_until(lambda: site.machines["b"].status().get("nodes"), "a new cluster's node")
     site.start("a", "node")
     assert site.processes["a", "node"].wait(PATIENCE) == 1
     advice = (site.root / "a.node.log").read_text()
@@ -216,6 +253,8 @@ def test_nodes_say_how_to_undo_a_cluster_founded_by_mistake(site: RunningSite) -
 
     site.kill("abc")
     empty_etcd()
+    site.lose("b")  # Its pool is of the new cluster.
+    site.join("b")
     site.start("abc")
     wait_until(lambda: sum(each["up"] for each in site.machines["a"].status()["managers"]) == 3,
                "the managers")

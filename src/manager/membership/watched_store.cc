@@ -19,6 +19,9 @@ constexpr Duration kOutage = 3s;
 // A little longer than inspections are apart.
 constexpr Duration kLately = 1200ms;
 
+// Some heartbeats.
+constexpr Duration kPoolRemembered = 3s;
+
 constexpr std::string_view kWentBack =
     "it has gone back in time, so disks would lack their last writes";
 
@@ -253,6 +256,14 @@ Task<WatchedStore::Found> WatchedStore::find() {
   co_return found;
 }
 
+Task<bool> WatchedStore::has_displaced_a_cluster(const Found& found) {
+  std::erase_if(pools_heard_,
+                [this](const auto& each) { return each.second < env_.now() - kPoolRemembered; });
+  if (pools_heard_.size() == pools_heard_.count(found.cluster.record.id())) co_return false;
+  meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
+  co_return (co_await reader.list(meta::nodes())).empty();
+}
+
 // `sights` are from before `found` was read.
 Task<> WatchedStore::weigh(const Found& found, std::vector<pb::Sight> sights) {
   const pb::Lineage& lineage = found.lineage.record;
@@ -355,6 +366,11 @@ Task<> WatchedStore::settle_cluster() {
     if (found.is_being_filled) await_recovery("its recovery has not finished");
     if (found.cluster.revision == 0 && had_cluster)
       await_recovery("it is empty. Unless you can correct its addresses or put its data back");
+    if (co_await has_displaced_a_cluster(found)) {
+      await_recovery(
+          "it has no node, but a node runs whose pool is of an earlier cluster. Unless that is the "
+          "wrong drive, that cluster's metadata is lost");
+    }
     // Release 0.8.4 leaps past a store that has gone back unasked, and stops deletion.
     const bool is_unasked = lineage.unasked() && (lineage.leaping() || cluster.deletion_stopped());
     if (lineage.has_refuted() || is_unasked) await_recovery(kWentBack);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -48,6 +49,11 @@ class WatchedStore : public meta::Store {
   Task<> inspect();
   // Another process has seen that cluster's store at this revision, after that leap.
   void hear_of(uint64_t cluster, uint32_t leap, Revision revision);
+  // A node has just said that its pool is of that cluster. While it does, no other is founded or
+  // served that has no node: this manager's files may be too old to show that there was one.
+  void hear_of_pool(uint64_t cluster) {
+    if (cluster != 0) pools_heard_[cluster] = env_.now();
+  }
   // These two are as of the last inspection.
   uint32_t leap() const { return seen_.leap(); }
   bool needs_recovery() const { return needs_recovery_; }
@@ -104,6 +110,7 @@ class WatchedStore : public meta::Store {
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
   Task<> settle_cluster();
   Task<Found> find();
+  Task<bool> has_displaced_a_cluster(const Found& found);
   Task<> weigh(const Found& found, std::vector<pb::Sight> sights);
   Task<> tell_other_managers(const Found& found);
   // Throws kUnavailable if too few have answered.
@@ -122,9 +129,10 @@ class WatchedStore : public meta::Store {
   bool was_founded_;
   Follower follower_{env_, store_};  // runs while the store is trusted
 
-  pb::Cluster cluster_;  // as last inspected
-  pb::Sight seen_;       // then
-  pb::Sight heard_;      // the latest that another process has told of
+  pb::Cluster cluster_;                   // as last inspected
+  pb::Sight seen_;                        // then
+  pb::Sight heard_;                       // the latest that another process has told of
+  std::map<uint64_t, Time> pools_heard_;  // by cluster
   std::vector<std::string> unheard_;
   std::set<std::string> excused_;
   bool has_leapt_ = false;  // its next start waits for no node

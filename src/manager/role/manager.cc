@@ -369,8 +369,14 @@ Task<pb::CommitReply> Manager::commit(pb::CommitRequest request) {
 
 Task<pb::PulseReply> Manager::pulse(pb::Pulse pulse) {
   level_keeper_.check(pulse.heartbeat());
+  const pb::Heartbeat& heartbeat = pulse.heartbeat();
+  store_.hear_of_pool(heartbeat.pool().sight().cluster());
+  for (const pb::PoolReport& pool : heartbeat.more_pools())
+    store_.hear_of_pool(pool.sight().cluster());
   if (store_.is_foreign(pulse.cluster())) {
     foreigner_heard_ = env_.now();
+    // A recovery finds the copies by these reports.
+    if (store_.needs_recovery()) liveness_.hear(heartbeat, pulse.number());
     throw Error(Code::kUnavailable, "its etcd holds another cluster's metadata");
   }
   if (!pulse.full_etcd_member().empty()) {

@@ -21,15 +21,19 @@ class BorrowedListener final : public Listener {
 
 Task<> serve_only_copy(rpc::Network& network, Listener& listener, history::Copy& copy,
                        cluster::Directory& directory) {
+  const auto has_view = [&directory, own = copy.state().cluster()] {
+    const pb::ClusterView& view = directory.view();
+    return view.cluster() != 0 && (own == 0 || own == view.cluster() || !view.nodes().empty());
+  };
   const Time due = network.env().now() + kViewIsDue;
-  while (directory.view().cluster() == 0 && co_await directory.changed().wait_until(due)) {
+  while (!has_view() && co_await directory.changed().wait_until(due)) {
   }
-  if (directory.view().cluster() != 0) co_return;
+  if (has_view()) co_return;
   rpc::Router router;
   router.is_partial = true;
   copy.route(router);
   const rpc::Server server(network, std::make_unique<BorrowedListener>(listener), router);
-  while (directory.view().cluster() == 0) co_await directory.changed().wait();
+  while (!has_view()) co_await directory.changed().wait();
 }
 
 }  // namespace millpond::node

@@ -8,7 +8,8 @@
 
 namespace millpond::node {
 
-// Returns once `directory` has a view.
+// Returns once `directory` has a view, unless that is of another cluster which has no node: a
+// manager has then founded it by mistake.
 Task<> serve_only_copy(rpc::Network& network, Listener& listener, history::Copy& copy,
                        cluster::Directory& directory);
 

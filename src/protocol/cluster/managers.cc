@@ -140,7 +140,8 @@ Task<> Managers::pulse(Manager& manager, pb::Heartbeat heartbeat) {
   pulse.set_want_view(&manager == chosen_);
   pulse.set_revision(std::max(directory_.view().revision(), wanted_revision_));
   if (directory_.view().revision() >= wanted_revision_) pulse.set_nodes_tag(nodes_tag_);
-  pulse.set_cluster(directory_.view().cluster());
+  // A cluster that has no node may have been founded by mistake, and a recovery may replace it.
+  if (!directory_.view().nodes().empty()) pulse.set_cluster(directory_.view().cluster());
   pulse.set_leap(directory_.view().leap());
   pulse.set_groups_tag(groups_tag_);
   pulse.set_may_rest(manager.gist != 0);
