@@ -200,7 +200,14 @@ void run_manager(Context& context, const std::string& name) {
   const std::filesystem::path mark = config::founded_mark(config.etcd.credentials);
   manager::Options options = manager.options;
   options.was_founded = std::filesystem::exists(mark);
-  options.note_founded = [mark] { os::write_private_file(mark, ""); };
+  options.note_founded = [mark] {
+    try {
+      os::write_private_file(mark, "");
+    } catch (const Error&) {
+      // Managers can share a folder.
+      if (!std::filesystem::exists(mark)) throw;
+    }
+  };
   forbid_core_files();
   context.insist_on_encryption(tls::Encryption::kBetweenMachines);
   try {
