@@ -72,4 +72,4 @@ Machines mostly waited: no kind had Millpond on more than a sixth of its cores. 
 1. A boot's steps are in a row, so each fetch that is not made ahead, and each confirmation that takes over one round trip, counts 3,850 times. Read-ahead fetched a tenth of what was needed.
 2. The slowest 1% of writes take 3.7 times the probe's, though any two of three logs would do. A disk's writes are answered in order, so one late answer holds up the rest.
 3. Hosts that spread their disks over loops still fetch images' blocks through the first.
-4. Cache files stayed nearly empty, with 45 of 1,280 GB, while memory was full. That cost little on a first morning, where hosts needed 2.75 of the 4.05 TB at least once. It would on the second.
+4. Hosts needed 2.75 of the 4.05 TB at least once, so nodes sent 203 MB/s each, near what the tunnel carries. Only fetching from other hosts would cut that. Cache files fill when a host is quiet, so they held only 45 of 1,280 GB.

@@ -96,6 +96,64 @@ void add_differences(const Change& wanted, const Bytes& present, std::vector<Cha
   }
 }
 
+// Sets the entry of each part of kMaxDataBytes in which `side` has data.
+void mark_data(Client& side, uint64_t size, std::vector<bool>& has_data) {
+  for_each_run(side, 0, size, [&](uint64_t offset, uint64_t length, bool hole) {
+    const uint64_t end = ceil_div(std::min(offset + length, size), kMaxDataBytes);
+    for (uint64_t part = offset / kMaxDataBytes; !hole && part < end; ++part) has_data[part] = true;
+  });
+}
+
+// Returns how many bytes of `wanted` the disk did not have.
+uint64_t write_missing(Client& disk, const std::vector<Change>& wanted,
+                       const std::vector<Change>& present) {
+  std::vector<Change> changes;
+  for (size_t i = 0; i < wanted.size(); ++i) add_differences(wanted[i], present[i].data, changes);
+  disk.write(changes);
+  uint64_t written = 0;
+  for (const Change& change : changes) written += change.length;
+  return written;
+}
+
+// The whole blocks that `patch` may change, in pieces that have no data yet.
+std::vector<Change> pieces_under(const Patch& patch, uint64_t size,
+                                 const std::vector<bool>& has_data) {
+  std::vector<Change> pieces;
+  uint64_t at = 0;
+  for (const Patch::Range& range : patch.ranges) {
+    at = std::max(at, range.offset / kBlockBytes * kBlockBytes);
+    const uint64_t end = std::min(round_up(range.offset + range.length, kBlockBytes), size);
+    while (at < end) {
+      const uint64_t next = std::min(end, round_up(at + 1, kMaxDataBytes));
+      if (!range.is_zeros || has_data[at / kMaxDataBytes]) pieces.push_back({at, next - at, {}});
+      at = next;
+    }
+    at = pieces.empty() ? 0 : pieces.back().offset + pieces.back().length;
+  }
+  return pieces;
+}
+
+Change patched(const Change& present, const Patch& patch) {
+  Change wanted{present.offset, present.length, Bytes::allocate(present.length)};
+  auto* const bytes = reinterpret_cast<char*>(wanted.data.mutable_data());
+  std::ranges::copy(present.data.text(), bytes);
+  const uint64_t end = present.offset + present.length;
+  auto range = std::ranges::upper_bound(patch.ranges, present.offset, {},
+                                        [](const auto& each) { return each.offset + each.length; });
+  for (; range != patch.ranges.end() && range->offset < end; ++range) {
+    const uint64_t from = std::max(range->offset, present.offset);
+    const uint64_t length = std::min(range->offset + range->length, end) - from;
+    char* const to = bytes + (from - present.offset);
+    if (range->is_zeros) {
+      std::fill_n(to, length, '\0');
+    } else {
+      const auto index = static_cast<size_t>(range - patch.ranges.begin());
+      std::ranges::copy(patch.read(index, from - range->offset, length), to);
+    }
+  }
+  return wanted;
+}
+
 }  // namespace
 
 uint64_t save(const std::string& uri, const std::string& base, const Label& label,
@@ -154,13 +212,7 @@ uint64_t write_differences(const std::vector<std::string>& server, const std::st
   Client source(server);
   Client disk(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
   std::vector<bool> has_data(ceil_div(size, kMaxDataBytes));
-  for (Client* side : {&source, &disk}) {
-    for_each_run(*side, 0, size, [&](uint64_t offset, uint64_t length, bool hole) {
-      const uint64_t end = ceil_div(std::min(offset + length, size), kMaxDataBytes);
-      for (uint64_t part = offset / kMaxDataBytes; !hole && part < end; ++part)
-        has_data[part] = true;
-    });
-  }
+  for (Client* side : {&source, &disk}) mark_data(*side, size, has_data);
   uint64_t written = 0;
   for (uint64_t offset = 0; offset < size;) {
     std::vector<Change> wanted;
@@ -173,11 +225,31 @@ uint64_t write_differences(const std::vector<std::string>& server, const std::st
     }
     source.read(wanted);
     disk.read(present);
-    std::vector<Change> changes;
-    for (size_t i = 0; i < wanted.size(); ++i) add_differences(wanted[i], present[i].data, changes);
-    disk.write(changes);
-    for (const Change& change : changes) written += change.length;
+    written += write_missing(disk, wanted, present);
     on_progress(static_cast<double>(std::min(offset, size)) / static_cast<double>(size));
+  }
+  return written;
+}
+
+uint64_t write_differences(const Patch& patch, const std::string& uri, uint64_t size,
+                           const OnProgress& on_progress) {
+  Client disk(uri, {LIBNBD_CONTEXT_BASE_ALLOCATION});
+  std::vector<bool> has_data(ceil_div(size, kMaxDataBytes));
+  mark_data(disk, size, has_data);
+  const std::vector<Change> pieces = pieces_under(patch, size, has_data);
+  uint64_t written = 0;
+  for (size_t done = 0; done < pieces.size();) {
+    std::vector<Change> present;
+    for (; done < pieces.size() && present.size() < kBatchChanges; ++done) {
+      const Change& piece = pieces[done];
+      present.push_back({piece.offset, piece.length, Bytes::allocate(piece.length)});
+    }
+    disk.read(present);
+    std::vector<Change> wanted;
+    wanted.reserve(present.size());
+    for (const Change& piece : present) wanted.push_back(patched(piece, patch));
+    written += write_missing(disk, wanted, present);
+    on_progress(static_cast<double>(done) / static_cast<double>(pieces.size()));
   }
   return written;
 }

@@ -26,4 +26,20 @@ uint64_t apply(Reader& reader, const std::string& uri, const OnProgress& on_prog
 uint64_t write_differences(const std::vector<std::string>& server, const std::string& uri,
                            uint64_t size, const OnProgress& on_progress);
 
+// New contents for ranges of any alignment.
+struct Patch {
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    bool is_zeros = false;
+  };
+
+  std::vector<Range> ranges;  // in rising order, and not overlapping
+  // Gives that part of the data of the range with that index.
+  std::function<std::string(size_t index, uint64_t skipped, uint64_t length)> read;
+};
+// Likewise, for only the ranges of `patch`.
+uint64_t write_differences(const Patch& patch, const std::string& uri, uint64_t size,
+                           const OnProgress& on_progress);
+
 }  // namespace millpond::backup

@@ -57,7 +57,7 @@ void add_transfers(CLI::App& family, Context& context) {
 
   CLI::App& in = add_command(family, "import", "Make a disk from an image file or a block device",
                              {"disk import golden debian.qcow2", "disk import old /dev/vg/vm1"});
-  add_operand(in, "NAME", transfer.name, "The new disk");
+  add_operand(in, "NAME", transfer.name, "The new disk, or the one that an rbd diff continues");
   add_operand(in, "FILE", transfer.file, "The image, or - for standard input");
   add_format(in, "By default the one that FILE's ending names, or else its contents");
   in.add_option("--sha256", transfer.sha256, "Refuse FILE unless it has this checksum")

@@ -2,11 +2,13 @@
 
 #include "protocol/admin/uri.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/tenants.h"
 #include "runtime/base/wording.h"
 #include "tools/backup/client.h"
 #include "tools/backup/copy.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
+#include "tools/cli/rbd_import.h"
 #include "tools/cli/staging.h"
 #include "tools/cli/temporary.h"
 
@@ -44,24 +46,40 @@ void write_image(const std::string& activity, const Image& from, const fs::path&
   write_whole(file, overwrite, [&](const fs::path& to) { write(to, Target::kNewFile); });
 }
 
-void grow_to_source(Context& context, const Temporary& clone, const Transfer& transfer,
-                    uint64_t size) {
+void grow_to_source(Context& context, const Temporary& clone, const std::string& file,
+                    const std::string& base, uint64_t size) {
   pb::ResizeRequest request;
   request.set_name(clone.name);
   request.set_size(size);
   const std::optional<pb::DiskInfo> made = find_disk(context, clone.name);
   if (made && made->size() > size) {
-    throw Error(Code::kInvalid, "{} is smaller than {}, so it cannot be a clone of that",
-                transfer.file, transfer.base);
+    throw Error(Code::kInvalid, "{} is smaller than {}, so it cannot be a clone of that", file,
+                base);
   }
   context.call(admin::kResize, request);
+}
+
+void give_name(Context& context, const Temporary& staged, const std::string& name) {
+  pb::DetachRequest detach;
+  detach.add_names(staged.name);
+  call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
+  pb::RenameRequest rename;
+  rename.set_name(staged.name);
+  rename.set_new_name(name);
+  rename.set_made_by(staged.intent);
+  context.call(admin::kRename, rename);
 }
 
 }  // namespace
 
 void import_disk(Context& context, const Transfer& transfer) {
   const Progress whole;
-  require_free_name(context, transfer.name);
+  meta::parse_full_name(transfer.name);
+  // Only a stream of changes can go to a disk that exists, and to its snapshot.
+  const bool may_be_changes = transfer.format.empty() && transfer.base.empty() &&
+                              find_disk(context, transfer.name) &&
+                              !snapshots_of(context, transfer.name).snapshots().empty();
+  if (!may_be_changes) require_free_name(context, transfer.name);
   const Temporary staged = Temporary::for_import(transfer.name);
   const std::string host = local_host(context);
   const image::Source source = [&] {
@@ -69,29 +87,33 @@ void import_disk(Context& context, const Transfer& transfer) {
     return image::Source(transfer.file, transfer.format, transfer.sha256, transfer.consent,
                          shown_on(progress, "Reading " + transfer.file));
   }();
+  const std::optional<image::RbdDiff>& diff = source.rbd_diff();
+  const RbdPlan plan = diff ? plan_rbd_import(context, transfer.name, transfer.base, *diff)
+                            : RbdPlan{.base = transfer.base};
+  if (!diff && may_be_changes) require_free_name(context, transfer.name);
   const auto create = [&] {
-    create_staged(context, staged, transfer.base, source.size());
-    if (!transfer.base.empty()) grow_to_source(context, staged, transfer, source.size());
+    create_staged(context, staged, plan.base, source.size());
+    if (!plan.base.empty())
+      grow_to_source(context, staged, transfer.file, plan.base, source.size());
   };
   uint64_t differing = 0;
   with_temporary(context, staged, create, [&] {
     fill(context, staged, host, [&](const pb::Outcome& attached) {
       Progress progress;
       const auto show = shown_on(progress, "Importing " + transfer.name);
-      if (transfer.base.empty()) return source.copy_to(image_of(attached), show);
-      differing = backup::write_differences(source.server(), attached.uri(), source.size(), show);
+      if (diff) {
+        differing = apply_rbd_diff(context, plan, *diff, attached.uri(), show);
+      } else if (plan.base.empty()) {
+        source.copy_to(image_of(attached), show);
+      } else {
+        differing = backup::write_differences(source.server(), attached.uri(), source.size(), show);
+      }
     });
-    pb::DetachRequest detach;
-    detach.add_names(staged.name);
-    call_once_idle([&] { return context.call(admin::kDetach, detach, "Destaging"); });
-    pb::RenameRequest rename;
-    rename.set_name(staged.name);
-    rename.set_new_name(transfer.name);
-    rename.set_made_by(staged.intent);
-    context.call(admin::kRename, rename);
+    if (plan.adoption) return finish_rbd_import(context, plan, staged);
+    give_name(context, staged, transfer.name);
   });
-  if (!transfer.base.empty())
-    fmt::print(stderr, "{} differ from {}.\n", human_size(differing), transfer.base);
+  if (!plan.base.empty())
+    fmt::print(stderr, "{} differ from {}.\n", human_size(differing), plan.base);
   fmt::print(stderr, "Imported {}: 100% of {} ({}) in {:.1f} s.\n", transfer.name,
              human_size(source.size()), source.describe(), whole.elapsed_seconds());
 }

@@ -191,6 +191,15 @@ Source::Source(const std::filesystem::path& path, const std::string& format,
   Manifests manifests(on_unpacking);
   auto [file, members] = unwrap({.file = std::move(given)}, format, manifests, on_unpacking);
   if (file->size() == 0) throw Error(Code::kInvalid, "{} is empty", file->name());
+  const bool may_be_a_stream =
+      format.empty() && !file->is_device() && !is_named_like_an_image(file->path());
+  if (may_be_a_stream && RbdDiff::starts(*file)) {
+    manifests.require_sound(file);
+    size_ = rbd_diff_.emplace(file).size;
+    format_ = "rbd diff";
+    files_ = {file};
+    return;
+  }
   const Kind kind = decide_kind(*file, format);
   Chain::Reach reach = consent.any_file ? Chain::Reach::kAnywhere : Chain::Reach::kOwn;
   if (format.empty() && kind_named_by(file->path()) != kind) reach = Chain::Reach::kNowhere;

@@ -8,6 +8,7 @@
 
 #include "runtime/base/error.h"
 #include "tools/image/convert.h"
+#include "tools/image/rbd_diff.h"
 
 namespace millpond::image {
 
@@ -31,6 +32,8 @@ class Source {
   uint64_t size() const { return size_; }
   // "qcow2", or "qcow2, from disk.qcow2 in vm.tar".
   std::string describe() const;
+  // If it is such a stream, which the next two cannot read.
+  const std::optional<RbdDiff>& rbd_diff() const { return rbd_diff_; }
   // `disk` is a new one.
   void copy_to(const Image& disk, const OnProgress& on_progress) const;
   // The command that serves it over NBD, while this lasts.
@@ -45,6 +48,7 @@ class Source {
   std::string format_;
   std::string graph_;
   uint64_t size_ = 0;
+  std::optional<RbdDiff> rbd_diff_;
 };
 
 }  // namespace millpond::image
