@@ -20,7 +20,7 @@ from typing import Any, Callable, Iterator
 import procfs
 from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, wait_until
 
-RACK, HOSTS_OF_A_PROCESS, IMAGES = 40, 400, 30
+HOSTS_OF_A_PROCESS, IMAGES = 400, 30
 DESTAGE_SECONDS = 60
 OWNED = "millpond/owned/"
 ROLES = ("manager", "etcd")
@@ -55,9 +55,9 @@ class Crowd:
 
     def start(self) -> None:
         self.runs += 1
-        hosts, nodes = self.options.hosts, self.options.nodes
-        parts = [("nodes", 0, nodes), ("hosts", 0, RACK)]
-        for first in range(RACK, hosts, HOSTS_OF_A_PROCESS):
+        hosts, nodes, rack = self.options.hosts, self.options.nodes, self.options.rack
+        parts = [("nodes", 0, nodes), ("hosts", 0, rack)]
+        for first in range(rack, hosts, HOSTS_OF_A_PROCESS):
             parts.append(("hosts", first, min(HOSTS_OF_A_PROCESS, hosts - first)))
         self.processes = []
         for part in parts:
@@ -95,16 +95,17 @@ class Crowd:
 
     def lose_rack(self) -> float:
         """Returns the seconds until etcd names no host of it as an owner."""
+        rack = self.options.rack
 
         def moved() -> bool:
-            keys = self.cluster.etcdctl("get", f"{OWNED}crowd0000", f"{OWNED}crowd{RACK:04}",
+            keys = self.cluster.etcdctl("get", f"{OWNED}crowd0000", f"{OWNED}crowd{rack:04}",
                                         "--keys-only", "--limit=1")
             return not keys.strip()
 
         assert not moved()
         began = time.monotonic()
         self.processes.pop(1).kill()
-        self.tell("dead", RACK)
+        self.tell("dead", rack)
         wait_until(moved, "failover", self.options.patience)
         return round(time.monotonic() - began, 2)
 
@@ -168,6 +169,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=1000)
     parser.add_argument("--nodes", type=int, default=250)
+    parser.add_argument("--rack", type=int, default=40, help="the hosts that are lost together")
     parser.add_argument("--disks", type=int, default=30_000)
     parser.add_argument("--seconds", type=float, default=10, help="for measuring each cost")
     parser.add_argument("--idle-only", action="store_true")

@@ -11,6 +11,8 @@ namespace {
 
 constexpr uint64_t kBatchBytes = log::kMaxFetchBytes / 2;
 constexpr size_t kBatchesAtOnce = 4;
+// Costs less than the handshake for another connection.
+constexpr uint64_t kMostBehindASurvey = 256 * kKiB;
 constexpr Duration kFetchTimeout = 3s;
 
 struct Source {
@@ -27,6 +29,7 @@ struct Batch {
 struct Search {
   Links& links;
   const pb::Disk& disk;
+  bool follows_survey = false;
   std::vector<Source> sources;
   Fetched fetched;
 };
@@ -44,7 +47,9 @@ Task<> take_from(Search& search, Batch& batch, Source source) {
   if (request.records().empty()) co_return;
   Env& env = search.links.env();
   const Time asked = env.now();
-  rpc::Caller& caller = search.links.log_of(source.node, Links::Lane::kFetch);
+  rpc::Caller& caller = search.follows_survey && batch.bytes <= kMostBehindASurvey
+                            ? search.links.log_to_survey(source.node)
+                            : search.links.log_of(source.node, Links::Lane::kFetch);
   caller.vouch(log::right_to(search.disk.id(), search.disk.term()));
   Bytes reply = co_await caller.call(log::kFetch, request, kFetchTimeout);
   if (request.records_size() == 1)
@@ -80,8 +85,9 @@ Task<> find(Search& search, Batch& batch) {
 
 }  // namespace
 
-Task<Fetched> fetch(Links& links, pb::Disk disk, std::map<Seq, uint64_t> sizes) {
-  Search search{.links = links, .disk = disk};
+Task<Fetched> fetch(Links& links, pb::Disk disk, std::map<Seq, uint64_t> sizes,
+                    bool follows_survey) {
+  Search search{.links = links, .disk = disk, .follows_survey = follows_survey};
   for (const bool responsive : {true, false}) {
     for (const pb::Epoch& epoch : disk.epochs()) {
       for (const pb::Member& member : epoch.members()) {

@@ -103,7 +103,8 @@ Task<Decided> decide_history(Context& context, Ownership& ownership, const pb::D
         wanted.emplace(header.seq, header.data_bytes());
       }
     }
-    appender::Fetched fetched = co_await appender::fetch(context.links, disk, wanted);
+    appender::Fetched fetched =
+        co_await appender::fetch(context.links, disk, wanted, /*follows_survey=*/true);
     for (const auto& [seq, data] : fetched.data) {
       bytes_read += data.size();
       wanted.erase(seq);

@@ -15,6 +15,8 @@ namespace {
 // Longer than any manager waits.
 constexpr Duration kCatchUpPatience = 1min;
 
+Task<Rope> keeping_place(Places::Ref /*place*/, Task<Rope> work) { co_return co_await work; }
+
 Task<> forget_on_loop(Loop& loop, pb::TenantNumbers tenants) {
   for (const uint32_t tenant : tenants.numbers()) loop.context.keys.forget(tenant);
   co_return;
@@ -37,9 +39,15 @@ Dispatch::Dispatch(rpc::Network& network, Loops& loops, std::shared_ptr<Common> 
           }),
      ...);
   };
-  by_disk(control::kAttach, control::kRenewAcceptance, control::kDetach, control::kDisconnect,
-          control::kSnapshot, control::kMapPointers, control::kForgetName, control::kCut,
-          control::kVisitRead, control::kVisitAllocation, cleaner::kClean);
+  by_disk(control::kRenewAcceptance, control::kDetach, control::kDisconnect, control::kSnapshot,
+          control::kMapPointers, control::kForgetName, control::kCut, control::kVisitRead,
+          control::kVisitAllocation, cleaner::kClean);
+  router_.calls[control::kAttach.id] = [this](const Bytes& bytes) {
+    const auto order = rpc::decode<pb::AttachOrder>(bytes);
+    const bool takes_over = order.take_from() != 0 || order.verdict().owner_session() != 0;
+    return keeping_place(common_->places->ref(order.disk(), takes_over),
+                         pass_on(control::kAttach.id, order.disk(), bytes));
+  };
   router_.calls[control::kRequireUnused.id] = [this](const Bytes& bytes) {
     const auto order = rpc::decode<pb::UnusedOrder>(bytes);
     return pass_on(control::kRequireUnused.id, order.snapshot().empty() ? order.disk() : 0, bytes);

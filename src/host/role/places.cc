@@ -32,12 +32,12 @@ void Places::Ref::end_move() const {
   places_->places_.at(disk_).is_moving = false;
 }
 
-Places::Ref Places::ref(DiskId disk) {
+Places::Ref Places::ref(DiskId disk, bool is_for_takeover) {
   const std::lock_guard lock(mutex_);
   Place& place = places_[disk];
   if (place.refs++ == 0) {
-    const auto best = std::ranges::min_element(loops_, {}, [this](const Load& load) {
-      const bool has_room = load.disks < disks_a_loop_ && !load.is_busy;
+    const auto best = std::ranges::min_element(loops_, {}, [&](const Load& load) {
+      const bool has_room = load.disks < (is_for_takeover ? 2 : 1) * disks_a_loop_ && !load.is_busy;
       return std::tuple(load.is_given_up, !has_room, load.is_busy, has_room ? 0 : load.disks);
     });
     place.loop = best - loops_.begin();

@@ -43,7 +43,9 @@ class Places : public std::enable_shared_from_this<Places> {
       : disks_a_loop_(options.disks), loops_(options.most) {}
 
   // A disk with no place gets the first loop that is neither full nor busy, or else the emptiest.
-  Ref ref(DiskId disk);
+  // For a takeover, a loop that has disks may take as many again. Another would first have to
+  // connect to all the nodes, and after the loss of a rack so would one of every host.
+  Ref ref(DiskId disk, bool is_for_takeover = false);
   size_t disks_on(size_t loop);
   void set_busy(size_t loop, bool is_busy);
   // Its thread could not start. What was meant for it goes to the first loop.

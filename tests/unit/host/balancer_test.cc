@@ -59,6 +59,14 @@ TEST_F(Balancing, ThirtyDesktopsBootOnOneLoop) {
   EXPECT_EQ(loops_used(), 1);
 }
 
+TEST_F(Balancing, ALostRacksDesktopsWakeNoLoop) {
+  attach(30);
+  for (DiskId disk = 1000; disk < 1034; ++disk) {
+    EXPECT_EQ(refs.emplace_back(places->ref(disk, /*is_for_takeover=*/true)).loop(), 0);
+  }
+  EXPECT_EQ(places->ref(2000, /*is_for_takeover=*/true).loop(), 1);
+}
+
 TEST_F(Balancing, DesktopsOnASlowMachineStayOnOneLoopWhileItWillDo) {
   attach(30);
   std::ranges::fill(wants, 0.023);
