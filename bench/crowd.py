@@ -32,17 +32,18 @@ def seconds(step: Callable[[], Any]) -> float:
     return round(time.monotonic() - began, 2)
 
 
-def costs(cluster: Cluster, duration: float) -> dict[str, Any]:
+def costs(cluster: Cluster, step: Callable[[], Any]) -> dict[str, Any]:
     pids = {role: [each["pid"] for each in cluster.processes(role).values()] for role in ROLES}
 
     def used() -> dict[int, float]:
         return {pid: procfs.task(pid).cpu_seconds for role in pids for pid in pids[role]}
 
     before = used()
-    time.sleep(duration)
+    duration = seconds(step)
     cores = {pid: round((cpu - before[pid]) / duration, 2) for pid, cpu in used().items()}
     memory = {role: max(procfs.task(pid).resident_bytes for pid in pids[role]) for role in pids}
-    return {role: [[cores[pid] for pid in pids[role]], memory[role] // MIB] for role in pids}
+    return {"seconds": duration} | {
+        role: [[cores[pid] for pid in pids[role]], memory[role] // MIB] for role in pids}
 
 
 class Crowd:
@@ -93,8 +94,8 @@ class Crowd:
         self.cluster.cli("start-without", *names, status=None)
         return self.cluster.cli("host", "ls", status=None).returncode == 0
 
-    def lose_rack(self) -> float:
-        """Returns the seconds until etcd names no host of it as an owner."""
+    def lose_rack(self) -> None:
+        """Waits until etcd names no host of it as an owner."""
         rack = self.options.rack
 
         def moved() -> bool:
@@ -103,11 +104,9 @@ class Crowd:
             return not keys.strip()
 
         assert not moved()
-        began = time.monotonic()
         self.processes.pop(1).kill()
         self.tell("dead", rack)
         wait_until(moved, "failover", self.options.patience)
-        return round(time.monotonic() - began, 2)
 
     def cut_power(self, disks: int) -> dict[str, float]:
         """Times from the start of etcd. The first rack is back, and has no disks."""
@@ -149,19 +148,19 @@ def measure(crowd: Crowd, options: argparse.Namespace) -> Iterator[tuple[str, An
     if not options.idle_only:
         yield "making_and_attaching_s", seconds(lambda: attach_disks(cluster, options.disks))
     time.sleep(options.seconds)
-    yield "idle", costs(cluster, options.seconds)
+    yield "idle", costs(cluster, lambda: time.sleep(options.seconds))
     if options.idle_only:
         return
 
     crowd.tell("destage", DESTAGE_SECONDS)
     time.sleep(options.seconds / 2)
     began, before = time.monotonic(), crowd.tell("destage", DESTAGE_SECONDS)
-    yield "storm", costs(cluster, options.seconds)
+    yield "storm", costs(cluster, lambda: time.sleep(options.seconds))
     commits = crowd.tell("destage", DESTAGE_SECONDS) - before
     yield "commits_per_s", round(commits / (time.monotonic() - began))
     yield "status_s", [seconds(cluster.status) for _ in range(3)]
     yield "clone_2000_s", seconds(lambda: cluster.cli("clone", "golden0@v1", "x", "--count=2000"))
-    yield "rack_failover_s", crowd.lose_rack()
+    yield "rack_failover", costs(cluster, crowd.lose_rack)
     yield "power_cut", crowd.cut_power(options.disks)
 
 

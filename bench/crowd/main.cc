@@ -86,8 +86,8 @@ void begin_epoch(pb::Disk& disk, const pb::ClusterView& view) {
 }
 
 // One that had an owner takes two commits, as a takeover does.
-Task<pb::Attached> take_disk(Host& host, DiskId id) {
-  meta::Reader reader(host.uplink.meta(), meta::Urgency::kUrgent);
+Task<pb::Attached> take_disk(Host& host, DiskId id, pb::Excerpt records = {}) {
+  auto reader = meta::Reader::knowing(host.uplink.meta(), meta::Urgency::kUrgent, records);
   Held held{.disk = (co_await reader.get(meta::disks() / id)).value()};
   pb::Disk& disk = held.disk.record;
   if (disk.owner_session() == host.report.session()) co_return {};
@@ -164,8 +164,9 @@ Task<> be_host(Crowd& crowd, uint64_t number) {
   cluster::Uplink uplink(network, crowd.config.manager_addresses, [&] { return heartbeat; });
   rpc::Router router;
   Host host{report, uplink, {}};
-  router.on(control::kAttach,
-            [&](const pb::AttachOrder& order) { return take_disk(host, order.disk()); });
+  router.on(control::kAttach, [&](const pb::AttachOrder& order) {
+    return take_disk(host, order.disk(), order.records());
+  });
   std::unique_ptr<Listener> listener = crowd.env.listen("127.0.0.1:0");
   pb::Host record;
   record.set_name(report.name());
