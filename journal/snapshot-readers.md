@@ -34,3 +34,6 @@ protected does. Waiting for the reader would have held up the following or the b
 A forking proxy was at first taken for the reader. Its child exits with a restart of the host, so the snapshot could then be removed under a VM. A known proxy now counts as a remote client.
 
 A local reader that closes its broken connection keeps the snapshot until it exits. A drive that is reconnecting has closed its socket too, so ending the attachment then would cut that one off.
+
+No host can end a remote reader's attachment after its own restart, either. Take two runs: in one the reader closes its dead connection, and in the other it stays idle, to read again in a month.
+Neither sends anything that the new process receives, so the host acts alike in both, and promise 4d forbids a removal in the second. Only connections that outlive the host's process would tell them apart, and not after a power cut.

@@ -25,6 +25,8 @@ constexpr Duration kAilingRememberedFor = 30s;
 // one that they still hear.
 constexpr Duration kDealAwaitedIfDown = 2s;
 constexpr Duration kDealAwaitedIfUp = 9s;
+// Drives that stall together, or go on together, are heard of within this time.
+constexpr Duration kStallsHeardWithin = 600ms;
 
 std::vector<NodeId> nodes_in(const LogSet& members) {
   std::vector<NodeId> nodes;
@@ -37,6 +39,15 @@ std::vector<NodeId> nodes_in(const LogSet& members) {
 bool is_last_resort(const pb::NodeView& view, const std::vector<NodeId>& hand) {
   return view.ailment() == pb::STALLED ||
          (view.node().draining() && !absl::c_linear_search(hand, view.node().id()));
+}
+
+bool is_stalled(const pb::NodeView* view) {
+  return view != nullptr && view->up() && view->ailment() == pb::STALLED;
+}
+
+bool are_all_stalled(const pb::ClusterView& view) {
+  return std::ranges::all_of(
+      view.nodes(), [](const pb::NodeView& each) { return !each.up() || is_stalled(&each); });
 }
 
 // Links fail singly, but fill together.
@@ -200,7 +211,14 @@ Links::Roll Links::call_roll() const {
 // A silent member may answer again, and if not the managers know best what should replace it.
 bool Links::awaits_managers(const Roll& roll) {
   const Time now = env().now();
-  silent_since_ = roll.silent.empty() ? kNever : std::min(silent_since_, now);
+  const bool has_stalled = std::ranges::any_of(log_set_, [this](const pb::Member& each) {
+    return is_stalled(directory().node(each.node()));
+  });
+  const bool stalls_alone = has_stalled && !are_all_stalled(directory().view());
+  silent_since_ = roll.silent.empty() && !stalls_alone ? kNever : std::min(silent_since_, now);
+  // If every node has stalled, a move gains nothing, and its commits wait for those same drives.
+  if (has_stalled && roll.answering == log_set_.size() && has_log_set())
+    return !stalls_alone || now < silent_since_ + kStallsHeardWithin;
   if (roll.silent.empty() || is_asked_ || roll.restarted > 0 || roll.answering < copies())
     return false;
   return std::ranges::all_of(roll.silent, [&](NodeId node) {

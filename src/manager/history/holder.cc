@@ -14,6 +14,9 @@ constexpr Duration kHolderTimeout = 2s;
 constexpr Duration kHolderCheckInterval = 2s;
 constexpr Duration kHolderRetryPause = 50ms;
 constexpr Duration kFailingHolderPause = 200ms;
+// Whoever has waited for a slow write mostly commits again at once. Without this pause that would
+// just miss the next write, and wait for two.
+constexpr Duration kGathering = 400ms;
 // To count a range's keys, etcd goes through all that follow.
 constexpr uint32_t kKeysReadAtOnce = 4000;
 
@@ -107,6 +110,11 @@ Task<> Holder::follow(pb::Sight from) {
       trouble_.clear();
     }
     source_.on_change();
+    if (const Revision late = std::exchange(late_write_, 0); late != 0 && revision_ >= late) {
+      co_await env_.sleep(kGathering);
+      if (source_.feed.covers(source_.wanted - 1))
+        co_await attempt(source_.feed.after(source_.wanted - 1));
+    }
     while (source_.wanted <= revision_) {
       if (co_await source_.wanted_more.wait_until(env_.now() + kHolderCheckInterval)) continue;
       const pb::HistoryState state = co_await call(cluster::kDescribeHistory, {});
@@ -128,7 +136,10 @@ Task<> Holder::follow(pb::Sight from) {
       continue;
     }
     if (append) from = append->sight();
-    co_await call(cluster::kAppendHistory, unwrap(std::move(append)));
+    const Time deadline = env_.now() + kHolderTimeout;
+    const auto written = co_await attempt(call(cluster::kAppendHistory, unwrap(std::move(append))));
+    if (!written && env_.now() >= deadline) late_write_ = from.revision();
+    unwrap(written);
   }
 }
 

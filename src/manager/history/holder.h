@@ -60,6 +60,7 @@ class Holder {
   Env& env_;
   pb::Node node_;
   Revision revision_ = 0;
+  Revision late_write_ = 0;  // that an append was to bring which has timed out
   bool is_current_ = false;
   bool is_failing_ = false;
   bool answers_ = true;

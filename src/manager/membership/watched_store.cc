@@ -114,18 +114,19 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && !refutes) {
     sight.set_revision(reply->revision());
-    Result<bool> copied = false;
-    if (waits) copied = co_await attempt(await_copy(sight, needs_copy));
     // A repeat need wait only for the copy of it that was applied. Slow nodes always lag.
-    if (!copied && !reply->applied() && stamp != 0) {
-      meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
-      const std::optional<pb::Entry> entry = (co_await reader.get_entries({stamped})).front();
-      if (entry && meta::commit_of(*entry) == stamp) {
-        sight.set_revision(entry->revision());
-        copied = co_await await_copy(sight, needs_copy);
+    if (waits && !reply->applied() && stamp != 0) {
+      pb::ReadRequest first_put;
+      first_put.set_urgent(true);
+      first_put.set_revision(reply->revision());
+      first_put.add_ranges()->set_begin(stamped);
+      const Result<pb::ReadReply> found = co_await attempt(read_through_follower(first_put));
+      if (found && !found->results(0).entries().empty() &&
+          meta::commit_of(found->results(0).entries(0)) == stamp) {
+        sight.set_revision(found->results(0).entries(0).revision());
       }
     }
-    const bool has_copy = unwrap(copied);
+    const bool has_copy = waits && co_await await_copy(sight, needs_copy);
     if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);
@@ -261,7 +262,8 @@ Task<bool> WatchedStore::has_displaced_a_cluster(const Found& found) {
                 [this](const auto& each) { return each.second < env_.now() - kPoolRemembered; });
   if (pools_heard_.size() == pools_heard_.count(found.cluster.record.id())) co_return false;
   meta::Reader reader({env_, store_, 0s}, meta::Urgency::kUrgent);
-  co_return (co_await reader.list(meta::nodes())).empty();
+  const bool has_node = !(co_await reader.list(meta::nodes())).empty();
+  co_return !has_node;
 }
 
 // `sights` are from before `found` was read.

@@ -1,7 +1,5 @@
 // Pools that are slow, but do write, beside logs that are quick. An opening waits for the nodes'
 // copy of the metadata, which is in the pools.
-#include <ranges>
-
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/known_bug.h"
@@ -84,11 +82,10 @@ class PoolsOfTenSeconds : public SlowPools {
   void TestBody() override {}
 };
 
-// It holds on some seeds, and any change of timing chooses others.
-TEST(SlowPoolsOnEverySeed, ShouldDelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
-  const auto opens = [](int seed) { return PoolsOfTenSeconds(seed).opens_in_time(); };
-  expect_to_fail("an opening waits for a few writes of the pools",
-                 std::ranges::all_of(std::views::iota(1, 65), opens));
+// Whether a commit just misses a write of the copy is a matter of timing.
+TEST(SlowPoolsOnEverySeed, DelayItNoMoreWhenAWriteOutlastsTheManagersPatience) {
+  for (int seed = 1; seed <= 64; ++seed)
+    EXPECT_TRUE(PoolsOfTenSeconds(seed).opens_in_time()) << seed;
 }
 
 // Its leaving takes commits too, and so does the next opening.
