@@ -12,6 +12,9 @@ constexpr Duration kLeastPatience = 2ms;
 // On a slow link, a read that waited for the round before its own would take twice as long.
 constexpr Duration kRoundsOverlapAfter = 20ms;
 constexpr int kRoundsInFlight = 6;  // at most, since they take the link from writes
+// Rounds also overlap if even a log's quickest answer takes twice this. That time is distance,
+// which more rounds do not lengthen, as they would a queue.
+constexpr Duration kBetweenRounds = 250us;
 
 }  // namespace
 
@@ -28,33 +31,46 @@ Confirmations::~Confirmations() { network_.notices().notices.erase(log::kConfirm
 Task<> Confirmations::run() {
   Env& env = network_.env();
   for (bool was_late = false;;) {
-    while (waiting_.empty()) co_await due_.wait();
+    while (waiting_.empty() && rounds_.empty()) co_await changed_.wait();
     const Time now = env.now();
-    begin_round(now, was_late);
     const Duration usual = hedging_.usual();
     const Duration overlap_after = std::max(kRoundsOverlapAfter, usual / kRoundsInFlight);
     const Duration patience = std::clamp(4 * usual, kLeastPatience, overlap_after);
-    if (!unconfirmed_.empty()) co_await confirmed_.wait_until(now + patience);
+    const bool is_overdue = !rounds_.empty() && now >= rounds_.front().began + patience;
     // Such a round is not late, and asking again would only fill the link further.
-    if (usual > patience) unconfirmed_.clear();
-    const bool was_of_all = std::exchange(was_late, !unconfirmed_.empty());
-    if (was_late) end_late_round(env.now(), was_of_all);
+    if (is_overdue && usual <= patience) {
+      was_late = true;
+      end_late_rounds(now);
+    } else if (is_overdue) {
+      rounds_.erase(rounds_.begin());
+    }
+    const auto next_round_at = [&] {
+      if (waiting_.empty()) return kNever;
+      if (rounds_.empty()) return now;
+      if (at_once_ == 1) return kNever;
+      return rounds_.back().began + std::max(usual / at_once_, kBetweenRounds);
+    };
+    if (next_round_at() <= now) begin_round(now, std::exchange(was_late, false));
+    if (rounds_.empty()) continue;
+    co_await changed_.wait_until(std::min(next_round_at(), rounds_.front().began + patience));
   }
 }
 
 void Confirmations::begin_round(Time now, bool of_all) {
-  round_ = links_.number_renewal();
+  Round round{.number = links_.number_renewal(), .began = now, .is_of_all = of_all};
   std::ranges::sort(waiting_);
   waiting_.erase(std::ranges::unique(waiting_).begin(), waiting_.end());
   for (const DiskId disk : waiting_) {
-    if (add_to_round(disk, now, of_all)) unconfirmed_.push_back(disk);
+    if (add_to_round(disk, now, of_all)) round.unconfirmed.push_back(disk);
   }
   waiting_.clear();
+  Duration distance{};
   for (auto& [node, log] : logs_) {
     if (log.next.disks.empty()) continue;
-    log.asked = round_;
+    round.asked.push_back(node);
+    distance = std::max(distance, log.quickest.value_or(0ns));
     log.next.head = {.asker = id_,
-                     .renewal = round_,
+                     .renewal = round.number,
                      .asked_at_ns = now.time_since_epoch().count(),
                      .node = node,
                      .polls = network_.env().polls_until() > now};
@@ -65,6 +81,8 @@ void Confirmations::begin_round(Time now, bool of_all) {
     }
     log.next.disks.erase(log.next.disks.begin(), log.next.disks.end());
   }
+  at_once_ = std::clamp<int64_t>(distance / kBetweenRounds, 1, kRoundsInFlight);
+  if (!round.unconfirmed.empty()) rounds_.push_back(std::move(round));
 }
 
 Task<> Confirmations::call(std::shared_ptr<NodeLink> link, log::Confirmation asked) {
@@ -100,15 +118,20 @@ bool Confirmations::add_to_round(DiskId disk, Time now, bool of_all) {
   return asked >= copies;
 }
 
-// If no log has answered, the delay is probably this host's own.
-void Confirmations::end_late_round(Time now, bool was_of_all) {
+// The first is late, and those behind it have gone the same way. If no log has answered, the delay
+// is probably this host's own.
+void Confirmations::end_late_rounds(Time now) {
   probe("appender.confirmation_late");
-  for (auto& [node, log] : logs_) {
-    if (answered_ == round_ && log.asked == round_ && log.answered < round_)
-      log.standing.failed(now);
+  const Round& late = rounds_.front();
+  for (const NodeId node : late.asked) {
+    Log& log = logs_[node];
+    if (answered_ >= late.number && log.answered < late.number) log.standing.failed(now);
   }
-  if (!was_of_all) waiting_.insert(waiting_.end(), unconfirmed_.begin(), unconfirmed_.end());
-  unconfirmed_.clear();
+  for (const Round& round : rounds_) {
+    if (round.is_of_all) continue;
+    waiting_.insert(waiting_.end(), round.unconfirmed.begin(), round.unconfirmed.end());
+  }
+  rounds_.clear();
 }
 
 void Confirmations::on_answer(const log::Confirmation& answer) {
@@ -128,17 +151,23 @@ void Confirmations::on_answer(const log::Confirmation& answer) {
       holder->on_lease(*link, lease);
     }
   }
-  std::erase_if(unconfirmed_, [this](DiskId disk) {
-    const auto found = links_.holders().find(disk);
-    return found == links_.holders().end() || found->second->is_granted(round_);
-  });
-  if (unconfirmed_.empty()) confirmed_.notify_all();
+  for (Round& round : rounds_) {
+    const auto confirmed = std::ranges::remove_if(round.unconfirmed, [&](DiskId disk) {
+      const auto found = links_.holders().find(disk);
+      return found == links_.holders().end() || found->second->is_granted(round.number);
+    });
+    round.unconfirmed.erase(confirmed.begin(), confirmed.end());
+  }
+  if (std::erase_if(rounds_, [](const Round& round) { return round.unconfirmed.empty(); }) > 0) {
+    changed_.notify_all();
+  }
 }
 
 void Confirmations::note_time(Log& log, const log::Confirmation::Head& head) {
   const Time now = network_.env().now();
   const Duration took = now - Time(Duration(head.asked_at_ns));
   log.answered = head.renewal;
+  log.quickest = std::min(log.quickest.value_or(took), took);
   if (head.renewal > answered_) {
     answered_ = head.renewal;
     first_took_ = took;

@@ -97,6 +97,27 @@ TEST_P(Confirming, TheReadsOfManyDisksShareANotice) {
   EXPECT_LE(notices[first], 2);
 }
 
+TEST_P(Confirming, AReadWaitsForOneRoundTripToLogsThatAreFarAway) {
+  wires.latency = {2ms, 2ms};
+  host(0).kill();
+  world.run_for(10s);
+  attach(1, /*force=*/true);
+  const std::unique_ptr<Client> far = open(1);
+  for (int i = 0; i < 100; ++i) far->read(0);
+  const Duration began = world.now();
+  far->read(0);
+  const Duration alone = world.now() - began;
+
+  const Client::Ticket ahead = far->send_read(0);
+  world.run_for(1ms);
+  EXPECT_TRUE(far->succeeds(far->send_read(0), alone + 500us));
+  EXPECT_TRUE(far->has_succeeded(ahead));
+
+  count_notices();
+  for (int i = 0; i < 400; ++i, world.run_for(100us)) far->send_read(0);
+  for (const auto& [log, count] : notices) EXPECT_LE(count, 62) << "six in a round trip";
+}
+
 TEST_P(Confirming, ASilentLogDelaysFewReads) {
   const ProbeCount late("appender.confirmation_late");
   first->process.pause();
