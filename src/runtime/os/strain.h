@@ -20,6 +20,8 @@ class Strain {
  private:
   Time since_;
   Duration worked_before_{};
+  Duration term_{};  // of the latest help
+  Time helped_until_;
   size_t least_helped_ = SIZE_MAX;
 };
 

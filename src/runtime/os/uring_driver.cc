@@ -50,6 +50,12 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
     if (receive_ == Receive::kNone && wants_to_receive()) start_receive();
   }
 
+  // Less is copied in about the time that it takes to wake a worker, and most of a boot's replies
+  // are just under this.
+  bool suits_a_worker(size_t bytes) const {
+    return bytes >= 160 * kKiB && strain_.wants_help_with(bytes);
+  }
+
   bool is_receiving() const override { return receive_ != Receive::kNone; }
 
   void start_send() {
@@ -61,7 +67,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
       } else {
         io_uring_prep_sendmsg(entry, fd(), &offer, MSG_NOSIGNAL);
       }
-      if (strain_.wants_help_with(outbox_.offered())) entry->flags |= IOSQE_ASYNC;
+      if (suits_a_worker(outbox_.offered())) entry->flags |= IOSQE_ASYNC;
     });
   }
 
@@ -74,7 +80,7 @@ class UringSocket final : public Socket, public std::enable_shared_from_this<Uri
         const std::span<uint8_t> gap = inbox_.open_gap();
         io_uring_prep_recv(entry, fd(), gap.data(), gap.size(), 0);
         // A unix socket holds about 200 KB, and its sender would wait for two wake-ups each time.
-        if (strain_.wants_help_with(gap.size()) && !is_unix_) entry->flags |= IOSQE_ASYNC;
+        if (suits_a_worker(gap.size()) && !is_unix_) entry->flags |= IOSQE_ASYNC;
         return;
       }
       if (small_reads_left_ > 0) {

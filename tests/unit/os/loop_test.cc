@@ -213,6 +213,13 @@ TEST(Strains, BeginWithMostOfACoreAndEndWithLittle) {
   EXPECT_FALSE(strain.wants_help_with(kBlockBytes));
   EXPECT_TRUE(helped_after(20ms, 50ms));
   EXPECT_FALSE(helped_after(0ms, 1s));
+
+  // One burst does not earn a loop that is half busy help for good, but a steady need does.
+  EXPECT_FALSE(helped_after(0ms, 1s));
+  EXPECT_TRUE(helped_after(20ms, 20ms));
+  EXPECT_FALSE(helped_after(30ms, 80ms));
+  EXPECT_TRUE(helped_after(20ms, 20ms));
+  EXPECT_TRUE(helped_after(30ms, 80ms));
 }
 
 LOOP_TEST(Timers, FireAfterOthersWereWithdrawn) {
