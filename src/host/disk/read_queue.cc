@@ -88,8 +88,16 @@ bool ReadQueue::try_add(uint64_t offset, uint32_t length, nbd::Ticket ticket) {
 }
 
 // Other clones may want any block of an image, and of whatever else lies under a clone's own layer.
-pool::Favour ReadQueue::favour_for(const Read& read, pool::Favour by_cache) const {
-  if (by_cache == pool::Favour::kYes || gathering_count_ < kMissesOfAFlood) return by_cache;
+pool::Favour ReadQueue::favour_for(const Read& read, pool::Favour by_cache) {
+  // A flood's reads are answered in batches, after each of which few are left.
+  if (gathering_count_ >= kMissesOfAFlood) {
+    flood_left_ = kMissesOfAFlood;
+  } else if (flood_left_ == 0) {
+    return by_cache;
+  } else {
+    --flood_left_;
+  }
+  if (by_cache == pool::Favour::kYes) return by_cache;
   const pb::Disk& disk = disk_.record();
   const bool is_own =
       disk.origin_layer() == 0 || std::ranges::all_of(read.extents, [&](const map::Extent& extent) {

@@ -24,7 +24,7 @@ class ReadQueue {
   using Owned = std::unique_ptr<Read>;
 
   static Owned take_first(Link& list);
-  pool::Favour favour_for(const Read& read, pool::Favour by_cache) const;
+  pool::Favour favour_for(const Read& read, pool::Favour by_cache);
   void on_gathered(Owned read);
   Task<> read_slowly(Owned read, std::optional<pool::Favour> favour);
   void conclude(Owned read);
@@ -35,6 +35,7 @@ class ReadQueue {
   Link gathering_;
   Link unconfirmed_;
   size_t gathering_count_ = 0;
+  size_t flood_left_ = 0;                // misses that still count as part of one
   uint64_t least_renewal_ = UINT64_MAX;  // of the unconfirmed
   Condition has_unconfirmed_;
   TaskGroup tasks_;
