@@ -39,6 +39,7 @@ void Clone::note_read(map::BlockRange range) {
   if (!boot_ && (!std::exchange(has_read_, true) || range.first == 0)) begin_boot();
   if (!boot_) return;
   boot_->note_read(range);
+  if (image_->clones > 1) library_.loan.note_read();
   const bool was_spent = image_->allowance.left() <= 0;
   image_->allowance.note_read(range);
   if (was_spent) wake_warmer();
@@ -60,6 +61,7 @@ void Clone::wake_warmer() {
 
 pool::Favour Clone::note_miss(map::BlockRange range) {
   if (!boot_ || (!image_->is_image() && image_->clones < 2)) return pool::Favour::kNo;
+  if (image_->clones > 1) library_.loan.note_miss();
   if (const std::optional<uint32_t> place = image_->wanted().place_of(range.first);
       place && !image_->whole) {
     // One stray read says nothing of where the boot has got to.

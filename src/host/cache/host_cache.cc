@@ -22,6 +22,7 @@ void HostCache::start(Options options) {
   tasks_.spawn(library_.follow_records());
   tasks_.spawn(library_.ask_managers(std::move(options.managers)));
   tasks_.spawn(warmer_.run());
+  if (options.spare_memory) tasks_.spawn(library_.loan.run(std::move(options.spare_memory)));
 }
 
 Task<> HostCache::open_late_file(LatePlace late) {
@@ -71,7 +72,8 @@ pb::CacheReport HostCache::report() const {
   report.set_from_hosts_bytes(library_.taken_blocks * kBlockBytes);
   report.set_to_hosts_bytes(library_.given_blocks * kBlockBytes);
   report.set_memory_bytes(library_.pool.cache().held_bytes());
-  report.set_memory_capacity_bytes(library_.pool.cache().capacity_bytes());
+  report.set_memory_capacity_bytes(library_.pool.cache().capacity_bytes() +
+                                   library_.pool.cache().borrowed_bytes());
   if (library_.file) {
     report.set_file_bytes(library_.file->held_bytes());
     report.set_file_capacity_bytes(library_.file->capacity_bytes());

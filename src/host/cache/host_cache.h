@@ -19,7 +19,8 @@ struct Options {
   std::vector<std::string> managers;
   std::string path;  // of a file or a block device; empty for none
   uint64_t file_bytes = 0;
-  LatePlace late{};  // if set, it replaces those two
+  LatePlace late{};            // if set, it replaces those two
+  SpareMemory spare_memory{};  // if not set, memory borrows none
 };
 
 // One ownership of a disk.

@@ -9,6 +9,7 @@
 #include "host/cache/cache_file.h"
 #include "host/cache/guest_activity.h"
 #include "host/cache/image.h"
+#include "host/cache/loan.h"
 #include "host/cache/recent_shares.h"
 #include "protocol/admin/client.h"
 #include "protocol/images/catalogue.h"
@@ -65,6 +66,7 @@ struct Library {
   bool file_expected = false;
   bool favours_outdated = false;  // memory may favour blocks that are in no boot set
   GuestActivity guest_activity{env};
+  Loan loan{env, pool.cache()};
   int recorders = 0;
   Semaphore sharing;  // held while a share is fetched for a swarm
   RecentShares shares;

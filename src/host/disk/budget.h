@@ -34,6 +34,8 @@ struct Budget {
 
   // What a storm takes of the shares that are not for blocks.
   uint64_t heap() const { return std::min(tails / 2, 256 * kMiB); }
+  // What the cache of blocks never borrows: room for the rest to grow until the cache gives way.
+  uint64_t unlent() const { return requests / 2; }
   uint64_t destaging() const { return 2 * batch; }
   // Records on their way from the logs for guests' reads. It comes out of the slack.
   uint64_t fetching() const { return cleaning; }

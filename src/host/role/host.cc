@@ -136,7 +136,7 @@ class Host {
     first_.exports.readers().start();
     if (options_.commit_memory) context_.pool.cache().commit_memory();
     first_.cache->start({uplink_.manager_addresses(), options_.cache_path, options_.cache_bytes,
-                         options_.late_cache});
+                         options_.late_cache, options_.spare_memory});
     is_registered_ = true;
     registered_.notify_all();
     first_.serve(std::move(clients), dispatch_);

@@ -26,6 +26,7 @@ struct Options {
   nbd::StartTls start_tls;  // with that key
   uint64_t memory_bytes = kGiB;
   bool commit_memory = false;  // at the start, and not as the cache fills
+  cache::SpareMemory spare_memory{};
   // A read waits for lease renewals that were sent after it came, so it is fresh even if this
   // machine's clock has stood still. Off, a cached read saves a round trip to the logs. See
   // journal/bugs/a-host-whose-clock-stood-still-reads-old-bytes.md.

@@ -1,5 +1,5 @@
-// The memory of an ExtentCache: slabs of blocks, each made once and then reused for good. Any
-// thread may take them, one thread at a time.
+// The memory of an ExtentCache: slabs of blocks, each made once and then reused for good,
+// unless it is borrowed. Any thread may take them, one thread at a time.
 //
 // The first touch of a page is dear, most of all on a virtual machine. So a worker makes and
 // touches slabs a little ahead of their use, and an arena that is not used takes no memory. Or, if
@@ -37,7 +37,8 @@ struct Slab {
     uint64_t used_at = 0;
   };
 
-  Slab(uint32_t blocks, Keeps kind);
+  // In a part of `pages`, or in pages of its own if that is empty.
+  Slab(uint32_t blocks, Keeps kind, const Bytes& pages = {});
 
   uint32_t filled() const { return extents.empty() ? 0 : extents.back().at + extents.back().count; }
   // How many more blocks it can take, whatever their sizes.
@@ -72,12 +73,19 @@ class Arena {
   // Those that have been taken. They never move.
   const std::vector<std::unique_ptr<Slab>>& slabs() const { return slabs_; }
 
-  // An empty slab. There must be fewer than most_slabs().
+  bool can_take() const { return slabs_.size() < limit_; }
+  // An empty slab.
   Slab& take();
+  // What it has beyond its capacity, in slabs that are taken or not.
+  uint64_t borrowed_bytes() const;
+  // Says how many of the slabs that have been taken must go back. They are the last.
+  size_t borrow_at_most(uint64_t bytes);
+  std::unique_ptr<Slab> give_back();
   // Has the worker make all the rest.
   void commit();
 
  private:
+  size_t slabs_of_a_job() const;
   bool wants_spares() const;
   void start_maker();
   bool keep_spares(std::span<std::unique_ptr<Slab>> made);
@@ -85,9 +93,11 @@ class Arena {
 
   Env& env_;
   Keeps keeps_;
+  bool is_large_;  // its worker makes slabs of huge pages
   uint32_t slab_blocks_;
   size_t most_slabs_;
-  mutable Mutex mutex_;  // between the maker and whoever takes
+  size_t limit_ = most_slabs_;  // with those that it may borrow
+  mutable Mutex mutex_;         // between the maker and whoever takes
   bool committed_ = false;
   bool is_making_ = false;
   std::vector<std::unique_ptr<Slab>> slabs_;

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kRingShare = 10;
 constexpr uint32_t kGhostBlocks = 32;
 constexpr size_t kSlabsTried = 4;
+constexpr size_t kSlabsGivenBackAtOnce = 16;
 // Searches that find no room look at this many extents for each block that is read.
 constexpr size_t kExtentsSearchedForABlock = 16;
 // A favoured block must not be turned away while there is much that it could displace.
@@ -29,8 +30,20 @@ ExtentCache::ExtentCache(Env& env, uint64_t capacity_bytes, Check check, Keeps k
     : arena_(env, capacity_bytes, keeps),
       check_(check),
       keeps_(keeps),
-      ring_slabs_(ceil_div(arena_.most_slabs(), kRingShare)),
-      main_slabs_(arena_.most_slabs() - ring_slabs_) {}
+      main_slabs_(arena_.most_slabs() - ceil_div(arena_.most_slabs(), kRingShare)) {}
+
+bool ExtentCache::borrow_at_most(uint64_t bytes) {
+  std::vector<std::unique_ptr<Slab>> given_back;  // to be unmapped without the lock
+  const std::lock_guard lock(mutex_);
+  const size_t excess = arena_.borrow_at_most(bytes);
+  while (given_back.size() < std::min(excess, kSlabsGivenBackAtOnce)) {
+    Slab& slab = *arena_.slabs().back();
+    empty(slab);
+    if (ring_open_ == &slab) ring_open_ = nullptr;
+    given_back.push_back(arena_.give_back());
+  }
+  return given_back.size() == excess;
+}
 
 uint64_t ExtentCache::held_bytes() const {
   const std::lock_guard lock(mutex_);
@@ -199,14 +212,20 @@ Slab* ExtentCache::place_for(const Claim& claim) {
 
 Slab* ExtentCache::place_in_ring() {
   if (ring_open_ != nullptr && ring_open_->room() > 0) return ring_open_;
-  if (arena_.slabs().size() < arena_.most_slabs()) return ring_open_ = &arena_.take();
-  for (size_t left = std::min(ring_slabs_, kSlabsTried); left > 0; --left) {
-    Slab& slab = *arena_.slabs()[main_slabs_ + ring_hand_++ % ring_slabs_];
+  if (arena_.can_take()) return ring_open_ = &arena_.take();
+  const size_t ring_slabs = arena_.slabs().size() - main_slabs_;
+  for (size_t left = std::min(ring_slabs, kSlabsTried); left > 0; --left) {
+    if (ring_hand_ >= ring_slabs) ring_hand_ = 0;
+    Slab& slab = *arena_.slabs()[main_slabs_ + ring_hand_++];
     if (slab.is_lent()) continue;
-    thin(slab, [](const Slab::Extent& /*extent*/) { return true; });
+    empty(slab);
     return ring_open_ = &slab;
   }
   return nullptr;
+}
+
+void ExtentCache::empty(Slab& slab) {
+  thin(slab, [](const Slab::Extent& /*extent*/) { return true; });
 }
 
 bool ExtentCache::yields(const Slab::Extent& extent, const Claim& claim) const {

@@ -3,7 +3,8 @@
 //
 // Once it is full, a newcomer waits in a small ring, and the rest of the cache is left alone. It
 // gets in when it comes back in under half the time for which something there has been idle. So a
-// scan displaces nothing, and a loop that is larger than the cache hits in proportion.
+// scan displaces nothing, and a loop that is larger than the cache hits in proportion. Memory
+// that it borrows lengthens the ring.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,6 +29,10 @@ class ExtentCache {
 
   // Takes all its memory now, in the background.
   void commit_memory() { arena_.commit(); }
+  // It takes that much beyond its capacity, as it needs it. False if it must be called again, since
+  // it gives back only a little at a time.
+  bool borrow_at_most(uint64_t bytes);
+  uint64_t borrowed_bytes() const { return arena_.borrowed_bytes(); }
 
   // Appends the blocks from `address` up to the first that it lacks, and says how many. For as long
   // as they are held, the slabs that they lie in take no other blocks' place. A block that fails
@@ -92,6 +97,7 @@ class ExtentCache {
   Slab* place_in_ring();
   bool yields(const Slab::Extent& extent, const Claim& claim) const;
   void thin(Slab& slab, absl::FunctionRef<bool(const Slab::Extent&)> leaves);
+  void empty(Slab& slab);
   void drop(const Slab& slab, Slab::Extent& extent);
   void count_out(const Slab& slab, Slab::Extent& extent);
   Slab::Ghost* ghost(Address address, uint32_t& fingerprint);
@@ -103,8 +109,7 @@ class ExtentCache {
   std::atomic<bool> is_full_ = false;
   mutable Mutex mutex_;  // guards the rest, and the slabs that have been taken
   absl::flat_hash_map<SegmentId, Entries, Hash> segments_;
-  size_t ring_slabs_;  // the arena's last
-  size_t main_slabs_;  // its first
+  size_t main_slabs_;  // the arena's first; the others are the ring
   size_t main_hand_ = 0;
   size_t ring_hand_ = 0;
   std::array<uint64_t, 2> next_search_at_{};  // by the clock: for other blocks, and favoured ones

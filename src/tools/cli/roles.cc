@@ -117,9 +117,12 @@ Task<> serve_host(rpc::Network& network, host::Options options) {
   const Promise<> stop;
   TaskGroup tasks(network.env());
   tasks.spawn(relay(stop_request(network.env()), stop));
-  if (options.commit_memory) {
-    tasks.spawn(os::commit_heap(network.env(), disk::Budget(options.memory_bytes).heap()));
-  }
+  const disk::Budget budget(options.memory_bytes);
+  if (options.commit_memory) tasks.spawn(os::commit_heap(network.env(), budget.heap()));
+  options.spare_memory = [most = static_cast<int64_t>(options.memory_bytes - budget.unlent())] {
+    const auto resident = static_cast<int64_t>(os::resident_bytes_of(getpid()));
+    return resident == 0 ? -most : most - resident;
+  };
   co_await host::serve(network, std::move(options), stop);
 }
 

@@ -246,6 +246,10 @@ Task<> Cluster::run_role(Member& member) {
         if (!world_.random().chance(plan_.restlessness)) return std::nullopt;
         return world_.random().below(1 + plan_.more_loops);
       };
+      // The rest of its memory comes and goes too.
+      options.spare_memory = [this] {
+        return static_cast<int64_t>(world_.random().below(2 * kMiB) - kMiB);
+      };
     }
     co_await host::serve(network, std::move(options), member.stop);
   } else {

@@ -175,6 +175,42 @@ TEST_F(ExtentCacheTest, FavouredBlocksThatFindNoRoomSeldomSearchForIt) {
   EXPECT_LT(searches(), 20);
 }
 
+TEST_F(ExtentCacheTest, BorrowedMemoryHoldsWhatALeaderHasReadAndGoesBackWhileItIsLent) {
+  pass(0, 4000, Favour::kYes);
+  EXPECT_TRUE(cache.borrow_at_most(16 * kMiB));
+  for (uint32_t first = 10'000; first < 30'000; first += 2000) {
+    pass(first + 1000, 2000, Favour::kYes);
+    EXPECT_EQ(pass(first + 1000, 2000, Favour::kYes), 1);
+  }
+  world.run_for(1s);
+  EXPECT_GT(cache.held_bytes(), 24 * kMiB);
+  EXPECT_LE(cache.borrowed_bytes(), 16 * kMiB);
+
+  std::vector<SealedRuns> loans(1000);
+  for (uint32_t i = 0; i < 1000; ++i) cache.find(place_of(27'000 + 4 * i), 4, loans[i]);
+  EXPECT_FALSE(cache.borrow_at_most(0));
+  while (!cache.borrow_at_most(0)) pass(40'000, 100);
+  pass(50'000, 4000);
+  EXPECT_EQ(cache.borrowed_bytes(), 0);
+  EXPECT_LE(cache.held_bytes(), 16 * kMiB);
+  for (uint32_t i = 0; i < 1000; ++i) expect_blocks(loans[i], 27'000 + 4 * i, 4);
+  EXPECT_EQ(pass(0, 3000), 1);
+}
+
+TEST(Arena, SlabsOfOneHugePageAreLentAndFilledApart) {
+  sim::World world;
+  for (const Keeps keeps : {Keeps::kPlain, Keeps::kAny}) {
+    Arena arena(world.process("host").env(), 64 * kMiB, keeps);
+    for (uint32_t i = 0; i < 40; ++i, world.run_for(1s))
+      arena.take().put(0, run_at(place_of(64 * i), arena.slab_blocks()));
+    const SealedRun loan = arena.slabs()[30]->lend(0, 1);
+    for (uint32_t i = 0; i < 40; ++i) {
+      EXPECT_EQ(arena.slabs()[i]->is_lent(), i == 30);
+      expect_blocks({arena.slabs()[i]->lend(0, arena.slab_blocks())}, 64 * i, arena.slab_blocks());
+    }
+  }
+}
+
 TEST(Arena, MakesAllItsSlabsAheadOnlyIfItIsToldTo) {
   sim::World world;
   Arena arena(world.process("host").env(), 16 * kMiB);
