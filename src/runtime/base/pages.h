@@ -16,13 +16,4 @@ inline Bytes allocate_pages(size_t size) {
   return Bytes::borrow({static_cast<uint8_t*>(data), size}, [data, size] { munmap(data, size); });
 }
 
-inline constexpr size_t kHugePageBytes = 2 * kMiB;
-
-// It takes one fault and one entry of the TLB, if the kernel aligns it and has such a page to give.
-inline Bytes allocate_huge_page() {
-  Bytes page = allocate_pages(kHugePageBytes);
-  madvise(page.mutable_data(), page.size(), MADV_HUGEPAGE);
-  return page;
-}
-
 }  // namespace millpond

@@ -15,9 +15,6 @@ constexpr uint64_t kFewestSlabBlocks = 4;
 constexpr uint64_t kSlabsOfASmallArena = 32;
 constexpr size_t kSlabsForEachJob = 4;
 constexpr size_t kMostSpares = 64;
-constexpr uint64_t kLeastLargeBytes = 64 * kMiB;
-constexpr size_t kSlabsOfAHugePage = 8;
-constexpr size_t kLargeSlabBytes = kHugePageBytes / kSlabsOfAHugePage;
 
 constexpr uint64_t most_bytes(Keeps keeps) {
   return keeps == Keeps::kAny ? kMostStoredBytes : kBlockBytes;
@@ -30,16 +27,6 @@ constexpr uint64_t cost_of_block(Keeps keeps) {
   return most_bytes(keeps) + slots_for(1, keeps) * kBookkeepingBytes;
 }
 
-uint32_t blocks_of_slab(uint64_t capacity_bytes, Keeps keeps) {
-  if (capacity_bytes < kLeastLargeBytes) {
-    return std::clamp(capacity_bytes / cost_of_block(keeps) / kSlabsOfASmallArena,
-                      kFewestSlabBlocks, kMostSlabBlocks);
-  }
-  const size_t with_seals =
-      most_bytes(keeps) + slots_for(1, keeps) * (sizeof(Seal) + sizeof(uint32_t));
-  return (kLargeSlabBytes - sizeof(uint32_t)) / with_seals;
-}
-
 // Within a slab's memory.
 size_t seal_at(const Slab& slab, uint32_t at) {
   return slab.capacity * most_bytes(slab.keeps) + at * sizeof(Seal);
@@ -49,25 +36,12 @@ size_t bound_at(const Slab& slab, uint32_t at) {
          (slab.keeps == Keeps::kAny ? at * sizeof(uint32_t) : 0);
 }
 
-std::vector<std::unique_ptr<Slab>> make_slabs(size_t count, uint32_t blocks, Keeps keeps,
-                                              bool of_huge_page) {
-  const Bytes page = of_huge_page ? allocate_huge_page() : Bytes();
-  std::vector<std::unique_ptr<Slab>> slabs(count);
-  for (size_t i = 0; i < count; ++i) {
-    slabs[i] = std::make_unique<Slab>(blocks, keeps,
-                                      of_huge_page ? page.slice(i * kLargeSlabBytes) : Bytes());
-  }
-  return slabs;
-}
-
 }  // namespace
 
-Slab::Slab(uint32_t blocks, Keeps kind, const Bytes& pages)
+Slab::Slab(uint32_t blocks, Keeps kind)
     : capacity(blocks), keeps(kind), extents(slots_for(blocks, kind)), ghosts(blocks) {
   extents.clear();
-  const size_t size = bound_at(*this, slots_for(blocks, kind) + 1);
-  // Each slab counts its own readers.
-  memory = pages.empty() ? allocate_pages(size) : Bytes::borrow(pages.slice(0, size), [pages] {});
+  memory = allocate_pages(bound_at(*this, slots_for(blocks, kind) + 1));
   for (size_t at = 0; at < memory.size(); at += kBlockBytes) memory.mutable_data()[at] = 0;
   std::fill(memory.mutable_data() + bound_at(*this, 0), memory.mutable_data() + memory.size(), 0);
 }
@@ -106,8 +80,8 @@ void Slab::put(uint32_t at, const SealedRun& run) {
 Arena::Arena(Env& env, uint64_t capacity_bytes, Keeps keeps)
     : env_(env),
       keeps_(keeps),
-      is_large_(capacity_bytes >= kLeastLargeBytes),
-      slab_blocks_(blocks_of_slab(capacity_bytes, keeps)),
+      slab_blocks_(std::clamp(capacity_bytes / cost_of_block(keeps) / kSlabsOfASmallArena,
+                              kFewestSlabBlocks, kMostSlabBlocks)),
       most_slabs_(capacity_bytes / cost_of_block(keeps) / slab_blocks_),
       home_(maker_, env, *this) {}
 
@@ -159,13 +133,10 @@ void Arena::start_maker() {
   maker_.tell([](Arena& arena) { return arena.make_spares(); });
 }
 
-size_t Arena::slabs_of_a_job() const { return is_large_ ? kSlabsOfAHugePage : kSlabsForEachJob; }
-
 bool Arena::wants_spares() const {
-  const size_t made = slabs_.size() + spares_.size();
-  if (committed_ && made < most_slabs_) return true;
-  return made + slabs_of_a_job() <= limit_ &&
-         spares_.size() + slabs_of_a_job() <= std::min(kMostSpares, slabs_.size());
+  if (committed_ && slabs_.size() + spares_.size() < most_slabs_) return true;
+  return spares_.size() + kSlabsForEachJob <=
+         std::min({kMostSpares, slabs_.size(), limit_ - std::min(limit_, slabs_.size())});
 }
 
 // Returns whether it wants more.
@@ -179,8 +150,11 @@ bool Arena::keep_spares(std::span<std::unique_ptr<Slab>> made) {
 
 Task<> Arena::make_spares() {
   for (bool wants_more = true; wants_more;) {
-    auto made = co_await compute(
-        env_, std::bind_front(make_slabs, slabs_of_a_job(), slab_blocks_, keeps_, is_large_));
+    auto made = co_await compute(env_, [blocks = slab_blocks_, keeps = keeps_] {
+      std::array<std::unique_ptr<Slab>, kSlabsForEachJob> slabs;
+      for (auto& slab : slabs) slab = std::make_unique<Slab>(blocks, keeps);
+      return slabs;
+    });
     wants_more = keep_spares(made);
   }
 }

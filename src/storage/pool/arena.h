@@ -37,8 +37,7 @@ struct Slab {
     uint64_t used_at = 0;
   };
 
-  // In a part of `pages`, or in pages of its own if that is empty.
-  Slab(uint32_t blocks, Keeps kind, const Bytes& pages = {});
+  Slab(uint32_t blocks, Keeps kind);
 
   uint32_t filled() const { return extents.empty() ? 0 : extents.back().at + extents.back().count; }
   // How many more blocks it can take, whatever their sizes.
@@ -85,7 +84,6 @@ class Arena {
   void commit();
 
  private:
-  size_t slabs_of_a_job() const;
   bool wants_spares() const;
   void start_maker();
   bool keep_spares(std::span<std::unique_ptr<Slab>> made);
@@ -93,7 +91,6 @@ class Arena {
 
   Env& env_;
   Keeps keeps_;
-  bool is_large_;  // its worker makes slabs of huge pages
   uint32_t slab_blocks_;
   size_t most_slabs_;
   size_t limit_ = most_slabs_;  // with those that it may borrow

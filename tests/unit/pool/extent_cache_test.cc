@@ -197,20 +197,6 @@ TEST_F(ExtentCacheTest, BorrowedMemoryHoldsWhatALeaderHasReadAndGoesBackWhileItI
   EXPECT_EQ(pass(0, 3000), 1);
 }
 
-TEST(Arena, SlabsOfOneHugePageAreLentAndFilledApart) {
-  sim::World world;
-  for (const Keeps keeps : {Keeps::kPlain, Keeps::kAny}) {
-    Arena arena(world.process("host").env(), 64 * kMiB, keeps);
-    for (uint32_t i = 0; i < 40; ++i, world.run_for(1s))
-      arena.take().put(0, run_at(place_of(64 * i), arena.slab_blocks()));
-    const SealedRun loan = arena.slabs()[30]->lend(0, 1);
-    for (uint32_t i = 0; i < 40; ++i) {
-      EXPECT_EQ(arena.slabs()[i]->is_lent(), i == 30);
-      expect_blocks({arena.slabs()[i]->lend(0, arena.slab_blocks())}, 64 * i, arena.slab_blocks());
-    }
-  }
-}
-
 TEST(Arena, MakesAllItsSlabsAheadOnlyIfItIsToldTo) {
   sim::World world;
   Arena arena(world.process("host").env(), 16 * kMiB);
