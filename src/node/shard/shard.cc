@@ -9,8 +9,6 @@ namespace {
 // it.
 constexpr uint64_t kShareForLocations = 8;
 constexpr Duration kReportInterval = 50ms;
-// A reader that polls takes turns among the shards. See runtime/io/serial_writer.h.
-constexpr Duration kPollingTime = 500us;
 
 }  // namespace
 
@@ -63,7 +61,6 @@ Task<Rope> Shard::answer(Bytes request) {
     throw Error(Code::kInvalid, "a shard answers from its cache, and so not for upkeep");
   }
   const DrivePtr drive = admit(transfer.node);
-  if (transfer.is_polling != 0) env_.poll_until(env_.now() + kPollingTime);
   co_return poolstore::answer_with(co_await read_from(*drive, {transfer.address, transfer.count}),
                                    drive->source.boot);
 }

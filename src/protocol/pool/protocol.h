@@ -17,8 +17,7 @@ struct Transfer {
   uint32_t count = 0;
   uint32_t group_version = 0;  // of a write
   Purpose purpose = Purpose::kGuest;
-  uint8_t is_polling = 0;  // the reader will ask again as soon as it is answered
-  std::array<uint8_t, 2> unused{};
+  std::array<uint8_t, 3> unused{};
   uint32_t checksum = 0;
 };
 static_assert(sizeof(Transfer) == 48);

@@ -223,11 +223,8 @@ Task<> CopyReader::ask_one(Round& round, NodeId node) {
     note_wait(lane, node, start);
   };
   try {
-    Rope request{encode_transfer({.node = node,
-                                  .address = round.address,
-                                  .count = round.count,
-                                  .purpose = round.purpose,
-                                  .is_polling = peers_.env().polls_until() > start})};
+    Rope request{encode_transfer(
+        {.node = node, .address = round.address, .count = round.count, .purpose = round.purpose})};
     rpc::Caller& caller = peers_.reader(node, round.address, round.lane());
     const Duration timeout = round.purpose == Purpose::kUpkeep ? 20s : 5s;
     take_answer(round, node, co_await caller.call(kRead, std::move(request), timeout));
