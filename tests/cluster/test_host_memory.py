@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 from typing import Callable
 
-from cluster import KIB, MIB, Cluster, wait_until
+from cluster import KIB, MIB, Cluster, assert_same, wait_until
 
 
 def peak_of_host(cluster: Cluster) -> int:
@@ -26,6 +26,25 @@ def test_what_one_loop_has_freed_serves_the_next(make_cluster: Callable[..., Clu
     data = os.urandom(24 * MIB)
     for client in clients:
         client.pwrite(data, 0)
+    assert peak_of_host(cluster) <= memory + program
+
+
+def test_booting_clones_borrow_unused_memory_and_give_way_to_writes(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    memory, program, cache, read = 256 * MIB, 26 * MIB, 64 * MIB, 128 * KIB
+    cluster = make_cluster(host_memory=memory, host_cache=0)
+    image = os.urandom(3 * cache)
+    cluster.create("golden", len(image))
+    cluster.write("golden", 0, image, "host1")
+    cluster.cli("snapshot", "create", "golden@v1")
+    cluster.cli("clone", "golden@v1", "desk", "--count", 8)
+    clients = [cluster.open(f"desk-000{number}") for number in range(1, 9)]
+    for at in range(0, len(image), read):
+        assert_same(clients[0].pread(read, at), image[at : at + read])
+    assert peak_of_host(cluster) > 5 * cache // 2
+    for client in clients:
+        client.pwrite(image[: 16 * MIB], 0)
     assert peak_of_host(cluster) <= memory + program
 
 

@@ -22,7 +22,12 @@ void HostCache::start(Options options) {
   tasks_.spawn(library_.follow_records());
   tasks_.spawn(library_.ask_managers(std::move(options.managers)));
   tasks_.spawn(warmer_.run());
-  if (options.spare_memory) tasks_.spawn(library_.loan.run(std::move(options.spare_memory)));
+  if (!options.spare_memory) return;
+  tasks_.spawn(library_.loan.run([this, spare = std::move(options.spare_memory)] {
+    // Blocks of a set that count as loaded may lie in memory that is to go back.
+    library_.favours_outdated = true;
+    return spare();
+  }));
 }
 
 Task<> HostCache::open_late_file(LatePlace late) {
