@@ -16,9 +16,10 @@ def runs_over(first: int, count: int) -> list[Run]:
 
 
 class CheckedDisk:
-    def __init__(self, cluster: Cluster, name: str, contents: bytes | bytearray) -> None:
+    def __init__(self, cluster: Cluster, name: str, contents: bytes | bytearray,
+                 compresses: bool = False) -> None:
         self.cluster, self.name, self.contents = cluster, name, bytearray(contents)
-        self.chance = random.Random(name)
+        self.chance, self.compresses = random.Random(name), compresses
 
     def open(self, host: int = 0) -> CheckedDisk:
         self.client = self.cluster.open(self.name, f"host{host}")
@@ -30,11 +31,18 @@ class CheckedDisk:
     def __exit__(self, *_: object) -> None:
         self.client.shutdown()
 
+    def new_data(self, count: int) -> bytes:
+        """If it compresses, LZ4 leaves a half of it, and zstd a quarter."""
+        if not self.compresses:
+            return self.chance.randbytes(count * BLOCK)
+        halves = (self.chance.randbytes(BLOCK // 4).hex().encode() for _ in range(count))
+        return b"".join(half.ljust(BLOCK) for half in halves)
+
     def write(self, runs: Iterable[Run]) -> None:
-        """Data that does not compress. The runs must not overlap."""
+        """The runs must not overlap."""
         cookies = []
         for first, count in runs:
-            data = self.chance.randbytes(count * BLOCK)
+            data = self.new_data(count)
             self.contents[first * BLOCK : (first + count) * BLOCK] = data
             cookies.append(self.client.aio_pwrite(data, first * BLOCK))
             while self.client.aio_in_flight() > 16:

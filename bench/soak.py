@@ -47,18 +47,19 @@ Figures = dict[str, float]
 
 
 class Site:
-    def __init__(self, cluster: Cluster, count: int) -> None:
+    def __init__(self, cluster: Cluster, count: int, compresses: bool) -> None:
         self.cluster, self.version = cluster, 0
         cluster.up(nodes=4, hosts=HOSTS, log_size="64M", pool_size="4G", node_cache="32M",
-                   host_memory="256M", host_cache="128M", repair_delay="5s")
-        self.image = CheckedDisk(cluster, "golden", bytes(PROFILE.stop * BLOCK))
+                   host_memory="256M", host_cache="128M", repair_delay="5s", cold_after="8s")
+        self.image = CheckedDisk(cluster, "golden", bytes(PROFILE.stop * BLOCK), compresses)
         cluster.create("golden", len(self.image.contents))
         with self.image.open():
             self.image.write(runs_over(0, PROFILE.stop))
         cluster.cli("snapshot", "create", "golden@v0")
         cluster.cli("clone", "golden@v0", "desk", "--count", count)
         names = [disk["name"] for disk in cluster.json("disk", "ls", "desk-")]
-        self.desktops = [CheckedDisk(cluster, name, self.image.contents) for name in names]
+        self.desktops = [CheckedDisk(cluster, name, self.image.contents, compresses)
+                         for name in names]
         self.pooled, self.persistent = self.desktops[: count // 4], self.desktops[count // 4 :]
         self.checksums: dict[str, int] = {}  # of the snapshots
 
@@ -195,6 +196,7 @@ def main() -> None:
     )
     parser.add_argument("--days", type=int, default=200)
     parser.add_argument("--desktops", type=int, default=8, help="of 48 MiB each")
+    parser.add_argument("--compressible", action="store_true", help="so cold data is recompressed")
     parser.add_argument("--plot", type=Path, metavar="PNG")
     options = parser.parse_args()
     if min(options.days, options.desktops) < 4:
@@ -203,7 +205,7 @@ def main() -> None:
         parser.error("--plot needs python3-matplotlib")
     days = []
     with scratch_cluster() as cluster:
-        site = Site(cluster, options.desktops)
+        site = Site(cluster, options.desktops, options.compressible)
         for day in range(1, options.days + 1):
             days.append(site.pass_a_day(day, options.days))
             print(json.dumps({name: round(x, 1) for name, x in days[-1].items()}), flush=True)

@@ -17,6 +17,7 @@ class Ages {
   void note(const Census& census, const LayerSet& touched);
   // Notes all floors, if that is due. It then gives the layers in which more has gone cold.
   std::optional<LayerSet> advance(const Census& census, Time now);
+  Duration cold_after() const { return 2 * interval_; }
   bool is_cold(pool::SegmentId segment) const;
 
  private:

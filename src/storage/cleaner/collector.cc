@@ -27,6 +27,8 @@ constexpr size_t kMaxOrderVictims = 256;
 constexpr size_t kSmallOrdersPerLarge = 16;
 // An owner does not destage meanwhile.
 constexpr uint64_t kMostRecompressedInOrder = pool::kMaxSegmentBlocks;
+// Of layers with no owner. Each may take a core of this manager, and hold its blocks.
+constexpr uint64_t kRecompressingAtOnce = 2;
 
 // The segments of the absorbed layers that are too many, those with the least to move first.
 std::vector<Candidate> crowding_segments(const Holding& holding) {
@@ -80,7 +82,8 @@ struct Collector::Round {
   uint64_t own_garbage = 0;
   uint64_t order_blocks = 0;
   std::optional<Semaphore> moving;  // in blocks
-  bool more = false;                // another round should follow soon
+  Semaphore recompressing{kRecompressingAtOnce};
+  bool more = false;  // another round should follow soon
 };
 
 Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration slice) {
@@ -220,6 +223,8 @@ Task<> Collector::clean(Round& round, Holding victims) {
   const Census::Layer& layer = *round.census.find(victims.layer);
   std::ranges::stable_partition(victims.segments, std::not_fn(is_recompressed));
   std::span<const Candidate> waiting = victims.segments;
+  Semaphore::Permit turn;
+  if (victims.recompresses && layer.owner.empty()) turn = co_await round.recompressing.acquire();
   while (env.now() <= round.deadline) {
     pb::Cleaning order;
     order.set_converts(victims.converts);

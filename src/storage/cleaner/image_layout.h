@@ -48,8 +48,11 @@ class ImageLayout {
   Excess& excess(const std::vector<LayerId>& due);
   // How many bytes may move now. To be asked in every round.
   uint64_t allowance(bool any_is_due);
-  // Whether the images are known, and guests were quiet at the last allowance().
-  bool is_calm() const { return knows_images_ && env_.now() > quiet_since_ + options_.quiet_time; }
+  // Whether the images are known, and guests were quiet at the last allowance(): for the quiet
+  // time, or for `enough`.
+  bool is_calm(Duration enough) const {
+    return knows_images_ && env_.now() > quiet_since_ + std::min(options_.quiet_time, enough);
+  }
   bool is_misplaced(LayerId layer, GroupId group) const;
   // For when the right groups have not taken what was moved.
   void put_off() { waiting_since_ = env_.now(); }

@@ -164,8 +164,8 @@ void Relocator::follow_ages(const Census& census) {
 
 bool Relocator::may_recompress(const Round& round) const {
   const pb::ClusterView& view = tools_.pool.peers().directory().view();
-  const bool is_quiet =
-      images_.is_calm() && round.space.inflow <= kMostQuietInflow * view.nodes_size();
+  const bool is_quiet = images_.is_calm(ages_.cold_after()) &&
+                        round.space.inflow <= kMostQuietInflow * view.nodes_size();
   return view.level() >= cluster::kTenantsLevel && is_quiet && surplus_.is_untroubled &&
          !round.is_behind && !converts_;
 }
@@ -195,7 +195,10 @@ void Relocator::add_cold(const Round& round, std::vector<Holding>& work) {
              !is_compressible(each.segment) || !ages_.is_cold(each.segment.id);
     });
     if (victims.segments.size() < cooling.left) cooling = {victims.segments.size()};
-    if (victims.segments.empty() || ++cooling.tries > kMostRecompressionTries) {
+    // After a failure it has rested. Otherwise the last round may just have had no time for it.
+    if (accounts_.at(id).rest_until > cooling.tried_at) ++cooling.tries;
+    cooling.tried_at = tools_.meta.env.now();
+    if (victims.segments.empty() || cooling.tries >= kMostRecompressionTries) {
       if (!victims.segments.empty()) put_off_.insert(id);
       cooling_.erase(entry);
       continue;

@@ -43,7 +43,8 @@ class Relocator {
   // A layer that may have segments to recompress.
   struct Cooling {
     size_t left = SIZE_MAX;
-    int tries = 0;  // since that last fell
+    int tries = 0;  // that have failed since that last fell
+    Time tried_at = kNever;
   };
 
   Task<> add_surplus(const Round& round, std::vector<Holding>& work);

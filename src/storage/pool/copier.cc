@@ -59,17 +59,18 @@ Task<std::vector<Block>> repack(Client& client, std::vector<Block> blocks, pb::R
     if (is_packed(block.data) && !how.only_plain()) packing::list_keys(block.data, names);
   }
   const packing::Keys found = co_await client.keys().get(std::move(names));
-  std::vector<Block> packed;
-  for (const auto part :
+  for (const std::span<Block> part :
        in_pieces(blocks, how.recompresses() ? kRecompressedAtOnce : kMaxSegmentBlocks)) {
     std::vector<Block> some(part.begin(), part.end());
     some = co_await compute(client.peers().env(), [all = std::move(some), found, how]() mutable {
       for (Block& block : all) block = pack_again(std::move(block), found, how);
       return std::move(all);
     });
-    std::ranges::move(some, std::back_inserter(packed));
+    // Or each worker's heap would in time grow by a segment, and keep that.
+    for (Block& block : some) block.data = Bytes::copy(block.data);
+    std::ranges::move(some, part.begin());
   }
-  co_return packed;
+  co_return blocks;
 }
 
 Task<std::vector<Block>> Copier::read(Address first, uint32_t count) {
