@@ -151,6 +151,9 @@ def reports_of(
     if any(flag.startswith("--seconds=") for flag in storm.flags):
         size.pop()
     sized = size + [flag for flag in storm.flags if flag.startswith(sizing)]
+    # Its space is mostly untouched parts of objects, and it has no cleaner that a full pool slows.
+    if isinstance(store, Vitastor) and not any(flag.startswith("--fill=") for flag in own):
+        own += ["--fill=0"] * (storm.workload == "old")
     with store.running(sized + ["--old"] * (storm.workload == "old")):
         if storm.workload not in MORNINGS:
             yield storm.name(), report_of_storm(store, [*size, *own, "--keep"], follow)

@@ -18,6 +18,8 @@ from .tools import GIB, Failure, run, write_zeros
 
 OSDS = 3
 OSD_BYTES = 64 * GIB  # sparse. A clone's first write to an object takes all 128 KiB of it.
+# The month's 4 KiB writes each take an object: up to 2 GiB for a desktop, in both copies.
+OSD_BYTES_FOR_AN_OLD_DESKTOP = GIB
 GROUPS = 96
 PATIENCE_SECONDS = 60
 # See journal/beside-vitastor.md.
@@ -65,6 +67,9 @@ class Vitastor(Store):
         most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         self.dir.mkdir()
+        flags = dict(flag.partition("=")[::2] for flag in storm)
+        old_desktops = int(flags.get("--desktops", 0)) if "--old" in flags else 0
+        size = OSD_BYTES + old_desktops * OSD_BYTES_FOR_AN_OLD_DESKTOP
         with ExitStack() as stack:
             stack.callback(shutil.rmtree, self.dir)
             stack.callback(self.stop)
@@ -73,7 +78,7 @@ class Vitastor(Store):
             self.config.write_text(json.dumps({"etcd_address": url, **SETTINGS, **tls}))
             self.start_etcd(url)
             with ThreadPoolExecutor() as threads:
-                list(threads.map(self.start_osd, range(1, OSDS + 1)))
+                list(threads.map(self.start_osd, range(1, OSDS + 1), [size] * OSDS))
             self.start("monitor", "node", monitor, "--config_path", self.config)
             self.create_pool()
             yield
@@ -105,9 +110,9 @@ class Vitastor(Store):
         place = [f"--data-dir={self.dir}/etcd", f"--listen-peer-urls={free_url()}"]
         self.start("etcd", "etcd", *urls, *limits, *place)
 
-    def start_osd(self, number: int) -> None:
+    def start_osd(self, number: int, size: int) -> None:
         file = self.dir / f"osd{number}"
-        run("truncate", "--size", OSD_BYTES, file)
+        run("truncate", "--size", size, file)
         layout = run("vitastor-disk", "simple-offsets", file, "--format", "options", *CHECKSUMS)
         words = layout.split()
         write_zeros(file, 0, int(words[words.index("--data_offset") + 1]) + self.written_bytes)
