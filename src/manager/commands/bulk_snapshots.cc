@@ -4,10 +4,14 @@
 
 #include "manager/commands/commands.h"
 #include "manager/commands/disk_pages.h"
+#include "manager/commands/group_snapshot.h"
 #include "protocol/admin/client.h"
+#include "protocol/control/freezes.h"
+#include "protocol/meta/attachments.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/outcome.h"
+#include "runtime/base/pieces.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 
@@ -81,16 +85,40 @@ void set_failure(pb::Outcome& outcome, const Error& error) {
   outcome.set_error(error.what());
 }
 
+// Null unless a VM that its host can see is writing it.
+const pb::Process* vm_of(const pb::Disk& disk) {
+  for (const pb::Attachment& each : disk.attachments()) {
+    if (each.kind() == pb::Attachment::VM && each.state() == pb::Attachment::ACTIVE &&
+        each.role() != pb::Attachment::READER && each.client().has_process() &&
+        meta::is_live(disk, each)) {
+      return &each.client().process();
+    }
+  }
+  return nullptr;
+}
+
 // Disks queue by host, so that a host which does not answer holds up only its own.
 class BulkSnapshot {
  public:
-  BulkSnapshot(Context& context, const pb::EachDiskRequest& request)
-      : context_(context), request_(request) {}
+  BulkSnapshot(Context& context, const pb::EachDiskRequest& request, bool freezes = false)
+      : context_(context), request_(request), freezes_(freezes) {}
 
   void add(pb::Disk disk, bool is_new, pb::Outcome& outcome) {
     ++jobs_;
     Queue& queue = queues_[disk.owner()];
-    queue.jobs.push_back({std::move(disk), is_new, &outcome});
+    queue.jobs.push_back({{std::move(disk)}, is_new, {&outcome}});
+  }
+
+  // To the job of its VM's other disks, if there is one.
+  void add_with_its_vm(pb::Disk disk, pb::Outcome& outcome) {
+    const pb::Process* vm = vm_of(disk);
+    if (vm == nullptr || disk.owner().empty()) return add(std::move(disk), true, outcome);
+    std::vector<Job>& jobs = queues_[disk.owner()].jobs;
+    const auto [place, is_first] =
+        places_.try_emplace({disk.owner(), vm->boot(), vm->pid(), vm->started()}, jobs.size());
+    if (is_first) return add(std::move(disk), true, outcome);
+    jobs[place->second].disks.push_back(std::move(disk));
+    jobs[place->second].outcomes.push_back(&outcome);
   }
 
   Task<> run() {
@@ -110,9 +138,9 @@ class BulkSnapshot {
 
  private:
   struct Job {
-    pb::Disk disk;
-    bool is_new;  // it has no snapshot of that name yet
-    pb::Outcome* outcome;
+    std::vector<pb::Disk> disks;  // one, or a VM's
+    bool is_new;                  // they have no snapshot of that name yet
+    std::vector<pb::Outcome*> outcomes;
   };
   struct Queue {
     void note_answer() {
@@ -130,15 +158,45 @@ class BulkSnapshot {
   Task<> work_through(Queue& queue) {
     while (queue.next < queue.jobs.size()) {
       const Job& job = queue.jobs[queue.next++];
-      const Result<> taken = co_await attempt(take(queue, job));
+      const Result<> taken = co_await attempt(take_frozen(queue, job));
       if (taken) continue;
       if (taken.error().code() == Code::kFenced) throw Error(taken.error());
-      if (taken.error().code() == Code::kExists && request_.skip_existing()) {
-        job.outcome->set_warning(job.outcome->name() + " was there already, and is left as it is");
-      } else {
-        set_failure(*job.outcome, taken.error());
+      for (pb::Outcome* outcome : job.outcomes) {
+        if (taken.error().code() == Code::kExists && request_.skip_existing()) {
+          outcome->set_warning(outcome->name() + " was there already, and is left as it is");
+        } else {
+          set_failure(*outcome, taken.error());
+        }
       }
     }
+  }
+
+  // A guest that hears no more thaws by itself.
+  Task<> take_frozen(Queue& queue, const Job& job) {
+    const pb::Process* vm = vm_of(job.disks[0]);
+    if (!freezes_ || vm == nullptr || queue.failures >= kFailuresToGiveUp) {
+      co_return co_await take(queue, job);
+    }
+    pb::Freeze order;
+    order.set_id(meta::new_id(context_.env()));
+    *order.mutable_vm() = *vm;
+    const auto tell = [&](auto method, Duration patience) {
+      return attempt(with_timeout(context_.env(), patience,
+                                  context_.hosts.order(job.disks[0].owner(), method, order)));
+    };
+    const Time give_up_at = std::min(queue.give_up_at, context_.env().now() + kPatienceWithAHost);
+    Result<> held = co_await tell(control::kFreezeGuest, control::kPatienceWithAgent);
+    // As for a manager that has just started, and has yet to hear of the host.
+    while (!held && held.error().code() == Code::kUnavailable && context_.env().now() < give_up_at) {
+      co_await context_.env().sleep(kPauseAfterNoAnswer);
+      order.set_id(meta::new_id(context_.env()));
+      held = co_await tell(control::kFreezeGuest, control::kPatienceWithAgent);
+    }
+    const Result<> taken = co_await attempt(take(queue, job));
+    if (held) held = co_await tell(control::kThawGuest, kPatienceWithAHost);
+    unwrap(taken);
+    if (held) co_return;
+    for (pb::Outcome* outcome : job.outcomes) outcome->set_warning(held.error().what());
   }
 
   Task<> take(Queue& queue, const Job& job) {
@@ -166,8 +224,9 @@ class BulkSnapshot {
 
   Task<> try_in_turn(const Job& job) {
     const Semaphore::Permit permit = co_await in_flight_.acquire();
-    if (job.is_new && !job.disk.owner().empty()) {
-      next_turn_ = std::max(next_turn_ + kBetweenSnapshots, context_.env().now());
+    if (job.is_new && !job.disks[0].owner().empty()) {
+      next_turn_ =
+          std::max(next_turn_ + std::ssize(job.disks) * kBetweenSnapshots, context_.env().now());
       co_await context_.env().sleep_until(next_turn_);
     }
 
@@ -178,16 +237,33 @@ class BulkSnapshot {
       own.attempt.cut_by =
           std::max(own.attempt.cut_by, own.attempt.asker->last_heard() + admin::kCutWindow);
     }
+    if (job.disks.size() > 1) {
+      co_return co_await with_timeout(context_.env(), kPatienceWithAHost, take_together(own, job));
+    }
     pb::SnapshotRequest one;
     *one.mutable_intent() = request_.intent();
-    one.mutable_intent()->set_id(intent_for(job.disk.id(), request_.intent().id()));
+    one.mutable_intent()->set_id(intent_for(job.disks[0].id(), request_.intent().id()));
     co_await with_timeout(context_.env(), kPatienceWithAHost,
-                          snapshot_resolved(own, std::move(one), job.disk, request_.snapshot()));
+                          snapshot_resolved(own, std::move(one), job.disks[0], request_.snapshot()));
+  }
+
+  // One commit has room for no more.
+  Task<> take_together(Context& own, const Job& job) {
+    for (const auto some : in_pieces(job.disks, kMostDisksAtOnce)) {
+      std::vector<SnapshotWanted> wanted;
+      for (const pb::Disk& disk : some) {
+        wanted.push_back({disk, request_.snapshot(), intent_for(disk.id(), request_.intent().id())});
+      }
+      co_await snapshot_together(own, std::move(wanted));
+    }
   }
 
   Context& context_;
   const pb::EachDiskRequest& request_;
+  const bool freezes_;
   std::map<std::string, Queue> queues_;
+  // Of each VM's job in its host's queue.
+  std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, size_t> places_;
   size_t jobs_ = 0;
   Semaphore in_flight_{kSnapshotsInFlight};
   Time next_turn_{};
@@ -207,14 +283,14 @@ Task<std::vector<pb::Disk>> lasting_disks(meta::Reader& reader, pb::ListDisksReq
   co_return std::move(page.disks);
 }
 
-Task<pb::Outcomes> snapshot_disks(Context& context, uint64_t intent, std::vector<pb::Disk> disks,
-                                  std::string snapshot) {
+Task<pb::Outcomes> snapshot_vms(Context& context, uint64_t intent, std::vector<pb::Disk> disks,
+                                std::string snapshot, bool freezes) {
   pb::EachDiskRequest request;
   request.mutable_intent()->set_id(intent);
   request.set_snapshot(std::move(snapshot));
   pb::Outcomes outcomes;
-  BulkSnapshot bulk(context, request);
-  for (pb::Disk& disk : disks) bulk.add(std::move(disk), true, *outcomes.add_outcomes());
+  BulkSnapshot bulk(context, request, freezes);
+  for (pb::Disk& disk : disks) bulk.add_with_its_vm(std::move(disk), *outcomes.add_outcomes());
   co_await bulk.run();
   co_return outcomes;
 }

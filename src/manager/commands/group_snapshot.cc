@@ -3,7 +3,7 @@
 // Their owners all stop committing, then all pause writes, then all resume and say where they were.
 // The manager commits every cut in one transaction, so its death leaves all the snapshots or none.
 // host/disk/shared_cut.h is the owners' side.
-#include <ranges>
+#include "manager/commands/group_snapshot.h"
 
 #include "manager/commands/commands.h"
 #include "manager/commands/orders.h"
@@ -13,9 +13,7 @@
 namespace millpond::manager {
 namespace {
 
-// Each disk is at most four puts of the one commit.
-constexpr int kMostDisks = 24;
-static_assert(4 * kMostDisks < meta::kMaxOperations);
+static_assert(4 * kMostDisksAtOnce < meta::kMaxOperations);
 // One disk that cannot pause must not have the others paused again and again.
 constexpr int kMostPauses = 4;
 constexpr Duration kStepTimeout = 2s;
@@ -25,19 +23,22 @@ class GroupSnapshot {
  public:
   struct Member {
     std::string snapshot;
+    uint64_t intent = 0;
     meta::Versioned<pb::Disk> disk;
-    meta::Versioned<pb::Layer> top;
-    std::string locked_at;  // a host, or empty
+    meta::Versioned<pb::Layer> top{};
+    std::string locked_at{};  // a host, or empty
     Seq through = 0;
   };
 
-  GroupSnapshot(Context& context, uint64_t intent, std::vector<Member> members)
-      : context_(context), intent_(intent), members_(std::move(members)) {}
+  GroupSnapshot(Context& context, std::vector<Member> members)
+      : context_(context), members_(std::move(members)) {}
 
   Task<bool> try_once() {
     meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
     for (Member& member : members_) {
-      if (co_await has_taken(reader, intent_, member.disk.record, member.snapshot)) co_return true;
+      if (co_await has_taken(reader, member.intent, member.disk.record, member.snapshot)) {
+        co_return true;
+      }
     }
     for (Member& member : members_) {
       member.disk = co_await reread(reader, member.disk.record);
@@ -113,7 +114,7 @@ class GroupSnapshot {
         transaction.expect(meta::layers() / top.id(), member.top.revision);
       }
       meta::add_snapshot(context_.env(), transaction, disk, top, member.snapshot,
-                         meta::new_id(context_.env()), intent_);
+                         meta::new_id(context_.env()), member.intent);
       transaction.put(meta::disks() / disk.id(), disk);
     }
     const bool applied = (co_await transaction.commit()).has_value();
@@ -149,7 +150,6 @@ class GroupSnapshot {
   }
 
   Context& context_;
-  const uint64_t intent_;
   std::vector<Member> members_;  // by disk id
   uint64_t attempt_ = 0;
   int pauses_ = 0;
@@ -157,21 +157,30 @@ class GroupSnapshot {
 
 }  // namespace
 
+Task<> snapshot_together(Context& context, std::vector<SnapshotWanted> wanted) {
+  std::ranges::sort(wanted, {}, [](const SnapshotWanted& each) { return each.disk.id(); });
+  std::vector<GroupSnapshot::Member> members;
+  members.reserve(wanted.size());
+  for (auto& [disk, name, intent] : wanted) members.push_back({name, intent, {std::move(disk)}});
+  GroupSnapshot group(context, std::move(members));
+  co_await converge(context, [&] { return group.try_once(); });
+}
+
 Task<pb::AdminDone> create_snapshots(Context& context, pb::GroupSnapshotRequest request) {
-  if (request.names().empty() || request.names_size() > kMostDisks) {
-    throw Error(Code::kInvalid, "one command takes snapshots of 1 to {} disks", kMostDisks);
+  if (request.names().empty() || request.names_size() > kMostDisksAtOnce) {
+    throw Error(Code::kInvalid, "one command takes snapshots of 1 to {} disks", kMostDisksAtOnce);
   }
-  std::map<DiskId, GroupSnapshot::Member> by_disk;
+  std::set<DiskId> named;
+  std::vector<SnapshotWanted> wanted;
   for (const std::string& name : request.names()) {
     const meta::Path path = parse_snapshot_path(name);
-    const pb::Disk disk = co_await resolve(context, request.intent(), path.disk);
-    if (!by_disk.try_emplace(disk.id(), path.snapshot, meta::Versioned{disk}).second) {
+    pb::Disk disk = co_await resolve(context, request.intent(), path.disk);
+    if (!named.insert(disk.id()).second) {
       throw Error(Code::kInvalid, "disk {} is named twice", path.disk);
     }
+    wanted.push_back({std::move(disk), path.snapshot, request.intent().id()});
   }
-  const auto members = std::views::values(by_disk);
-  GroupSnapshot group(context, request.intent().id(), {members.begin(), members.end()});
-  co_await converge(context, [&] { return group.try_once(); });
+  co_await snapshot_together(context, std::move(wanted));
   co_return {};
 }
 

@@ -9,7 +9,7 @@
 
 namespace millpond::manager {
 
-// For snapshot_disks.
+// For snapshot_vms.
 uint64_t scheduled_intent(std::string_view snapshot);
 bool is_scheduled(const pb::Snapshot& snapshot);
 

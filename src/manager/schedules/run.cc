@@ -114,10 +114,13 @@ class Run {
     const uint64_t salt = is_retry_ ? context.env().random() : 0;
     std::ranges::sort(lacking, {}, [salt](const pb::Disk& disk) { return mix(salt, disk.id()); });
     const pb::Outcomes outcomes =
-        co_await snapshot_disks(context, scheduled_intent(name_), lacking, name_);
+        co_await snapshot_vms(context, scheduled_intent(name_), lacking, name_, settings_.freezes());
     for (size_t i = 0; const pb::Outcome& outcome : outcomes.outcomes()) {
       const DiskId disk = lacking[i++].id();
       if (outcome.code() != 0) failures_[disk] = outcome.error();
+      if (outcome.warning().empty() || unfrozen_disks_++ != 0) continue;
+      unfrozen_.set_name(lacking[i - 1].name());
+      unfrozen_.set_error(outcome.warning());
     }
   }
 
@@ -168,6 +171,8 @@ class Run {
     run.set_began(is_retry_ ? last_.began() : began_);
     run.set_ended(context.env().unix_seconds());
     run.set_disks(is_retry_ ? last_.disks() : disks.size());
+    run.set_unfrozen_disks(unfrozen_disks_);
+    if (unfrozen_disks_ != 0) *run.mutable_unfrozen() = unfrozen_;
     // One that was removed meanwhile is not among these, and has not failed.
     for (const ScheduledDisk& each : disks) {
       const auto failure = failures_.find(each.disk.id());
@@ -205,6 +210,8 @@ class Run {
   const std::string name_ = meta::scheduled_name(settings_.schedule(), due_);
   const int64_t began_ = shared_.env().unix_seconds();
   std::map<DiskId, std::string> failures_;
+  uint32_t unfrozen_disks_ = is_retry_ ? last_.unfrozen_disks() : 0;
+  pb::Outcome unfrozen_ = last_.unfrozen();
 };
 
 }  // namespace

@@ -80,7 +80,8 @@ void Timetable::describe(pb::ClusterStatus& status) const {
     const pb::ScheduleRun& run = schedule.run();
     const int64_t delay = now - meta::next_due(schedule);
     const bool is_overdue = delay > kOverdueSeconds;
-    if ((!is_overdue && run.failures().empty()) || ++troubled > kMostSchedulesWarnedOf) continue;
+    const bool is_well = !is_overdue && run.failures().empty() && run.unfrozen_disks() == 0;
+    if (is_well || ++troubled > kMostSchedulesWarnedOf) continue;
     const std::string name = meta::full_name_of(schedule.settings());
     if (is_overdue) {
       const auto progress = progress_.find(id_of(schedule.settings()));
@@ -88,6 +89,12 @@ void Timetable::describe(pb::ClusterStatus& status) const {
           fmt::format("schedule {} is {} late", name, seconds_text(delay)),
           progress == progress_.end() ? "" : progress->second.trouble,
           "check the managers' clocks, and read their logs");
+    } else if (run.failures().empty()) {
+      add(status, pb::Problem::WARNING,
+          fmt::format("schedule {} could not freeze the guest of {}", name,
+                      disks_text(run.unfrozen_disks(), run.unfrozen().name())),
+          run.unfrozen().error(),
+          "run QEMU's guest agent there. The snapshots were taken, as a power cut would leave them");
     } else {
       add(status, pb::Problem::WARNING,
           fmt::format("schedule {} fails for {}", name,

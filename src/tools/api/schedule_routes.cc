@@ -25,6 +25,7 @@ Json run_json(const pb::ScheduleRun& run, const std::function<std::string(std::s
           {"ended", run.ended()},
           {"disks", run.disks()},
           {"failed_disks", run.failed_disks()},
+          {"unfrozen_disks", run.unfrozen_disks()},
           {"failures", std::move(failures)}};
 }
 
@@ -46,6 +47,7 @@ Task<Json> create_schedule(Call& call) {
   pb::ScheduleSettings& settings = *request.mutable_settings();
   settings.set_schedule(call.text("name"));
   settings.set_tenant(call.tenant());
+  settings.set_freezes(call.flag("freeze"));
   if (call.has("label")) meta::parse_labels(call.text("label"), *settings.mutable_selector());
   if (call.has("every_minutes")) {
     settings.set_period_minutes(call.number("every_minutes", 1, meta::kWeekMinutes));
@@ -97,6 +99,7 @@ Json schedule_json(const pb::Schedule& schedule, const std::string& tenant) {
       {"at", meta::offset_text(settings)},
       {"keep", retention_json(settings.keep())},
       {"backup", settings.has_keep_backups() ? retention_json(settings.keep_backups()) : Json()},
+      {"freeze", settings.freezes()},
       {"created", schedule.created()},
       {"next_run", meta::next_due(schedule)},
       {"last_run", run_json(schedule.run(), localise)}};
@@ -111,7 +114,7 @@ void add_schedule_routes(Routes& routes) {
                            create_schedule,
                            {"name", "label", "every_minutes", "at", "keep_last", "keep_hourly",
                             "keep_daily", "keep_weekly", "backup", "backup_last", "backup_hourly",
-                            "backup_daily", "backup_weekly", "replace"}}
+                            "backup_daily", "backup_weekly", "freeze", "replace"}}
                          .creating());
   add_in_both_scopes(
       routes, Route{"DELETE", "/schedules/{schedule}", kAdmin, remove_schedule, {"with_snapshots"}}

@@ -7,6 +7,7 @@
 
 #include "runtime/os/files.h"
 #include "tools/cli/vm_arguments.h"
+#include "tools/libvirt/freezer.h"
 #include "tools/libvirt/hook.h"
 #include "tools/libvirt/watcher.h"
 
@@ -55,6 +56,10 @@ void add_libvirt_commands(CLI::App& app, Context& context) {
   add_command(family, "check", "Name the VMs here that a restart of the host would harm",
               {"libvirt check"})
       .callback([&] { libvirt::check_running_vms(context.config()); });
+
+  add_command(family, "thaw", "Thaw the guests that the service had frozen as it stopped",
+              {"libvirt thaw"})
+      .callback(libvirt::thaw_guests);
 
   auto& operation = context.make<std::string>();
   CLI::App& hook = add_command(

@@ -72,6 +72,9 @@ void add_schedule_creation(CLI::App& family, Context& context) {
     count->needs(backup);
   }
   command.add_flag_callback(
+      "--freeze", [&settings] { settings.set_freezes(true); },
+      "Have each libvirt guest's agent freeze its file systems for the snapshot");
+  command.add_flag_callback(
       "--replace", [&given] { given.request.set_replace(true); },
       "If it exists, give it these settings in place of its own");
   add_json(command, context);

@@ -52,13 +52,16 @@ bool is_empty_drive(pugi::xml_node disk) {
   return disk.child("source").find_attribute(names_data).empty();
 }
 
+bool is_in_namespace(std::string_view name, pugi::xml_node element) {
+  const auto declares_it = [&](pugi::xml_attribute each) {
+    return std::string_view(each.name()).starts_with("xmlns") && each.value() == name;
+  };
+  return !element.find_attribute(declares_it).empty();
+}
+
 std::optional<Stamp> read_stamp(pugi::xml_node metadata) {
   for (const pugi::xml_node element : metadata.children()) {
-    const pugi::xml_attribute space = element.find_attribute([](pugi::xml_attribute each) {
-      return std::string_view(each.name()).starts_with("xmlns") &&
-             std::string_view(each.value()) == kStampNamespace;
-    });
-    if (space.empty()) continue;
+    if (!is_in_namespace(kStampNamespace, element)) continue;
     Stamp stamp;
     stamp.process.set_boot(element.attribute("boot").value());
     stamp.process.set_pid(element.attribute("pid").as_uint());
@@ -98,6 +101,8 @@ Domain read_domain(pugi::xml_node root) {
       domain.impatient_drives.push_back(drive.target);
     add_sources(disk, drive, domain.disks);
   }
+  domain.may_be_frozen =
+      !root.child("metadata").find_child(std::bind_front(is_in_namespace, kFreezeNamespace)).empty();
   add_sources(root.child("os").child("nvram"), {}, domain.disks);
   return domain;
 }

@@ -16,6 +16,7 @@ namespace millpond::libvirt {
 // Has NAME.pid and NAME.xml for each VM that runs. libvirt replaces the second at each change.
 inline constexpr const char* kRunDirectory = "/run/libvirt/qemu";
 inline constexpr const char* kStampNamespace = "urn:millpond:stamp";
+inline constexpr const char* kFreezeNamespace = "urn:millpond:freeze";
 
 // An export of an NBD server, which need not be a host's.
 struct NbdDisk {
@@ -59,6 +60,7 @@ struct Domain {
   std::optional<Stamp> stamp;
   // The targets of writable drives, of any kind, with no error policies.
   std::vector<std::string> impatient_drives{};
+  bool may_be_frozen = false;  // it has the mark of freezer.h
 
   // From which parse_domain() gets the name, the stamp, and each disk's name and socket.
   std::string xml() const;

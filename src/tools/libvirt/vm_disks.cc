@@ -70,11 +70,6 @@ Task<> ask_source(rpc::Network& network, const host::Options& near, pb::ClientsQ
   found = co_await network.peer(address).call(control::kFindClients, query, kQuestionWait);
 }
 
-bool runs_here(const host::Options& host) {
-  return !host.address.empty() &&
-         setup::Place{bracketed(millpond::host_of(host.address))}.is_this_machine();
-}
-
 // The answer shows that the host has heard.
 Task<> trust_one(rpc::Network& network, const host::Options& host) {
   network.peer(host.address).vouch({rpc::Right::Kind::kAnyDisk});
@@ -182,6 +177,11 @@ Task<> with_network(Env& env, const rpc::Handshake& handshake,
 }
 
 }  // namespace
+
+bool runs_here(const host::Options& host) {
+  return !host.address.empty() &&
+         setup::Place{bracketed(millpond::host_of(host.address))}.is_this_machine();
+}
 
 bool give_every_disk(const config::Config& config, const host::Options& host) try {
   if (!runs_here(host)) return true;

@@ -97,6 +97,8 @@ class VmDisks {
   std::optional<NbdDisk> impatient_;
 };
 
+bool runs_here(const host::Options& host);
+
 // Lets a host of this machine open any disk or snapshot until it restarts, as each order does. This
 // has no effect unless the machine has the cluster's key. False if the host has not answered.
 bool give_every_disk(const config::Config& config, const host::Options& host);

@@ -10,6 +10,7 @@
 
 #include "protocol/meta/migration.h"
 #include "runtime/os/files.h"
+#include "tools/libvirt/freezer.h"
 #include "tools/libvirt/notes.h"
 #include "tools/libvirt/resumer.h"
 #include "tools/libvirt/saves.h"
@@ -171,10 +172,11 @@ class Watcher {
     Duty unplug;
     Duty drives;
     Duty save;
+    Duty thaw;
 
     bool is_busy() const {
-      return std::ranges::any_of(std::array{&confirm, &keep, &stamp, &unplug, &drives, &save},
-                                 &Duty::is_busy);
+      return std::ranges::any_of(
+          std::array{&confirm, &keep, &stamp, &unplug, &drives, &save, &thaw}, &Duty::is_busy);
     }
   };
 
@@ -230,6 +232,12 @@ class Watcher {
   bool attend(const std::string& name) {
     Duties& duties = duties_[name];
     const std::optional<Status> vm = find_running(name);
+    if (vm && vm->domain.may_be_frozen) {
+      to_retry_.insert(name);
+      if (vm->has_run && vm->job == Job::kNone) {
+        duties.thaw.start("thaw", name, "", std::bind_front(thaw_if_left_frozen, name));
+      }
+    }
     const auto run = vm ? runs_.find({name, vm->process.pid()}) : runs_.end();
     const bool unplugged = !vm || run == runs_.end() || unplug(duties.unplug, *vm, run->second);
     if (!vm || VmDisks(config_, vm->domain).drives().empty()) {
@@ -352,6 +360,7 @@ void watch_vms(const config::Config& config) {
   for (const host::Options& host : config.hosts) {
     sockets.push_back(host.socket);
     std::thread(follow_restarts, config, host).detach();
+    if (runs_here(host)) std::thread(freeze_guests, config, host).detach();
   }
   std::thread(resume_vms, sockets).detach();
   watcher.run();

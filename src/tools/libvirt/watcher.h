@@ -9,7 +9,7 @@
 
 namespace millpond::libvirt {
 
-// For ever. It also does the work of resumer.h.
+// For ever. It also does the work of resumer.h and freezer.h.
 [[noreturn]] void watch_vms(const config::Config& config);
 
 }  // namespace millpond::libvirt

@@ -1,0 +1,50 @@
+// A schedule's snapshots of the disks of one VM.
+#include "protocol/admin/schedules.h"
+#include "unit/host/clients_site.h"
+
+namespace millpond::host {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class ScheduledVms : public ClientsSite {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ScheduledVms, kSeeds);
+
+TEST_P(ScheduledVms, HaveOneInstantForTheirDisksAndGetItThoughTheirGuestsCannotBeFrozen) {
+  create("log");
+  create("anothers");
+  const auto log = open(0, name_for(pb::Attachment::VM, 0, "log"), vm->name());
+  const auto another = open(0, name_for(pb::Attachment::VM, 0, "anothers"), newcomer());
+  another->write(0, 1);
+  std::vector<int> commits;
+  cluster.store().on_commit = [&](const pb::CommitRequest& commit) {
+    const auto snapshots = std::ranges::count_if(commit.puts(), [](const pb::Entry& put) {
+      return put.key().starts_with("snapshot/") && put.key().contains("/night-");
+    });
+    if (snapshots != 0) commits.push_back(static_cast<int>(snapshots));
+  };
+  pb::CreateScheduleRequest request;
+  request.mutable_settings()->set_schedule("night");
+  request.mutable_settings()->set_period_minutes(1);
+  request.mutable_settings()->mutable_keep()->set_last(1);
+  request.mutable_settings()->set_freezes(true);
+  command(admin::kCreateSchedule, request);
+  const auto last_run = [&] { return command(admin::kListSchedules, {}).schedules(0).run(); };
+  const auto await_run = [&] {
+    const int64_t due = last_run().due();
+    for (int second = 0; second < 90 && last_run().due() == due; ++second) world.run_for(1s);
+  };
+  await_run();
+  EXPECT_THAT(commits, UnorderedElementsAre(1, 2));
+  EXPECT_EQ(last_run().failed_disks(), 0);
+  EXPECT_EQ(last_run().unfrozen_disks(), 3);
+  log->write(0, 1);
+  await_run();
+  pb::DiskInfoRequest listing;
+  listing.set_name("log");
+  EXPECT_EQ(command(admin::kListSnapshots, listing).snapshots_size(), 1) << "the first has expired";
+  cluster.store().on_commit = nullptr;
+}
+
+}  // namespace
+}  // namespace millpond::host
