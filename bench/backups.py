@@ -3,6 +3,7 @@
 
   backups.py disk      one large disk: all of it, and then changes of two sizes
   backups.py clones    an image and its clones, each with a MiB of its own; and then with no change
+  backups.py tenant    a tenant's calls to the API, when each of its clones has a point
   backups.py server    the server's own speed, with large and with small objects
   backups.py storm     a storm beside a backup that lasts throughout
 
@@ -25,6 +26,7 @@ from pathlib import Path
 from typing import Any, Callable, Iterable
 
 from scratch_cluster import KIB, MIB, Cluster, scratch_cluster
+from api import Api
 from s3 import Server
 
 BLOCK = 4 * KIB
@@ -166,6 +168,36 @@ def time_clones(store: Any, count: int, size: int = 256 * MIB) -> None:
     timed(f"restore an image and {count} clones", store.restore, "image", names)
 
 
+def time_tenant(cluster: Cluster, count: int) -> None:
+    def restore(point: str, name: str) -> None:
+        timed("  POST restores", lambda: api.post("restores", point=point, name=name))
+        while not (job := api.get(f"restores/{name}"))["ended"]:
+            time.sleep(0.05)
+        assert job["state"] == "done", job
+
+    api = Api.operator(cluster).new_tenant("acme")
+    cluster.create("acme:image", MIB)
+    cluster.write("acme:image", 0, data(MIB))
+    cluster.cli("snapshot", "create", "acme:image@0")
+    for first in range(0, count, 4000):
+        cluster.cli("clone", "acme:image@0", f"acme:d{first}", "--count", min(count - first, 4000))
+    began = time.monotonic()
+    api.post("bulk/back-up", prefix="d")
+    while api.get("backup-jobs", limit=1)["items"]:
+        time.sleep(2)
+    print(f"back up {count} clones: {time.monotonic() - began:.0f} s")
+    timed("a page of 1,000 points", api.get, "restore-points")
+    timed("all pages", api.names, "restore-points")
+    timed("one disk's points", lambda: api.get("restore-points", disk="d0-0002"))
+    (point,) = api.names("restore-points", disk="d0-0001")
+    timed("restore a copy", restore, point, "copy")
+    api.delete("disks/d0-0001")
+    timed("restore a removed disk", restore, point, "d0-0001")
+    timed("GET restores", api.get, "restores")
+    timed("GET the tenant", api.get, "")
+    timed("backup rm of one disk", cluster.cli, "backup", "rm", "acme:d0-0002", "--all")
+
+
 def time_server(server: Server, size: int, count: int) -> None:
     place, file = f"{server.endpoint}/{server.new_bucket().name}", server.folder / "object"
     curl = ["curl", "--disable", "--no-progress-meter", "--fail", "--noproxy", "*", "--parallel"]
@@ -202,7 +234,7 @@ def time_storm(store: Millpond, size: int, with_backup: bool, flags: list[str]) 
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("what", choices=["disk", "clones", "server", "storm"])
+    parser.add_argument("what", choices=["disk", "clones", "tenant", "server", "storm"])
     parser.add_argument("--mib", type=int, default=4096)
     parser.add_argument("--clones", type=int, default=2000)
     parser.add_argument("--no-backup", action="store_true", help="beside the storm")
@@ -240,6 +272,8 @@ def main() -> None:
             time_disk(store, size)
         elif given.what == "clones":
             time_clones(store, given.clones)
+        elif given.what == "tenant":
+            time_tenant(cluster, given.clones)
         else:
             time_storm(store, size, not given.no_backup, given.storm.split())
 

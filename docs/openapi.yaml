@@ -660,6 +660,78 @@ paths:
           description: Its job
           content: {application/json: {schema: {$ref: "#/components/schemas/BackupJob"}}}
         default: *error
+  /v1/tenants/{tenant}/restore-points:
+    parameters: [*tenant]
+    get:
+      operationId: listRestorePoints
+      summary: List the tenant's restore points, those of removed disks too
+      description: A disk's are together, in no order of time. An earlier tenant of its name has none among them.
+      x-role: reader
+      parameters:
+        - {name: disk, in: query, description: Only those whose disk had this name, schema: *name}
+        - *after
+        - *limit
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/RestorePoint"}}
+                  next: {type: [string, "null"]}
+        default: *error
+  /v1/tenants/{tenant}/restores:
+    parameters: [*tenant]
+    post:
+      operationId: restoreFromBackup
+      summary: Begin to make a new disk from a restore point. It returns at once
+      description: No disk is changed, but for one that a failed restore has left unfinished.
+      x-role: user
+      parameters: [*key]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [point]
+              properties:
+                point: {type: string, description: The `name` of a restore point}
+                name: {type: string, description: "Of the new disk; by default the point's `disk`"}
+      responses:
+        "201": &restore
+          description: The restore
+          content: {application/json: {schema: {$ref: "#/components/schemas/RestoreJob"}}}
+        default: *error
+    get:
+      operationId: listRestores
+      summary: List the restores that are waiting or running, or have ended in the last day
+      x-role: reader
+      parameters: [*after, *limit]
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/RestoreJob"}}
+                  next: {type: [string, "null"]}
+        default: *error
+  /v1/tenants/{tenant}/restores/{disk}:
+    parameters: [*tenant, *disk]
+    get:
+      operationId: getRestore
+      summary: How far the last restore to that name has come
+      x-role: reader
+      responses:
+        "200": *restore
+        default: *error
   /v1/tenants/{tenant}/disks/{disk}/flatten:
     parameters: [*tenant, *disk]
     post:
@@ -1338,10 +1410,11 @@ components:
         backup_hourly: {type: integer}
         backup_daily: {type: integer}
         backup_weekly: {type: integer}
+        freeze: {type: boolean, description: Have each libvirt guest's agent freeze its file systems for the snapshot}
         replace: {type: boolean, description: "If it exists, give it these settings in place of its own"}
     Schedule:
       type: object
-      required: [name, tenant, label, every_minutes, at, keep, backup, created, next_run, last_run]
+      required: [name, tenant, label, every_minutes, at, keep, backup, freeze, created, next_run, last_run]
       properties:
         name: {type: string}
         tenant: {type: [string, "null"], description: Null if it is for every tenant}
@@ -1353,6 +1426,7 @@ components:
           properties: &retention {last: {type: integer}, hourly: {type: integer}, daily: {type: integer}, weekly: {type: integer}}
         backup: {type: [object, "null"], properties: *retention}
         created: {type: integer}
+        freeze: {type: boolean}
         next_run: {type: integer}
         last_run:
           type: [object, "null"]
@@ -1362,6 +1436,7 @@ components:
             ended: {type: integer}
             disks: {type: integer}
             failed_disks: {type: integer}
+            unfrozen_disks: {type: integer, description: Whose snapshots were taken though their guests could not be frozen}
             failures:
               type: array
               description: The first ten
@@ -1420,7 +1495,7 @@ components:
     Tenant:
       type: object
       required: [name, number, created, quota_bytes, max_disks, max_snapshots_per_disk, weight, disk_iops, disk_bandwidth,
-                 disks, provisioned_bytes, used_bytes, stored_bytes, io]
+                 disks, provisioned_bytes, used_bytes, stored_bytes, backup_bytes, io]
       properties:
         name: {type: string}
         number: {type: integer, description: Tells it from any other tenant that has had its name}
@@ -1435,6 +1510,7 @@ components:
         provisioned_bytes: {type: integer, description: The sum of its disks' sizes}
         used_bytes: {type: integer, description: "The data of its disks and snapshots, before compression"}
         stored_bytes: {type: [integer, "null"], description: What one copy of that takes in the pool}
+        backup_bytes: {type: integer, description: What its restore points took in the bucket when that was last listed}
         io: {$ref: "#/components/schemas/Io"}
     Io:
       type: object
@@ -1488,6 +1564,28 @@ components:
         done_bytes: {type: integer}
         total_bytes: {type: integer}
         error: {type: [string, "null"], description: Why it is failing. Only a token for all tenants is told}
+    RestorePoint:
+      type: object
+      required: [name, disk, disk_id, snapshot, created, size, changed_bytes, stored_bytes]
+      properties:
+        name: {type: string, description: "`DISK@IDENTITY`"}
+        disk: {type: string, description: The name that its disk had then}
+        disk_id: {type: string, description: Tells disks of one name apart}
+        snapshot: {type: string}
+        created: {type: integer}
+        size: {type: integer}
+        changed_bytes: {type: integer, description: Since the point that it was stored as a difference from}
+        stored_bytes: {type: integer, description: What that took in the bucket}
+    RestoreJob:
+      type: object
+      required: [name, point, state, asked, ended, error]
+      properties:
+        name: {type: string, description: Of the new disk}
+        point: {type: string}
+        state: {enum: [waiting, running, done, failed]}
+        asked: {type: integer}
+        ended: {type: [integer, "null"]}
+        error: {type: [string, "null"], description: "Why it failed. If that lies with the provider, only a token for all tenants is told more"}
     Flatten: {type: object, properties: {cancel: {type: boolean}}}
     OnStop:
       type: object

@@ -47,21 +47,24 @@ class Server:
         self.process.kill()
         self.process.wait()
 
-    def request(self, method: str, path: str, body: bytes = b"") -> tuple[int, bytes]:
+    def request(
+        self, method: str, path: str, body: bytes = b"", *headers: str
+    ) -> tuple[int, bytes]:
         """The status, which is zero if there is no answer, and the body."""
         command = ["curl", "--disable", "--silent", "--noproxy", "*", "--request", method]
         command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--write-out", "%{http_code}"]
         command += ["--user", f"{self.access_key}:{self.secret_key}", self.endpoint + path]
         command += ["--header", f"x-amz-content-sha256: {hashlib.sha256(body).hexdigest()}"]
+        command += [word for header in headers for word in ("--header", header)]
         if method == "PUT":
             command += ["--header", "Content-Type: application/octet-stream", "--data-binary", "@-"]
         out = subprocess.run(command, input=body, capture_output=True, timeout=PATIENCE).stdout
         return int(out[-3:]), out[:-3]
 
-    def new_bucket(self) -> "Bucket":
+    def new_bucket(self, *headers: str) -> "Bucket":
         self._buckets += 1
         name = f"bucket-{self._buckets}"
-        wait_until(lambda: self.request("PUT", f"/{name}")[0] in (200, 409), "a new bucket")
+        wait_until(lambda: self.request("PUT", f"/{name}", b"", *headers)[0] in (200, 409), name)
         return Bucket(self, name)
 
 

@@ -8,7 +8,7 @@ import re
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import nbd
 import pytest
@@ -496,6 +496,72 @@ def test_a_host_s_allowance_ends_with_its_credential(operator: Api) -> None:
     assert operator.get(f"{path}/allow") == {"patterns": ["acme:*"]}
     operator.post(f"{path}/revoke", force=True)
     assert operator.get(f"{path}/allow") == {"patterns": []}
+
+
+def test_a_tenant_gets_its_own_data_back_and_no_others(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    def back_up(tenant: Api, disk: str) -> bytes:
+        write(tenant, disk, data := os.urandom(256 * KIB))
+        tenant.post("bulk/back-up", names=[disk])
+        wait_until(lambda: not tenant.names("backup-jobs"), "the backup")
+        return data[:KIB]
+
+    def ended(disk: str) -> Any:
+        wait_until(lambda: own.get(f"restores/{disk}")["ended"], "the restore")
+        return own.get(f"restores/{disk}")
+
+    cluster = make_cluster(hosts=1)
+    cluster.kill("manager0")
+    bucket.configure(cluster.config)
+    cluster.start("manager0")
+    cluster.wait_for_health("ok")
+    operator = Api.operator(cluster)
+    strangers = []
+    for name in ("other", "acme"):
+        stranger = operator.new_tenant(name)
+        stranger.post("disks", name="db", size=MIB)
+        back_up(stranger, "db")
+        strangers += stranger.names("restore-points")
+    cluster.cli("tenant", "rm", "acme", "--erase")
+    own = operator.new_tenant("acme", max_disks=2)
+    own.post("disks", name="db", size=MIB)
+    contents = [back_up(own, "db") for _ in range(2)]
+    own.post("disks/db/detach")
+    own.delete("disks/db")
+
+    listed = list(own.items("restore-points", limit=1))
+    assert listed == list(own.items("restore-points", disk="db"))
+    assert not own.names("restore-points", disk="d")
+    old, new = (
+        next(each["name"] for each in listed if each["name"].endswith(point["identity"]))
+        for point in cluster.json("backup", "ls", "acme:db")[1:]
+    )
+    assert len(listed) == 2
+    for point in strangers:
+        assert own.refused("POST", "restores", point=point).code == "not_found"
+    assert own.refused("POST", "restores", point=f"other:{strangers[0]}").code == "invalid"
+    assert own.refused("POST", "restores", point=new, name="other:x").code == "invalid"
+    own.post("restores", point=new)
+    assert own.refused("POST", "restores", point=old).code == "exists"
+    own.post("restores", point=old, name="older")
+    cluster.kill("manager0")
+    cluster.start("manager0")
+    cluster.wait_for_health("ok")
+    own = own.at()
+    assert [ended(disk)["state"] for disk in ("older", "db")] == ["done", "done"]
+    assert [read(own, disk) for disk in ("older", "db")] == contents
+    own.post("restores", point=old, name="third")
+    assert (ended("third")["state"], own.names()) == ("failed", ["db", "older"])
+    assert own.names("restores") == ["db", "older", "third"]
+
+    stored = sum(each["stored_bytes"] for each in listed)
+    wait_until(lambda: stored <= own.get("")["backup_bytes"] < stored + 8 * KIB, "its own bytes")
+
+
+def test_a_tenant_is_not_told_of_the_providers_bucket(api: Api) -> None:
+    refusal = api.refused("GET", "restore-points")
+    assert refusal.code == "unavailable" and "never-started" not in refusal.message
 
 
 def test_every_route_has_been_seen_to_succeed(pond: Cluster) -> None:

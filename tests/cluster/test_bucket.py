@@ -1,15 +1,18 @@
 """The commands that need only a bucket and the recovery key, on a stored bucket in MinIO."""
 
+import base64
+import hashlib
 import json
 import os
 import socket
 import ssl
 import subprocess
 from pathlib import Path
+from typing import Callable
 
 import pytest
 from cluster import MIB, MILLPOND, Cluster, run
-from s3 import Bucket
+from s3 import Bucket, Server
 from s3_relay import FAULTS, relay_to
 
 STORED = Path(__file__).parents[1] / "fixtures" / "bucket-1"
@@ -103,6 +106,42 @@ def test_a_bucket_that_is_over_its_quota_is_named(operator: Operator) -> None:
         operator.configure(endpoint=f"http://{relay.address}")
         relay.denials["PUT"] = "QuotaExceeded"
         assert "raise the bucket's quota" in operator.backup("prune", status=1).stderr
+
+
+def test_a_bucket_that_takes_no_put_is_freed(operator: Operator, bucket: Bucket) -> None:
+    with relay_to(bucket.server) as relay:
+        operator.configure(endpoint=f"http://{relay.address}")
+        relay.denials["PUT"] = "QuotaExceeded"
+        assert operator.points("rm", "acme:desk", "--all") == POINTS[:4]
+    operator.configure()
+    assert not bucket.objects("site/a/packs/acme/") and not bucket.objects("site/a/layers/acme/")
+    assert operator.points("ls") == POINTS[4:]
+    operator.backup("verify")
+
+
+def test_a_bucket_with_object_lock_takes_backups_and_removals(
+    make_cluster: Callable[..., Cluster], s3_server: Server
+) -> None:
+    locked = s3_server.new_bucket("x-amz-bucket-object-lock-enabled: true")
+    rule = b"""<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled><Rule>
+        <DefaultRetention><Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention>
+        </Rule></ObjectLockConfiguration>"""
+    digest = "Content-MD5: " + base64.b64encode(hashlib.md5(rule).digest()).decode()
+    assert s3_server.request("PUT", f"/{locked.name}?object-lock=", rule, digest)[0] == 200
+    cluster = make_cluster(hosts=1)
+    cluster.kill("manager0")
+    locked.configure(cluster.config)
+    cluster.start("manager0")
+    cluster.wait_for_health("ok")
+    cluster.create("d", MIB)
+    points = []
+    for _ in range(2):
+        cluster.write("d", 0, data := os.urandom(MIB))
+        points.append(cluster.cli("backup", "create", "d").stdout.strip())
+    cluster.cli("backup", "rm", points[0])
+    assert len(locked.objects("packs/")) == 1
+    cluster.cli("backup", "restore", "d", "copy")
+    assert cluster.read("copy") == data
 
 
 def test_a_wrong_setting_is_named(operator: Operator) -> None:

@@ -1,5 +1,6 @@
 """Schedules on real processes. Their managers' clocks are set ahead, so that no test waits."""
 
+import os
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -82,12 +83,37 @@ def test_status_says_if_their_room_cannot_be_freed(
         bucket.configure(cluster.config, endpoint=f"http://{relay.address}")
         restart_ahead(cluster, "manager0", 0)
         cluster.create("d")
-        cluster.cli("schedule", "create", "s", "--every=1m", "--keep-last=1", "--backup")
-        for minutes in (1, 2):
+        # No third run may come by itself: its room would be freed only an hour later.
+        soon = time.strftime("--at=%H:%M", time.gmtime(time.time() + 3 * 60))
+        cluster.cli("schedule", "create", "s", "--every=5m", soon, "--keep-last=1", "--backup")
+        for minutes in (3, 8):
             before = bucket.objects("points/")
             restart_ahead(cluster, "manager0", minutes)
             wait_until(lambda: bucket.objects("points/").keys() > before.keys(), "a backup")
         assert "AccessDenied" in wait_until(warnings, "a warning")[0]
         relay.denials.clear()
-        restart_ahead(cluster, "manager0", 2)
+        restart_ahead(cluster, "manager0", 8)
         wait_until(lambda: len(bucket.objects("layers/")) == 1 and not warnings(), "its end")
+
+
+def test_restore_points_are_verified_by_themselves_and_status_says_what_is_damaged(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    def warnings() -> list[str]:
+        return [each["why"] for each in cluster.status()["problems"] if "restored" in each["what"]]
+
+    cluster = make_cluster(hosts=1)
+    bucket.configure(cluster.config, verify_every="1s")
+    restart_ahead(cluster, "manager0", 0)
+    for disk in ("d", "sound"):
+        cluster.create(disk)
+        cluster.write(disk, 0, os.urandom(256 * KIB))
+    cluster.cli("backup", "create", "d")
+    (pack,) = bucket.objects("packs/")
+    cluster.cli("backup", "create", "sound")
+    bucket.put(pack, (content := bucket.get(pack))[::-1])
+    wait_until(lambda: cluster.status()["verification"]["points"] == 2, "a pass")
+    assert pack in wait_until(warnings, "a warning")[0]
+    assert "; 1 damaged" in cluster.cli("status", status=None).stdout
+    bucket.put(pack, content)
+    wait_until(lambda: not warnings(), "its end")

@@ -14,6 +14,7 @@
 #include "protocol/admin/lifecycle_methods.h"
 #include "protocol/admin/methods.h"
 #include "protocol/admin/receiving.h"
+#include "protocol/admin/restores.h"
 #include "protocol/admin/schedules.h"
 #include "protocol/admin/tenants.h"
 #include "protocol/admin/tokens.h"
@@ -44,6 +45,7 @@ std::string operation_of(uint16_t method, const Message& request) {
       {admin::kBeginReceiving.id, "backup restore: begin"},
       {admin::kReceivingProgress.id, "backup restore: progress"},
       {admin::kFinishReceiving.id, "backup restore"},
+      {admin::kCreateRestore.id, "backup restore: ask"},
       {admin::kRenameFollowed.id, "disk rename"},
       {admin::kRemoveFollowed.id, "disk rm"},
       {admin::kDemote.id, "backup follow --demote"},

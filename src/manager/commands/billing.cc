@@ -1,7 +1,10 @@
 #include "manager/commands/billing.h"
 
 #include "manager/commands/tenants.h"
+#include "protocol/admin/backups.h"
 #include "protocol/cluster/usage.h"
+#include "protocol/meta/standby.h"
+#include "protocol/meta/tenants.h"
 
 namespace millpond::manager {
 namespace {
@@ -9,10 +12,29 @@ namespace {
 constexpr int kRestPerBill = 49;
 constexpr Duration kLongestBillRest = 1min;
 
+// By the tenant's id: the bucket may have the points of an earlier one of its name.
+Task<> add_backup_bytes(meta::Client meta, pb::TenantList& list) {
+  meta::Reader reader(meta);
+  const auto usage = co_await reader.get(meta::bucket_usage_key());
+  if (!usage) co_return;
+  std::map<std::pair<std::string, uint64_t>, uint64_t> by_id;
+  for (const auto& each : usage->record.tenants()) {
+    by_id[{each.name(), each.first_id()}] = each.bytes();
+  }
+  std::map<uint32_t, uint64_t> by_number;
+  for (const pb::Tenant& tenant : co_await meta::all_tenants(reader)) {
+    by_number[tenant.number()] = by_id[{tenant.name(), meta::first_id_of(tenant)}];
+  }
+  for (pb::TenantInfo& tenant : *list.mutable_tenants()) {
+    tenant.set_backup_bytes(by_number[tenant.number()]);
+  }
+}
+
 }  // namespace
 
 Task<pb::TenantList> Billing::list(pb::ListTenantsRequest request) {
   pb::TenantList list = co_await list_tenants(context_, std::move(request));
+  co_await add_backup_bytes(context_.meta, list);
   const Semaphore::Permit turn = co_await counting_.acquire();
   if (context_.env().now() >= good_until_) co_await count();
   for (pb::TenantInfo& tenant : *list.mutable_tenants()) {

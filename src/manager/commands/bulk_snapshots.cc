@@ -187,7 +187,8 @@ class BulkSnapshot {
     const Time give_up_at = std::min(queue.give_up_at, context_.env().now() + kPatienceWithAHost);
     Result<> held = co_await tell(control::kFreezeGuest, control::kPatienceWithAgent);
     // As for a manager that has just started, and has yet to hear of the host.
-    while (!held && held.error().code() == Code::kUnavailable && context_.env().now() < give_up_at) {
+    while (!held && held.error().code() == Code::kUnavailable &&
+           context_.env().now() < give_up_at) {
       co_await context_.env().sleep(kPauseAfterNoAnswer);
       order.set_id(meta::new_id(context_.env()));
       held = co_await tell(control::kFreezeGuest, control::kPatienceWithAgent);
@@ -243,8 +244,9 @@ class BulkSnapshot {
     pb::SnapshotRequest one;
     *one.mutable_intent() = request_.intent();
     one.mutable_intent()->set_id(intent_for(job.disks[0].id(), request_.intent().id()));
-    co_await with_timeout(context_.env(), kPatienceWithAHost,
-                          snapshot_resolved(own, std::move(one), job.disks[0], request_.snapshot()));
+    co_await with_timeout(
+        context_.env(), kPatienceWithAHost,
+        snapshot_resolved(own, std::move(one), job.disks[0], request_.snapshot()));
   }
 
   // One commit has room for no more.
@@ -252,7 +254,8 @@ class BulkSnapshot {
     for (const auto some : in_pieces(job.disks, kMostDisksAtOnce)) {
       std::vector<SnapshotWanted> wanted;
       for (const pb::Disk& disk : some) {
-        wanted.push_back({disk, request_.snapshot(), intent_for(disk.id(), request_.intent().id())});
+        wanted.push_back(
+            {disk, request_.snapshot(), intent_for(disk.id(), request_.intent().id())});
       }
       co_await snapshot_together(own, std::move(wanted));
     }

@@ -5,9 +5,32 @@
 #include "runtime/base/wording.h"
 
 namespace millpond::manager {
+namespace {
+
+void judge_verification(pb::ClusterStatus& status, const pb::Verification& state) {
+  uint64_t damaged = 0;
+  for (const auto& each : state.damage()) damaged += each.points();
+  status.mutable_verification()->set_finished(state.finished());
+  status.mutable_verification()->set_points(state.points());
+  status.mutable_verification()->set_damaged_points(damaged);
+  if (damaged != 0) {
+    add(status, pb::Problem::WARNING,
+        fmt::format("{} cannot be restored", count_text(damaged, "restore point")), state.fault(),
+        "back the disks up again, and remove the points that `millpond backup verify` still "
+        "names. They are read again every hour");
+  }
+  if (state.trouble().empty()) return;
+  add(status, pb::Problem::WARNING, "restore points cannot be verified", state.trouble(),
+      "mend that; it is tried again by itself");
+}
+
+}  // namespace
 
 Task<> judge_backup_jobs(pb::ClusterStatus& status, meta::Client meta) {
   meta::Reader reader(meta);
+  if (const auto state = co_await reader.get(meta::verification_key())) {
+    judge_verification(status, state->record);
+  }
   const auto trouble = co_await reader.get(meta::backup_trouble_key());
   if (!trouble || trouble->record.jobs() == 0) co_return;
   const pb::BackupJob& job = trouble->record.first();

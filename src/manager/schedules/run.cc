@@ -113,8 +113,8 @@ class Run {
     // A host's queue is given up after a few stuck disks, which must not always be at its head.
     const uint64_t salt = is_retry_ ? context.env().random() : 0;
     std::ranges::sort(lacking, {}, [salt](const pb::Disk& disk) { return mix(salt, disk.id()); });
-    const pb::Outcomes outcomes =
-        co_await snapshot_vms(context, scheduled_intent(name_), lacking, name_, settings_.freezes());
+    const pb::Outcomes outcomes = co_await snapshot_vms(context, scheduled_intent(name_), lacking,
+                                                        name_, settings_.freezes());
     for (size_t i = 0; const pb::Outcome& outcome : outcomes.outcomes()) {
       const DiskId disk = lacking[i++].id();
       if (outcome.code() != 0) failures_[disk] = outcome.error();

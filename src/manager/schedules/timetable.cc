@@ -94,7 +94,8 @@ void Timetable::describe(pb::ClusterStatus& status) const {
           fmt::format("schedule {} could not freeze the guest of {}", name,
                       disks_text(run.unfrozen_disks(), run.unfrozen().name())),
           run.unfrozen().error(),
-          "run QEMU's guest agent there. The snapshots were taken, as a power cut would leave them");
+          "run QEMU's guest agent there. The snapshots were taken, as a power cut would leave "
+          "them");
     } else {
       add(status, pb::Problem::WARNING,
           fmt::format("schedule {} fails for {}", name,

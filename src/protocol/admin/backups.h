@@ -11,6 +11,8 @@ inline Prefix<pb::DiskBackup> last_backups() { return {"last-backup/"}; }  // by
 inline Prefix<pb::DiskNotice> disk_notices() { return {"disk-notice/"}; }  // by first id
 inline Key<pb::BackupTrouble> backup_trouble_key() { return {"backup-trouble"}; }
 inline Key<pb::ExpiryTrouble> expiry_trouble_key() { return {"expiry-trouble"}; }
+inline Key<pb::BucketUsage> bucket_usage_key() { return {"bucket-usage"}; }
+inline Key<pb::Verification> verification_key() { return {"verification"}; }
 
 inline pb::BackupJob backup_job_for(const Env& env, const pb::Snapshot& snapshot) {
   pb::BackupJob job;

@@ -78,6 +78,7 @@ void add_backup_routes(Routes& routes) {
        Route{"GET", in_tenant("/backup-jobs"), kReader, get_backup_jobs, {"after", "limit"}}
            .scanning(),
        {"GET", in_snapshot("/backup"), kReader, get_backup_job}});
+  add_restore_routes(routes);
 }
 
 }  // namespace millpond::api

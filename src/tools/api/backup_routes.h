@@ -7,6 +7,7 @@
 namespace millpond::api {
 
 void add_backup_routes(Routes& routes);
+void add_restore_routes(Routes& routes);
 Json backup_job_json(const pb::BackupProgress& job);
 
 }  // namespace millpond::api

@@ -29,6 +29,7 @@ Json tenant_json(const pb::TenantInfo& tenant) {
           {"provisioned_bytes", tenant.provisioned_bytes()},
           {"used_bytes", tenant.used_bytes()},
           {"stored_bytes", if_set(tenant.has_stored_bytes(), tenant.stored_bytes())},
+          {"backup_bytes", tenant.backup_bytes()},
           {"io", io_json(tenant.io())}};
 }
 

@@ -62,7 +62,7 @@ PointObject Catalog::require(const pb::PointName& point) {
 std::shared_ptr<const void> Catalog::recall(const std::string& name) {
   const std::lock_guard lock(opened_mutex_);
   const auto found = opened_.find(name);
-  return found == opened_.end() ? nullptr : found->second;
+  return found == opened_.end() ? nullptr : found->second.object;
 }
 
 void Catalog::remember(const std::string& name, std::shared_ptr<const void> opened, size_t bytes) {
@@ -70,11 +70,15 @@ void Catalog::remember(const std::string& name, std::shared_ptr<const void> open
   constexpr size_t kBytesBeside = 800;
   if (bytes > kMostBytes / 2) return;
   const std::lock_guard lock(opened_mutex_);
-  if (opened_bytes_ + bytes > kMostBytes) {
-    opened_.clear();
-    opened_bytes_ = 0;
+  // Passes go in the order of names, so the one before this is the last to be needed again.
+  while (opened_bytes_ + bytes > kMostBytes) {
+    const auto next = opened_.lower_bound(name);
+    const auto victim = std::prev(next == opened_.begin() ? opened_.end() : next);
+    opened_bytes_ -= victim->second.bytes;
+    opened_.erase(victim);
   }
-  if (opened_.emplace(name, std::move(opened)).second) opened_bytes_ += bytes + kBytesBeside;
+  bytes += kBytesBeside;
+  if (opened_.try_emplace(name, std::move(opened), bytes).second) opened_bytes_ += bytes;
 }
 
 std::shared_ptr<const pb::RestorePoint> Catalog::open(const PointObject& record) {

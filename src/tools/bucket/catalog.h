@@ -74,7 +74,11 @@ class Catalog {
   uint64_t view_listing_ = 0;
 
   std::mutex opened_mutex_;
-  std::map<std::string, std::shared_ptr<const void>> opened_;
+  struct Opened {
+    std::shared_ptr<const void> object;
+    size_t bytes = 0;
+  };
+  std::map<std::string, Opened> opened_;
   size_t opened_bytes_ = 0;
 };
 

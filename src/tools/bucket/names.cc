@@ -29,10 +29,9 @@ std::string numbers_of(const Series& series) {
 }
 
 // The objects that are named KIND/FOLDER/.../NUMBER-...-NUMBER, with so many of each.
-std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t folders,
-                              size_t numbers) {
+std::vector<Parsed> parse_kind(const std::vector<Listed>& objects, size_t folders, size_t numbers) {
   std::vector<Parsed> all;
-  for (const Listed& listed : store.list(prefix)) {
+  for (const Listed& listed : objects) {
     const std::vector<std::string> path = absl::StrSplit(listed.name, '/');
     if (path.size() != folders + 2) continue;
     Parsed parsed{listed, {path.begin() + 1, path.end() - 1}};
@@ -41,10 +40,15 @@ std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t fo
   return all;
 }
 
+std::vector<Parsed> list_kind(Store& store, const std::string& prefix, size_t folders,
+                              size_t numbers) {
+  return parse_kind(store.list(prefix), folders, numbers);
+}
+
 // Their names have `count` numbers after their series'.
-std::vector<PointObject> list_of_points(Store& store, const std::string& prefix, size_t count) {
+std::vector<PointObject> parse_points(const std::vector<Listed>& objects, size_t count) {
   std::vector<PointObject> all;
-  for (const auto& [listed, folders, numbers] : list_kind(store, prefix, 2, 5 + count)) {
+  for (const auto& [listed, folders, numbers] : parse_kind(objects, 2, 5 + count)) {
     const bool is_default = folders[0] == meta::kDefaultTenantName;
     all.push_back({listed,
                    is_default ? folders[1] : folders[0] + ":" + folders[1],
@@ -136,11 +140,15 @@ std::string notice_name(const Notice& notice) {
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
 
 std::vector<PointObject> list_records(Store& store, const std::string& stem) {
-  return list_of_points(store, "points/" + stem, 0);
+  return records_among(store.list("points/" + stem));
+}
+
+std::vector<PointObject> records_among(const std::vector<Listed>& objects) {
+  return parse_points(objects, 0);
 }
 
 std::vector<PointObject> list_uploads(Store& store, const std::string& stem) {
-  return list_of_points(store, "uploads/" + stem, 1);
+  return parse_points(store.list("uploads/" + stem), 1);
 }
 
 std::vector<LayerObject> list_layers(Store& store, const std::string& stem) {

@@ -79,6 +79,7 @@ std::string round_name(uint64_t number);
 
 // Those of one kind whose names go on with `stem`. Objects with other names are left out.
 std::vector<PointObject> list_records(Store& store, const std::string& stem = {});
+std::vector<PointObject> records_among(const std::vector<Listed>& objects);
 std::vector<PointObject> list_uploads(Store& store, const std::string& stem = {});
 std::vector<LayerObject> list_layers(Store& store, const std::string& stem = {});
 std::vector<PackObject> list_packs(Store& store, const std::string& stem = {});

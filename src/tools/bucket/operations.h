@@ -9,8 +9,17 @@ pb::RestorePoint write_point(Catalog& catalog, pb::RestorePoint point, const pac
                              const Source& source);
 void read_point(Catalog& catalog, const pb::PointName& point,
                 const std::optional<pb::PointName>& from, const Sink& sink);
-Verified verify_points(Store& store, Keyring& keys, const Selection& selection);
+Verified verify_points(Store& store, Keyring& keys, const Selection& selection,
+                       uint64_t bytes_per_second);
 Pruned prune_bucket(Catalog& catalog);
+// Frees room with deletions alone, for a bucket that takes no put: all of each series whose points
+// are among `going` or removed, and on which no other lies. Gives the bytes, and the ids of the
+// records that it has deleted.
+struct Shed {
+  uint64_t bytes = 0;
+  std::set<Id> records;
+};
+Shed shed_series(Store& store, const std::set<Id>& going);
 void forget_missing_suspects(Store& store);
 
 // Stores one layer that says what all of `run` do, and returns its object. Adds to `written_bytes`.

@@ -18,6 +18,7 @@ struct Options {
   std::string ca_file;      // empty for the system's authorities
   std::string ca_text;      // in place of that file
   Duration patience = 60s;  // for how long a request that fails is tried again
+  Duration verify_every = std::chrono::weeks(1);  // zero for never
 };
 
 }  // namespace millpond::bucket

@@ -44,6 +44,15 @@ class Pruner {
     return !fault;
   }
 
+  // What is deleted makes room for the next pruning.
+  void attempt_if_room(const std::function<void()>& work) try {
+    attempt(work);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    const std::lock_guard lock(mutex_);
+    faults_.insert("the bucket has no room to merge points in: run `millpond backup prune` again");
+  }
+
   void read_records() {
     std::vector<const PointObject*> costly;
     for (const PointObject& record : records_) {
@@ -127,7 +136,7 @@ class Pruner {
       while (joins_its_child(run.back().base)) run.push_back(needed_.at(run.back().base));
     }
     in_parallel(runs.size(), kUsualThreads, [&](size_t index) {
-      attempt([&] {
+      attempt_if_room([&] {
         const Chain& run = runs[index];
         const LayerObject merged = merge_layers(
             catalog_, run, round_.number, ceil_div(kUsualThreads, runs.size()), written_bytes_);
@@ -233,8 +242,18 @@ void forget_missing_suspects(Store& store) {
 }
 
 Pruned prune_bucket(Catalog& catalog) {
-  require_conditions(catalog.store, "probe", {});
-  return Pruner(catalog).prune();
+  for (uint64_t shed_bytes = 0;;) {
+    try {
+      require_conditions(catalog.store, "probe", {});
+      Pruned pruned = Pruner(catalog).prune();
+      pruned.deleted_bytes += shed_bytes;
+      return pruned;
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace || shed_bytes != 0) throw;
+      shed_bytes = shed_series(catalog.store, {}).bytes;
+      if (shed_bytes == 0) throw;
+    }
+  }
 }
 
 }  // namespace millpond::bucket

@@ -1,6 +1,9 @@
 #include "tools/bucket/repository.h"
 
+#include <ranges>
+
 #include "protocol/meta/tenants.h"
+#include "tools/bucket/expiry.h"
 #include "tools/bucket/operations.h"
 #include "tools/bucket/parallel.h"
 
@@ -14,8 +17,35 @@ std::vector<PointObject> whole_ones(std::vector<PointObject> records) {
 
 std::string tenant_stem(const std::string& tenant) { return tenant.empty() ? "" : tenant + "/"; }
 
-void put_tombstone(Store& store, const PointObject& record) {
-  if (record.is_whole()) store.put(record.name, bytes_in(kRemoved));
+void put_tombstones(Store& store, const std::vector<PointObject>& records) {
+  in_parallel(records.size(), kSmallRequestThreads,
+              [&](size_t index) { store.put(records[index].name, bytes_in(kRemoved)); });
+}
+
+// By the stem of each of those points, the records of other disks that lie on it.
+std::map<std::string, std::vector<PointObject>> records_above(
+    Catalog& catalog, const std::vector<pb::PointName>& points) {
+  std::map<std::string, std::vector<PointObject>> above;
+  for (const pb::PointName& point : points) above[stem_of(point)];
+  const std::vector<PointObject> records = whole_ones(catalog.records({}));
+  std::map<Id, std::pair<uint64_t, std::vector<PointObject>*>> lists;
+  for (const PointObject& record : records) {
+    const auto list = above.find(stem_of(record.point()));
+    if (list != above.end()) lists[record.id] = {record.series.disk, &list->second};
+  }
+  const std::shared_ptr<const View> view = catalog.fresh_view();
+  for (const PointObject& record : records) {
+    auto layer = view->layers.find(record.id);
+    // Damaged names could make a circle.
+    for (size_t steps = 0; layer != view->layers.end() && steps < view->layers.size(); ++steps) {
+      const auto list = lists.find(layer->second.base);
+      if (list != lists.end() && list->second.first != record.series.disk) {
+        list->second.second->push_back(record);
+      }
+      layer = view->layers.find(layer->second.base);
+    }
+  }
+  return above;
 }
 
 void require_needed_by_no_other(Catalog& catalog, const std::function<bool(const Series&)>& goes) {
@@ -82,13 +112,26 @@ bool Repository::is_whole(const pb::PointName& point) {
 }
 
 std::vector<SeriesState> Repository::series(const std::string& tenant) {
-  std::map<Series, bool> have_points;
+  std::map<Series, SeriesState> states;
   for (const PointObject& record : parts_->catalog.records({.tenant = tenant})) {
-    have_points[record.series] |= record.is_whole();
+    SeriesState& state = states.try_emplace(record.series, record.series).first->second;
+    if (record.is_whole() && !std::exchange(state.has_points, true)) state.point = record.point();
+    state.bytes += record.size;
   }
-  std::vector<SeriesState> all;
-  all.reserve(have_points.size());
-  for (const auto& [each, has_points] : have_points) all.push_back({each, has_points});
+  const auto all = std::views::values(states);
+  return {all.begin(), all.end()};
+}
+
+std::vector<SeriesState> Repository::survey() {
+  std::vector<SeriesState> all = series();
+  const auto count = [&](const auto& objects) {
+    for (const auto& object : objects) {
+      const auto state = std::ranges::lower_bound(all, object.series, {}, &SeriesState::series);
+      if (state != all.end() && state->series == object.series) state->bytes += object.size;
+    }
+  };
+  count(list_layers(*parts_->store));
+  count(list_packs(*parts_->store));
   return all;
 }
 
@@ -157,22 +200,93 @@ std::vector<pb::RestorePoint> Repository::list(const Selection& selection,
   return points;
 }
 
+std::vector<pb::RestorePoint> Repository::page(
+    const Selection& selection, const pb::PointName& after, size_t most,
+    const std::function<bool(const pb::RestorePoint&)>& takes) {
+  const std::string folder = "points/";
+  const std::string prefix =
+      folder + (selection.disk.empty() ? tenant_stem(selection.tenant) : folder_of(selection.disk));
+  std::string last = after.disk().empty() ? "" : folder + stem_of(after) + "~";
+  parts_->keys.expect_new_keys();
+  std::vector<pb::RestorePoint> points;
+  while (points.size() < most) {
+    const std::vector<Listed> listed = parts_->store->list_after(prefix, last);
+    if (listed.empty()) break;
+    last = listed.back().name;
+    const std::vector<PointObject> records = whole_ones(records_among(listed));
+    for (std::span rest(records); !rest.empty() && points.size() < most;) {
+      std::vector<std::shared_ptr<const pb::RestorePoint>> opened(
+          std::min(rest.size(), most - points.size()));
+      in_parallel(opened.size(), kSmallRequestThreads, [&](size_t index) {
+        fault_in([&] { opened[index] = parts_->catalog.open(rest[index]); });
+      });
+      rest = rest.subspan(opened.size());
+      for (const auto& point : opened) {
+        if (!point || !takes(*point)) continue;
+        if (points.empty() || stem_of(points.back().name()) != stem_of(point->name())) {
+          points.push_back(*point);
+        }
+      }
+    }
+  }
+  return points;
+}
+
+std::vector<pb::RestorePoint> Repository::spare_images(std::vector<pb::PointName>& going) {
+  if (going.empty()) return {};
+  const auto above = records_above(parts_->catalog, going);
+  Points clones;
+  // An image that stays may itself be a clone.
+  for (size_t before = SIZE_MAX; before != going.size();) {
+    before = going.size();
+    std::set<std::string> stems;
+    for (const pb::PointName& name : going) stems.insert(stem_of(name));
+    for (const std::string& stem : stems) {
+      for (const PointObject& record : above.at(stem)) {
+        if (stems.contains(stem_of(record.point()))) continue;
+        std::shared_ptr<const pb::RestorePoint> point;
+        fault_in([&] { point = parts_->catalog.open(record); });
+        if (!point || !point->has_image() || stem_of(point->image()) != stem) continue;
+        clones.push_back(*point);
+        break;
+      }
+    }
+    bucket::spare_images(going, clones);
+  }
+  return clones;
+}
+
 void Repository::read(const pb::PointName& point, const std::optional<pb::PointName>& from,
                       const Sink& sink) {
   read_point(parts_->catalog, point, from, sink);
 }
 
-Verified Repository::verify(const Selection& selection) {
-  return verify_points(*parts_->store, parts_->keys, selection);
+Verified Repository::verify(const Selection& selection, uint64_t bytes_per_second) {
+  return verify_points(*parts_->store, parts_->keys, selection, bytes_per_second);
 }
 
 void Repository::remove(const std::vector<pb::PointName>& points) {
   Store& store = *parts_->store;
+  std::vector<std::vector<PointObject>> found(points.size());
   in_parallel(points.size(), kSmallRequestThreads, [&](size_t index) {
-    for (const PointObject& record : list_records(store, stem_of(points[index]))) {
-      put_tombstone(store, record);
-    }
+    found[index] = whole_ones(list_records(store, stem_of(points[index])));
   });
+  const auto joined = std::views::join(found);
+  const std::vector<PointObject> records(joined.begin(), joined.end());
+  try {
+    put_tombstones(store, records);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    std::set<Id> going;
+    for (const PointObject& record : records) going.insert(record.id);
+    const Shed shed = shed_series(store, going);
+    try {
+      put_tombstones(store, records);
+    } catch (const Error& again) {
+      // A server may take a while to notice that it has room.
+      if (again.code() != Code::kNoSpace || shed.records != going) throw;
+    }
+  }
 }
 
 Pruned Repository::prune() {
@@ -187,10 +301,7 @@ void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>&
     return series.tenant == tenant && numbers.contains(series.key);
   };
   require_needed_by_no_other(parts_->catalog, goes);
-  const std::vector<PointObject> records =
-      parts_->catalog.records({.tenant = tenant, .takes = goes});
-  in_parallel(records.size(), kSmallRequestThreads,
-              [&](size_t index) { put_tombstone(store, records[index]); });
+  put_tombstones(store, parts_->catalog.records({.tenant = tenant, .takes = goes}));
   // Only now can no more be written on them.
   require_needed_by_no_other(parts_->catalog, goes);
   const auto remove_all = [&](auto objects, const auto& is_chosen) {

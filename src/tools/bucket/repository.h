@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -63,6 +64,8 @@ struct TenantKey {
 struct SeriesState {
   Series series;
   bool has_points = false;  // whole ones
+  pb::PointName point{};    // one of those
+  uint64_t bytes = 0;       // only from `survey`
 };
 
 struct Verified {
@@ -75,6 +78,7 @@ struct Verified {
   uint64_t objects = 0;
   uint64_t bytes = 0;
   std::vector<Fault> faults;
+  std::map<uint64_t, uint64_t> harmed_points{};  // how many of each disk, by its first id
   // Begun, and with no record: under way, interrupted, or else that object is lost.
   std::vector<std::string> missing_records;
 };
@@ -112,8 +116,10 @@ class Repository {
   // As `write` judges a base.
   bool is_whole(const pb::PointName& point);
 
-  // These three need no key. A removed disk keeps its points, but a site's restore leaves it out.
+  // These four need no key. A removed disk keeps its points, but a site's restore leaves it out.
   std::vector<SeriesState> series(const std::string& tenant = {});
+  // Of every tenant, with the room that they take. It lists the whole bucket.
+  std::vector<SeriesState> survey();
   Notices notices(const std::string& tenant = {});
   void add_notices(const std::vector<Notice>& notices);
 
@@ -124,6 +130,13 @@ class Repository {
   // By disk, and then oldest first. With `faults`, it notes there those that it cannot open.
   std::vector<pb::RestorePoint> list(const Selection& selection = {},
                                      std::vector<Verified::Fault>* faults = nullptr);
+  // The next `most` that it can open and that `takes`, in the order of their objects' names. Its
+  // work follows those. `after` is one of an earlier page, or empty.
+  std::vector<pb::RestorePoint> page(const Selection& selection, const pb::PointName& after,
+                                     size_t most,
+                                     const std::function<bool(const pb::RestorePoint&)>& takes);
+  // As in expiry.h, among all points. It opens only those that lie on one of `going`.
+  std::vector<pb::RestorePoint> spare_images(std::vector<pb::PointName>& going);
 
   // Gives what makes `point` of an empty disk, or of one that holds `from`, which may be any other
   // point, or a removed one that `point` goes on from. That disk has been given the point's size.
@@ -132,9 +145,10 @@ class Repository {
   void read(const pb::PointName& point, const std::optional<pb::PointName>& from, const Sink& sink);
   // Reads and authenticates all that those points need, each object once. No backup builds on what
   // it finds damaged.
-  Verified verify(const Selection& selection = {});
+  Verified verify(const Selection& selection = {}, uint64_t bytes_per_second = UINT64_MAX);
 
-  // Other points lose nothing. It needs no key, and frees no room. They need not exist.
+  // Other points lose nothing. It needs no key, and frees no room. They need not exist. In a full
+  // bucket it deletes the disks that lose all their points, which makes room to remove the rest.
   void remove(const std::vector<pb::PointName>& points);
   // Frees the room of removed points, and of backups that were interrupted a week ago. It lists the
   // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over,

@@ -126,9 +126,20 @@ class S3 final : public Store {
   }
 
   std::vector<Listed> list(const std::string& prefix) override {
+    return list_pages(prefix, "", SIZE_MAX);
+  }
+
+  std::vector<Listed> list_after(const std::string& prefix, const std::string& name) override {
+    return list_pages(prefix, name, 1);
+  }
+
+ private:
+  std::vector<Listed> list_pages(const std::string& prefix, const std::string& after,
+                                 size_t enough) {
     std::vector<Listed> all;
     // libcurl signs the query as it is given, so it must be in order.
-    const std::string query = "list-type=2&prefix=" + query_value(options_.prefix + prefix);
+    std::string query = "list-type=2&prefix=" + query_value(options_.prefix + prefix);
+    if (!after.empty()) query += "&start-after=" + query_value(options_.prefix + after);
     for (std::string token;;) {
       const std::string from =
           token.empty() ? "" : fmt::format("continuation-token={}&", query_value(token));
@@ -142,12 +153,11 @@ class S3 final : public Store {
         each.name.erase(0, options_.prefix.size());
         all.push_back(std::move(each));
       }
-      if (page->next.empty()) return all;
+      if (page->next.empty() || all.size() >= enough) return all;
       token = page->next;
     }
   }
 
- private:
   // Returns a success, or one of the errors that are `expected`.
   Reply send(const Request& request, std::initializer_list<std::string_view> expected = {}) {
     const HeaderList headers = headers_of(request);

@@ -20,6 +20,10 @@ std::string bare_etag(std::string text) {
   return text;
 }
 
+bool is_full(const Reply& reply) {
+  return reply.status == 507 || reply.code.contains("QuotaExceeded");
+}
+
 std::string remedy_for(const Reply& reply, const Options& options) {
   if (reply.code == "SignatureDoesNotMatch") {
     return fmt::format("the secret key is not that of {}: check `secret_key_file` in [backup]",
@@ -32,8 +36,9 @@ std::string remedy_for(const Reply& reply, const Options& options) {
     return fmt::format("let {} list the bucket, and get, put and delete its objects",
                        options.access_key);
   }
-  if (reply.status == 507 || reply.code.contains("QuotaExceeded")) {
-    return "raise the bucket's quota for a while: even to free room, some is needed first";
+  if (is_full(reply)) {
+    return "raise the bucket's quota, or make room with `millpond backup rm --removed` or "
+           "`millpond backup rm NAME --all`, which need none";
   }
   if (reply.code == "NotImplemented") return "backups need a server that takes If-None-Match";
   if (reply.status / 100 == 3 || reply.code == "AuthorizationHeaderMalformed") {
@@ -78,6 +83,7 @@ Error error_for(const Reply& reply, const Options& options, std::string_view met
   }
   if (const std::string remedy = remedy_for(reply, options); !remedy.empty()) text += "; " + remedy;
   if (reply.may_pass()) return {Code::kUnavailable, "{}", text};
+  if (is_full(reply)) return {Code::kNoSpace, "{}", text};
   return {reply.status == 403 ? Code::kDenied : Code::kInvalid, "{}", text};
 }
 

@@ -24,7 +24,8 @@ struct Listed {
   std::string etag{};    // changes with the content
 };
 
-// Calls throw kUnavailable, after which a change may still take effect, kDenied or kInvalid.
+// Calls throw kUnavailable, after which a change may still take effect, kDenied or kInvalid. A put
+// throws kNoSpace if the bucket is full.
 class Store {
  public:
   virtual ~Store() = default;
@@ -39,6 +40,12 @@ class Store {
   virtual void remove(const std::string& name) = 0;
   // By name. An object that comes or goes meanwhile may be left out.
   virtual std::vector<Listed> list(const std::string& prefix) = 0;
+  // The first few of those whose names come after `name`. None only if there are no more.
+  virtual std::vector<Listed> list_after(const std::string& prefix, const std::string& name) {
+    std::vector<Listed> all = list(prefix);
+    std::erase_if(all, [&](const Listed& each) { return each.name <= name; });
+    return all;
+  }
 };
 
 }  // namespace millpond::bucket

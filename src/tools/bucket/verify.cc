@@ -1,4 +1,5 @@
 #include <set>
+#include <thread>
 
 #include "protocol/meta/tenants.h"
 #include "tools/bucket/operations.h"
@@ -9,8 +10,8 @@ namespace {
 
 class Verifier {
  public:
-  Verifier(Store& store, Keyring& keys, const Selection& selection)
-      : catalog_(store, keys), selection_(selection) {}
+  Verifier(Store& store, Keyring& keys, const Selection& selection, uint64_t bytes_per_second)
+      : catalog_(store, keys), selection_(selection), bytes_per_second_(bytes_per_second) {}
 
   Verified verify() {
     while (true) {
@@ -59,22 +60,26 @@ class Verifier {
     verify_layers(view, of_layers);
 
     std::map<std::string, std::vector<pb::PointName>> harmed;
+    std::map<uint64_t, uint64_t> harmed_points;
     std::set<std::pair<std::string, uint64_t>> points;
     for (size_t index = 0; index < records.size(); ++index) {
       const PointObject& record = records[index];
       Faults& faults = of_records[index];
       walk(record, [&](const Faults& more) { faults.insert(more.begin(), more.end()); });
       for (const std::string& fault : faults) harmed[fault].push_back(record.point());
+      if (!faults.empty()) ++harmed_points[record.series.disk];
       if (record.is_whole()) points.emplace(record.disk, record.identity);
     }
     if (const auto fault = fault_in([&] { latest_round(catalog_.store); })) harmed[*fault];
     const std::map<std::string, Id> unrecorded = missing_records(records, view);
     for (const auto& [name, id] : unrecorded) {
       // One that a point lies on was finished.
-      if (of_layers.contains(id) && !catalog_.store.get(name, {}))
-        harmed[missing_object(name).what()];
+      if (!of_layers.contains(id) || catalog_.store.get(name, {})) continue;
+      harmed[missing_object(name).what()];
+      ++harmed_points[view.layers.at(id).series.disk];
     }
     Verified result{.points = points.size(), .objects = sound_.size(), .bytes = bytes_};
+    result.harmed_points = std::move(harmed_points);
     for (auto& [what, names] : harmed) result.faults.push_back({what, std::move(names)});
     for (const auto& [name, id] : unrecorded) result.missing_records.push_back(name);
     return result;
@@ -109,12 +114,14 @@ class Verifier {
     const std::string tenant(selection_.disk.empty() ? selection_.tenant
                                                      : meta::tenant_of(selection_.disk));
     std::set<Id> recorded;
-    for (const PointObject& each : selection_.disk.empty() ? records : catalog_.records({tenant})) {
+    const bool has_all = selection_.disk.empty() && !selection_.takes;
+    for (const PointObject& each : has_all ? records : catalog_.records({tenant})) {
       recorded.insert(each.id);
     }
     std::map<std::string, Id> names;
     const auto add = [&](const pb::PointName& point, const Series& series, Id id) {
-      const bool is_chosen = selection_.disk.empty() || selection_.disk == point.disk();
+      const bool is_chosen = (selection_.disk.empty() || selection_.disk == point.disk()) &&
+                             (!selection_.takes || selection_.takes(series));
       if (is_chosen && !recorded.contains(id)) names[record_name(point, series, id)] = id;
     };
     for (const PointObject& each :
@@ -135,12 +142,18 @@ class Verifier {
   }
 
   void count(const std::string& name, uint64_t bytes) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (sound_.insert(name).second) bytes_ += bytes;
+    const auto turn = next_turn_ = std::max(next_turn_, std::chrono::steady_clock::now()) +
+                                   bytes * 1'000'000 / bytes_per_second_ * 1us;
+    lock.unlock();
+    std::this_thread::sleep_until(turn);
   }
 
   Catalog catalog_;  // its own, which remembers nothing from before
   const Selection& selection_;
+  const uint64_t bytes_per_second_;
+  std::chrono::steady_clock::time_point next_turn_;
   std::mutex mutex_;
   std::set<std::string> sound_;
   uint64_t bytes_ = 0;
@@ -148,8 +161,9 @@ class Verifier {
 
 }  // namespace
 
-Verified verify_points(Store& store, Keyring& keys, const Selection& selection) {
-  return Verifier(store, keys, selection).verify();
+Verified verify_points(Store& store, Keyring& keys, const Selection& selection,
+                       uint64_t bytes_per_second) {
+  return Verifier(store, keys, selection, bytes_per_second).verify();
 }
 
 }  // namespace millpond::bucket

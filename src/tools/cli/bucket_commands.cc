@@ -154,7 +154,13 @@ void remove_and_prune(Context& context, const BucketArguments& given,
   if (!going.empty()) context.note_effect();
   repository.remove(going);
   print_points(context, all, removed);
-  free_bucket_room(context, repository);
+  try {
+    free_bucket_room(context, repository);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace || going.empty()) throw;
+    complain(fmt::format("warning: the points are removed, but the bucket is still full: {}",
+                         error.what()));
+  }
 }
 
 // By its identity, a point is found even if its record is damaged.
@@ -191,12 +197,18 @@ void remove_points_of_removed(Context& context, const BucketArguments& given) {
   std::set<std::string> names;
   for (const std::string& name : given.names) names.insert(point_path(context, name).disk);
   const auto repository = open_bucket(context, given.key_files);
-  const auto listing = restore::Listing::read(*repository, {});
+  const auto has_notice = [notices = repository->notices()](const bucket::Series& series) {
+    return std::ranges::any_of(notices.of(series.disk), [](const auto& each) {
+      return each.second.fate == bucket::Fate::kRemoved;
+    });
+  };
+  const auto listing = restore::Listing::read(*repository, {.takes = has_notice});
   const std::set<uint64_t> removed = removed_disks(listing);
   // A point is removed by its name, which a disk that stays may share.
   std::set<std::string> staying;
-  for (const pb::RestorePoint& point : listing.points) {
-    if (!removed.contains(point.disk_id())) staying.insert(point.name().SerializeAsString());
+  const auto stays = [&](const bucket::Series& series) { return !removed.contains(series.disk); };
+  for (const pb::PointName& name : repository->names({.takes = stays})) {
+    staying.insert(name.SerializeAsString());
   }
   std::vector<pb::PointName> going;
   for (const pb::RestorePoint& point : listing.points) {
@@ -207,7 +219,7 @@ void remove_points_of_removed(Context& context, const BucketArguments& given) {
     if (is_meant && !staying.contains(point.name().SerializeAsString()))
       going.push_back(point.name());
   }
-  bucket::spare_images(going, listing.points);
+  repository->spare_images(going);
   remove_and_prune(context, given, *repository, going, listing);
 }
 
@@ -221,16 +233,21 @@ void remove_points(Context& context, const BucketArguments& given) {
   if (given.names.empty()) throw CLI::RequiredError("NAME@SNAP");
   const auto repository = open_bucket(context, given.key_files);
   std::vector<pb::PointName> going;
+  std::set<std::string> disks;
   for (const std::string& name : given.names) {
-    std::ranges::copy(points_named(*repository, point_path(context, name)),
-                      std::back_inserter(going));
+    const meta::Path path = point_path(context, name);
+    std::ranges::copy(points_named(*repository, path), std::back_inserter(going));
+    disks.insert(path.disk);
   }
-  const auto all = restore::Listing::read(*repository, {});
-  if (const bucket::Points clones = bucket::spare_images(going, all.points); !clones.empty()) {
+  if (const bucket::Points clones = repository->spare_images(going); !clones.empty()) {
     const pb::RestorePoint& clone = clones.front();
     throw Error(Code::kBusy, "{}@{} is the image of {}@{}: remove its clones' backups first",
                 clone.image().disk(), clone.image_snapshot(), clone.name().disk(),
                 clone.snapshot());
+  }
+  restore::Listing all{.notices = repository->notices()};
+  for (const std::string& disk : disks) {
+    std::ranges::move(repository->list({.disk = disk}, &all.faults), back_inserter(all.points));
   }
   remove_and_prune(context, given, *repository, going, all);
 }
@@ -242,9 +259,9 @@ void expire_points(Context& context, const BucketArguments& given) {
     throw CLI::ValidationError("say what stays, as with --keep-daily 7");
   const bucket::Selection selection = chosen_points(context, given);
   const auto repository = open_bucket(context, given.key_files);
-  std::vector<pb::PointName> going = bucket::expired_points(repository->list(selection), keep);
-  const auto all = restore::Listing::read(*repository, {});
-  bucket::spare_images(going, all.points);
+  const restore::Listing all{repository->list(selection), {}, repository->notices()};
+  std::vector<pb::PointName> going = bucket::expired_points(all.points, keep);
+  repository->spare_images(going);
   remove_and_prune(context, given, *repository, going, all);
 }
 

@@ -12,6 +12,7 @@
 
 #include "manager/etcd/store.h"
 #include "runtime/io/task_group.h"
+#include "tools/libvirt/freeze_relay.h"
 #include "tools/monitor/sites.h"
 
 #include "host/disk/budget.h"
@@ -33,6 +34,8 @@
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
+#include "tools/offsite/survey.h"
+#include "tools/offsite/verification.h"
 #include "tools/restore/following.h"
 #include "tools/setup/new_members.h"
 
@@ -188,6 +191,7 @@ void run_host(Context& context, const std::string& name) {
   options.note_learnt_managers = std::bind_front(config::note_learnt_managers, options.socket);
   find_cache(context.config(), options);
   options.services.emplace_back(offsite::make_backups);
+  options.services.emplace_back(libvirt::relay_freezes);
   const auto itself = std::bind_front(only, monitor::Member{options.name, {options.address}});
   run_monitored(context, {.role = "host", .name = options.name, .members = itself},
                 [&](rpc::Network& network) { return serve_host(network, options); });
@@ -223,7 +227,9 @@ void run_manager(Context& context, const std::string& name) {
   options.services.emplace_back(std::bind_front(offsite::dispatch_backups, config.backup));
   options.has_bucket = config.backup.has_value();
   if (config.backup) {
-    options.services.emplace_back(std::bind_front(offsite::keep_expiring, *config.backup));
+    for (auto* chore : {offsite::keep_expiring, offsite::keep_surveying, offsite::keep_verifying}) {
+      options.services.emplace_back(std::bind_front(chore, *config.backup));
+    }
   }
   std::vector<std::string> hosts;
   std::ranges::transform(config.hosts, std::back_inserter(hosts), &host::Options::name);

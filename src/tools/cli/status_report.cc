@@ -129,6 +129,22 @@ void add_lags(Table& table, const std::string& title, const pb::LagStatus& lags)
                           lags.late_disks(), seconds_text(lags.longest_lag_seconds()))});
 }
 
+void add_verification(Table& table, const pb::ClusterStatus& status) {
+  if (!status.has_verification()) return;
+  const pb::VerificationStatus& last = status.verification();
+  table.add({"Verified",
+             last.finished() == 0
+                 ? "no restore point yet"
+                 : fmt::format("{} by {}; {} damaged", count_text(last.points(), "restore point"),
+                               date_text(last.finished()), last.damaged_points())});
+}
+
+Json verification_json(const pb::VerificationStatus& last) {
+  return {{"finished", last.finished() == 0 ? Json() : Json(last.finished())},
+          {"points", last.points()},
+          {"damaged_points", last.damaged_points()}};
+}
+
 Json lags_json(const pb::LagStatus& lags) {
   Json worst = Json::array();
   for (const pb::DiskLag& disk : lags.worst()) {
@@ -175,6 +191,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
   }
   add_images(table, status);
   add_lags(table, "Backups", status.backup());
+  add_verification(table, status);
   add_lags(table, "Standby", status.standby());
   table.add({"Caches", caches_text(status)});
   table.add({"Totals",
@@ -238,6 +255,7 @@ Json status_json(const pb::ClusterStatus& status) {
                {"hosts", Json::array()},
                {"images", monitor::images_json(status)},
                {"backup", lags_json(status.backup())},
+               {"verification", verification_json(status.verification())},
                {"standby", lags_json(status.standby())},
                {"managers", Json::array()}};
   json["pool"]["degraded_bytes"] = status.degraded_bytes();

@@ -113,6 +113,7 @@ void print_tenant(const pb::TenantInfo& tenant) {
                          most(tenant.has_quota_bytes(), human_size(tenant.quota_bytes())))});
   table.add({"Used", human_size(tenant.used_bytes())});
   table.add({"Stored", tenant.has_stored_bytes() ? human_size(tenant.stored_bytes()) : "unknown"});
+  table.add({"Backups", human_size(tenant.backup_bytes())});
   table.add({"Read", traffic(tenant.io().read_bytes(), tenant.io().reads())});
   table.add({"Written", traffic(tenant.io().written_bytes(), tenant.io().writes())});
   table.add({"Weight", std::to_string(tenant.weight())});

@@ -8,7 +8,7 @@ namespace millpond::config {
 
 bucket::Options read_backup(const Section& section) {
   section.allow({"endpoint", "bucket", "prefix", "region", "access_key", "secret_key_file",
-                 "ca_file", "retry_for"});
+                 "ca_file", "retry_for", "verify_every"});
   const auto matching = [&](const char* key, const std::optional<std::string>& fallback,
                             const char* pattern, const char* advice) {
     std::string value = section.text(key, fallback);
@@ -30,6 +30,7 @@ bucket::Options read_backup(const Section& section) {
   if (!options.prefix.empty()) options.prefix += '/';
   if (section.has("ca_file")) options.ca_file = section.path("ca_file");
   options.patience = section.duration("retry_for", options.patience);
+  options.verify_every = section.duration("verify_every", options.verify_every);
   return options;
 }
 

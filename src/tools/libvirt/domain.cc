@@ -101,8 +101,9 @@ Domain read_domain(pugi::xml_node root) {
       domain.impatient_drives.push_back(drive.target);
     add_sources(disk, drive, domain.disks);
   }
-  domain.may_be_frozen =
-      !root.child("metadata").find_child(std::bind_front(is_in_namespace, kFreezeNamespace)).empty();
+  domain.may_be_frozen = !root.child("metadata")
+                              .find_child(std::bind_front(is_in_namespace, kFreezeNamespace))
+                              .empty();
   add_sources(root.child("os").child("nvram"), {}, domain.disks);
   return domain;
 }

@@ -30,6 +30,7 @@ nlohmann::ordered_json tenant_json(const pb::TenantInfo& tenant) {
           {"provisioned_bytes", tenant.provisioned_bytes()},
           {"used_bytes", tenant.used_bytes()},
           {"stored_bytes", only_if(tenant.has_stored_bytes(), tenant.stored_bytes())},
+          {"backup_bytes", tenant.backup_bytes()},
           {"io", io_json(tenant.io())}};
 }
 

@@ -5,16 +5,14 @@
 #include "protocol/admin/backups.h"
 #include "protocol/admin/schedules.h"
 #include "protocol/meta/retention.h"
+#include "protocol/meta/standby.h"
 #include "runtime/base/wording.h"
-#include "runtime/io/usual_time.h"
+#include "tools/offsite/chores.h"
 
 namespace millpond::offsite {
 namespace {
 
 constexpr uint64_t kExpiryWork = 450;
-constexpr Duration kExpiryLookInterval = 5s;
-// Both a pass and a pruning list the whole bucket, so together they get this part of the time.
-constexpr int kRestPerExpiry = 30;
 constexpr Duration kPruningInterval = 1h;
 
 class Expiry {
@@ -34,38 +32,51 @@ class Expiry {
     const auto cluster = co_await reader.get(meta::cluster_key());
     if (!cluster || cluster->record.deletion_stopped()) co_return;
     const meta::Bookmark here = co_await reader.bookmark();
-    const auto finished = co_await reader.changed_keys(meta::last_backups().text, passed_at_);
-    if (!finished || !finished->empty())
-      co_await remove(std::move(schedules), cluster->record.id());
+    std::set<uint64_t> disks = co_await disks_concerned(reader, schedules);
+    if (!disks.empty()) {
+      co_await remove(std::move(schedules), std::move(disks), cluster->record.id());
+    }
     passed_at_ = here;
     if (!has_removed_ || env_.now() < next_pruning_) co_return;
     const Result<> pruned = co_await attempt(prune());
     // Another command that has taken over does the work.
-    co_await publish(pruned || pruned.error().code() == Code::kBusy ? "" : pruned.error().what());
+    pb::ExpiryTrouble trouble;
+    if (!pruned && pruned.error().code() != Code::kBusy) trouble.set_what(pruned.error().what());
+    co_await publish(parts_.commands.context.meta, meta::expiry_trouble_key(), trouble);
     unwrap(pruned);
   }
 
  private:
-  Task<> publish(std::string what) {
-    meta::Reader reader(parts_.commands.context.meta);
-    const auto stored = co_await reader.get(meta::expiry_trouble_key());
-    if ((stored ? stored->record.what() : "") == what) co_return;
-    pb::ExpiryTrouble trouble;
-    trouble.set_what(what);
-    meta::Transaction transaction(parts_.commands.context.meta);
-    transaction.expect(meta::expiry_trouble_key(), stored ? stored->revision : 0);
-    what.empty() ? transaction.erase(meta::expiry_trouble_key())
-                 : transaction.put(meta::expiry_trouble_key(), trouble);
-    co_await transaction.commit();
+  // The first ids of the disks that have a new point. At first, of all that the schedules cover.
+  Task<std::set<uint64_t>> disks_concerned(meta::Reader& reader,
+                                           const std::vector<pb::Schedule>& schedules) {
+    const auto changed = co_await reader.changed_keys(meta::last_backups().text, passed_at_);
+    std::set<uint64_t> disks;
+    if (changed && changed->empty()) co_return disks;
+    std::set<std::string> keys;
+    if (changed) keys.insert(changed->begin(), changed->end());
+    co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+      const auto covers = [&](const auto& each) { return meta::covers(each.settings(), disk); };
+      if (changed ? keys.contains((meta::last_backups() / disk.id()).text)
+                  : std::ranges::any_of(schedules, covers)) {
+        disks.insert(meta::first_id_of(disk));
+      }
+    });
+    co_return disks;
   }
 
-  Task<> remove(std::vector<pb::Schedule> schedules, uint64_t site) {
+  Task<> remove(std::vector<pb::Schedule> schedules, std::set<uint64_t> disks, uint64_t site) {
     const auto secrets = co_await parts_.keys.secrets_of(0);
     const auto work = [=, now = env_.unix_seconds()](bucket::Repository& repository,
                                                      const std::stop_token& /*stop*/) {
       repository.unlock(secrets.master);
-      std::vector<bucket::Verified::Fault> unopened;  // such as another site's; they stay
-      const auto going = expired_by_schedules(repository.list({}, &unopened), schedules, site, now);
+      const auto takes = [&](const bucket::Series& series) {
+        return series.site == site && disks.contains(series.disk);
+      };
+      std::vector<bucket::Verified::Fault> unopened;  // they stay
+      const bucket::Points points = repository.list({.takes = takes}, &unopened);
+      auto going = expired_by_schedules(points, schedules, site, now);
+      repository.spare_images(going);
       if (!going.empty()) repository.remove(going);
       return going.size();
     };
@@ -128,21 +139,9 @@ std::vector<pb::PointName> expired_by_schedules(const bucket::Points& points,
 }
 
 Task<> keep_expiring(bucket::Options options, manager::ServiceParts& parts) {
-  Env& env = parts.commands.context.env();
   Expiry expiry(std::move(options), parts);
-  std::string last_trouble;
-  UsualTime usual;
-  for (Duration rest{};;) {
-    co_await env.sleep(std::clamp(std::exchange(rest, {}), kExpiryLookInterval, kPruningInterval));
-    if (!parts.leads(kExpiryWork)) continue;
-    const Time began = env.now();
-    const Result<> done = co_await attempt(expiry.look());
-    rest = kRestPerExpiry * usual.after(env.now() - began);
-    const std::string trouble = done ? "" : done.error().what();
-    if (std::exchange(last_trouble, trouble) != trouble && !done) {
-      spdlog::warn("restore points cannot be expired: {}", trouble);
-    }
-  }
+  co_await repeat_chore(parts, kExpiryWork, "restore points cannot be expired",
+                        std::bind_front(&Expiry::look, &expiry));
 }
 
 }  // namespace millpond::offsite

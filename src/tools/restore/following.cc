@@ -13,6 +13,8 @@
 #include "runtime/base/wording.h"
 #include "runtime/io/usual_time.h"
 #include "tools/restore/following_records.h"
+#include "tools/restore/own_points.h"
+#include "tools/restore/restore_jobs.h"
 #include "tools/restore/tenant.h"
 
 namespace millpond::restore {
@@ -22,6 +24,7 @@ constexpr rpc::Method<pb::FollowOrder, pb::FollowReport> kFollowOnce{0x0b89};
 
 constexpr uint64_t kFollowingWork = 440;
 constexpr int kFollowerThreads = 16;
+constexpr int kThreadsOfRestoreJob = 4;
 constexpr Duration kBetweenLooks = 2s;
 constexpr Duration kShortestRest = 2s;
 constexpr Duration kLongestRest = 1min;
@@ -47,8 +50,9 @@ std::set<std::string> look_for_tenants(bucket::Repository& repository, const pac
   repository.store_keys(own, keys);
   std::set<std::string> tenants;
   const bucket::Notices notices = repository.notices();
-  for (const auto& [series, has_points] : repository.series()) {
-    if (series.site != site && has_points && !notices.say_removed(series.disk, series.site)) {
+  for (const bucket::SeriesState& each : repository.series()) {
+    const bucket::Series& series = each.series;
+    if (series.site != site && each.has_points && !notices.say_removed(series.disk, series.site)) {
       tenants.insert(series.tenant);
     }
   }
@@ -62,11 +66,16 @@ class Follower {
     admin_.can_wait = true;
   }
 
-  // One at a time, which bounds its memory and threads.
   Task<pb::FollowReport> pass(std::string host, pb::FollowOrder order) {
-    const Semaphore::Permit turn = co_await turns_.acquire();
-    const Means means{admin_, blocking_, bucket_.open(order.access()), host, kFollowerThreads};
+    const Means means{admin_, blocking_, bucket_.open(order.access()), host,
+                      order.has_restore() ? kThreadsOfRestoreJob : kFollowerThreads};
     for (const auto& key : offsite::from_messages(order.keys())) means.repository->add_key(key);
+    if (order.has_restore()) {
+      co_await restore_own_point(means, order.restore());
+      co_return {};
+    }
+    // One at a time, which bounds its memory and threads.
+    const Semaphore::Permit turn = co_await turns_.acquire();
     TenantDisks disks(means, Receiver::Purpose::kFollow);
     co_await disks.read(order.tenant(), order.site(), order.tenant_id());
     if (order.tenant_id() == 0 && disks.choice().id != 0) {
@@ -147,6 +156,25 @@ class FollowingLeader {
     co_return done;
   }
 
+  Task<pb::PointList> list_points(pb::ListPointsRequest request) {
+    meta::Reader reader(context_.meta);
+    const pb::Tenant tenant = (co_await meta::find_tenant(reader, request.tenant())).record;
+    if (!options_) co_return {};
+    const packing::Secret master = (co_await parts_.keys.secrets_of(0)).master;
+    const auto list = [=](bucket::Repository& repository, const std::stop_token&) {
+      repository.store_keys(master, {});
+      return list_own_points(repository, tenant, request);
+    };
+    co_return co_await bucket_.run(offsite::access_to(options_), list);
+  }
+
+  Task<> restore(pb::RestoreJob job) {
+    pb::FollowOrder order;
+    order.set_tenant(std::string(meta::tenant_of(job.name())));
+    *order.mutable_restore() = std::move(job);
+    co_await have_done(std::move(order));
+  }
+
   Task<> run() {
     std::map<std::string, TaskGroup> tenants;
     for (;; co_await env_.sleep(kBetweenLooks)) {
@@ -201,12 +229,16 @@ class FollowingLeader {
       co_await edit_following(context_, tenant, [](const auto&) { return std::nullopt; });
       co_return {};
     }
-    const auto secrets = co_await parts_.keys.secrets_of(0);
     pb::FollowOrder order;
-    *order.mutable_access() = offsite::access_to(options_);
     order.set_tenant(tenant);
     order.set_site(following->record.site());
     order.set_tenant_id(following->record.tenant_id());
+    co_return co_await have_done(std::move(order));
+  }
+
+  Task<pb::FollowReport> have_done(pb::FollowOrder order) {
+    const auto secrets = co_await parts_.keys.secrets_of(0);
+    *order.mutable_access() = offsite::access_to(options_);
     const auto unlock = [secrets](bucket::Repository& repository, const std::stop_token&) {
       return repository.unlock(secrets.master);
     };
@@ -219,7 +251,7 @@ class FollowingLeader {
     if (hosts.empty()) co_return co_await follower_.pass(own_host(), std::move(order));
     // Every manager chooses the same host, which remembers the points that it has read.
     const auto rank = [&](const std::string& host) {
-      return mix(std::hash<std::string>()(host), std::hash<std::string>()(tenant));
+      return mix(std::hash<std::string>()(host), std::hash<std::string>()(order.tenant()));
     };
     const pb::Host host = *context_.roster.host(std::ranges::max(hosts, {}, rank));
     const Promise<pb::FollowReport> report;
@@ -290,6 +322,10 @@ Task<> lead_following(std::optional<bucket::Options> options, std::vector<std::s
                            std::bind_front(&FollowingLeader::follow_later_tenants, leader));
   parts.commands.router.on(kFindLaterTenants,
                            std::bind_front(&FollowingLeader::find_later_tenants, leader));
+  parts.commands.router.on(admin::kListPoints,
+                           std::bind_front(&FollowingLeader::list_points, leader));
+  TaskGroup restores(parts.commands.context.env());
+  restores.spawn(lead_restores(parts, std::bind_front(&FollowingLeader::restore, leader)));
   co_await leader->run();
 }
 

@@ -28,8 +28,8 @@ inline constexpr rpc::Method<pb::AdminDone, pb::AdminDone> kFindLaterTenants{0x0
 // Makes the tenant unless it is here, and has it take the id if the choice says so.
 Task<> prepare_tenant(admin::Client& admin, std::string tenant, TenantChoice choice);
 
-// A manager's service. Where no host may do the work, the manager does it, through one of the
-// `hosts` of its machine.
+// A manager's service, which also has tenants' restores done. Where no host may do the work, the
+// manager does it, through one of the `hosts` of its machine.
 Task<> lead_following(std::optional<bucket::Options> options, std::vector<std::string> hosts,
                       std::vector<std::string> managers, manager::ServiceParts& parts);
 // A host's.

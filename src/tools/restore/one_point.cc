@@ -70,6 +70,22 @@ std::string identity_text(const pb::PointName& name) {
   return fmt::format("{:016x}", name.identity());
 }
 
+Wanted wanted_as(bucket::Repository& repository, pb::RestorePoint point, const std::string& name,
+                 const pb::HeldDisks& here) {
+  Wanted wanted{name, std::move(point)};
+  const uint64_t id = wanted.point.disk_id();
+  wanted.is_copy = name != wanted.point.name().disk() ||
+                   std::ranges::any_of(here.disks(), [&](const auto& disk) {
+                     return disk.first_id() == id && disk.name() != name;
+                   });
+  if (wanted.is_copy) return wanted;
+  const std::string tenant(meta::tenant_of(name));
+  const auto is_its = [id](const bucket::Series& each) { return each.disk == id; };
+  wanted.last_number =
+      last_number_in(Listing::read(repository, {.tenant = tenant, .takes = is_its}).points);
+  return wanted;
+}
+
 PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
                        const std::string& name, const pb::HeldDisks& here, uint64_t site) {
   const Sites sites{.own = here.site(), .chosen = site};
@@ -84,17 +100,10 @@ PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
     std::erase_if(listing.points,
                   [&](const auto& each) { return !disks.contains(each.disk_id()); });
   }
-  Wanted& wanted = meant.wanted;
-  wanted.point = path.snapshot.empty() ? newest_with_name(listing, path.disk, sites)
-                                       : point_of_snapshot(listing, path, sites);
-  const uint64_t id = wanted.point.disk_id();
-  wanted.is_copy = name != path.disk || std::ranges::any_of(here.disks(), [&](const auto& disk) {
-                     return disk.first_id() == id && disk.name() != name;
-                   });
-  if (wanted.is_copy) return meant;
-  const auto is_its = [id](const bucket::Series& each) { return each.disk == id; };
-  wanted.last_number =
-      last_number_in(Listing::read(repository, {.tenant = tenant, .takes = is_its}).points);
+  meant.wanted = wanted_as(repository,
+                           path.snapshot.empty() ? newest_with_name(listing, path.disk, sites)
+                                                 : point_of_snapshot(listing, path, sites),
+                           name, here);
   return meant;
 }
 

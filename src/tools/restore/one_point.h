@@ -15,6 +15,10 @@ struct PointMeant {
   TenantChoice tenant{};
 };
 
+// `point` as a new disk `name`. `here` is the answer to a question about its tenant. It blocks.
+Wanted wanted_as(bucket::Repository& repository, pb::RestorePoint point, const std::string& name,
+                 const pb::HeldDisks& here);
+
 // For a new disk `name`. `here` is the answer to a question about the tenant in `path`. Without a
 // snapshot, that means the newest point of the last disk to have had the name. It blocks.
 PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,

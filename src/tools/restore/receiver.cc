@@ -220,6 +220,7 @@ Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
   request.set_size(wanted.point.size());
   request.set_host(means_.host);
   if (!wanted.is_copy) request.set_first_id(wanted.point.disk_id());
+  if (wanted.tenant_number) request.set_tenant_number(*wanted.tenant_number);
   request.set_follows(followed_);
   if (const pb::HeldDisk* disk = held(wanted.disk)) request.set_at(disk->standby().identity());
   std::optional<pb::PointName> from;

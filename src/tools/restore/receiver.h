@@ -28,9 +28,10 @@ struct Means {
 struct Wanted {
   std::string disk;
   pb::RestorePoint point;
-  bool only_snapshot = false;  // as in FinishReceivingRequest
-  bool is_copy = false;        // the disk is to be another than the point's
-  uint64_t last_number = 0;    // as in FinishReceivingRequest
+  bool only_snapshot = false;               // as in FinishReceivingRequest
+  bool is_copy = false;                     // the disk is to be another than the point's
+  uint64_t last_number = 0;                 // as in FinishReceivingRequest
+  std::optional<uint32_t> tenant_number{};  // as in BeginReceivingRequest
 };
 
 class Receiver {

@@ -40,6 +40,7 @@ struct Objects {
   int64_t now = 0;
   size_t page = 1000;
   bool ignores_conditions = false;
+  std::atomic<uint64_t> quota = 0;  // unless it is zero, no put is taken from so many bytes on
   uint64_t requests = 0;
   uint64_t moved_bytes = 0;
 };
@@ -57,12 +58,14 @@ class MemoryStore final : public Store {
       : objects_(objects), gate_(std::move(gate)) {}
 
   void put(const std::string& name, ByteSpan content) override {
+    require_room();
     run(true, [name, copy = Bytes::copy(content)](Objects& objects) {
       objects.all[name] = {copy, objects.now};
       objects.moved_bytes += copy.size();
     });
   }
   std::optional<std::string> create(const std::string& name, ByteSpan content) override {
+    require_room();
     const auto is_new = std::make_shared<bool>();
     run(true, [name, is_new, copy = Bytes::copy(content)](Objects& objects) {
       *is_new = objects.all.insert({name, {copy, objects.now}}).second;
@@ -109,6 +112,12 @@ class MemoryStore final : public Store {
   }
 
  private:
+  void require_room() {
+    if (objects_.quota == 0) return;
+    const std::lock_guard lock(objects_.mutex);
+    if (objects_.bytes() >= objects_.quota) throw Error(Code::kNoSpace, "full");
+  }
+
   void run(bool is_change, std::function<void(Objects&)> effect) {
     const auto request = [&objects = objects_, effect = std::move(effect)] {
       const std::lock_guard lock(objects.mutex);

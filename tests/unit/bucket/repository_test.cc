@@ -642,6 +642,77 @@ TEST_F(BucketTest, AnErasureLeavesNothingOfTheTenantAndSparesOthers) {
   EXPECT_TRUE(fails(Code::kNoKey, "lacks the key", [&] { back_up(*open(), image); }));
 }
 
+TEST_F(BucketTest, AFullBucketIsFreedOfWholeDisksAndOfNothingThatOthersNeed) {
+  const Snapshot& image = add("golden", nullptr, {0, kMiB});
+  const Snapshot& clone = add("desk", &image, {0, kMiB / 2});
+  const Snapshot& older = add("db", nullptr, {0, kMiB});
+  const Snapshot& newer = add("db", &older, {0, kMiB / 2});
+  const Snapshot& first = add("scratch", nullptr, {0, kMiB});
+  const Snapshot& second = add("scratch", &first, {0, kMiB});
+  const Snapshot& removed = add("removed", nullptr, {0, kMiB});
+  repository->remove({removed.name()});
+  const uint64_t before = objects.bytes();
+  objects.quota = before - 2 * kMiB;
+  EXPECT_TRUE(fails(Code::kNoSpace, "full", [&] { repository->prune(); }));
+  EXPECT_LT(objects.bytes(), before - kMiB);
+  for (const Snapshot* needed : {&image, &older}) {
+    EXPECT_TRUE(fails(Code::kNoSpace, "full", [&] { repository->remove({needed->name()}); }));
+    EXPECT_TRUE(restores(*open(), *needed));
+  }
+  repository->remove({first.name(), second.name(), older.name()});
+  repository->prune();
+  EXPECT_LT(objects.bytes(), 3 * kMiB);
+  EXPECT_THAT(repository->names(), SizeIs(3));
+  for (const Snapshot* kept : {&image, &clone, &newer}) EXPECT_TRUE(restores(*open(), *kept));
+}
+
+TEST_F(BucketTest, ABackupWhoseBaseIsDeletedFromAFullBucketIsWholeOrFails) {
+  const Snapshot& image = add("golden", nullptr, {0, kMiB});
+  Snapshot clone("desk", 9, kMiB, &image);
+  clone.change(0, 4096);
+  const auto with_quota = [&](uint64_t quota, const std::function<void()>& work) {
+    const uint64_t before = objects.quota.exchange(quota);
+    const Result<> outcome = outcome_of(work);
+    objects.quota = before;
+    return outcome;
+  };
+  Result<> backup;
+  const auto check = [&](const Result<>& /*outcome*/) {
+    EXPECT_EQ(backup.has_value(), open()->has(clone.name()));
+    EXPECT_TRUE(!backup || restores(*open(), clone));
+  };
+  const auto before = objects.all;
+  at_every_request([&](Repository& own) { backup = outcome_of([&] { back_up(own, clone); }); },
+                   [&] { (void)with_quota(1, [&] { open()->remove({image.name()}); }); }, check);
+  objects.all = before;
+  objects.quota = 1;
+  at_every_request([&](Repository& own) { own.remove({image.name()}); },
+                   [&] { backup = with_quota(0, [&] { back_up(*open(), clone); }); }, check);
+}
+
+TEST_F(BucketTest, APageAndTheSearchForClonesOpenOnlyThePointsThatTheyConcern) {
+  Snapshot image("golden", 1000, kMiB);
+  back_up(*repository, image.change(0, 4096));
+  for (int desk = 100; desk < 300; ++desk) {
+    Snapshot& clone = snapshots.emplace_back(fmt::format("desk{}", desk), desk, kMiB, &image);
+    *clone.point.mutable_image() = image.name();
+    back_up(*repository, clone);
+  }
+  std::vector<pb::PointName> going{snapshots[0].name(), image.name()};
+  EXPECT_LT(cost_of([&] { EXPECT_THAT(open()->spare_images(going), SizeIs(1)); }).requests, 12);
+  ASSERT_THAT(going, SizeIs(1));
+  EXPECT_EQ(going[0].disk(), "desk100");
+  const auto is_odd = [](const pb::RestorePoint& point) {
+    return point.name().identity() % 2 == 1;
+  };
+  std::vector<pb::RestorePoint> page;
+  EXPECT_LT(cost_of([&] { page = open()->page({}, snapshots[51].name(), 2, is_odd); }).requests,
+            12);
+  ASSERT_THAT(page, SizeIs(2));
+  EXPECT_EQ(page[0].name().disk(), "desk153");
+  EXPECT_EQ(page[1].name().disk(), "desk155");
+}
+
 TEST_F(BucketTest, WrongChangesAndNamesAreRefused) {
   Snapshot snapshot("d", 1, kMiB);
   snapshot.change(kKiB, kKiB).change(0, kKiB);

@@ -1,0 +1,16 @@
+// What a tenant may see and restore of the bucket. It goes by the tenant's id, not by its name.
+#pragma once
+
+#include "protocol/admin/restores.h"
+#include "tools/restore/receiver.h"
+
+namespace millpond::restore {
+
+// It blocks.
+pb::PointList list_own_points(bucket::Repository& repository, const pb::Tenant& tenant,
+                              const pb::ListPointsRequest& request);
+
+// One attempt. It goes on from where another was cut short.
+Task<> restore_own_point(const Means& means, pb::RestoreJob job);
+
+}  // namespace millpond::restore
