@@ -73,6 +73,30 @@ TEST_P(QueuedReads, TheyTakeFewBuffersAndFrames) {
   EXPECT_LE(for_hits + 3 * uint64_t{kReads}, fewest_buffers_and_frames());
 }
 
+TEST_P(QueuedReads, AFloodPassesAFullCacheByBetweenItsBatchesToo) {
+  const uint64_t blocks = plan.host_bytes / 2 / kBlockBytes;
+  create("large", blocks);
+  client = open(1, "large");
+  for (uint64_t block = 0; block < blocks; block += 32)
+    ASSERT_TRUE(client->succeeds(client->send_write(block, 1, 32)));
+  client->say_goodbye();
+  pb::DetachRequest request;
+  request.add_names("large");
+  admin::require_success(command(admin::kDetach, request));
+  client = open(2, "large");
+  for (uint64_t block = 512; block < blocks; block += 32) client->read_bytes(block, 128 * kKiB);
+
+  host(2).pause();
+  std::vector<Client::Ticket> tickets;
+  for (uint64_t i = 1; i <= kReads; ++i) tickets.push_back(client->send_read(2 * i));
+  world.run_for(2ms);
+  host(2).resume();
+  for (const Client::Ticket ticket : tickets) ASSERT_TRUE(client->succeeds(ticket));
+  const ProbeCount passed("pool.passed_cache_by");
+  for (uint64_t i = 0; i < 20; ++i) client->read(100 + 2 * i);
+  EXPECT_EQ(passed(), 8U);
+}
+
 TEST_P(QueuedReads, AFrozenNodeCostsThemMilliseconds) {
   nodes().at(GetParam() % 3)->process.pause();
   read_together(50ms);
