@@ -30,6 +30,7 @@ It opened every record, only to find the clones of the points that were to go. L
 The cache dropped everything when full, so a pass over more than it holds never hit. It now drops the entry before the new one, which a pass in the order of names needs last.
 
 With 144,001 points in a store in memory, opening all took 144,146 requests. One disk's expiry now takes 450, and the pruning after it 308.
+On MinIO, with 12,001 points, `backup rm` of one disk took 4.0 s with its pruning.
 
 Names are still listed whole. To avoid that needs a marker for each image and each renamed disk, and a lost marker would give a wrong answer.
 

@@ -677,13 +677,16 @@ TEST_F(BucketTest, ABackupWhoseBaseIsDeletedFromAFullBucketIsWholeOrFails) {
     return outcome;
   };
   Result<> backup;
+  Result<> removal;
   const auto check = [&](const Result<>& /*outcome*/) {
+    EXPECT_TRUE(removal || removal.error().code() == Code::kNoSpace);
     EXPECT_EQ(backup.has_value(), open()->has(clone.name()));
     EXPECT_TRUE(!backup || restores(*open(), clone));
   };
   const auto before = objects.all;
   at_every_request([&](Repository& own) { backup = outcome_of([&] { back_up(own, clone); }); },
-                   [&] { (void)with_quota(1, [&] { open()->remove({image.name()}); }); }, check);
+                   [&] { removal = with_quota(1, [&] { open()->remove({image.name()}); }); },
+                   check);
   objects.all = before;
   objects.quota = 1;
   at_every_request([&](Repository& own) { own.remove({image.name()}); },
