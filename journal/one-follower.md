@@ -100,6 +100,5 @@ They are then read at the next mark, since the latest revision of an idle cluste
 
 1. Answer a drive's look from the next inspection, and let the quiet cleaner and the schedules poll as the census does. That is about six transactions a second.
 2. `Roster` and `Bulletin` still count keys to find erasures, though now in memory. They should use `Reader::follow`. `takeover_reads` could go, since hosts' later reads no longer reach etcd.
-3. Delete what is left in common headers: `Client::mirror`, `kLedger`, `ChangeList`, and `names_changes` in the simulator's store.
-4. Measure a storm, which now has six streams of changes in place of three, and a large site. Each manager there reads every record at its start, 4,000 at a time, and keeps the audit log and boot sets too.
-5. Every manager still sends each change to each holder.
+3. Measure a storm, which now has six streams of changes in place of three, and a large site. Each manager there reads every record at its start, 4,000 at a time, and keeps the audit log and boot sets too.
+4. Every manager still sends each change to each holder.

@@ -28,8 +28,7 @@ inline constexpr rpc::Method<pb::IncumbentQuery, pb::IncumbentReply> kIncumbent{
 inline constexpr rpc::Method<pb::SilenceQuery, pb::SilenceReply> kIsSilent{0x0203,
                                                                            rpc::kFromAnyHost};
 
-// From another manager.
-inline constexpr rpc::Method<pb::ChangeQuery, pb::ChangeList> kLedger{0x0204};
+// Managers of 0.8.4 call 0x0204, and do without an answer. That number is not to be used again.
 
 // For small calls that must not queue behind data.
 inline constexpr int kQuietLane = 15;

@@ -33,15 +33,11 @@ struct Bookmark {
 // From the cluster's record.
 uint64_t history_of(const pb::Entry& cluster);
 
-class Mirror;
-
 struct Client {
   Env& env;
   Store& store;
   // If set, a call throws kUnavailable once it has been failing for this long.
   std::optional<Duration> patience = std::nullopt;
-  // If set, long listings fetch only what has changed since the last.
-  Mirror* mirror = nullptr;
 };
 
 // The range that holds every key which starts with `prefix`.

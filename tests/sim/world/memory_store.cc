@@ -90,7 +90,7 @@ Task<pb::CommitReply> MemoryStore::commit(pb::CommitRequest request) {
 }
 
 Task<std::optional<meta::Store::Keys>> MemoryStore::changed_keys(pb::ChangeQuery query) {
-  if (!names_changes || query.after() < compacted_) co_return std::nullopt;
+  if (query.after() < compacted_) co_return std::nullopt;
   const auto is_covered = [&](const Version& version) {
     return version.revision > query.after() && version.revision <= query.through();
   };

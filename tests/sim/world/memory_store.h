@@ -73,7 +73,6 @@ class MemoryStore final : public meta::Store {
   bool available = true;
   // Until then it has no leader. Calls are lost, and fail once managers have noticed the next.
   Duration leaderless_until{};
-  bool names_changes = true;  // as managers can, for tests that have none
   double lost_request_rate = 0;
   double lost_reply_rate = 0;
   // How often a commit times out, and is applied up to `lateness` after that.
