@@ -18,7 +18,7 @@
 #include "host/disk/slow_requests.h"
 #include "runtime/io/shared_semaphore.h"
 #include "runtime/io/sync.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room_ledger.h"
 #include "storage/admission/room_poll.h"
 #include "storage/map/chain.h"
 #include "storage/pool/client.h"
@@ -47,7 +47,7 @@ struct Shared {
   const int64_t crashed_at = 0;  // as in host::Options
   TailMemory tails{.limit = budget.tails};
   SharedSemaphore destaging{budget.destaging()};
-  admission::Unseen unseen{};
+  admission::RoomBooks room{};
   const Remote<cache::HostCache> cache{};
   std::atomic<uint64_t> boots = 0;  // see OwnBoot
 };
@@ -85,8 +85,8 @@ struct Context {
         crashed_at(shared.crashed_at),
         budget(shared.budget),
         links(network, directory, host, session),
-        pool_guard(env, directory, shared.unseen),
-        room_poll(network, directory, pool_guard, [this] { return !links.holders().empty(); }),
+        room(env, directory, links.credits(), shared.room),
+        room_poll(network, directory, room, [this] { return !links.holders().empty(); }),
         pool(network, directory, meta, budget.blocks),
         keys(pool.keys()),
         pages(env, pool, budget.pages),
@@ -118,7 +118,7 @@ struct Context {
   Budget budget;
 
   appender::Links links;
-  admission::PoolGuard pool_guard;
+  admission::RoomLedger room;
   admission::RoomPoll room_poll;
   pool::Client pool;
   keys::Ring& keys;

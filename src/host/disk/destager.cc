@@ -176,7 +176,7 @@ bool Destager::is_pressing() const {
 
 Time Destager::due_at() const {
   if (!has_work()) return straight_.floor_lags() ? floor_due_ : kNever;
-  if (tail_.size() > 0 && context_.pool_guard.wants_destage()) return oldest_record_ + kIdleTime;
+  if (tail_.size() > 0 && context_.room.wants_destage()) return oldest_record_ + kIdleTime;
   // A tail that has only been taken over is not idle: see Epochs.
   if (oldest_due_ == kNever) return kNever;
   const bool may_idle = tail_.written_bytes() + tail_.zeroed_bytes() >= kWorthIdleDestage;

@@ -12,7 +12,7 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       claimed_(std::move(claim.reader)),
-      turnstile_(context.env, context.links.credits(), context.pool_guard, claim.disk.record.id()),
+      turnstile_(context.env, context.links.credits(), context.room, claim.disk.record.id()),
       ownership_(
           context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
           [this] { on_end(); }),
@@ -101,13 +101,14 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   // A write that is held back costs no work, and no second buffer, meanwhile.
   for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
     if (turnstile_.writes_are_free()) continue;
-    co_await turnstile_.pass(write.header(done), position_at(done));
+    co_await turnstile_.pass(write.header(done), position_at(done), request.began());
     request.note_admitted();
   }
   const KeyUse key_use = use_key();
   if (!try_pack(write)) co_await pack_on_workers(write);
   Seq last = goes_straight ? co_await append_straight(write, request, position) : 0;
-  for (uint64_t done = 0; !goes_straight && done < write.size(); done += log::kMaxRecordBytes) {
+  const bool went_straight = last != 0;
+  for (uint64_t done = 0; !went_straight && done < write.size(); done += log::kMaxRecordBytes) {
     const Result<Seq> seq =
         co_await attempt(append(write.record(done), request, position_at(done)));
     // Nothing of a write may take effect after its answer, even if that is a refusal.
@@ -120,11 +121,12 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
 
 Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::Position position,
                        admission::Need need) {
-  if (!turnstile_.try_take_room(record.header, need)) {
-    co_await turnstile_.take_room(record.header, need);
-    request.note_admitted();
+  // Room that was taken before a wait would count as seen, though no log has the record.
+  for (;; request.note_admitted()) {
+    if (!can_number(record.header)) co_await await_number(request, record.header);
+    if (turnstile_.try_take_room(record.header, need)) break;
+    co_await turnstile_.await_room(need, request.began());
   }
-  if (!can_number(record.header)) co_await await_number(request, record.header);
   check_staying(position.before);
   co_return appender_->append(std::move(record));
 }
@@ -147,7 +149,7 @@ Task<> Disk::await_number(Meter::Request& request, log::RecordHeader header) {
   const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
   const log::Kind kind = header.kind;
   while (!can_number(header)) {
-    if (kind != log::Kind::kZero && context_.pool_guard.refuses()) {
+    if (kind != log::Kind::kZero && context_.room.refuses(request.began())) {
       probe("admission.no_space");
       throw admission::pool_is_full();
     }

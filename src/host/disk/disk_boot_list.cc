@@ -46,7 +46,7 @@ Task<> Disk::store_boot_list(map::BootList list) {
       co_await with_timeout(env, kBootListPatience, destager_.exclude());
   ownership_.check();
   const uint64_t most_bytes = map::kBootListBlocks.count * kBlockBytes;
-  if (!context_.pool_guard.try_take(most_bytes, admission::Need::kData)) co_return;
+  if (!context_.room.try_take(most_bytes, admission::Need::kData)) co_return;
 
   pool::Writer writer(context_.pool, stack_.next_segment(), pool::Purpose::kDestage);
   pb::Layer layer = stack_.filling().record;

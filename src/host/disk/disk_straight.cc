@@ -19,26 +19,18 @@ Task<> Disk::fail_after_numbered(Task<> step) {
   unwrap(done);
 }
 
-// It is admitted as if it went through the log, which any part of it may yet do. It does if its
-// room is not all there at once.
+// It is admitted as if it went through the log, which any part of it may yet do. Gives zero, and
+// leaves it to the log, if its room is not all there at once.
 Task<Seq> Disk::append_straight(const Arrival& write, Meter::Request& request,
                                 admission::Position position) {
   const uint64_t offset = write.offset();
   const auto log_part = [&](uint64_t at) { appender_->append(write.record(at)); };
   const uint64_t room = admission::pool_bytes_for(offset, write.size(), false);
-  if (!context_.pool_guard.try_pledge(room)) {
+  if (!context_.room.try_pledge(room)) {
     probe("straight.short_of_room");
-    for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
-      const log::RecordHeader part = write.header(done);
-      co_await fail_after_numbered(turnstile_.take_room(part));
-      request.note_admitted();
-      if (!can_number(part)) co_await fail_after_numbered(await_number(request, part));
-      check_staying(position.before + done);
-      log_part(done);
-    }
-    co_return numbered();
+    co_return 0;
   }
-  const absl::Cleanup redeem = [&] { context_.pool_guard.redeem(room); };
+  const absl::Cleanup redeem = [&] { context_.room.redeem(room); };
   // A client may say goodbye and close its socket with writes unanswered. In the log this one would
   // have its numbers by now.
   absl::Cleanup if_cancelled = [&] {

@@ -116,7 +116,7 @@ Task<> Disk::zero(uint64_t offset, uint64_t length) {
   Meter::Request request = meter_.begin_write();
   const Piece range{offset, length};
   Result<> done;
-  const bool roomy = context_.pool_guard.has_room(Need::kData);
+  const bool roomy = context_.room.has_room(Need::kData);
   if (roomy) done = co_await attempt(append_zeroing(range, request, {}, Need::kHiding));
   if (!roomy || is_refused(done)) done = co_await attempt(zero_sparingly(range, request));
   unwrap(std::move(done));
@@ -164,7 +164,7 @@ Task<> Disk::append_zeroing(Piece range, Meter::Request& request, admission::Pos
   const log::RecordHeader header{
       .offset = range.offset, .length = range.length, .kind = log::Kind::kZero};
   if (!turnstile_.writes_are_free()) {
-    co_await turnstile_.pass(header, position);
+    co_await turnstile_.pass(header, position, request.began());
     request.note_admitted();
   }
   const Seq seq = co_await append({.header = header}, request, position, need);

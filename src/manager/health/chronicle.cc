@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "manager/repair/assessment.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {

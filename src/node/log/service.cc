@@ -496,6 +496,10 @@ Task<> Service::free_former_blocks() {
 }
 
 pb::LogReport Service::report() { return state_->report(); }
+std::pair<uint64_t, uint64_t> Service::debt_and_capacity() const {
+  const Space& space = state_->storage().space;
+  return {space.live_pool_bytes(), space.capacity_bytes()};
+}
 drive::WatchedFile& Service::drive() const { return state_->drive(); }
 Task<uint64_t> Service::audit() { return state_->audit(); }
 Task<> Service::keep_wiped() { return state_->keep_wiped(); }

@@ -37,6 +37,8 @@ class Service {
   ~Service();
 
   pb::LogReport report();
+  // What its records may need in the pool, and its own size.
+  std::pair<uint64_t, uint64_t> debt_and_capacity() const;
   drive::WatchedFile& drive() const;
 
   // Frees the records that stopped counting while the node was down. Until then a restarted log may

@@ -122,6 +122,8 @@ class Store {
   void set_hopeless(const Name& name, bool is_hopeless);
   void forget_flaw(const Name& name);
 
+  // A pool in a sparse file keeps the room that its log's records need, and the next ones'.
+  void allocate_for_log(uint64_t debt_bytes, uint64_t log_bytes);
   // Runs that are lent to the copy of the metadata's history. They are no part of the capacity.
   Runs extents() const;
   uint64_t extent_blocks() const { return extent_blocks_; }
@@ -283,6 +285,7 @@ class Store {
   bool writing_again_ = false;
 
   Time file_system_full_until_ = Time::min();
+  uint64_t blocks_for_log_ = 0;
   uint64_t least_warm_blocks_ = 0;  // in the present period
   uint64_t discarding_blocks_ = 0;  // or being wiped
   Semaphore free_space_at_rest_;    // held for either

@@ -154,6 +154,14 @@ Task<> free_former_blocks(Env& env, cluster::Uplink& uplink, const Drive& drive,
   }
 }
 
+Task<> allocate_for_log(Env& env, poolstore::Store& store, Remote<OpenLog> log) {
+  const auto ask = [](OpenLog& open) { return open.service.debt_and_capacity(); };
+  for (;; co_await env.sleep(500ms)) {
+    if (const auto told = co_await attempt(log.call_once_served(env, ask)))
+      store.allocate_for_log(told->first, told->second);
+  }
+}
+
 // It ends with the log, which is then the one to say why.
 Task<> wipe_once_hosts_pack(Env& env, cluster::Directory& directory, Remote<OpenLog> log) {
   while (directory.view().level() < cluster::kOldestLevel) co_await directory.changed().wait();
@@ -235,6 +243,8 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   co_await service->join(place.directory);
   TaskGroup witnessing(env);
   witnessing.spawn(witness.run());
+  if (plan.options.allocates_for_log)
+    witnessing.spawn(allocate_for_log(env, service->store(), plan.log));
   co_await service->serve(std::move(listener), place.directory, {env, store},
                           [&](rpc::Router& router) {
                             witness.route(router);

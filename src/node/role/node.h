@@ -28,6 +28,8 @@ struct DriveOptions {
   std::string log_address{};  // if empty, one of the process's ports
   std::string pool_address{};
   std::string unmet{};  // for `status`: the settings that cannot take effect
+  // See Store::allocate_for_log. Only tests turn it off, to stand for a node of 0.8.4.
+  bool allocates_for_log = true;
 
   // Adds to `unmet` if `path` has less than the setting `key` wants.
   void note_size(std::string_view key, const std::string& path, uint64_t wanted, uint64_t size);

@@ -43,11 +43,13 @@ void Credits::set_grant(NodeId node, Grant grant) {
     if (lowest.share == 0 || granted.share < lowest.share) lowest = granted;
   }
   const Time now = env_.now();
-  if (lowest == lowest_) return;
+  // Those who wait for room must see in time that there will be none.
+  if (lowest == lowest_ && (node != kRoom || !is_lowest(kRoom))) return;
   earned_ = lowest_.share == 0 ? 0 : earned(now);
   earned_at_ = now;
   if (lowest_.share == 0) ++shortage_;
   lowest_ = lowest;
+  if (is_lowest(kRoom)) set_boosts(kRoom, {}, {});
   changed_.notify_all();
 }
 

@@ -1,8 +1,8 @@
 // A host's credits for writing, and each disk's account of them. Owned by the host's thread.
 //
-// Every account earns the lowest share that any of the host's logs grants, times its weight. So
-// disks that want more get the same, whatever their depth, their request size or their host, and
-// one that wants less always has some saved and never waits.
+// Every account earns the lowest share that any of the host's logs grants, or its ledger of the
+// pool's room, times its weight. So disks that want more get the same, whatever their depth, their
+// request size or their host, and one that wants less always has some saved and never waits.
 //
 // Every write also adds to a tab, which the light rate pays off while the disk is not waiting. One
 // whose tab is short goes on whatever its balance, so a share that dips stops only the heavy disks.
@@ -27,6 +27,9 @@ class Account;
 
 class Credits {
  public:
+  // In place of a node, for the grant of the RoomLedger.
+  static constexpr NodeId kRoom = 0;
+
   explicit Credits(Env& env) : env_(env) {}
 
   // Replaces the node's last grant. One with no share withdraws it.
@@ -36,6 +39,7 @@ class Credits {
   // Adds nothing if neither this host nor the log has a tenant but `default`.
   void add_loads(pb::RenewRequest& request, bool log_has_tenants);
   bool are_waited_for() const { return changed_.has_waiters(); }
+  bool has_grant(NodeId node) const { return grants_.contains(node); }
   bool is_lowest(NodeId node) const {
     const auto found = grants_.find(node);
     return found != grants_.end() && found->second.share == lowest_.share;

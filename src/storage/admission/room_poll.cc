@@ -13,11 +13,11 @@ constexpr Duration kPollTimeout = 1s;
 
 }  // namespace
 
-RoomPoll::RoomPoll(rpc::Network& network, const cluster::Directory& directory, PoolGuard& guard,
+RoomPoll::RoomPoll(rpc::Network& network, const cluster::Directory& directory, RoomLedger& ledger,
                    std::function<bool()> has_disks)
     : network_(network),
       directory_(directory),
-      guard_(guard),
+      ledger_(ledger),
       has_disks_(std::move(has_disks)),
       tasks_(network.env()) {
   tasks_.spawn(run());
@@ -44,7 +44,7 @@ Task<> RoomPoll::poll() {
   }
   co_await run_all(network_.env(), std::move(calls));
   view.set_stored_bytes(view.stored_bytes() + growth / view.copies());
-  guard_.note_poll(view, asked);
+  ledger_.note_poll(view, asked);
 }
 
 // A view also counts what a rebuild has been promised, so no pool is taken to have gained room.

@@ -1,5 +1,5 @@
-// Keeps a PoolGuard informed while no manager sends views, by asking the nodes for the figures that
-// a view would have. Belongs to the guard's thread.
+// Keeps a RoomLedger informed while no manager sends views, by asking the nodes for the figures
+// that a view would have. Belongs to the ledger's thread.
 //
 // Every host with disks must do so, even an idle one: its part shrinks as the others write.
 #pragma once
@@ -8,13 +8,13 @@
 
 #include "runtime/io/task_group.h"
 #include "runtime/rpc/network.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room_ledger.h"
 
 namespace millpond::admission {
 
 class RoomPoll {
  public:
-  RoomPoll(rpc::Network& network, const cluster::Directory& directory, PoolGuard& guard,
+  RoomPoll(rpc::Network& network, const cluster::Directory& directory, RoomLedger& ledger,
            std::function<bool()> has_disks);
 
  private:
@@ -24,7 +24,7 @@ class RoomPoll {
 
   rpc::Network& network_;
   const cluster::Directory& directory_;
-  PoolGuard& guard_;
+  RoomLedger& ledger_;
   const std::function<bool()> has_disks_;
   TaskGroup tasks_;
 };

@@ -1,11 +1,15 @@
 #include "storage/admission/turnstile.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace millpond::admission {
 namespace {
 
 // The records of a long write are paid for together, up to this much. Paid for one by one, like
 // writes that began together would go on finishing together, in waves.
 constexpr uint64_t kPaidAtOnce = 4 * log::kMaxRecordBytes;
+constexpr Duration kNoWait = 500us;
+constexpr Duration kQuietAfter = 1s;
 
 uint64_t room_for(const log::RecordHeader& header) {
   if (header.kind == log::Kind::kPieces) {
@@ -48,7 +52,7 @@ void Turnstile::close() {
 }
 
 bool Turnstile::try_take_room(const log::RecordHeader& header, Need need) {
-  if (!pool_.try_take(room_for(header), need)) return false;
+  if (!room_.try_take(room_for(header), need, env_.now() >= quiet_from_)) return false;
   account_.note_write(credits_for(header.unpacked_bytes()));
   return true;
 }
@@ -56,7 +60,7 @@ bool Turnstile::try_take_room(const log::RecordHeader& header, Need need) {
 bool Turnstile::try_take_room(std::span<const log::Record> run) {
   uint64_t room = 0;
   for (const log::Record& record : run) room += room_for(record.header);
-  if (!pool_.try_take(room, Need::kData)) return false;
+  if (!room_.try_take(room, Need::kData, env_.now() >= quiet_from_)) return false;
   account_.note_write(credits_for_run(run));
   return true;
 }
@@ -66,40 +70,43 @@ Task<> Turnstile::admit_read(uint64_t bytes, Position position) {
   co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
 }
 
-Task<> Turnstile::pass(log::RecordHeader header, Position position) {
+Task<> Turnstile::pass(log::RecordHeader header, Position position, Time since) {
   {
     const TimedWait wait = timed(Queue::kLimit);
     co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.unpacked_bytes());
   }
   const uint64_t bytes = std::min(header.unpacked_bytes() + position.after, kPaidAtOnce);
   co_await pace_and_pay(1, position.before % kPaidAtOnce == 0 ? credits_for(bytes) : 0,
-                        header.kind == log::Kind::kZero);
+                        header.kind == log::Kind::kZero, since);
 }
 
 Task<> Turnstile::pass(std::span<const log::Record> run) {
-  return pace_and_pay(run.size(), credits_for_run(run), /*is_zero=*/false);
+  return pace_and_pay(run.size(), credits_for_run(run), /*is_zero=*/false, env_.now());
 }
 
-Task<> Turnstile::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero) {
+Task<> Turnstile::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero, Time since) {
   {
     const TimedWait wait = timed(Queue::kPace);
     co_await pacer_.pass(records);
   }
   // Logs that the pool cannot empty grant next to nothing, and it takes trims to make room.
-  const auto gives_up = [this, is_zero] { return is_zero ? pool_.is_closed() : pool_.refuses(); };
+  const auto gives_up = [this, is_zero, since] {
+    return is_zero ? room_.is_closed() || credits_.is_lowest(Credits::kRoom) : room_.refuses(since);
+  };
   if (credits > 0 && !gives_up()) {
-    const TimedWait wait = timed(Queue::kCredits);
+    const TimedWait wait =
+        timed(credits_.is_lowest(Credits::kRoom) ? Queue::kRoom : Queue::kCredits);
+    const Time asked = env_.now();
     co_await account_.spend(credits, gives_up);
+    if (env_.now() > asked + kNoWait) quiet_from_ = env_.now() + kQuietAfter;
   }
 }
 
-Task<> Turnstile::take_room(log::RecordHeader header, Need need) {
+Task<> Turnstile::await_room(Need need, Time since) {
   const TimedWait wait = timed(Queue::kRoom);
-  // Disks take turns, so that one with a deep queue does not hold up the others.
-  Semaphore::Permit turn;
-  if (need == Need::kData) turn = co_await in_line_for_room_.acquire();
-  co_await pool_.take(room_for(header), need);
-  account_.note_write(credits_for(header.unpacked_bytes()));
+  quiet_from_ = kNever;
+  const absl::Cleanup over = [this] { quiet_from_ = env_.now() + kQuietAfter; };
+  co_await room_.await_room(need, since);
 }
 
 }  // namespace millpond::admission

@@ -8,7 +8,7 @@
 #include "storage/admission/credits.h"
 #include "storage/admission/limiter.h"
 #include "storage/admission/pacer.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room_ledger.h"
 
 namespace millpond::admission {
 
@@ -29,8 +29,8 @@ struct TenantTerms {
 
 class Turnstile {
  public:
-  Turnstile(Env& env, Credits& credits, PoolGuard& pool, DiskId disk)
-      : env_(env), disk_(disk), limiter_(env), pacer_(env), account_(credits), pool_(pool) {}
+  Turnstile(Env& env, Credits& credits, RoomLedger& room, DiskId disk)
+      : env_(env), disk_(disk), limiter_(env), pacer_(env), credits_(credits), room_(room) {}
 
   // Of the disk's own limits and its tenant's, the lower ones hold.
   void set_limits(const pb::Limits& limits);
@@ -43,33 +43,34 @@ class Turnstile {
   Task<> admit_read(uint64_t bytes, Position position = {});
 
   // Each record of a write passes first, unless writes are free. A request counts as one operation,
-  // with its first record.
+  // with its first record. It has been waiting `since`.
   bool writes_are_free() const {
     return limiter_.is_free() && pacer_.is_free() && account_.is_free();
   }
-  Task<> pass(log::RecordHeader header, Position position);
+  Task<> pass(log::RecordHeader header, Position position, Time since);
   // Short writes may pass together, unless there are limits, which must let them through evenly.
   bool takes_runs() const { return limiter_.is_free(); }
   Task<> pass(std::span<const log::Record> run);
-  // It then takes its room, just before it is numbered. The first is the usual way, and fails if
-  // it would have to wait. The second may throw kNoSpace.
+  // It then takes its room, in the moment that it is numbered.
   bool try_take_room(const log::RecordHeader& header, Need need = Need::kData);
   // For all the records of a run, or for none.
   bool try_take_room(std::span<const log::Record> run);
-  Task<> take_room(log::RecordHeader header, Need need = Need::kData);
+  // May throw kNoSpace.
+  Task<> await_room(Need need, Time since);
 
  private:
   void apply_limits();
-  Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero);
+  Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero, Time since);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
   Env& env_;
   const DiskId disk_;
   Limiter limiter_;
   Pacer pacer_;
-  Account account_;
-  PoolGuard& pool_;
-  Semaphore in_line_for_room_;
+  Credits& credits_;
+  Account account_{credits_};
+  RoomLedger& room_;
+  Time quiet_from_ = Time::min();  // a while after it has last waited for credits or room
   pb::Limits limits_;
   TenantTerms terms_;
 };

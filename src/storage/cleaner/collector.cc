@@ -6,7 +6,7 @@
 #include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
-#include "storage/admission/pool_guard.h"
+#include "storage/admission/room.h"
 
 namespace millpond::cleaner {
 namespace {

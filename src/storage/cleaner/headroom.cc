@@ -31,6 +31,7 @@ void Headroom::add(const pb::Segment& segment, int64_t sign) {
   for (const NodeId node : listed->group().nodes()) {
     recent_.push_back({env_.now(), node, bytes});
     gains_[node] += bytes;
+    in_reserve_[node] += bytes;
   }
 }
 
@@ -68,7 +69,10 @@ bool Headroom::allows(std::span<const Candidate> victims) {
   forget_old();
   const uint64_t owed = largest_debt(directory_.view());
   return std::ranges::all_of(directory_.view().nodes(), [&](const pb::NodeView& node) {
-    if (gain_of(node) <= pool::room_on(node, pool::Purpose::kDestage)) return true;
+    const uint64_t room = pool::room_on(node, pool::Purpose::kDestage);
+    int64_t& in_reserve = in_reserve_[node.node().id()];
+    if (room > 0 || in_reserve < 0) in_reserve = 0;
+    if (gain_of(node) <= room && in_reserve == 0) return true;
     uint64_t foreign = 0;
     for (const Candidate& victim : victims) {
       const pb::GroupView* listed = directory_.group(victim.segment.group);

@@ -20,7 +20,7 @@ class Headroom {
   void note(const pb::Cleaned& cleaned);
   // In bytes. It leaves what the logs, and the pages of trims, will need to borrow.
   std::map<NodeId, uint64_t> of_each_node();
-  // False if orders have just been filling a node's reserve, and these victims may be too much for
+  // False if orders have been filling a node's reserve, and these victims may be too much for
   // it. Survivors all go one way once a node has stopped, and no view says so at first.
   bool allows(std::span<const Candidate> victims);
 
@@ -39,7 +39,8 @@ class Headroom {
   Env& env_;
   const cluster::Directory& directory_;
   std::deque<Shift> recent_;
-  std::map<NodeId, int64_t> gains_;  // their sums
+  std::map<NodeId, int64_t> gains_;       // their sums
+  std::map<NodeId, int64_t> in_reserve_;  // each node's gain since it last had room for destage
 };
 
 }  // namespace millpond::cleaner

@@ -148,6 +148,7 @@ void Cluster::add_drive(Member& node) {
   const size_t number = node.drives.size();
   node::DriveOptions& drive = node.drives.emplace_back(node::DriveOptions{
       .name = node.name(), .log_bytes = plan_.log_bytes, .pool_bytes = plan_.pool_bytes});
+  drive.allocates_for_log = plan_.allocates_for_log;
   if (number == 0) {
     drive.log_address = node.name() + ":1";
     drive.pool_address = node.name() + ":2";

@@ -37,6 +37,7 @@ struct Plan {
   Duration cold_after = 48h;
   bool pool_may_fill;
   bool keeps_rebuild_room = true;
+  bool allocates_for_log = true;
   bool confirm_reads = true;
   Duration unused_stay = 1min;
   bool has_credentials = true;  // each host, in place of the cluster's key

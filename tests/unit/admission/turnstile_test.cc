@@ -44,8 +44,9 @@ class TurnstileTest : public testing::Test {
   }
 
   Task<> admit(log::RecordHeader header, Need need = Need::kData) {
-    if (!turnstile.writes_are_free()) co_await turnstile.pass(header, {});
-    if (!turnstile.try_take_room(header, need)) co_await turnstile.take_room(header, need);
+    const Time since = env.now();
+    if (!turnstile.writes_are_free()) co_await turnstile.pass(header, {}, since);
+    while (!turnstile.try_take_room(header, need)) co_await turnstile.await_room(need, since);
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {
@@ -72,8 +73,8 @@ class TurnstileTest : public testing::Test {
   Env& env = host.env();
   cluster::Directory directory;
   Credits credits{env};
-  Unseen unseen;
-  PoolGuard pool{env, directory, unseen};
+  RoomBooks books;
+  RoomLedger pool{env, directory, credits, books};
   Turnstile turnstile{env, credits, pool, 1};
   uint64_t written = 0;
 };
@@ -190,7 +191,107 @@ TEST_F(TurnstileTest, ADiskDoesNotWaitForRoomBehindAnothersWholeQueue) {
   start_writers(256);
   world.run_for(500ms);
   Turnstile light(env, credits, pool, 2);
-  EXPECT_LT(time_of(light.take_room({.length = kBlockBytes}, Need::kData)), 5ms);
+  EXPECT_LT(time_of(light.pass({.length = kBlockBytes}, {}, env.now())), 5ms);
+  EXPECT_TRUE(light.try_take_room({.length = kBlockBytes}));
+}
+
+// The view follows what the disks take, less what a cleaner frees.
+class CleanedPool : public TurnstileTest {
+ protected:
+  struct Guest {
+    Turnstile turnstile;
+    uint64_t written = 0;
+    uint64_t refused = 0;
+    Duration longest{};
+  };
+
+  Task<> write_on(Guest& guest, uint64_t bytes, Duration pause) {
+    const log::RecordHeader header{.length = bytes};
+    for (;; co_await env.sleep(pause)) {
+      const Time since = env.now();
+      if (!guest.turnstile.writes_are_free()) co_await guest.turnstile.pass(header, {}, since);
+      Result<> room;
+      while (room && !guest.turnstile.try_take_room(header))
+        room = co_await attempt(guest.turnstile.await_room(Need::kData, since));
+      guest.longest = std::max(guest.longest, env.now() - since);
+      guest.refused += room ? 0 : 1;
+      guest.written += room ? bytes : 0;
+      slack -= room ? static_cast<int64_t>(pool_bytes_for(0, bytes, false)) : 0;
+    }
+  }
+  Guest& start(int depth, uint64_t bytes, Duration pause = 1ms) {
+    guests.push_back(std::unique_ptr<Guest>(new Guest{{env, credits, pool, guests.size() + 2}}));
+    for (int i = 0; i < depth; ++i) writers.spawn(write_on(*guests.back(), bytes, pause));
+    return *guests.back();
+  }
+  // The cleaner borrows so much during every other second.
+  void run_for(Duration duration, int64_t freed_per_second, int64_t borrowed = 0) {
+    for (const auto& guest : guests) guest->written = 0, guest->longest = {};
+    for (int64_t step = 0; step < duration / 200ms; ++step) {
+      slack += freed_per_second / 5;
+      directory.confirm(env.now());
+      show_slack(slack - step / 5 % 2 * borrowed, Need::kData);
+    }
+  }
+
+  int64_t slack = 100 * kMiB;
+  std::vector<std::unique_ptr<Guest>> guests;
+  TaskGroup writers{env};
+};
+
+TEST_F(CleanedPool, BusyDisksShareWhatIsFreedAndAQuietOneDoesNotWait) {
+  const Guest& quiet = start(1, kBlockBytes, 50ms);
+  const Guest& deep = start(64, 64 * kKiB);
+  const Guest& shallow = start(2, kBlockBytes, 10us);
+  Guest& weighty = start(8, 64 * kKiB);
+  pb::Limits limits;
+  limits.set_weight(2);
+  weighty.turnstile.set_limits(limits);
+  run_for(30s, 8 * kMiB);
+  EXPECT_LT(quiet.longest, 1ms);
+  run_for(30s, 8 * kMiB);
+  EXPECT_LT(quiet.longest, 1ms);
+  EXPECT_NEAR(deep.written, 60 * kMiB, 6 * kMiB);
+  EXPECT_NEAR(shallow.written, 60 * kMiB, 6 * kMiB);
+  EXPECT_NEAR(weighty.written, 120 * kMiB, 12 * kMiB);
+  EXPECT_LT(shallow.longest, 10ms);
+  EXPECT_EQ(deep.refused, 0);
+}
+
+TEST_F(CleanedPool, NorDoesItWhileTheCleanerBorrowsAllThatIsLeft) {
+  const Guest& quiet = start(1, kBlockBytes, 50ms);
+  const Guest& busy = start(8, 64 * kKiB);
+  run_for(1min, kMiB / 2);
+  const ProbeCount refused("admission.no_space");
+  run_for(1min, kMiB / 2, slack + 8 * kMiB);
+  EXPECT_LT(quiet.longest, 20ms);
+  EXPECT_GT(busy.written, 10 * kMiB);
+  EXPECT_EQ(refused(), 0);
+}
+
+TEST_F(CleanedPool, ADeepQueueIsNotRefusedWhileThereIsRoomToSpare) {
+  const Guest& busy = start(128, 256 * kKiB);
+  run_for(2min, 3 * kMiB);
+  EXPECT_GT(busy.longest, 5s);
+  EXPECT_EQ(busy.refused, 0);
+}
+
+TEST_F(CleanedPool, SliversOfRoomKeepNoWriteWaitingForOver3Seconds) {
+  const Guest& busy = start(32, 256 * kKiB, 10ms);
+  run_for(2min, kMiB / 2);
+  run_for(1min, kMiB / 2);
+  EXPECT_LE(busy.longest, kRefuseAfter);
+  EXPECT_GT(busy.refused, 0);
+  EXPECT_GT(busy.written, 25 * kMiB);
+}
+
+TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
+  start(8, 64 * kKiB);
+  run_for(10s, 8 * kMiB);
+  EXPECT_FALSE(turnstile.writes_are_free());
+  writers.cancel();
+  run_for(2s, 0);
+  EXPECT_TRUE(turnstile.writes_are_free());
 }
 
 TEST_F(TurnstileTest, AWriteThatCompressesWellStopsAtTheLineToo) {

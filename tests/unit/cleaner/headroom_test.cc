@@ -4,7 +4,6 @@
 
 #include "protocol/pool/space.h"
 #include "sim/world/world.h"
-#include "unit/known_bug.h"
 
 namespace millpond::cleaner {
 namespace {
@@ -88,7 +87,7 @@ TEST_F(HeadroomTest, SurvivorsThatKeepGoingOneWayLeaveWhatDestageMayBorrow) {
     directory.update(view);
     world.run_for(3s);
   }
-  expect_to_fail("there is room for pages", node.pool_used_bytes() <= limit);
+  EXPECT_LE(node.pool_used_bytes(), limit);
 }
 
 }  // namespace

@@ -63,19 +63,15 @@ class OwingLogs : public KnownRoomFaults {
     world.run_for(rest);
     for (sim::Member* node : nodes()) node->pool().full = true;
   }
-  // The pools are slow at first, so the logs take these before anyone knows that they do not fit.
-  // With luck in their placement, the first writes that have to wait fit after all.
+  // The logs take these while no manager answers, and the room is gone again before one does.
   void write_more_than_fits() {
-    const sim::Latency usual = first->pool().write_latency;
-    delay_destage(300ms);
-    fill(20 * kMiB);
-    for (sim::Member* node : nodes()) node->pool().write_latency = usual;
-    for (int tries = 0; tries < 3; ++tries) {
-      while (big->succeeds(big->send_write(filled, 1, 8), 1s)) filled += 8;
-      world.run_for(1min);
-      if (command(admin::kStatus, {}).log().used_bytes() > kMiB) return;
-    }
-    FAIL() << "no write is stuck in the logs";
+    manager().kill();
+    for (sim::Member* node : nodes()) node->pool().full = false;
+    ASSERT_TRUE(fill(20 * kMiB));
+    for (sim::Member* node : nodes()) node->pool().full = true;
+    cluster.start(*cluster.members(sim::Role::kManager)[0]);
+    world.run_for(1min);
+    ASSERT_GT(command(admin::kStatus, {}).log().used_bytes(), kMiB) << "no write is stuck";
   }
   void remove_snapshot(const std::string& path) {
     pb::RemoveRequest removal;

@@ -13,9 +13,10 @@ namespace millpond::host {
 namespace {
 
 sim::Plan quiet_plan(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads,
-                     bool keeps_rebuild_room = true) {
+                     bool keeps_rebuild_room = true, bool allocates_for_log = false) {
   sim::Plan plan{};
   plan.keeps_rebuild_room = keeps_rebuild_room;
+  plan.allocates_for_log = allocates_for_log;
   plan.copies = 2;
   plan.nodes = plan.hosts = 3;
   plan.managers = 1;
@@ -117,7 +118,8 @@ Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads)
     : Site(quiet_plan(pool_bytes, log_bytes, confirm_reads)) {}
 
 Site::Site(Pools pools, uint64_t log_bytes)
-    : Site(quiet_plan(pools.bytes, log_bytes, true, pools.keep_rebuild_room)) {}
+    : Site(quiet_plan(pools.bytes, log_bytes, true, pools.keep_rebuild_room,
+                      pools.allocate_for_log)) {}
 
 Site::Site(Seed seed) : Site(quiet_plan(256 * kMiB, 4 * kMiB, true), seed.number) {}
 

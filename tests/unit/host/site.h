@@ -73,6 +73,8 @@ class Site : public testing::TestWithParam<int> {
   struct Pools {
     uint64_t bytes = 0;
     bool keep_rebuild_room = false;
+    // Or else, as in 0.8.4, a file system that fills can leave the logs' records with no room.
+    bool allocate_for_log = false;
   };
   explicit Site(Pools pools, uint64_t log_bytes = 4 * kMiB);
   // For a test that judges many seeds together.

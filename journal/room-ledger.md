@@ -1,0 +1,68 @@
+# One ledger of room
+
+## The problem
+
+With 64% of a pool live and health `ok`, a quiet disk's writes took half a second beside four busy ones. Writes waited for room in one first-come queue, which knew
+neither weights nor quiet disks. In a pool that hovered at its limit, each sliver of room restarted the 3 s before ENOSPC, and writes waited for 27 s.
+And an acknowledged write could lose its room in three ways: to another file on the file system, to the cleaner, or by waiting so long for its number that the host forgot it.
+
+## Rules
+
+| Rule | Where | Test |
+|---|---|---|
+| **A record takes its worst-case room in the moment that it is numbered** | `Disk::append` | `ReservedRoom`, `TrueRoom.SlowLargeWritesDoNotOverrunThePool` |
+| **A pool has allocated the room that its log's records need** | `Store::allocate_for_log` | `ReservedRoom.OutlastsFileSystemsThatFillAtAStroke` |
+| **The cleaner does not shift data into that room** | `Headroom::allows` | `HeadroomTest.SurvivorsThatKeepGoingOneWay...` |
+| **Busy disks share the room by their weights, and a quiet one does not wait** | `RoomLedger::steer` | `CleanedPool`, `ReservedRoom.AQuietDisk...` |
+| **At the limit a write is answered or refused within 3 s, and with room to spare never refused** | `RoomLedger::refuses` | `CleanedPool.Slivers...`, `CleanedPool.ADeepQueue...` |
+
+Repair already left the logs' debt free, and imports write as guests do. `ReservedRoom` checks throughout that no destage lacks room for 5 s.
+
+## The share
+
+A host's allowance is still its part of the view's slack. The ledger sets a speed at which that lasts, and grants it to `Credits` as a log does, so the lowest share rules.
+To turn a speed into a share it measures the *demand*: the room taken for each credit that a unit of weight was offered. That covers the number of busy disks, their weights, all loops, and
+compression, with no list of disks. There is no grant until disks exceed the speed, and none a second after the last has waited.
+
+| Option | |
+|---|---|
+| A place at the front of the queue for light disks | Not built. It needs a second notion of light, and busy disks would still share by depth |
+| The share alone | Built first. Good at 64%. In pools of 512 MiB at 80% the quiet p99 was 470 ms: the cleaner's copies count twice for a moment, and took the slack to -14 MiB |
+| A fixed allowance for 2 s after the line closes | 150 ms. What was already unseen often exceeded it, and the allowance can also fall below that while it is still positive |
+| An advance for any disk, with the share near zero | A sequential writer slipped in and took some of the zeroings' reserve. Two tests of full pools failed |
+| **An advance of an eighth of the margin**, for disks that have not waited for a second | Kept. It is renewed only once there is real room again |
+| Let a write that has waited for seconds skip the share | Not built. Deep queues would then set the speed, reach the line, and get ENOSPC with room to spare |
+| **Refuse such a write only if the slack has been a sliver for 3 s** | Kept. A sliver is too little for the least pace, and at most half the zeroings' reserve |
+
+## Measured
+
+`bench/well_filled.py`: three nodes and one host, in memory, on a busy machine, one run each. Four disks keep 32 writes of 64 KiB in flight. Times are in ms.
+
+| Pools, live data | Quiet p50, p99, longest | Busy p50, longest, MiB/s |
+|---|---|---|
+| 512 MiB, 80%: before | 144, 1,047, 2,814 | 5,998, 8,256, 1.7 |
+| With an advance for any disk | 0.5, 8.2, 28 | 5,040, 5,984, 2.1 |
+
+## Allocating for the log
+
+| Option | |
+|---|---|
+| Allocate pools whole | Not built. Pools of 0.8.4 may be larger than their file systems, so an upgrade would refuse guests |
+| Allocate a whole log's size | Not built. It doubles what an empty cluster takes |
+| **Twice the log's debt and 64 MiB, up to the log's size; at least 1.5 times the debt** | Kept. It misses only a file system that fills at a stroke just as a quiet log takes over 64 MiB |
+
+## What was not deleted
+
+The plan was to delete detours, trims that go ahead, and borrowing. They stay, because a log can still be left with no room:
+
+- A node of 0.8.4 allocates nothing for its log, and a disk that it has left stuck must open after the upgrade.
+- A file system that copies on write, or is thinly provisioned, does not honour an allocation.
+- Room on a node that is lost is lost. Kept room covers that, and borrowing covers equal pools that keep none. Nothing covers a survivor that is full already.
+
+A bound on the debt, by what the pools could take after the worst loss, would close the last case. On paper it lets one small full pool throttle a cluster of large ones, and stops guests early while etcd is away.
+So the code about room grew: from 2,550 lines to 2,653, in the 27 files that deal with it. Trims that go ahead, and the export of a disk on a detour, are about 300 lines that can go once 0.8.4 is no longer upgraded from, if the other two cases may wait for room.
+
+## A changed test
+
+`OwingLogs` got its writes stuck by outrunning the news of a full file system. The share now slows them enough that they fit, so six tests failed in their set-up. They now write the same 20 MiB while no manager answers, as
+`DeadTails` does. What they assert is unchanged.

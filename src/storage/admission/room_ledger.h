@@ -1,0 +1,112 @@
+// A host's ledger of the pool's room. A record gets its number only together with the most room
+// that it can need. Each loop has its own, and all write in the same books.
+//
+// The cluster's view says how much is left once every log is destaged, but it says so late. So each
+// host takes no more than its part of that slack until the view has had time to show it, and all
+// hosts together cannot overshoot. Past the line for writes lies a reserve, which zeroings share
+// likewise.
+//
+// Nobody should meet that line in a pool that has garbage to collect. So the ledger sets a speed at
+// which the room lasts, and grants it as a share in the Credits, as a log does. The busiest disks
+// then slow down, and a quiet one does not wait.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "protocol/cluster/directory.h"
+#include "runtime/base/mutex.h"
+#include "runtime/io/task_group.h"
+#include "storage/admission/credits.h"
+#include "storage/admission/room.h"
+
+namespace millpond::admission {
+
+// For any thread.
+class RoomBooks {
+  friend class RoomLedger;
+
+  struct Entry {
+    Time until;
+    uint64_t bytes = 0;
+  };
+
+  std::atomic<uint64_t> unseen_ = 0;   // taken or pledged, and perhaps not in the view yet
+  Mutex mutex_;                        // guards the rest
+  std::deque<Entry> entries_;          // oldest first
+  std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
+  uint64_t advance_ = 0;               // left for quiet disks, beyond the allowance
+
+  double share_ = 0;  // zero while none is needed
+  Time steered_at_ = Time::min();
+  Time waited_at_ = Time::min();  // for that share, by any disk
+  uint64_t fresh_ = 0;            // taken for data since it was steered
+  // Lately: the room that data has taken, and the credits that each unit of weight was offered.
+  double taken_ = 0;
+  double offered_ = 0;
+};
+
+inline Error pool_is_full() {
+  return {Code::kNoSpace, "the pool is full: remove disks or snapshots, or add a node"};
+}
+
+class RoomLedger {
+ public:
+  RoomLedger(Env& env, cluster::Directory& directory, Credits& credits, RoomBooks& books)
+      : env_(env), directory_(directory), credits_(credits), books_(books), tasks_(env) {}
+
+  bool has_room(Need need);
+  bool try_take(uint64_t pool_bytes, Need need, bool is_quiet = false);
+  // Until there is some. Throws kNoSpace if it `refuses`.
+  Task<> await_room(Need need, Time since);
+  // Takes all of this for data, or none, and keeps it counted until it is redeemed.
+  bool try_pledge(uint64_t pool_bytes);
+  void redeem(uint64_t pool_bytes);
+
+  // Whether no write would be let through.
+  bool is_closed();
+  // Whether a request that has waited `since` is to wait no longer. That takes a pool that has been
+  // at its limit for a few seconds, or for a few minutes if the cleaner owes the request its room.
+  bool refuses(Time since, Need need = Need::kData);
+  // Whether the logs' debt takes most of the room that is left, so that disks should destage soon.
+  bool wants_destage();
+  // The directory's view, with the figures that the nodes gave when they were `asked`.
+  void note_poll(const pb::ClusterView& view, Time asked);
+
+ private:
+  struct Line {
+    uint64_t allowance = 0;  // for what the view may not show yet
+    Time full_since = kNever;
+  };
+
+  Line& line(Need need) { return lines_.at(std::to_underlying(need)); }
+  void look();
+  void read_view();
+  void enter(uint64_t pool_bytes, Need need);
+  void steer();
+  Task<> keep_steering();
+
+  Env& env_;
+  cluster::Directory& directory_;
+  Credits& credits_;
+  RoomBooks& books_;
+  Time look_again_ = Time::min();
+  std::optional<Room> polled_;  // since the directory was last confirmed
+  Time polled_at_ = Time::min();
+  std::set<NodeId> awaited_;
+  Time returned_at_ = Time::min();  // the last of those
+  Time hovers_since_ = kNever;      // with no more than a sliver of room
+  Time waited_at_line_ = Time::min();
+  bool wants_destage_ = false;
+  double scarcity_ = 0;  // from 0, with an eighth of the pool left, to 1 with none
+  uint64_t budget_ = 0;  // of fresh bytes, past which the share is steered at once
+  bool is_granting_ = false;
+  bool may_advance_ = false;
+  std::array<Line, std::to_underlying(Need::kNone)> lines_;
+  TaskGroup tasks_;
+};
+
+}  // namespace millpond::admission
