@@ -33,14 +33,32 @@ enum class Code : uint8_t {
 
 class Error : public std::runtime_error {
  public:
+  // What an error's code leaves open, for callers in this process. Messages are for people.
+  enum class Reason : uint8_t {
+    kNone,
+    kNodeAwaited,  // a node that is down may have the data
+    kLogAwaited,   // a takeover waits for a log
+    kBlankLog,     // a drive waits for its log,
+    kBlankPool,    // for its pool,
+    kUnmounted,    // or for its file system
+    kNotServed,    // the peer does not know the method
+  };
+
   template <class... Args>
   Error(Code code, fmt::format_string<Args...> format, Args&&... args)
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)), code_(code) {}
 
   Code code() const { return code_; }
+  Reason reason() const { return reason_; }
+  Error because(Reason reason) const {
+    Error error = *this;
+    error.reason_ = reason;
+    return error;
+  }
 
  private:
   Code code_;
+  Reason reason_ = Reason::kNone;
 };
 
 template <class T = void>
