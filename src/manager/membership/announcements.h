@@ -23,8 +23,6 @@ class Announcements {
     }
   }
 
-  bool is_empty() const { return by_name_.empty(); }
-
   // Whether one is to take it from its owner.
   bool will_move(const pb::Disk& disk, Time now) const {
     const auto found = by_name_.find(disk.name());

@@ -22,7 +22,7 @@ constexpr Duration kStartGrace = 30s;
 constexpr Duration kStandInDelay = 5s;
 constexpr Duration kCommandsFirstFor = 1s;
 // Each disk that leaves a lost host adds this, up to that time from now. Moves of a failover would
-// only queue behind those. But a trickle must not hold up a disk whose command is stuck.
+// only queue behind those. But a trickle must not hold up a disk whose command or manager is stuck.
 constexpr Duration kCreditForADisk = 50ms;
 // One that lasts longer is stuck at a log, and leaves its place to another.
 constexpr Duration kMoveCountsFor = 2s;
@@ -124,7 +124,7 @@ void Failover::review_hosts() {
     // A manager that has dropped out has left this one a part of its share.
     if (loss.looking || (now < loss.next_look && managers >= loss.managers)) continue;
     loss.looking = true;
-    loss.is_left_to_commands &= managers >= loss.managers;
+    loss.is_seen_to &= managers >= loss.managers;
     loss.managers = managers;
     due.emplace_back(name);
   }
@@ -141,7 +141,7 @@ Task<> Failover::look_at(std::vector<std::string> hosts) {
     const bool is_empty = empty && empty->contains(host);
     loss.next_look = meta_.env.now() + (is_empty ? kRecheckInterval : loss.pause);
     if (!is_empty && meta_.env.now() < loss.commands_first_until) {
-      if (loss.is_left_to_commands) loss.pause = {};
+      if (loss.is_seen_to) loss.pause = {};
       loss.next_look = std::min(loss.next_look, loss.commands_first_until);
     }
   }
@@ -153,7 +153,8 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   loss.disks = std::ssize(holdings.owned);
   loss.commands_first_until =
       std::min(loss.commands_first_until, meta_.env.now() + kCommandsFirstFor);
-  const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay && !peers_.outheard();
+  const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay &&
+                           meta_.env.now() >= loss.leaving_until && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& entry : holdings.owned) {
     recall_backoff(entry);
@@ -170,8 +171,7 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   co_return holdings;
 }
 
-Task<> Failover::credit_commands(meta::Reader reader, const std::vector<std::string>& hosts) {
-  if (announcements.is_empty()) co_return;
+Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::string>& hosts) {
   std::vector<std::string> left;
   std::ranges::copy_if(hosts, std::back_inserter(left),
                        [this](const std::string& host) { return losses_.at(host).disks > 0; });
@@ -192,8 +192,10 @@ Task<> Failover::credit_commands(meta::Reader reader, const std::vector<std::str
   if (credit == 0s) co_return;
   const Time now = meta_.env.now();
   for (auto& [host, loss] : losses_) {
-    Time& until = loss.commands_first_until;
-    if (until != kNever) until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
+    for (Time* until : {&loss.commands_first_until, &loss.leaving_until}) {
+      if (*until != kNever)
+        *until = std::min(std::max(*until, now) + credit, now + kCommandsFirstFor);
+    }
   }
 }
 
@@ -201,10 +203,10 @@ Task<> Failover::credit_commands(meta::Reader reader, const std::vector<std::str
 Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   meta::Reader reader(meta_, meta::Urgency::kUrgent);
   co_await reader.read({});
-  co_await attempt(credit_commands(reader, hosts));
+  co_await attempt(count_departures(reader, hosts));
   std::erase_if(hosts, [this](const std::string& host) {
     const Loss& loss = losses_.at(host);
-    return loss.is_left_to_commands && meta_.env.now() < loss.commands_first_until;
+    return loss.is_seen_to && meta_.env.now() < loss.commands_first_until;
   });
   std::vector<Task<Result<Holdings>>> reads;
   reads.reserve(hosts.size());
@@ -221,10 +223,10 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   std::vector<pb::Excerpt> excerpts = (co_await attempt(read_for_takeovers(reader, seen)))
                                           .value_or(std::vector<pb::Excerpt>(seen.size()));
   std::set<std::string> restarting;
-  for (const std::string& host : hosts) {
-    const pb::Host* record = roster_.host(host);
-    if (record != nullptr && liveness_.is_restarting(*record)) restarting.insert(host);
-  }
+  for (const Takeover& each : seen) restarting.insert(each.disk.record.owner());
+  std::erase_if(restarting, [this](const std::string& host) {
+    return roster_.host(host) == nullptr || !liveness_.is_restarting(*roster_.host(host));
+  });
   std::vector<pb::Disk> disks;
   std::vector<pb::Excerpt> records;
   for (size_t i = 0; i < seen.size(); ++i) {
@@ -240,9 +242,12 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   for (size_t i = 0; i < hosts.size(); ++i) {
     if (!all[i]) continue;
     if (all[i]->owned.empty()) empty.insert(hosts[i]);
-    const auto is_left = [this](const auto& disk) { return is_left_to_command(disk.record); };
-    losses_.at(hosts[i]).is_left_to_commands =
-        !all[i]->share.empty() && std::ranges::all_of(all[i]->share, is_left);
+    const auto is_seen_to = [this](const auto& disk) {
+      const auto found = moves_.find(disk.record.id());
+      return is_left_to_command(disk.record) || (found != moves_.end() && found->second.running);
+    };
+    losses_.at(hosts[i]).is_seen_to =
+        !all[i]->share.empty() && std::ranges::all_of(all[i]->share, is_seen_to);
     for (const auto& entry : all[i]->owned) {
       const auto found = moves_.find(entry.record.disk());
       if (found == moves_.end() || !found->second.is_news) continue;
@@ -385,6 +390,7 @@ Task<> Failover::move(pb::Disk disk, pb::Excerpt records, std::string to) {
   slot = {};
   const auto result = co_await attempt(done.get());
   moves_.at(disk.id()).running = false;
+  if (!result && losses_.contains(disk.owner())) losses_.at(disk.owner()).is_seen_to = false;
   if (!result && result.error().code() != Code::kStale) {
     spdlog::warn("disk {} did not move to {}: {}", disk.name(), to, result.error().what());
   }

@@ -35,8 +35,10 @@ class Failover {
     Time next_look;
     Duration pause{};
     Time commands_first_until = kNever;  // set once its disks have been read
-    bool is_left_to_commands = false;    // all this manager's share was, at the last look
-    int64_t disks = 0;                   // that it owned then
+    Time leaving_until{};                // others' moves count as making progress
+    bool is_seen_to =
+        false;          // all this manager's share was moving or left to commands, at the last look
+    int64_t disks = 0;  // that it owned then
     bool looking = false;
     ptrdiff_t managers = 0;  // that shared the work at the last look
   };
@@ -61,7 +63,7 @@ class Failover {
   Task<> look_at(std::vector<std::string> hosts);
   Task<Holdings> read_holdings(meta::Reader reader, std::string host);
   Task<std::set<std::string>> evacuate(std::vector<std::string> hosts);
-  Task<> credit_commands(meta::Reader reader, const std::vector<std::string>& hosts);
+  Task<> count_departures(meta::Reader reader, const std::vector<std::string>& hosts);
   bool is_left_to_command(const pb::Disk& disk) const;
   bool is_worth_trying(const std::string& host, const pb::Disk& disk) const;
   bool may_move(const pb::Disk& disk);

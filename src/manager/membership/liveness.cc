@@ -226,14 +226,15 @@ Liveness::Voice Liveness::voice_of(SessionId session, size_t copies, Duration re
   const Heard<pb::HostReport>* own = host(session);
   const bool speaks = own != nullptr && clock_.now() - own->last < kSilence + rest_;
   const bool lacks_logs = speaks && own->report.logs() < copies;
-  Domains possible = unheard_domains();
   if (testimony.silent) {
-    return speaks && !lacks_logs && possible.size() >= copies ? Voice::kHeard : Voice::kSilent;
+    return speaks && !lacks_logs && unheard_domains().size() >= copies ? Voice::kHeard
+                                                                       : Voice::kSilent;
   }
   if (!speaks && renewals != nullptr && renewals->stranded > clock_.now() - kGap) {
     return Voice::kFaint;
   }
 
+  Domains possible = unheard_domains();
   possible.insert(testimony.hearers.begin(), testimony.hearers.end());
   const bool too_few = (lacks_logs && testimony.hearers.size() < copies) ||
                        (testimony.known && possible.size() < copies);

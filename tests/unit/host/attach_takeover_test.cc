@@ -208,6 +208,17 @@ TEST(AttachAfterALargeLoss, IsOnlySlowerWhenTheMetadataIs) {
   EXPECT_LT(cost.time, 2500ms + 2 * kDisks * kForACommit);
 }
 
+// With no command. One manager's queue is longer than another waits before it stands in.
+TEST(AttachAfterALargeLoss, NoManagerStandsInForOneThatIsOnlySlow) {
+  constexpr size_t kDisks = 300;
+  DoomedRack rack(1, kDisks);
+  rack.store.time_for_a_commit = 25ms;
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(0s);
+  EXPECT_GT(rack.time_until_all_have_moved(), 8s);
+  EXPECT_EQ(failovers(), kDisks);
+}
+
 // Too few leave in a second to hold the failover up.
 TEST_P(AttachAfterALoss, MovesEachDiskOnceHoweverSlowTheMetadataIs) {
   constexpr size_t kDisks = 48;
