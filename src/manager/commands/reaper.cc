@@ -83,7 +83,9 @@ Task<> reap_temporaries(Context& context, std::function<bool(uint64_t)> is_mine)
   for (;;) {
     co_await context.env().sleep(kLookInterval);
     const auto before = std::exchange(looks, {});
-    meta::Reader reader(context.meta);
+    // A mark's first sighting may be a second old. Only etcd's own answers count towards its end.
+    meta::Reader reader(context.meta, meta::Urgency::kNormal,
+                        before.empty() ? context.roster.lately() : 0);
     const auto marks = co_await attempt(reader.list(meta::temporaries()));
     // Restored metadata may show as unfinished an import that has been used since.
     if (!marks || context.roster.records().cluster.deletion_stopped()) continue;

@@ -79,7 +79,11 @@ Task<> Roster::inspect_store() {
 Task<> Roster::follow() {
   for (Time due = env_.now();;) {
     while (!wanted_ && env_.now() < due) co_await wake_.wait_until(due);
-    wanted_ = false;
+    if (!std::exchange(wanted_, false) && records_.revision != 0 &&
+        records_.revision == store_.lately()) {
+      due = env_.now() + kRereadInterval;
+      continue;
+    }
     const Time began = env_.now();
     if (co_await attempt(load())) {
       due = env_.now() + kRereadInterval;

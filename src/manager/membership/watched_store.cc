@@ -46,6 +46,11 @@ bool reads_single_keys(const pb::ReadRequest& request) {
                              [](const pb::KeyRange& range) { return range.end().empty(); });
 }
 
+bool polls_lineage(const pb::ReadRequest& request) {
+  return request.can_wait() && request.revision() == 0 && request.ranges_size() == 1 &&
+         reads_single_keys(request) && request.ranges(0).begin() == meta::lineage_key().text;
+}
+
 // The earliest revision that is known to give the same answer to a read of single keys.
 Revision last_change_in(const pb::ReadReply& reply) {
   Revision last = 0;
@@ -158,6 +163,9 @@ std::optional<std::string> WatchedStore::outage() const {
 // Only etcd knows of every commit that has been answered, so it says which revision is the latest.
 // That costs it as much as a read of single keys.
 Task<pb::ReadReply> WatchedStore::read_through_follower(pb::ReadRequest request) {
+  // A drive of 0.8.4 could not make a look that is awaited meanwhile.
+  if (polls_lineage(request) && cluster_.level() >= cluster::kTenantsLevel)
+    co_return co_await next_lineage_.get(env_.now() + kOutage);
   const Revision asked_for = request.revision();
   if (asked_for == 0 && follower_.has_records() && !reads_single_keys(request)) {
     pb::ReadRequest nothing;
@@ -239,7 +247,14 @@ Task<WatchedStore::Found> WatchedStore::find() {
   request.add_ranges()->set_begin(meta::cluster_key().text);
   request.add_ranges()->set_begin(meta::lineage_key().text);
   request.add_ranges()->set_begin(recovery_key().text);
-  const pb::ReadReply reply = co_await read_and_compare(request);
+  const Promise<pb::ReadReply> polled = std::exchange(next_lineage_, {});
+  const Result<pb::ReadReply> answer = co_await attempt(read_and_compare(request));
+  if (!answer) polled.fail(answer.error());
+  const pb::ReadReply reply = unwrap(answer);
+  pb::ReadReply lineage = reply;
+  lineage.clear_results();
+  *lineage.add_results() = reply.results(1);
+  polled.set(std::move(lineage));
   Found found;
   found.store_id = reply.store_id();
   found.revision = reply.revision();

@@ -138,13 +138,14 @@ class WatchedStore : public meta::Store {
   bool has_leapt_ = false;  // its next start waits for no node
   bool needs_recovery_ = false;
   Semaphore inspecting_{1};
-  bool started_ = false;             // the lineage has this manager's start
-  Revision highest_ = 0;             // that the store is known to have reached
-  std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this
-  bool store_noticed_ = false;       // ReadReply.went_back, which stays set, has been acted on
-  std::optional<Revision> trusted_;  // reads from here on see the flag if it is due
-  Time last_read_ = Time::min();     // with success
-  Time inspected_ = Time::min();     // likewise
+  Promise<pb::ReadReply> next_lineage_;  // of the inspection that has yet to ask etcd
+  bool started_ = false;                 // the lineage has this manager's start
+  Revision highest_ = 0;                 // that the store is known to have reached
+  std::optional<uint32_t> to_pass_;      // it went back, and needs a later leap than this
+  bool store_noticed_ = false;           // ReadReply.went_back, which stays set, has been acted on
+  std::optional<Revision> trusted_;      // reads from here on see the flag if it is due
+  Time last_read_ = Time::min();         // with success
+  Time inspected_ = Time::min();         // likewise
   std::string last_failure_ = "it has not answered yet";
 };
 

@@ -44,7 +44,8 @@ Task<> Timetable::keep_looking() {
 
 Task<> Timetable::look() {
   Env& env = context_.env();
-  meta::Reader reader(context_.meta);
+  meta::Reader reader(context_.meta, meta::Urgency::kNormal,
+                      schedules_.empty() ? context_.roster.lately() : 0);
   schedules_ = co_await reader.list(meta::all_schedules());
   std::erase_if(progress_, [&](const auto& each) {
     return !each.second.is_running && each.second.retry_at <= env.now();

@@ -6,6 +6,7 @@
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::node {
 namespace {
@@ -67,6 +68,11 @@ Task<pb::Sight> read_note(File& pool) {
   co_return block ? decode(*block) : pb::Sight();
 }
 
+Task<> give_way(Condition& wanted, const bool& is_wanted, Promise<meta::Standing> found) {
+  while (!is_wanted) co_await wanted.wait();
+  found.fail(Error(Code::kUnavailable, "a look at the metadata is awaited"));
+}
+
 }  // namespace
 
 Task<> Witness::recall() {
@@ -87,9 +93,11 @@ Task<> Witness::run() {
   is_running_ = true;
   if (sight().cluster() == 0) clear();
   for (;;) {
-    co_await attempt(look());
+    const Time began = meta_.env.now();
+    const Result<> looked = co_await attempt(look_at_leisure());
     if (is_wanted_) continue;
-    co_await wanted_.wait_until(meta_.env.now() + (*cleared_ ? kInterval : kWitnessRetryPause));
+    co_await wanted_.wait_until((looked && *cleared_ ? began : meta_.env.now()) +
+                                (*cleared_ ? kInterval : kWitnessRetryPause));
   }
 }
 
@@ -107,10 +115,7 @@ Task<pb::Sight> Witness::remember(pb::Sight wanted) {
       wanted.start() == sight_.start()) {
     co_await keep(wanted, false);
   }
-  if (!has_it()) {
-    is_wanted_ = true;
-    wanted_.notify_all();
-  }
+  if (!has_it()) want_a_look();
   while (!has_it()) {
     if (co_await changed_.wait_until(deadline)) continue;
     throw Error(Code::kUnavailable, "the drive has not seen revision {}", wanted.revision());
@@ -127,13 +132,28 @@ Task<> Witness::until_cleared() {
   while (!*cleared_) co_await changed_.wait();
 }
 
+void Witness::want_a_look() {
+  is_wanted_ = true;
+  wanted_.notify_all();
+}
+
 Task<> Witness::look() {
+  want_a_look();
+  return look_at_leisure();
+}
+
+// Unless a look is awaited. A manager answers with its next inspection, so this gives way to one.
+Task<> Witness::look_at_leisure() {
   const Semaphore::Permit turn = co_await looking_.acquire();
   if (!is_running_) co_return;
   const pb::Sight before = sight();
   const bool is_awaited = std::exchange(is_wanted_, false) || !*cleared_;
   meta::Reader reader(meta_, is_awaited ? meta::Urgency::kUrgent : meta::Urgency::kAtLeisure);
-  const meta::Standing standing = co_await meta::read_standing(reader);
+  const Promise<meta::Standing> found;
+  TaskGroup rivals(meta_.env);
+  if (!is_awaited) rivals.spawn(give_way(wanted_, is_wanted_, found));
+  rivals.spawn(relay(meta::read_standing(reader), found));
+  const meta::Standing standing = co_await found.get();
   const auto& lineage = standing.lineage;
   if (lineage.record.leaping() || lineage.record.has_refuted()) {
     throw Error(Code::kUnavailable, "the metadata has gone back in time");

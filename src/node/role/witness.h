@@ -34,6 +34,8 @@ class Witness {
   Task<> look();
 
  private:
+  void want_a_look();
+  Task<> look_at_leisure();
   Task<pb::Sight> remember(pb::Sight wanted);
   Task<> keep(pb::Sight sight, bool is_passing);
   void clear();

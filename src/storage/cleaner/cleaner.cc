@@ -5,6 +5,7 @@
 
 #include "protocol/cluster/data_thread.h"
 #include "protocol/keys/ring.h"
+#include "protocol/meta/lineage.h"
 #include "runtime/io/usual_time.h"
 #include "storage/cleaner/audit.h"
 #include "storage/cleaner/collector.h"
@@ -88,8 +89,10 @@ struct Cleaner::State {
 
   // Returns whether there was work, and so may be more.
   Task<bool> round() {
-    meta::Reader reader(tools.meta);
-    co_await reader.get(meta::cluster_key());
+    // A manager answers such a read with its next inspection, at no cost to etcd.
+    const bool is_quiet = env.now() > last_change + kUntilQuiet.after(survey);
+    meta::Reader reader(tools.meta, is_quiet ? meta::Urgency::kAtLeisure : meta::Urgency::kNormal);
+    co_await reader.get(meta::lineage_key());
     relocator.set_converting(has_data_to_convert());
     const bool rekeys = directory.view().tenant() != 0 && rekeyer.layers_left() > 0;
     if (reader.revision() != revision || rekeys || relocator.has_work() || relocator.has_cold())

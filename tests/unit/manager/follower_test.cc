@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/meta/lineage.h"
 #include "unit/manager/site.h"
 #include "unit/probe_count.h"
 
@@ -269,12 +270,25 @@ TEST_F(Followers, GiveNothingOnceTheStoreHasGoneBack) {
   EXPECT_FALSE(world.run(process("h0"), attempt(managers.read(everything_at(lost)))));
 }
 
+TEST_F(Followers, APollOfTheLineageSharesALaterInspection) {
+  world.run_for(5s);
+  const auto poll = [&] {
+    meta::Reader reader(hosts["h0"].uplink->meta(), meta::Urgency::kAtLeisure);
+    world.run(process("h0"), reader.get(meta::lineage_key()));
+    return reader.revision();
+  };
+  for (uint64_t i = 1; i <= 10; ++i) {
+    const Revision committed = store.commit_now(putting("key/a", i)).revision();
+    EXPECT_GE(poll(), committed);
+  }
+}
+
 TEST_F(Followers, LeaveEtcdAloneWhileNothingChanges) {
   desktops(3);
   world.run_for(2min);
   const uint64_t reads = store.reads;
   world.run_for(1min);
-  EXPECT_LT(store.reads - reads, 8 * 60) << "three managers inspect it once a second";
+  EXPECT_LT(store.reads - reads, 4 * 60) << "three managers inspect it once a second";
 }
 
 }  // namespace
