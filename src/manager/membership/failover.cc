@@ -140,9 +140,9 @@ Task<> Failover::look_at(std::vector<std::string> hosts) {
     loss.pause = std::clamp(loss.pause * 5 / 4, kRetryInterval, kRecheckInterval);
     const bool is_empty = empty && empty->contains(host);
     loss.next_look = meta_.env.now() + (is_empty ? kRecheckInterval : loss.pause);
-    if (!is_empty && meta_.env.now() < loss.commands_first_until) {
+    if (!is_empty && meta_.env.now() < loss.others_first_until) {
       if (loss.is_seen_to) loss.pause = {};
-      loss.next_look = std::min(loss.next_look, loss.commands_first_until);
+      loss.next_look = std::min(loss.next_look, loss.others_first_until);
     }
   }
 }
@@ -151,10 +151,9 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   Holdings holdings{.owned = co_await reader.list(meta::owned_by(host))};
   Loss& loss = losses_.at(host);
   loss.disks = std::ssize(holdings.owned);
-  loss.commands_first_until =
-      std::min(loss.commands_first_until, meta_.env.now() + kCommandsFirstFor);
+  loss.others_first_until = std::min(loss.others_first_until, meta_.env.now() + kCommandsFirstFor);
   const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay &&
-                           meta_.env.now() >= loss.leaving_until && !peers_.outheard();
+                           meta_.env.now() >= loss.others_first_until && !peers_.outheard();
   std::vector<meta::Key<pb::Disk>> keys;
   for (const auto& entry : holdings.owned) {
     recall_backoff(entry);
@@ -192,10 +191,8 @@ Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::st
   if (credit == 0s) co_return;
   const Time now = meta_.env.now();
   for (auto& [host, loss] : losses_) {
-    for (Time* until : {&loss.commands_first_until, &loss.leaving_until}) {
-      if (*until != kNever)
-        *until = std::min(std::max(*until, now) + credit, now + kCommandsFirstFor);
-    }
+    Time& until = loss.others_first_until;
+    if (until != kNever) until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
   }
 }
 
@@ -206,7 +203,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
   co_await attempt(count_departures(reader, hosts));
   std::erase_if(hosts, [this](const std::string& host) {
     const Loss& loss = losses_.at(host);
-    return loss.is_seen_to && meta_.env.now() < loss.commands_first_until;
+    return loss.is_seen_to && meta_.env.now() < loss.others_first_until;
   });
   std::vector<Task<Result<Holdings>>> reads;
   reads.reserve(hosts.size());
@@ -260,7 +257,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
 
 bool Failover::is_left_to_command(const pb::Disk& disk) const {
   const Time now = meta_.env.now();
-  return now < losses_.at(disk.owner()).commands_first_until && announcements.will_move(disk, now);
+  return now < losses_.at(disk.owner()).others_first_until && announcements.will_move(disk, now);
 }
 
 // A command's host gets one try.

@@ -34,10 +34,10 @@ class Failover {
     Time noticed;
     Time next_look;
     Duration pause{};
-    Time commands_first_until = kNever;  // set once its disks have been read
-    Time leaving_until{};                // others' moves count as making progress
-    bool is_seen_to =
-        false;          // all this manager's share was moving or left to commands, at the last look
+    // Commands, and other managers for their shares. Set once its disks have been read.
+    Time others_first_until = kNever;
+    // At the last look, all this manager's share was moving or left to commands.
+    bool is_seen_to = false;
     int64_t disks = 0;  // that it owned then
     bool looking = false;
     ptrdiff_t managers = 0;  // that shared the work at the last look

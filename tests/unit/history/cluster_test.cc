@@ -102,12 +102,12 @@ class HistoryTest : public testing::TestWithParam<int> {
     const Members all = holders();
     for (size_t i = 1; i < all.size(); ++i) all[i]->pool().write_latency = {300ms, 300ms};
   }
-  void come_back_old_without_holders(const std::function<void()>& last_change) {
+  void come_back_old_without_holders(const std::function<void(const Members&)>& last_change) {
     holders();
     world.run_for(3min);
     const Members first = holders();
     sim::MemoryStore::Copy old = store.save();
-    last_change();
+    last_change(first);
     for (sim::Member* member : cluster.members()) member->process.cut_power();
     store.put_back(std::move(old));
     for (sim::Member* member : cluster.members()) {
@@ -232,13 +232,16 @@ TEST_P(HistoryTest, AHolderThatMissedACompactionIsFilledAgain) {
 }
 
 TEST_P(HistoryTest, AnOldEtcdIsNotCopiedWhileTheHoldersAreDown) {
-  come_back_old_without_holders([&] { commit("the last key"); });
+  come_back_old_without_holders([&](const Members& /*kept*/) { commit("the last key"); });
   EXPECT_FALSE(read("the last key", true));
 }
 
 TEST_P(HistoryTest, NorOnceAnOperatorHasStartedWithoutThem) {
-  // Through no manager, so that no other node is told of it.
-  come_back_old_without_holders([&] {
+  // Through no manager, and with the other nodes down, so that none of them is told of it.
+  come_back_old_without_holders([&](const Members& kept) {
+    for (sim::Member* node : cluster.members(sim::Role::kNode)) {
+      if (std::ranges::count(kept, node) == 0) node->process.cut_power();
+    }
     store.commit_now(change("the last key"));
     world.run_for(500ms);
   });
