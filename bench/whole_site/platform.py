@@ -27,6 +27,14 @@ class Platform:
                                "user").strip()
         self._tls = ssl.create_default_context(cadata=site.cli("api", "certificate"))
         self.repeats = 0
+        for manager in site.all("manager"):  # it has been at work before
+            with closing(self._link_to(manager)) as link:
+                link.request("GET", "/v1/tenants/default",
+                             headers={"Authorization": f"Bearer {self._token}"})
+                link.getresponse().read()
+
+    def _link_to(self, manager: Server) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(manager.machine.address, API_PORT, context=self._tls)
 
     @staticmethod
     def pick(disks: list[str], hosts: list[Server]) -> dict[str, Server]:
@@ -50,8 +58,7 @@ class Platform:
 
     def _call(self, manager: Server, body: dict[str, object]) -> Uris:
         headers = {"Authorization": f"Bearer {self._token}", "Idempotency-Key": str(uuid.uuid4())}
-        with closing(http.client.HTTPSConnection(manager.machine.address, API_PORT,
-                                                 context=self._tls)) as link:
+        with closing(self._link_to(manager)) as link:
             while True:
                 link.request("POST", "/v1/tenants/default/bulk/attach", json.dumps(body), headers)
                 response = link.getresponse()

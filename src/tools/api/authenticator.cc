@@ -9,17 +9,26 @@ constexpr double kFailuresPerSecond = 10;
 constexpr double kFailuresInBurst = 100;
 // For this long a valid token is let in even from an address that keeps sending wrong ones.
 constexpr Duration kRemembered = 24h;
+constexpr absl::string_view kScheme = "Bearer ";
 
 }  // namespace
 
+std::optional<pb::Token> Authenticator::last_token_of(const Request& request) const {
+  if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) return std::nullopt;
+  const auto known = look_ups_.find(admin::sha256(request.authorization.substr(kScheme.size())));
+  if (known == look_ups_.end() || !known->second.valid) return std::nullopt;
+  const pb::Token& token = *known->second.valid;
+  if (token.expires() != 0 && token.expires() <= env_.unix_seconds()) return std::nullopt;
+  return token;
+}
+
 Task<pb::Token> Authenticator::token_of(const Request& request) {
-  const std::string scheme = "Bearer ";
-  if (!absl::StartsWithIgnoreCase(request.authorization, scheme)) {
+  if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) {
     throw Refusal(kUnauthenticated,
                   "send `Authorization: Bearer TOKEN`, with one from `millpond token create`");
   }
   forget_old();
-  const auto token = co_await look_up(request.authorization.substr(scheme.size()), request.source);
+  const auto token = co_await look_up(request.authorization.substr(kScheme.size()), request.source);
   if (!token) throw Refusal(kUnauthenticated, "the token is wrong, or has been revoked");
   if (token->expires() != 0 && token->expires() <= env_.unix_seconds()) {
     throw Refusal(kUnauthenticated, "the token has expired");
@@ -32,17 +41,19 @@ Task<std::optional<pb::Token>> Authenticator::look_up(std::string text, std::str
   if (!query) co_return std::nullopt;
   const std::string digest = admin::sha256(text);
   auto known = look_ups_.find(digest);
-  const bool was_valid = known != look_ups_.end() && known->second.was_valid;
-  if (!was_valid && failures_.contains(source) && failures_.at(source).is_spent(env_.now())) {
+  const std::optional<pb::Token> valid =
+      known == look_ups_.end() ? std::nullopt : known->second.valid;
+  if (!valid && failures_.contains(source) && failures_.at(source).is_spent(env_.now())) {
     throw Refusal(kTooFrequent, "too many wrong tokens have come from {}", source);
   }
   if (known == look_ups_.end() || known->second.asked + admin::kTokenLease <= env_.now()) {
-    known = look_ups_.insert_or_assign(digest, LookUp{env_.now(), {}, was_valid}).first;
+    known = look_ups_.insert_or_assign(digest, LookUp{env_.now(), {}, valid}).first;
     tasks_.spawn(relay(client_.call(admin::kListTokens, *query), known->second.answer));
   }
   const pb::TokenList found = co_await known->second.answer.get();
   const bool is_valid = !found.tokens().empty() && admin::is_text_of(found.tokens(0), text);
-  if (look_ups_.contains(digest)) look_ups_.at(digest).was_valid = is_valid;
+  if (look_ups_.contains(digest))
+    look_ups_.at(digest).valid = is_valid ? std::optional(found.tokens(0)) : std::nullopt;
   if (is_valid) co_return found.tokens(0);
   failures_.try_emplace(source, kFailuresPerSecond, kFailuresInBurst)
       .first->second.spend(env_.now(), 1);
@@ -55,7 +66,7 @@ void Authenticator::forget_old() {
   forget_at_ = now + 10s;
   std::erase_if(failures_, [&](const auto& each) { return each.second.is_whole(now); });
   std::erase_if(look_ups_, [&](const auto& each) {
-    return each.second.asked + (each.second.was_valid ? kRemembered : admin::kTokenLease) < now;
+    return each.second.asked + (each.second.valid ? kRemembered : admin::kTokenLease) < now;
   });
 }
 

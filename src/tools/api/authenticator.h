@@ -19,12 +19,15 @@ class Authenticator {
 
   // Throws a Refusal, or kUnavailable.
   Task<pb::Token> token_of(const Request& request);
+  // As it was when last found valid, unless it has since expired or been refused. It may have been
+  // revoked, so it must open nothing.
+  std::optional<pb::Token> last_token_of(const Request& request) const;
 
  private:
   struct LookUp {
     Time asked;
     Promise<pb::TokenList> answer;
-    bool was_valid = false;
+    std::optional<pb::Token> valid;  // at the last answer
   };
 
   Task<std::optional<pb::Token>> look_up(std::string text, std::string source);

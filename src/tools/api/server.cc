@@ -15,6 +15,7 @@
 namespace millpond::api {
 namespace {
 
+constexpr Duration kUsualLookUp = 20ms;
 constexpr size_t kMostPending = 128;
 constexpr double kItemsPerCall = 10;  // in an answer: they count as one call more
 constexpr size_t kLongestKey = 255;
@@ -108,8 +109,31 @@ class Server {
     }
   }
 
+  Task<> announce_early(const Request& request, pb::Token token) try {
+    auto [route, variables] = find_route(request);
+    if (route->announce == nullptr) co_return;
+    authorise(token, *route, variables);
+    for (const auto& [name, value] : variables) meta::check_name(value);
+    Call call(cluster_, *route, request, std::move(variables), token);
+    co_await route->announce(call);
+  } catch (const Refusal&) {  // NOLINT(bugprone-empty-catch): the call itself is refused
+  }
+
+  // A rack may take etcd's leader with it. The token's look-up and the failover then wait for the
+  // same election, and the failover must have heard of an attach by its end.
+  Task<pb::Token> authenticate(const Request& request) {
+    TaskGroup tasks(env_);
+    tasks.spawn(announce_if_slow(request));
+    co_return co_await authenticator_.token_of(request);
+  }
+  Task<> announce_if_slow(const Request& request) {
+    co_await env_.sleep(kUsualLookUp);
+    if (const std::optional<pb::Token> token = authenticator_.last_token_of(request))
+      co_await despite_errors(announce_early(request, *token));
+  }
+
   Task<Response> admit(const Request& request) {
-    const pb::Token token = co_await authenticator_.token_of(request);
+    const pb::Token token = co_await authenticate(request);
     Share& share = share_of(token, request);
     if (share.calls.is_spent(env_.now()) || share.pending >= kMostPending) {
       throw Refusal(kTooFrequent, "a tenant may make {} calls a second, and {} at a time",
