@@ -179,8 +179,10 @@ void CensusTaker::take_snapshot(const pb::Entry& entry) {
 }
 
 void CensusTaker::take_disk(const pb::Entry& entry) {
+  census_.first_key_disks.erase(entry.key());
   if (entry.revision() == 0) return replace_user(entry.key(), std::nullopt);
   const auto disk = decode<pb::Disk>(entry);
+  if (!disk.owner().empty() && disk.tenant() == 0) census_.first_key_disks.insert(entry.key());
   User user{.reads = {disk.layer()},
             .top = disk.layer(),
             .origin = disk.origin_layer(),

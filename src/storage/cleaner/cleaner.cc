@@ -115,6 +115,7 @@ struct Cleaner::State {
     executor.change_notifier().note(touched);
     reshaper.note(touched);
     rekeyer.note(census, touched);
+    first_key_disks = census.first_key_disks.size();
     relocator.note(census, touched);
     stock.note_records(read_all ? LayerSet() : touched);
     touched.merge(stock.take_touched());
@@ -174,6 +175,7 @@ struct Cleaner::State {
   Collector collector;
 
   Revision revision = 0;
+  size_t first_key_disks = 0;
   std::string broken_link;
   Time last_change{};
   Time last_round{};
@@ -225,7 +227,8 @@ std::optional<ImageCopies> Cleaner::copies_of_image(LayerId layer) const {
 const std::string& Cleaner::broken_link() const { return state_->broken_link; }
 
 std::optional<size_t> Cleaner::layers_to_rekey() const {
-  return state_->revision == 0 ? std::nullopt : std::optional(state_->rekeyer.layers_left());
+  if (state_->revision == 0) return std::nullopt;
+  return std::max(state_->rekeyer.layers_left(), state_->first_key_disks);
 }
 
 Usage& Cleaner::usage() { return state_->usage; }
