@@ -53,6 +53,7 @@ class Maintainer {
 
   Task<> run() {
     while (true) {
+      const uint64_t edition = peers_.directory().edition();
       const std::set<NodeId> overdue = track_absences();
       Picture picture(view(), options_.reports(), overdue);
       picture.wants_third_copies =
@@ -71,6 +72,9 @@ class Maintainer {
       if (jobs_.empty() && acted && !*acted) options_.complain("");
       const int rests = acted.value_or(false) ? 0 : view().groups_size();
       co_await env_.sleep(std::max(kMinInterval, kRestPerGroup * rests));
+      // A move begins, and makes way for the next, only in the round that sees its commit.
+      const bool is_moving = acted.value_or(false) || !jobs_.empty();
+      if (is_moving && peers_.directory().edition() != edition) continue;
       co_await peers_.directory().changed().wait_until(env_.now() + kMaxInterval);
     }
   }

@@ -25,6 +25,22 @@ TEST(GroupSize, ANodeOfAHalfEmptyPoolOfClonesIsRebuiltByManyOthers) {
   pool.expect_contents();
 }
 
+TEST(GroupSize, CopyingBeginsAsSoonAsTheMovesAreCommitted) {
+  ClonePool pool({.nodes = 4, .hosts = 2, .pool_bytes = 128 * kMiB});
+  pool.write(8 * kMiB);
+  const ProbeCount started("repair.move_started");
+  const ProbeCount copied("poolstore.segment_copied");
+  pool.kill_fullest_node();
+  const auto time_until = [&](const ProbeCount& count) {
+    const Duration began = pool.world.now();
+    while (count() == 0 && pool.world.now() < began + kPatience) pool.world.run_for(10ms);
+    return pool.world.now() - began;
+  };
+  ASSERT_EQ(started(), 0);
+  ASSERT_LT(time_until(started), kPatience);
+  EXPECT_LT(time_until(copied), 500ms);
+}
+
 // To 71% of what guests may fill, where the manual allows 75%.
 TEST(GroupSize, FourNodesMayBeFilledToNearlyThreeQuarters) {
   ClonePool pool({.nodes = 4, .hosts = 2, .pool_bytes = 128 * kMiB, .keeps_rebuild_room = false});
