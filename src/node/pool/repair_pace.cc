@@ -61,7 +61,8 @@ Task<> RepairPace::pass_copy(uint64_t bytes, std::span<const NodeId> nodes) {
 }
 
 Task<> RepairPace::adjust(std::vector<NodeId> nodes) {
-  const bool is_late = co_await delays_.is_any_late(std::move(nodes));
+  // A queue that copying has made is still there a moment later. A busy machine's hiccup is not.
+  const bool is_late = co_await delays_.is_any_late(nodes) && co_await delays_.is_any_late(nodes);
   const double seconds = in_seconds(std::max(env_.now() - adjusted_, kBetweenPings));
   const double reached = static_cast<double>(std::exchange(copied_, 0)) / seconds;
   adjusted_ = env_.now();

@@ -20,6 +20,7 @@ class RepairPaceTest : public testing::Test {
   }
   Task<> ping(NodeId /*node*/) {
     if (is_silent) throw Error(Code::kUnavailable, "no answer");
+    if (world.random().chance(hiccups)) co_await env.sleep(2ms);
     co_await use_device(kBlockBytes);
   }
   Task<> keep_copying() {
@@ -55,6 +56,7 @@ class RepairPaceTest : public testing::Test {
   uint64_t device_speed = 0;
   Time free_at;
   bool is_silent = false;
+  double hiccups = 0;  // the share of pings that are late for no fault of the repair's
   uint64_t copied = 0;
   Histogram guests;
 };
@@ -64,6 +66,12 @@ TEST_F(RepairPaceTest, ItFollowsTheDeviceAndKeepsItsQueueShort) {
     EXPECT_GT(speed_on(device), device * 7 / 10);
     EXPECT_LT(guests.quantile(0.99), 3ms) << device;  // 20 ms on the slowest, if it is not paced
   }
+}
+
+TEST_F(RepairPaceTest, HiccupsOfABusyMachineDoNotHoldItDown) {
+  hiccups = 0.15;
+  EXPECT_GT(speed_on(1000 * kMiB) / kMiB, 600);
+  EXPECT_LT(guests.quantile(0.99), 3ms);
 }
 
 TEST_F(RepairPaceTest, WithoutAnswersItKeepsTheLeastSpeed) {
