@@ -72,7 +72,7 @@ def main() -> None:
         cluster.program = options.program
         cluster.up(nodes=options.drives, hosts=options.drives, pool_size=f"{options.pool_mib}M",
                    log_size="64M", node_cache="8M", host_memory="64M", host_cache="0",
-                   repair_delay="3s")
+                   repair_delay="3s", one_session="true")
         time.sleep(5)  # until the groups are made, and the logs dealt
         cluster.create("gold", "40G")
         cluster.cli("snapshot", "create", "gold@v1")

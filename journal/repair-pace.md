@@ -32,3 +32,29 @@ and each sends 700 MiB/s from one thread, which is the likely limit. That was no
 
 On ten cores that guests already half filled, 0.8.0 gave 626 MiB/s and this 846, and both tripled the p99 or worse.
 In [the site's storm](scale-runs.md) pings were often late, and 36 drives rebuilt 366 MiB/s together. That is under the least speed, so something else held them back. It was not found.
+
+## Looking for the limit
+
+The guess above was wrong. The benchmark's logs wrap, so its data lies on all pairs, and the sources keep up: with no pacing in force, one tenth of a second moved 5,121 MiB/s.
+A rebuild ends with its slowest taker, which has one to four groups, and that taker was at its least speed.
+
+| Found | Change | Its own gain, simulated |
+|---|---|---|
+| The manager missed the view that showed its own commit, so each wave of moves began late | It looks whether the view has changed while it rested | The first copy came 1.1 s after the commit, and now within 0.5. The benchmark does not count the first wait |
+| One late ping among several nodes cut the speed, though on a busy machine more than one in ten is late with no repair at all | Only if a second is late too | With 15% of pings late by chance: from 61 MiB/s to over 600, of a device's 1,000 |
+| A drive judged whether it had guests by the average since its last repair. So it began at 512 MiB/s beside them, whatever its pings said | It judges four times a second while it has guests | It begins at 48 MiB/s |
+
+On eight cores, which the guests of 20 drives already fill to about two thirds. Pools of 2 GiB in memory, single runs:
+
+| | Drives | MiB/s | Guests' read p99, ms: before; during |
+|---|---|---|---|
+| 2ab26e18 | 20 | 944, 963 | 2.4; 33 and 19 |
+| The first two changes | 20 | 573, 684 | 2.5; 30 and 7.0 |
+| 2ab26e18 | 8 | 1,340 | 0.75; 2.8 |
+| The first two | 8 | 1,778 | 0.75; 3.5 |
+| All three, and a later request path | 8 | 934, 810 | 1.2; 3.0 and 2.6 |
+
+The first of each pair of 20 had its processes in sessions of their own. The high speeds came from the third fault, and the guests paid for them.
+
+**The target of 3,000 MiB/s at twice the p99 is missed.** Eight cores cannot show it: pings there are late because the cores are full. All three changes were not run with 20 drives, nor on 32 quiet cores.
+Not tried: choosing takers by what they have yet to copy, and sparing the source its copy of each block in `Reads::scan`.

@@ -27,12 +27,22 @@ RepairPace::RepairPace(Env& env, pool::Delays::Ping ping)
       counting_since_(env.now()),
       adjusting_(env) {}
 
-uint64_t RepairPace::least_speed() {
+// Or a repair would begin by the average since the last one, and so at an idle drive's speed.
+void RepairPace::count_guest_requests(uint64_t count) {
+  guest_requests_ += count;
+  judge_load();
+}
+
+void RepairPace::judge_load() {
   if (const Duration elapsed = env_.now() - counting_since_; elapsed >= 250ms) {
     is_busy_ = guest_requests_ > kBusyRequestsPerSecond * (elapsed / 1ms) / 1000;
     guest_requests_ = 0;
     counting_since_ += elapsed;
   }
+}
+
+uint64_t RepairPace::least_speed() {
+  judge_load();
   return is_busy_ ? kBusyBytesPerSecond : kIdleBytesPerSecond;
 }
 

@@ -23,13 +23,14 @@ class RepairPace {
  public:
   RepairPace(Env& env, pool::Delays::Ping ping);
 
-  void count_guest_requests(uint64_t count) { guest_requests_ += count; }
+  void count_guest_requests(uint64_t count);
   // For work that goes at the least speed.
   Task<> pass(uint64_t bytes);
   // For a copy between those nodes' drives.
   Task<> pass_copy(uint64_t bytes, std::span<const NodeId> nodes);
 
  private:
+  void judge_load();
   uint64_t least_speed();
   Task<> adjust(std::vector<NodeId> nodes);
 

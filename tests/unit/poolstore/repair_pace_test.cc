@@ -74,6 +74,15 @@ TEST_F(RepairPaceTest, HiccupsOfABusyMachineDoNotHoldItDown) {
   EXPECT_LT(guests.quantile(0.99), 3ms);
 }
 
+TEST_F(RepairPaceTest, ItBeginsGentlyBesideGuestsThatCameAfterAQuietNight) {
+  device_speed = 2000 * kMiB;
+  is_silent = true;
+  world.run_for(8h);
+  for (int i = 0; i < 20; ++i, world.run_for(50ms)) pace.count_guest_requests(50);
+  world.run(process, read_beside_repair(200ms));
+  EXPECT_LT(copied / kMiB, 12);
+}
+
 TEST_F(RepairPaceTest, WithoutAnswersItKeepsTheLeastSpeed) {
   is_silent = true;
   const uint64_t mib_per_second = speed_on(2000 * kMiB) / kMiB;
