@@ -21,6 +21,12 @@ Task<Done> in_time(Env& env, const Remote<LayerWriter>& writer,
   });
 }
 
+void forget_pages(map::PageCache& pages, const pool::StoredSegment& segment) {
+  for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
+    pages.forget(map::PageCache::page_key({segment.id, segment.group, slot}));
+  }
+}
+
 }  // namespace
 
 Task<pb::Cleaned> Executor::carry_out(const Census::Layer& layer, pb::Cleaning order) {
@@ -116,12 +122,16 @@ Task<> Executor::drop(std::vector<const Census::Layer*> layers) {
 Task<> Executor::erase(std::vector<pool::StoredSegment> segments) {
   if (segments.empty()) co_return;
   // Maps are rewritten all the time, and their old pages would otherwise fill the cache.
+  std::vector<pool::StoredSegment> with_pages;
   for (const pool::StoredSegment& segment : segments) {
-    for (uint32_t slot = 0; slot < segment.blocks; ++slot) {
-      tools_.pages.forget(map::PageCache::page_key({segment.id, segment.group, slot}));
-    }
+    if (!segment.has_plain_blocks()) continue;
+    with_pages.push_back(segment);
+    forget_pages(tools_.pages, segment);
     if (tools_.pages.tired(segment.blocks / 4)) co_await tools_.pages.rest();
   }
+  writer_.tell([with_pages = std::move(with_pages)](LayerWriter& there) {
+    for (const pool::StoredSegment& segment : with_pages) forget_pages(there.pages(), segment);
+  });
   co_await meta::await_copy(tools_.meta);
   meta::Reader reader(tools_.meta);
   const auto cluster = co_await reader.get(meta::cluster_key());

@@ -40,6 +40,7 @@ class LayerWriter {
 
   Env& env() const { return tools_.meta.env; }
   keys::Ring& keys() const { return tools_.pool.keys(); }
+  map::PageCache& pages() const { return tools_.pages; }
 
   // Both take a term of the layer, and commit. They throw kStale if another has changed it since.
   Task<Done> carry_out(Job job);
