@@ -42,5 +42,17 @@ A restart only delays the saving by two days.
 
 - **The key.** Each piece is encrypted again under the key and nonce that it had, which GCM-SIV allows. So a layer's list of keys, the erasure of tenants and the replacement of the master key need no new case.
 - **Images.** Hosts' cache files know blocks by their segments. Moving an image two days after its release would make a cold morning.
-- **Boot blocks, in LZ4.** See below. A block that joins the boot list later stays in zstd.
+- **Boot blocks, in LZ4.** By arithmetic zstd would add 0.1 s of CPU to a boot that reads 75 MiB of its own, which is a fifth of what its host spends on it. That was not run.
+  With them left alone, [recompressed desktops](old-morning.md#measured-again-on-cores-of-its-own) waited 1.03 times as long as fresh clones. A block that joins the boot list later stays in zstd.
 - **What does not compress** is told by its segment's size, and is never read.
+
+## The soak
+
+`bench/soak.py --compressible`, once each. Every byte was right, and every figure levelled off but the manager's memory. Hosts had credentials, so the manager recompressed the snapshots.
+
+| The manager's MiB | Day 20 | Third quarter | Last |
+|---|---|---|---|
+| At first | 89 | 116 | 149 |
+| Two orders at a time, and workers keep nothing | 57 | 82 | 90 |
+
+Both runs also had one step of about 30 MiB, ten minutes after the start. That is when etcd's members are first compared, which I did not prove to be the cause.

@@ -108,3 +108,28 @@ A third was the kernel waking threads: the host had spread over nine loops.
 So about 25 µs is packing and unpacking, nearly all on workers, and is the price of encryption. The rest is loops. A loop with a few disks sleeps between nearly all requests,
 tells the first loop of its reads every 5 ms, and calls it twice for a miss. The slowest desktop's wait followed: 2.3 and 2.6 s with the old balancer, 2.1 with the new, 1.9
 and 2.1 on one loop, and 2.0 on 0.6.0. Not tried: telling less often, and one call for a miss.
+
+## Measured again, on cores of its own
+
+At 2ab26e18, one host, one image, `--seconds 8 --speed 8 --aged 16M --fill 0`, and files in memory. Each desktop read 215 MiB, of which 75 were its own. One run each, on eight cores.
+The host had 1,400 MiB, so about as much for each desktop as one with 30 has by `bench size`.
+
+| | Median wait, s: old; fresh | Ratio | Requests waited for | The host's CPU, µs a request | Nodes' |
+|---|---|---|---|---|---|
+| 14 desktops, both profiled | 1.85; 2.08 | 0.89 | 18; 0.2 | 155; 137 | 93; 89 |
+| 12, with `cold_after = "1s"` | 1.21; 1.18 | 1.03 | 15; 0.3 | 136; 114 | 71; 66 |
+| 30 and 1,792 MiB, on cores that builds overloaded | | | 20; 0.3 | 92; 83 | 44; 45 |
+
+So the 1.47 was not found again, and nothing was changed. Under one read in 200 waits for a node. Of the first row's samples on hosts and nodes:
+
+| | Old | Fresh |
+|---|---|---|
+| The host's loops | 3,888 | 3,549 |
+| Its workers, which unpack | 325 | 84 |
+| Nodes' shards | 363 | 12 |
+| Nodes' logs | 1,990 | 2,144 |
+| All | 6,886 | 6,249 |
+
+An old desktop costs a tenth more CPU, to fetch and unpack what no neighbour shares. That shows in its wait only once cores run out. 240 of each, and a filled pool, were not measured.
+
+Vitastor's driver lives the same month. Its files are left unfilled, which can only favour it. With four desktops, on busy cores, they waited 1.51 s against fresh clones' 1.39.

@@ -14,16 +14,17 @@ namespace {
 bool zstd_is_faulty = false;
 }
 
+// NOLINTBEGIN(readability-identifier-naming): the names are those of the library's header
 // The library's, but it can be made to compress other bytes than it is given.
-extern "C" size_t ZSTD_compressCCtx(ZSTD_CCtx* cctx, void* dst, size_t room,
-                                    const void* src,  // NOLINT
-                                    size_t size, int level) {
+extern "C" size_t ZSTD_compressCCtx(ZSTD_CCtx* cctx, void* dst, size_t dstCapacity, const void* src,
+                                    size_t srcSize, int compressionLevel) {
   static const auto kReal =
       reinterpret_cast<decltype(&ZSTD_compressCCtx)>(dlsym(RTLD_NEXT, "ZSTD_compressCCtx"));
-  std::string data(static_cast<const char*>(src), size);
+  std::string data(static_cast<const char*>(src), srcSize);
   if (zstd_is_faulty) data.back() ^= 1;
-  return kReal(cctx, dst, room, data.data(), size, level);
+  return kReal(cctx, dst, dstCapacity, data.data(), srcSize, compressionLevel);
 }
+// NOLINTEND(readability-identifier-naming)
 
 namespace millpond::packing {
 namespace {
