@@ -16,7 +16,8 @@ struct Fields {
 constexpr auto kFields = std::to_array<Fields>({
     {"Disk", Setter::kGivenHost, "attachments migration withdrawals stopped_vms inherited_stamps"},
     {"Disk", Setter::kOwner,
-     "term owner owner_session layer cuts destaged epochs loss obstacle doubtful_term skipped_logs "
+     "term owner owner_session layer cuts destaged epochs loss loss_facts obstacle doubtful_term "
+     "skipped_logs "
      "tenant "
      "snapshots_taken"},
     {"Disk", Setter::kManager,
