@@ -195,7 +195,8 @@ void RoomLedger::enter(uint64_t pool_bytes, Need need) {
   if (now > entries.back().until) entries.back().until = now + kLookEvery;
   entries.back().bytes += pool_bytes;
   books_.unseen_ += pool_bytes;
-  if (need != Need::kData || (books_.fresh_ += pool_bytes) <= budget_) return;
+  if (need == Need::kData) books_.fresh_ += pool_bytes;
+  if (books_.fresh_ <= budget_) return;
   lock.unlock();
   steer();
 }

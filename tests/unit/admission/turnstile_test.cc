@@ -199,6 +199,9 @@ TEST_F(TurnstileTest, ADiskDoesNotWaitForRoomBehindAnothersWholeQueue) {
 class CleanedPool : public TurnstileTest {
  protected:
   struct Guest {
+    Guest(Env& on, Credits& shared, RoomLedger& room, DiskId disk)
+        : turnstile(on, shared, room, disk) {}
+
     Turnstile turnstile;
     uint64_t written = 0;
     uint64_t refused = 0;
@@ -220,7 +223,7 @@ class CleanedPool : public TurnstileTest {
     }
   }
   Guest& start(int depth, uint64_t bytes, Duration pause = 1ms) {
-    guests.push_back(std::unique_ptr<Guest>(new Guest{{env, credits, pool, guests.size() + 2}}));
+    guests.push_back(std::make_unique<Guest>(env, credits, pool, guests.size() + 2));
     for (int i = 0; i < depth; ++i) writers.spawn(write_on(*guests.back(), bytes, pause));
     return *guests.back();
   }
@@ -263,7 +266,7 @@ TEST_F(CleanedPool, NorDoesItWhileTheCleanerBorrowsAllThatIsLeft) {
   const Guest& busy = start(8, 64 * kKiB);
   run_for(1min, kMiB / 2);
   const ProbeCount refused("admission.no_space");
-  run_for(1min, kMiB / 2, slack + 8 * kMiB);
+  run_for(1min, kMiB / 2, slack + int64_t{8 * kMiB});
   EXPECT_LT(quiet.longest, 20ms);
   EXPECT_GT(busy.written, 10 * kMiB);
   EXPECT_EQ(refused(), 0);
