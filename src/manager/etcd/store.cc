@@ -22,9 +22,7 @@ namespace {
 
 // Enough to overlap the network and etcd's sync, and few enough for batches to fill.
 constexpr int kBatchesInFlight = 3;
-// A batch that times out is applied all the same, and then sent again. So they shrink while etcd
-// takes more than this share of the timeout for one, and grow again when it takes less.
-constexpr int kBatchesInATimeout = 2;
+// A batch that times out is applied all the same, and then sent again. So the next are smaller.
 constexpr size_t kLargestBatch = 128;
 // How far past the head of a queue a batch looks for requests that do not conflict.
 constexpr int kLookAhead = 256;
@@ -182,8 +180,8 @@ class Lane {
   // A small one's time says nothing of its size.
   void resize_batches(size_t size, Duration took) {
     if (size < kEnoughCompany) return;
-    const size_t fitting = size * (timeout_ / kBatchesInATimeout) / std::max<Duration>(took, 1ms);
-    batch_size_ = std::clamp(fitting, kEnoughCompany, std::min(2 * batch_size_, kLargestBatch));
+    const size_t next = took >= timeout_ ? size / 2 : batch_size_ + kEnoughCompany / 2;
+    batch_size_ = std::clamp(next, kEnoughCompany, kLargestBatch);
   }
 
   Time due() const {

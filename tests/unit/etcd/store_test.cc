@@ -440,8 +440,8 @@ Task<> queue_for_a_slow_drive(Env& env) {
   co_await cluster.start_all();
   const auto store = open_store(env, cluster.options());
   co_await read_patiently(env, *store, "a");
-  std::vector<pid_t> tracers;
-  for (size_t i = 0; i < 3; ++i) tracers.push_back(delay_syncs(cluster.pid(i), 200ms));
+  std::array<pid_t, 3> tracers{};
+  for (size_t i = 0; i < 3; ++i) tracers[i] = delay_syncs(cluster.pid(i), 200ms);
   std::vector<Task<Result<pb::CommitReply>>> commits;
   for (int i = 0; i < 12 * 3 * 128; ++i) {
     pb::CommitRequest request = change(std::to_string(i), 0, "");
