@@ -1,7 +1,7 @@
 # An attach is the takeover
 
 A platform restarts a lost rack's desktops on hosts of its own choice. The target was 3 s for 3,000 of them, at two or three commits and no read of the metadata for each.
-**300 now take 3.0 s, where they took 12. 3,000 took 13 and 25 s, so the target is missed by far.** [scale.md](../docs/scale.md#the-whole-site-on-one-machine) has the method.
+**300 now take 3.0 s, where they took 12. 3,000 took 13 and 25 s, so the target is missed by far.** [The cause and its cure](slow-recovery.md) came later. [scale.md](../docs/scale.md#the-whole-site-on-one-machine) has the method.
 
 ## The benchmark hid the problem
 

@@ -79,6 +79,14 @@ and the follower alone showed no gain beyond the noise. Before, 5 s after the la
 
 Each costs about 3 ms in all. etcd's own heartbeats and the managers' timers leave room for nine at most.
 
+### Polls that share the inspection
+
+A read at leisure of the lineage alone now waits for the manager's next inspection, and gets that answer. It was asked of etcd after the read came, so it is as good as its own.
+Drives and a quiet cleaner poll so, and a drive gives that up for a look that is awaited. The reaper, the timetable and the roster read nothing from etcd while they have nothing to do.
+Measured as above, 50 s after the last command, once each: managers 0.039 and etcd 0.080 before, **0.031 and 0.052 after**. A storm is still not measured.
+
+The shift in time showed two older faults. A test of the nodes' copy passed only because no drive looked in its half second. And `status` called a key's replacement done between a disk's last destage and the cleaner's next census.
+
 ## Tried on real processes
 
 By a model that did not write it, once each, with three managers and three members, at a load of about 100. A disk was made or removed through one manager, and then listed through another. No listing was out of date.
@@ -98,7 +106,6 @@ They are then read at the next mark, since the latest revision of an idle cluste
 
 ## Next
 
-1. Answer a drive's look from the next inspection, and let the quiet cleaner and the schedules poll as the census does. That is about six transactions a second.
-2. `Roster` and `Bulletin` still count keys to find erasures, though now in memory. They should use `Reader::follow`. `takeover_reads` could go, since hosts' later reads no longer reach etcd.
-3. Measure a storm, which now has six streams of changes in place of three, and a large site. Each manager there reads every record at its start, 4,000 at a time, and keeps the audit log and boot sets too.
-4. Every manager still sends each change to each holder.
+1. `Roster` and `Bulletin` still count keys to find erasures, though now in memory. They should use `Reader::follow`. `takeover_reads` could go, since hosts' later reads no longer reach etcd.
+2. Measure a storm, which now has six streams of changes in place of three, and a large site. Each manager there reads every record at its start, 4,000 at a time, and keeps the audit log and boot sets too.
+3. Every manager still sends each change to each holder.
