@@ -32,8 +32,8 @@ void touch(uint8_t* from, const uint8_t* to, const std::atomic<bool>& stopping) 
 }
 
 // A host that wakes for one request finds none of its pages in the TLB, so huge ones spare it
-// over a twentieth of its CPU time. They are only asked for here, just before they are touched: see
-// prefer_huge_pages.
+// about a twentieth of its CPU time. They are only asked for here, just before they are touched:
+// see prefer_huge_pages, and journal/lone-requests.md.
 void commit_step(uint8_t* start) {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, for what has small pages already
   const auto huge_page_of = [](uint8_t* at) {
