@@ -1,5 +1,6 @@
 #include "host/appender/survey.h"
 
+#include "protocol/log/listing.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::appender {
@@ -40,7 +41,8 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
       log::right_to(inquiry.request.successor().disk(), inquiry.request.successor().term()));
   const pb::SurveyReply reply = co_await caller.call(log::kSurvey, inquiry.request, kSurveyTimeout);
   if (reply.node() != node) throw Error(Code::kUnavailable, "another node answered");
-  inquiry.bytes_read += reply.headers().size();
+  const Bytes headers = log::headers_of(reply);
+  inquiry.bytes_read += headers.size();
   Testimony testimony{.boot = reply.boot(),
                       .log = reply.log(),
                       .damaged = reply.damaged(),
@@ -50,7 +52,6 @@ Task<Testimony> ask(Inquiry& inquiry, NodeId node) {
     testimony.acknowledged[last.epoch()] = last.seq();
   }
   for (const pb::RecordName& last : reply.torn()) testimony.torn[last.epoch()] = last.seq();
-  const Bytes headers = Bytes::copy(reply.headers());
   for (size_t at = 0; at < headers.size(); at += sizeof(log::RecordHeader)) {
     const log::RecordHeader header = log::parse_header(ByteSpan(headers).subspan(at));
     if (inquiry.unreadable.contains({node, header.seq})) {
@@ -88,6 +89,7 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
   inquiry.request.mutable_successor()->set_disk(disk.id());
   inquiry.request.mutable_successor()->set_term(disk.term());
   inquiry.request.set_after(disk.destaged());
+  inquiry.request.set_takes_packed(true);
 
   TaskGroup askers(links.env());
   for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));

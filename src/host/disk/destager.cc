@@ -94,8 +94,18 @@ Destager::Destager(Context& context, Ownership& ownership, Stack& stack, Tail& t
       on_progress_(std::move(on_progress)) {}
 
 void Destager::hurry() {
+  trickle_.stop();
   wanted_ = tail_.last();
   wake_.notify_all();
+}
+
+void Destager::trickle(std::function<bool()> may_yield) {
+  const bool is_hurried = tail_.destaged() < wanted_ && !trickle_.is_on();
+  hurry();
+  if (is_hurried) return;
+  trickle_.start([this, may_yield = std::move(may_yield)] {
+    return !is_pressing_unasked() && !context_.destaging.is_waited_for() && may_yield();
+  });
 }
 
 void Destager::retire_first_key(Seq through) {
@@ -166,11 +176,13 @@ bool Destager::lacks_room() const {
 // The pace of a destage that lacks room would hold back the trims that can make some.
 double Destager::backlog() const { return lacks_room() ? 0 : fill_of(tail_); }
 
-bool Destager::is_pressing() const {
+bool Destager::is_pressing() const { return tail_.destaged() < wanted_ || is_pressing_unasked(); }
+
+bool Destager::is_pressing_unasked() const {
   const bool migrating = !ownership_.record().migration().to().empty();
   if (migrating && tail_.written_bytes() >= kMostMigratingBytes) return true;
-  return tail_.destaged() < wanted_ || !ownership_.record().cuts().empty() ||
-         tail_.size() >= kBatchRecords || tail_.written_bytes() >= context_.budget.batch ||
+  return !ownership_.record().cuts().empty() || tail_.size() >= kBatchRecords ||
+         tail_.written_bytes() >= context_.budget.batch ||
          (tail_.size() > 0 && tail_.crowds_memory());
 }
 
@@ -210,7 +222,7 @@ Task<> Destager::run() {
       continue;
     }
     // The tail may take several batches.
-    if (env.now() >= oldest_due_) hurry();
+    if (env.now() >= oldest_due_) wanted_ = tail_.last();
     const std::shared_ptr<const LayerView> view = stack_.view();
     // If the last try ran out of room, a second batch could take what the first needs again.
     const Result<> done = co_await attempt(run_flights(backoff.is_fresh()));
@@ -418,15 +430,22 @@ Task<std::vector<Remains>> Destager::read_below(std::span<const uint64_t> blocks
 Task<Destager::Built> Destager::build_in_time(Flight& flight, uint64_t share) {
   if (flight.is_probe) co_return co_await build(flight, share);
   const bool follows = !flight.earlier.is_ready();
-  const Time deadline = context_.env.now() + kPatience;
-  Result<Built> batch =
-      co_await attempt(with_timeout(context_.env, kPatience, build(flight, share)));
-  // One that follows another may only have waited for that.
-  if (!batch && !follows && context_.env.now() >= deadline) {
-    probe("disk.batch_held_up");
-    most_share_ = 0;
+  std::optional<Result<Built>> batch;
+  Condition done;
+  TaskGroup building(context_.env);
+  building.spawn(deliver(build(flight, share), batch, done));
+  for (Time since = context_.env.now(); !batch; since = std::max(since, trickle_.moved_at())) {
+    if (context_.env.now() >= since + kPatience) {
+      // One that follows another may only have waited for that.
+      if (!follows) {
+        probe("disk.batch_held_up");
+        most_share_ = 0;
+      }
+      throw Error(Code::kUnavailable, "what a batch needs could not be read in time");
+    }
+    co_await done.wait_until(since + kPatience);
   }
-  co_return unwrap(std::move(batch));
+  co_return unwrap(std::move(*batch));
 }
 
 // On a detour the tail's trims are not all laid on the layer that is filling.
@@ -501,7 +520,8 @@ Task<Destager::Built> Destager::build(Flight& flight, uint64_t share) {
   });
   survivors.are_read_back = tail_.is_read_back();
   flight.pointed = take_pointers(survivors);
-  if (survivors.bytes_in_log > 0) co_await load_data(context_, ownership_, survivors.records);
+  if (survivors.bytes_in_log > 0)
+    co_await load_data(context_, ownership_, survivors.records, trickle_);
 
   std::vector<Remains> bases;
   if (!survivors.partial_blocks.empty()) {
@@ -525,6 +545,7 @@ Task<Destager::Built> Destager::build(Flight& flight, uint64_t share) {
 Task<std::vector<pool::Address>> Destager::write(Built& built, pool::Writer& writer) {
   std::vector<Task<pool::Address>> writes;
   writes.reserve(built.segments.size());
+  built.origin.trickle = &trickle_;
   for (std::vector<pool::Block>& blocks : built.segments) {
     writes.push_back(writer.write(std::move(blocks), &built.origin));
   }

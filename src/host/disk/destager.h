@@ -19,6 +19,7 @@
 #include "host/disk/stack.h"
 #include "host/disk/straight.h"
 #include "storage/pool/origin.h"
+#include "storage/pool/trickle.h"
 #include "storage/pool/writer.h"
 
 namespace millpond::disk {
@@ -37,6 +38,9 @@ class Destager {
 
   // Everything acknowledged so far is to be destaged without delay.
   void hurry();
+  // Likewise, but only in the room that guests leave on the links, while it `may_yield` and nothing
+  // else waits for it.
+  void trickle(std::function<bool()> may_yield);
   // Until then, neither its age nor its guest's rest makes the tail due.
   void put_off(Time until) { put_off_until_ = until; }
   // Up to this record, parts of any frozen layer's blocks become patches, as an image's always do.
@@ -87,6 +91,7 @@ class Destager {
 
   bool lacks_room() const;
   bool is_pressing() const;
+  bool is_pressing_unasked() const;
   Time due_at() const;
   bool has_batch_to_follow() const;
   Seq batch_end(Seq after, uint64_t most_bytes) const;
@@ -118,6 +123,7 @@ class Destager {
   std::function<void()> on_progress_;
 
   Semaphore writing_{kMostFlights};
+  pool::Trickle trickle_{context_.env, context_.delays};
   std::deque<Flight> flights_;
   Seq first_key_through_ = std::numeric_limits<Seq>::max();
   Seq patched_through_ = 0;

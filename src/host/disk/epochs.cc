@@ -35,12 +35,16 @@ auto watch_for_stall(Env& env, const appender::Appender& appender) {
   };
 }
 
+Duration longest_yielding(const pb::ClusterView& view) {
+  const Duration delay =
+      view.has_repair_delay_ms() ? 1ms * static_cast<int64_t>(view.repair_delay_ms()) : 30s;
+  return std::min(delay, kLongestYielding);
+}
+
 // The disks that have yielded for as long as they may must not all go at once, and each must be
 // done before the repair delay is over.
 Time draw_end_of_yielding(Env& env, const pb::ClusterView& view) {
-  const Duration delay =
-      view.has_repair_delay_ms() ? 1ms * static_cast<int64_t>(view.repair_delay_ms()) : 30s;
-  const Duration limit = std::min(delay, kLongestYielding);
+  const Duration limit = longest_yielding(view);
   return env.now() + limit / 2 + Duration(env.random() % (limit.count() / 3 + 1));
 }
 
@@ -172,14 +176,17 @@ Task<bool> Epochs::would_destage_hurt(bool is_inherited) {
 Task<> Epochs::restore_copies(Seq through, Time latest, bool is_inherited) {
   Env& env = context_.env;
   const auto is_over = [&] { return tail_.destaged() >= through || ownership_.has_ended(); };
-  const auto cannot_wait = [&] {
-    if (is_over() || env.now() >= latest ||
+  const auto may_yield = [this, through, is_inherited](Time until) {
+    if (tail_.destaged() >= through || ownership_.has_ended() || context_.env.now() >= until ||
         (is_inherited && is_any_log_filling(context_.directory, ownership_.record()))) {
-      return true;
+      return false;
     }
-    yielded_until_ = env.now();
-    return false;
+    yielded_until_ = context_.env.now();
+    return true;
   };
+  const auto cannot_wait = [&] { return !may_yield(latest); };
+  const Duration longest = latest > env.now() ? longest_yielding(context_.directory.view()) : 0s;
+  const Time trickles_until = env.now() + longest * 5 / 6;
   const bool yields = tail_.written_bytes() >= kLeastYieldingBytes;
   destager_.put_off(latest);
   const Time settled = env.now() + (is_inherited && yields ? kMayMoveAgainFor : 0s);
@@ -193,7 +200,8 @@ Task<> Epochs::restore_copies(Seq through, Time latest, bool is_inherited) {
                                                  cannot_wait));
   if (!is_over() && env.now() >= latest) probe("disk.yielded_to_the_end");
   destager_.put_off(Time::min());
-  if (tail_.destaged() < through) destager_.hurry();
+  if (tail_.destaged() < through)
+    destager_.trickle([=] { return yields && may_yield(trickles_until); });
   while (!is_over()) co_await progress_.wait();
 }
 

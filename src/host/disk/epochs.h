@@ -1,8 +1,8 @@
 // Keeps an open disk's epoch on the host's log set, and gives the records of its earlier epochs the
 // copies that they have lost. It works until the ownership ends.
 //
-// It restores them at once, unless requests to the nodes involved are queueing. Then it yields to
-// guests, for a part of the repair delay at most.
+// It begins to restore them at once, unless requests to the nodes involved are queueing, and goes
+// at the pace that those allow. It yields so for a part of the repair delay at most.
 #pragma once
 
 #include "host/disk/context.h"

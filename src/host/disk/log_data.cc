@@ -39,15 +39,36 @@ Task<bool> all_gone(Context& context, const std::set<NodeId>& nodes) {
   co_return std::ranges::none_of(nodes, [&](NodeId node) { return registered.contains(node); });
 }
 
+// The log that a fetch of that record is likely to ask. Zero if none is.
+NodeId likely_source(Context& context, const pb::Disk& disk, log::EpochId id) {
+  const auto epoch = std::ranges::find(disk.epochs(), id, &pb::Epoch::id);
+  if (epoch == disk.epochs().end()) return 0;
+  for (const pb::Member& member : epoch->members()) {
+    if (context.links.responsive(member.node())) return member.node();
+  }
+  return 0;
+}
+
 }  // namespace
 
-Task<> load_data(Context& context, Ownership& ownership, TailRecords& records) {
+Task<> load_data(Context& context, Ownership& ownership, TailRecords& records,
+                 pool::Trickle& trickle) {
   std::map<Seq, uint64_t> sizes;
   for (const auto& [seq, record] : records) {
     if (record.only_in_log()) sizes.emplace(seq, record.data_bytes);
   }
-  return fetch_data(context, ownership, std::move(sizes),
-                    [&records](Seq seq, Bytes data) { records.at(seq).data = std::move(data); });
+  const auto take = [&records](Seq seq, Bytes data) { records.at(seq).data = std::move(data); };
+  while (!sizes.empty()) {
+    const NodeId source =
+        likely_source(context, ownership.record(), records.at(sizes.begin()->first).epoch);
+    const uint64_t most = source == 0 ? UINT64_MAX : co_await trickle.next_slice(source);
+    std::map<Seq, uint64_t> slice;
+    for (uint64_t bytes = 0; bytes < most && !sizes.empty();) {
+      bytes += sizes.begin()->second;
+      slice.insert(sizes.extract(sizes.begin()));
+    }
+    co_await fetch_data(context, ownership, std::move(slice), take);
+  }
 }
 
 Task<> fetch_data(Context& context, Ownership& ownership, std::map<Seq, uint64_t> missing,

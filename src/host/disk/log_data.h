@@ -8,6 +8,7 @@
 
 #include "host/disk/ownership.h"
 #include "host/disk/tail.h"
+#include "storage/pool/trickle.h"
 
 namespace millpond::disk {
 
@@ -20,6 +21,7 @@ Task<> fetch_data(Context& context, Ownership& ownership, std::map<Seq, uint64_t
                   std::function<void(Seq, Bytes)> take, Semaphore* memory = nullptr);
 
 // The same into those of `records` that lack their data.
-Task<> load_data(Context& context, Ownership& ownership, TailRecords& records);
+Task<> load_data(Context& context, Ownership& ownership, TailRecords& records,
+                 pool::Trickle& trickle);
 
 }  // namespace millpond::disk

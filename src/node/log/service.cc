@@ -17,6 +17,7 @@
 #include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/log/confirmation.h"
+#include "protocol/log/listing.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
 #include "storage/admission/governor.h"
@@ -397,7 +398,7 @@ Task<pb::SurveyReply> Service::State::survey(pb::SurveyRequest request) {
   reply.set_damaged(suspects_.contains(disk) || has_lost_records);
   reply.set_whole_since_boot(!has_lost_records);
   reply.set_unbroken(continuity_.has_all_after(disk, request.after()));
-  reply.set_headers(index_.headers(disk, request.after()));
+  log::set_headers(reply, index_.headers(disk, request.after()), request.takes_packed());
   index_.marks().describe(disk, reply);
   co_return reply;
 }

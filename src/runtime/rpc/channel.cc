@@ -79,14 +79,21 @@ Task<Bytes> Channel::call_bytes(Procedure method, Rope request, Duration timeout
   if (!open_) throw broken();
 
   if (bulk_) stream_->pace(bulk_->admit(now, total_size(request), backlog()));
-  send(Kind::kCall, method.id, call.id, std::move(request));
+  if (next_slice_) {
+    co_await send_in_slices(method.id, call.id, std::move(request));
+    unanswered_since_ = now = env_.now();
+    deadline = timeout_after(now);
+  } else {
+    send(Kind::kCall, method.id, call.id, std::move(request));
+  }
+  const Time sent = next_slice_ ? now : timed.began();
   while (!call.result &&
          !co_await call.completed.wait_until(std::min(deadline, now + kPingAfter))) {
     now = env_.now();
     unanswered_since_ = std::min(unanswered_since_, now);
     check_silence(now);
     // A retry would only join the queue that this call is in, and on a slow link never leave it.
-    deadline = timeout_after(std::max(timed.began(), last_progress(call.id)));
+    deadline = timeout_after(std::max(sent, last_progress(call.id)));
     if (!call.result && now >= deadline) {
       throw Error(Code::kUnavailable, "no answer within {} ms", timeout / 1ms);
     }
@@ -203,6 +210,29 @@ void Channel::send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSp
   for (Bytes& piece : body) {
     if (!piece.empty()) stream_->write(std::move(piece));
   }
+}
+
+Task<> Channel::send_in_slices(uint16_t method, uint32_t call, Rope body) {
+  absl::Cleanup cut_short = [this] { close(); };
+  const auto size = static_cast<uint32_t>(total_size(body));
+  stream_->write_copy(bytes_of(
+      with_checksum({.kind = Kind::kCall, .subject = method, .call = call, .size = size})));
+  uint64_t allowed = 0;
+  for (Bytes& rest : body) {
+    while (!rest.empty()) {
+      if (allowed == 0) allowed = co_await next_slice_();
+      if (!open_) throw broken();
+      const uint64_t bytes = std::min<uint64_t>(allowed, rest.size());
+      stream_->write(rest.slice(0, bytes));
+      rest = rest.slice(bytes);
+      allowed -= bytes;
+    }
+  }
+  std::move(cut_short).Cancel();
+}
+
+void send_calls_in_slices(Connection& connection, NextSlice next_slice) {
+  dynamic_cast<Channel&>(connection).send_calls_in_slices(std::move(next_slice));
 }
 
 void Channel::send_failure(uint32_t call, const Error& error) {

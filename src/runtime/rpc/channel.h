@@ -15,6 +15,7 @@
 #include "runtime/rpc/connection.h"
 #include "runtime/rpc/frame.h"
 #include "runtime/rpc/network.h"
+#include "runtime/rpc/slices.h"
 
 namespace millpond::rpc {
 
@@ -39,6 +40,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   void pace_by_backlog() {
     if (!stream_->is_local()) bulk_.emplace(env_.now());
   }
+  void send_calls_in_slices(NextSlice next_slice) { next_slice_ = std::move(next_slice); }
 
   Task<Bytes> call_bytes(Procedure method, Rope request, Duration timeout) override;
   void vouch(Right right) override;
@@ -68,6 +70,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   void complete(uint32_t call, Result<Bytes> result);
 
   void send(Kind kind, uint16_t subject, uint32_t call, Rope body, ByteSpan head = {});
+  Task<> send_in_slices(uint16_t method, uint32_t call, Rope body);
   void send_failure(uint32_t call, const Error& error);
   void note_partial_arrival(Time now);
   void check_silence(Time now);
@@ -88,6 +91,7 @@ class Channel final : public Connection, public std::enable_shared_from_this<Cha
   TaskGroup& handlers_;
   uint64_t peer_;
   std::optional<BulkPace> bulk_;
+  NextSlice next_slice_;
   bool open_ = true;
   Condition ended_;
 

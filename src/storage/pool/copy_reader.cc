@@ -19,8 +19,23 @@ constexpr int64_t kMostBlocksAhead = 1400;
 constexpr Duration kUpkeepPatience = 1s;
 constexpr uint32_t kLateReadsToAvoid = 3;
 constexpr Duration kQueuedFrom = 25ms;
+constexpr Duration kLongestSilence = 50ms;
 constexpr Duration kQueueRemembered = 1s;
 constexpr uint32_t kMaxHints = 16;
+
+bool keeps_reads_waiting(const Health& health, Time now) {
+  return now < health.queues_until[std::to_underlying(Lane::kSmall)];
+}
+
+// If all hosts left a busy node at once, its link would idle and the next one's would overfill. So
+// only a part of its reads goes to the other copy: more, the longer its queue.
+bool should_relieve(Peers& peers, NodeId node, NodeId other) {
+  const Health& health = peers.health(node);
+  if (health.read_latency < kQueuedFrom / 2 || !keeps_reads_waiting(health, peers.env().now()))
+    return false;
+  const Duration drawn(peers.env().random() % health.read_latency.count());
+  return drawn > peers.health(other).read_latency;
+}
 
 }  // namespace
 
@@ -142,7 +157,7 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
     const Time asked = env.now();
     bool has_ended = false;
     for (Time since = asked; !has_ended;) {
-      has_ended = co_await calls.wait_for_turn(extra_patience(round));
+      has_ended = co_await calls.wait_until(next_look(round));
       if (has_ended || round.waited_for.size() != waiting) break;
       if (!is_in_a_queue(round, nodes[i], nodes[i + 1], asked, std::exchange(since, env.now())))
         break;
@@ -181,6 +196,10 @@ void CopyReader::rank(Nodes& nodes, Address address) {
         std::ranges::min_element(rest, nodes.end(), {}, std::bind_front(&CopyReader::doubt, this));
     std::rotate(rest, best, best + 1);
   }
+  if (nodes.size() > 1 && should_relieve(peers_, nodes[0], nodes[1]) &&
+      doubt(nodes[0]) == doubt(nodes[1])) {
+    std::swap(nodes[0], nodes[1]);
+  }
 }
 
 int CopyReader::doubt(NodeId node) {
@@ -188,11 +207,18 @@ int CopyReader::doubt(NodeId node) {
          3 * int{peers_.health(node).reads.is_avoided(peers_.env().now())};
 }
 
-Duration CopyReader::extra_patience(const Ask& ask) const {
-  if (ask.purpose == Purpose::kUpkeep) return kUpkeepPatience;
+// When to see whether a request that is still unanswered should be hedged.
+Time CopyReader::next_look(const Ask& ask) const {
+  const Time now = peers_.env().now();
+  Duration patience = hedging_.patience();
+  if (ask.purpose == Purpose::kUpkeep) return now + patience + kUpkeepPatience;
+  // A prompt answer shows that this host's own link is not full.
+  const auto& [at, took] = last_answers_.at(std::to_underlying(ask.lane()));
+  if (took < kQueuedFrom && at > now - kLongestSilence)
+    patience = std::min(patience, kLongestSilence);
   // A stream's reads wait for each other, and a second copy would only lengthen that queue.
   const int64_t others = ask.lane() == Lane::kLongRead ? long_blocks_asked_ - ask.count : 0;
-  return kPatiencePerBlock * (ask.count + std::min(others, kMostBlocksAhead));
+  return now + patience + kPatiencePerBlock * (ask.count + std::min(others, kMostBlocksAhead));
 }
 
 void CopyReader::note_wait(Lane lane, NodeId node, Time asked) {
@@ -287,7 +313,7 @@ void CopyReader::note_answer(const Ask& ask, const Nodes& nodes, NodeId node, Ti
   health.read_latency += (std::min(now - asked, hedging_.late()) - health.read_latency) / 16;
   const NodeId other = nodes.front() == node ? nodes.back() : nodes.front();
   const Health& rival = peers_.health(other);
-  if (rival.read_latency > 0ns &&
+  if (rival.read_latency > 0ns && !keeps_reads_waiting(rival, now) &&
       health.reads.answered(now, now - asked, rival.read_latency, rival.reads.slow_share())) {
     probe("pool.slow_node_avoided");
   }

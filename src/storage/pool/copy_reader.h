@@ -84,7 +84,7 @@ class CopyReader {
   Nodes members_of(GroupId group);
   void rank(Nodes& nodes, Address address);
   int doubt(NodeId node);
-  Duration extra_patience(const Ask& ask) const;
+  Time next_look(const Ask& ask) const;
   void note_wait(Lane lane, NodeId node, Time asked);
   bool is_in_a_queue(const Ask& ask, NodeId node, NodeId next, Time asked, Time since);
   Task<> ask_one(Round& round, NodeId node);

@@ -128,7 +128,7 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
   if (hedged == wanted.end()) co_await calls.wait_for_turn(kPatienceWithLastCopy);
   const Time asked = env.now();
   for (Time since = asked; calls.are_running();) {
-    if (co_await calls.wait_for_turn(extra_patience(ask))) break;
+    if (co_await calls.wait_until(next_look(ask))) break;
     if (!is_in_a_queue(ask, node, next, asked, std::exchange(since, env.now()))) break;
   }
   if (runs.empty()) {

@@ -7,6 +7,7 @@ namespace millpond::pool {
 namespace {
 
 constexpr Duration kDrivePingPatience = 500ms;
+constexpr Duration kQueueingRead = 50ms;
 constexpr Duration kBestPeriod = 5min;
 
 }  // namespace
@@ -16,6 +17,18 @@ Task<> ping_drive(Peers& peers, NodeId node) {
   request.set_node(node);
   request.set_reads_drive(true);
   co_await peers.caller(node, Lane::kSmall).call(kPing, request, kDrivePingPatience);
+}
+
+bool are_reads_queueing(Peers& peers) {
+  const Time now = peers.env().now();
+  return std::ranges::any_of(peers.directory().view().nodes(), [&](const pb::NodeView& node) {
+    const Health& health = peers.health(node.node().id());
+    const auto waits_on = [&](Lane lane) {
+      return now < health.queues_until.at(std::to_underlying(lane));
+    };
+    return waits_on(Lane::kLongRead) ||
+           (waits_on(Lane::kSmall) && health.read_latency > kQueueingRead);
+  });
 }
 
 Task<bool> Delays::is_any_late(std::vector<NodeId> nodes, Duration best) {
@@ -28,17 +41,18 @@ Task<bool> Delays::is_any_late(std::vector<NodeId> nodes, Duration best) {
 }
 
 Task<> Delays::time_ping(NodeId node, Duration known_best, bool& is_late) {
+  if (co_await lateness(node, known_best) > margin_) is_late = true;
+}
+
+Task<Duration> Delays::lateness(NodeId node, Duration known_best) {
   const Time start = env_.now();
-  if (!co_await attempt(ping_(node))) {
-    is_late = true;
-    co_return;
-  }
+  if (!co_await attempt(ping_(node))) co_return 1h;
   const Duration took = env_.now() - start;
   Best& best = best_[node];
   if (start > best.period_ends)
     best = {.before = best.in_period, .period_ends = start + kBestPeriod};
   best.in_period = std::min(best.in_period, took);
-  is_late |= took > 2 * std::min({best.in_period, best.before, known_best}) + margin_;
+  co_return took - 2 * std::min({best.in_period, best.before, known_best});
 }
 
 }  // namespace millpond::pool

@@ -18,6 +18,9 @@ class Peers;
 // Has the node read one block of its pool's drive.
 Task<> ping_drive(Peers& peers, NodeId node);
 
+// Whether some node is keeping this thread's reads waiting, and not just one of them.
+bool are_reads_queueing(Peers& peers);
+
 class Delays {
  public:
   // Makes one small request of that node's drive.
@@ -30,6 +33,8 @@ class Delays {
   // Pings them all at once. `best` is what one is known to take with no queue: the first that is
   // timed may have met one already.
   Task<bool> is_any_late(std::vector<NodeId> nodes, Duration best = 1h);
+  // What one ping takes over twice its best. One that fails is an hour late.
+  Task<Duration> lateness(NodeId node, Duration known_best = 1h);
 
  private:
   // The shortest of a node's recent pings.

@@ -6,6 +6,8 @@
 
 namespace millpond::pool {
 
+class Trickle;
+
 struct Origin {
   // What one node's log is believed to hold. A wrong belief costs only time.
   struct Log {
@@ -20,7 +22,8 @@ struct Origin {
   DiskId disk = 0;
   std::shared_ptr<const std::vector<LoggedRecord>> records;  // by Source::record
   std::vector<Log> logs;
-  bool stays = false;  // its segments should go to nodes that have logged them
+  bool stays = false;          // its segments should go to nodes that have logged them
+  Trickle* trickle = nullptr;  // if they yield to guests
 };
 
 // A group to which the fewest blocks would have to be sent. It has no node that is slow, or so much

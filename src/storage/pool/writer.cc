@@ -5,6 +5,7 @@
 #include "storage/pool/client_state.h"
 #include "storage/pool/delivery.h"
 #include "storage/pool/placement.h"
+#include "storage/pool/trickle.h"
 
 namespace millpond::pool {
 
@@ -87,7 +88,10 @@ Task<Address> Writer::write(std::vector<Block> blocks, const Origin* origin) {
   // While guests' requests queue, fewer segments are on their way beside them.
   const uint64_t weight =
       kMostWeight / std::max<uint64_t>(state.peers.extras().ahead(kMostWeight), 1);
-  const Semaphore::Permit permit = co_await state.write_window.acquire(size * kBlockBytes * weight);
+  Semaphore::Permit permit;
+  // One that trickles takes long, and would hold up other disks' segments.
+  if (origin == nullptr || origin->trickle == nullptr || !origin->trickle->is_on())
+    permit = co_await state.write_window.acquire(size * kBlockBytes * weight);
   int tries = 0;
   const auto send = [&](const Placement& placement, Transfer transfer) {
     ++tries;

@@ -22,6 +22,20 @@ class LostCopies : public Site {
   bool is_restored_within(Duration limit) {
     return eventually([&] { return record().destaged() > 0; }, limit);
   }
+  // Ends once the tail has begun to get it back.
+  void lose_a_copy_on_links_of(uint64_t speed) {
+    const ProbeCount paused("pool.trickle_paused");
+    const uint64_t before = carried();
+    for (const sim::Member* node : nodes()) node->process.downlink.speed = speed;
+    first->process.kill();
+    while (paused() == 0 && carried() < before + kMiB / 2 && record().destaged() == 0)
+      world.run_for(1ms);
+  }
+  uint64_t carried() {
+    uint64_t bytes = 0;
+    for (const sim::Member* node : nodes()) bytes += node->process.downlink.carried();
+    return bytes;
+  }
   // Each host has then timed the pools with no queue.
   void kill_host_beside_a_queue() {
     for (const size_t index : {1, 2}) {
@@ -58,6 +72,29 @@ TEST_P(LostCopies, YieldWhileRequestsQueueAndNoLonger) {
   EXPECT_FALSE(command(admin::kStatus, {}).problems().empty());
   set_queue(100us);
   EXPECT_TRUE(is_restored_within(1s));
+}
+
+TEST_P(LostCopies, ReturnInTheRoomThatGuestsLeaveOnALink) {
+  create("other");
+  const std::unique_ptr<Client> other = open(1, "other");
+  other->write(0, 1);
+  write_mebibytes(1);
+  lose_a_copy_on_links_of(2 * kMiB);
+  ASSERT_EQ(record().destaged(), 0);
+  for (int writes = 0; record().destaged() == 0 && writes < 500; ++writes) {
+    ASSERT_TRUE(other->succeeds(other->send_write(0, 2), 50ms)) << writes;
+    world.run_for(20ms);
+  }
+  EXPECT_GT(record().destaged(), 0);
+}
+
+TEST_P(LostCopies, StopTricklingForASnapshot) {
+  write_mebibytes(1);
+  lose_a_copy_on_links_of(2 * kMiB);
+  set_queue(20ms);
+  ASSERT_FALSE(is_restored_within(3s));
+  snapshot(record().name() + "@now");
+  EXPECT_TRUE(is_restored_within(2s));
 }
 
 TEST_P(LostCopies, ReturnWithinTheRepairDelayWhateverQueuesThoughTheClientHasGone) {
