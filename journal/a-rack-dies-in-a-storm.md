@@ -3,7 +3,7 @@
 **Problem.** When a rack died, every tail that had lost a copy was destaged within 20 s, and every tail that was taken over at once: `Destager::last_record_` started at zero, so it
 counted as idle. A disk that the failover had placed then moved again to its VM's host, which cost a second of destage and a second of lease.
 
-**Targets.** The last lost desktop writes within 3 s. No survivor waits over 50 ms with links a fifth full, or 100 ms at two fifths. **The first is met but at two fifths. The second is met on half of the seeds, and the third on none.** [Trickling](trickling-lost-copies.md) has since met the second.
+**Targets.** The last lost desktop writes within 3 s. No survivor waits over 50 ms with links a fifth full, or 100 ms at two fifths. **The first is met but at two fifths. The second is met on half of the seeds, and the third on none.** [Trickling](trickling-lost-copies.md) has since shortened those waits.
 
 ## The drills
 

@@ -1,7 +1,7 @@
 # Sharing full links and reads between tenants
 
 Windows were left out of 0.9.0 as released. Reads got a tenth of their share, one drill had to be expected to fail, and none of it had run on real processes.
-Their code is in commit 9c983e1d. Tenants' shares of the logs' credits stay.
+Their code is in commit 9c983e1d. Tenants' shares of the logs' credits stay. [Fair queues](fair-queues.md) have since taken their place.
 
 Credits divide a log's room between tenants. When a link gave out first, a tenant with 3 busy disks got 0.03 of what one with 100 did, for writes
 ([tenants.md](tenants.md#full-links-tried-and-taken-out)) and, as new drills showed, for reads. A model tried the following. Every figure is from the

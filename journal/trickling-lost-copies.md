@@ -2,7 +2,7 @@
 
 **Problem.** When [a rack died in a storm](a-rack-dies-in-a-storm.md), a survivor waited up to 80 ms with links a fifth full, and 0.2 to 2.7 s at two fifths. A destage began only while pings were prompt, but then sent whole segments.
 
-**Targets:** 50 and 100 ms. **The first is met, and the second is not.** All figures are from `rack-0.2` and `rack-0.4`, in virtual time. Runs that differ in anything can differ by a second at two fifths, so single changes there cannot be ranked.
+**Targets:** 50 and 100 ms. **The first is met on three seeds of four, and the second on none.** All figures are from `rack-0.2` and `rack-0.4`, in virtual time. Runs that differ in anything can differ by a second at two fifths, so single changes there cannot be ranked.
 
 | Each row adds to the one before | A fifth: longest wait, ms | Two fifths, seeds 1 and 2 | Last lost desktop, s |
 |---|---|---|---|
@@ -12,7 +12,7 @@
 | A pause of lateness³ / (3 ms)², on an average of pings | | 4,042; 2,870 | |
 | Records go round a log as soon as one takes 40 ms there, and a quarter of that elsewhere | | 214; 6,220 | |
 | That no longer has its link measured, and a slice that takes over 15 ms is halved | | 151; 244, and 1,283 on seed 3 | |
-| Neither rule holds on a host that is congested, or in a fair queue | 34 | 1,212 on seed 1 | 2.1 to 2.2 |
+| Neither rule holds on a host that is congested, or in a fair queue | 34 on seed 1, and **51** on seed 2 | 1,212 on seed 1 | 2.1 to 2.2 |
 
 The first row's two changes were not measured apart. A survey's headers pack to under a quarter.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
@@ -10,8 +11,11 @@ namespace millpond::appender {
 namespace {
 
 constexpr size_t kMostPendingRecords = 512;
+// The rest of a disk's writes wait unnumbered, where they can still be refused.
+constexpr size_t kMostHeldRecords = 4;
 constexpr Duration kResendEvery = 50ms;
 constexpr Duration kHedgedRegardlessAfter = 1s;
+constexpr Duration kLongestSilence = 50ms;
 constexpr Duration kWedgedAfter = 5s;
 
 auto preamble(const BootId& boot, const log::RecordHeader& header) {
@@ -44,6 +48,7 @@ void Appender::stop() {
   links_.appending_holders().erase(disk_);
   for (Pending& pending : pending_) pending.done.notify_all();
   pending_.clear();
+  held_ = 0;
   leased_.notify_all();
 }
 
@@ -71,6 +76,7 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
   wedged_ = false;
   update_lease();
   for (Pending& pending : pending_) {
+    if (pending.is_held) break;
     probe("appender.resent_in_new_epoch");
     launch(pending);
   }
@@ -84,6 +90,7 @@ uint64_t Appender::window() const {
 
 bool Appender::has_room(std::span<const log::Record> ahead) const {
   if (pending_.empty() && ahead.empty()) return true;
+  if (must_hold() && held_ + ahead.size() >= kMostHeldRecords) return false;
   uint64_t bytes = pending_bytes_;
   for (const log::Record& record : ahead) bytes += record.data.size();
   return bytes < std::min(window(), links_.window().bytes()) &&
@@ -111,7 +118,7 @@ uint64_t Appender::on_the_way_to(const NodeLink& link) const {
   const size_t index = index_of(link);
   uint64_t bytes = 0;
   for (const Pending& pending : pending_) {
-    if (pending.sent[index] && !pending.durable[index])
+    if (pending.is_held || (pending.sent[index] && !pending.durable[index]))
       bytes += log::room_for(pending.record.data.size());
   }
   return bytes;
@@ -120,16 +127,35 @@ uint64_t Appender::on_the_way_to(const NodeLink& link) const {
 Seq Appender::append(log::Record record) {
   begin_appending();
   Pending& pending = number(std::move(record), links_.env().now());
-  launch(pending);
+  if (must_hold()) {
+    pending.is_held = true;
+    pending.sent_at = pending.appended_at;
+    if (held_++ == 0) tasks_.spawn(launch_held());
+  } else {
+    launch(pending);
+  }
   pending.is_fresh = false;
   return numbered();
+}
+
+Task<> Appender::launch_held() {
+  const auto first_held = [this] { return &pending_[pending_.size() - held_]; };
+  while (held_ > 0) {
+    admission::FairQueue::Place place = co_await flow_->enter(first_held()->record.data.size());
+    if (stopped_) co_return;
+    Pending& pending = *first_held();
+    --held_;
+    pending.is_held = false;
+    pending.place = std::move(place);
+    launch(pending);
+  }
 }
 
 // Only the first sending is together. On a crowded link not even that is, since each record's way
 // is chosen by itself there.
 void Appender::append(log::Run run) {
   const size_t count = run.records.size();
-  if (count == 1 || links_.window().is_crowded() ||
+  if (count == 1 || links_.window().is_crowded() || must_hold() ||
       links_.directory().view().level() < cluster::kTenantsLevel) {
     for (log::Record& record : run.records) append(std::move(record));
     return;
@@ -286,6 +312,7 @@ MemberSet Appender::choose(MemberSet sent, size_t wanted, Time now) const {
 }
 
 void Appender::send_until(Pending& pending, size_t wanted) {
+  if (pending.is_held) return;
   // A full log still takes the record that follows its own mark.
   log::RecordHeader& header = pending.record.header;
   if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
@@ -305,6 +332,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack, Time now) {
   if (ack.verdict == log::Verdict::kFenced) return on_fenced();
   if (ack.seq <= acknowledged_ || ack.seq > numbered()) return;
   Pending& pending = pending_[ack.seq - acknowledged_ - 1];
+  if (pending.is_held) return;
   if (ack.verdict != log::Verdict::kDurable) {
     probe("appender.refused");
     pending.sent[index] = pending.durable[index];
@@ -331,6 +359,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack, Time now) {
     pending.hedge_at = std::max(pending.hedge_at, now + patience);
     return;
   }
+  pending.place = nullptr;
   if (!pending.passes_queue)
     links_.window().note_answer(now, now - pending.sent_at, pending_bytes_);
   judge(pending);
@@ -358,6 +387,16 @@ void Appender::judge(Pending& pending) {
     if (pending.first_choices[i])
       members_[i].link->note_timeliness(!pending.durable[i], rival_share);
   }
+}
+
+// A prompt first copy shows that links are not full, unless the fair queue has made it so.
+bool Appender::awaits_a_silent_log(const Pending& pending, Time now) const {
+  const MemberSet awaited = pending.sent & ~pending.durable;
+  if (must_hold() || pending.sent.count() != copies_ || awaited.count() != 1 ||
+      pending.first_copy_took > kLongestSilence / 2) {
+    return false;
+  }
+  return members_[std::countr_zero(awaited.to_ulong())].link->is_silent(now, kLongestSilence);
 }
 
 // With the budget spent, a member that is still answering is waited for, unless it alone is slow
@@ -425,13 +464,15 @@ Task<> Appender::keep_hedging() {
     const Time now = env.now();
     Time next = kNever;
     for (Pending& pending : pending_) {
-      if (pending.durable.count() >= copies_) continue;
+      if (pending.is_held || pending.durable.count() >= copies_) continue;
       // The spare can stand in for one copy. While more are missing, it would only add to the load.
       const bool all_late =
           pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
+      const bool is_abandoned = awaits_a_silent_log(pending, now);
+      if (is_abandoned) pending.hedge_at = now;
       if (pending.hedge_at <= now && all_late) {
         pending.hedge_at = now + links_.hedge_delay() / 2;
-      } else if (pending.hedge_at <= now && pending.sent.count() == copies_ &&
+      } else if (pending.hedge_at <= now && pending.sent.count() == copies_ && !is_abandoned &&
                  !is_worth_a_hedge(pending, now)) {
         judge(pending);
         pending.hedge_at = now + links_.hedge_delay() / 2;
@@ -444,7 +485,8 @@ Task<> Appender::keep_hedging() {
       next = std::min(next, pending.hedge_at);
     }
     // A record that is appended meanwhile is due no sooner than this.
-    if (!pending_.empty()) next = std::min(next, now + links_.hedge_delay());
+    if (!pending_.empty())
+      next = std::min(next, now + std::min(links_.hedge_delay(), kLongestSilence / 2));
     if (!spoiled_) co_await busy_or_idle_.wait_until(next);
   }
   probe("appender.spoiled");

@@ -33,6 +33,9 @@ class Appender : private LeaseHolder {
   Appender(Links& links, DiskId disk, const pb::Epoch& epoch, Seq acknowledged, Events events);
   ~Appender() override;
 
+  // From now on its records take turns with other disks' in the loop's fair queue.
+  void share_by(const admission::Weights& weights) { flow_.emplace(links_.write_queue(), weights); }
+
   Seq acknowledged() const { return acknowledged_; }
   Seq numbered() const { return acknowledged_ + pending_.size(); }
   Seq& inherited_or_destaged() { return inherited_or_destaged_; }
@@ -86,6 +89,7 @@ class Appender : private LeaseHolder {
     MemberSet durable;
     MemberSet first_choices;
     bool is_fresh = false;  // nothing has waited since it was checked
+    bool is_held = false;   // it has yet to get a place in the fair queue
     bool is_light = false;
     bool passes_queue = false;  // so its time says nothing of the queue
     bool was_judged = false;
@@ -93,6 +97,7 @@ class Appender : private LeaseHolder {
     Time sent_at;  // in this epoch
     Time hedge_at;
     Duration first_copy_took;
+    admission::FairQueue::Place place;
     Condition done;
   };
 
@@ -116,12 +121,15 @@ class Appender : private LeaseHolder {
   Pending& number(log::Record record, Time now);
   void prepare(Pending& pending, Time now);
   void launch(Pending& pending);
+  bool must_hold() const { return held_ > 0 || (flow_ && !flow_->is_free()); }
+  Task<> launch_held();
   MemberSet choose(MemberSet sent, size_t wanted, Time now) const;
   bool is_sound(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
   void note_front_refused();
   void advance();
   void judge(Pending& pending);
+  bool awaits_a_silent_log(const Pending& pending, Time now) const;
   bool is_worth_a_hedge(const Pending& pending, Time now) const;
   Task<> keep_hedging();
   void check_running() const;
@@ -137,6 +145,8 @@ class Appender : private LeaseHolder {
   Seq acknowledged_;
   std::deque<Pending> pending_;  // numbered from acknowledged_ + 1
   uint64_t pending_bytes_ = 0;
+  size_t held_ = 0;  // the last of those
+  std::optional<admission::FairQueue::Flow> flow_;
   WriteRate write_rate_;
   Condition busy_or_idle_;
   Time front_refused_since_ = kNever;

@@ -37,6 +37,11 @@ class Links {
   LeaseHolders& appending_holders() { return shared_.appending; }
   Condition& room_promised() { return shared_.room_promised; }
   admission::Credits& credits() { return shared_.credits; }
+  admission::FairQueue& write_queue() { return shared_.writes; }
+  admission::FairQueue& read_queue() { return shared_.reads; }
+  void watch_reads(std::function<bool()> are_queueing) {
+    shared_.are_reads_queueing = std::move(are_queueing);
+  }
   // Logs are told if the host cannot destage, and keep their room for those that can.
   void watch_pool(std::function<bool()> reaches) { shared_.reaches_pool = std::move(reaches); }
   void watch_stalls(std::function<Time()> since) { shared_.pool_stalled_since = std::move(since); }
@@ -97,7 +102,9 @@ class Links {
   // How long a record waits for its first choices before it also goes to the spare.
   Duration hedge_delay() const;
   // Whether most records are queueing just now, even for their first copy.
-  bool has_queue() const { return appending_.queued() > Window::kCrowdedFrom; }
+  bool has_queue() const {
+    return appending_.queued() + shared_.writes.waited() > Window::kCrowdedFrom;
+  }
   Hedging& appending() { return appending_; }
   Hedging& fetching() { return fetching_; }
 

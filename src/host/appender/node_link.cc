@@ -14,9 +14,10 @@ constexpr Duration kStrandedAfter = 1500ms;
 constexpr Duration kSilenceIsFailure = 1s;
 // Changing logs sends everything again, which is the last thing that a full link needs.
 constexpr Duration kSilenceIfCrowded = 10s;
+constexpr Duration kLongQueue = 40ms;
 constexpr Duration kRenewTimeout = 1s;
 constexpr double kRecordsRemembered = 4096;
-constexpr double kLaterThanRivalBy = 4;
+constexpr int kLaterThanRivalBy = 4;
 constexpr double kUsualLateShareIfCrowded = 0.06;
 constexpr Duration kBetweenRefusedAsks = 20ms;
 
@@ -92,6 +93,12 @@ void NodeLink::mark_late() {
 }
 
 void NodeLink::note_copy(Time now, Duration took, Duration rival) {
+  // Its queue is growing, and the counts of lateness would take seconds to say so.
+  if (!shared_.window.is_congested() && took > kLongQueue && rival < took / kLaterThanRivalBy) {
+    // To suspect it would have its link measured, and so filled further.
+    if (standing_.failed(now)) probe("appender.node_queues");
+    return;
+  }
   if (shared_.window.is_crowded()) return;
   if (!standing_.answered(now, took, rival)) return;
   probe("appender.node_slow");
@@ -210,6 +217,10 @@ Task<pb::RenewReply> NodeLink::call(pb::RenewRequest& request) {
 Task<> NodeLink::renew() {
   pb::RenewRequest request = empty_request();
   shared_.credits.add_loads(request, has_tenants_);
+  if (has_tenants_) {
+    shared_.writes.add_loads(request);
+    shared_.reads.add_loads(request);
+  }
   request.set_waiting(shared_.credits.are_waited_for());
   request.set_lowest(request.waiting() && shared_.credits.is_lowest(node_));
   request.set_queued_us(static_cast<uint32_t>(shared_.window.queued() / 1us));
@@ -218,8 +229,17 @@ Task<> NodeLink::renew() {
     add_ownership(request, disk, holder->term());
     if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
-  const Lease lease = Lease::asked(env().now(), ++shared_.renewals);
+  const Time asked = env().now();
+  const bool is_appending = line_.unanswered() > 0;
+  const Lease lease = Lease::asked(asked, ++shared_.renewals);
   const pb::RenewReply reply = co_await call(request);
+  const Duration took = env().now() - asked;
+  quickest_renewal_ = std::min(quickest_renewal_, took);
+  // The loss of a node brings every host's destages.
+  if (shared_.pool_stalled_since() != kNever ||
+      !std::ranges::all_of(shared_.directory.view().nodes(), &pb::NodeView::up))
+    shared_.window.note_destage(env().now());
+  if (is_appending) shared_.window.note_renewal(env().now(), took - quickest_renewal_);
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   renewing_on_ = shared_.network.connection_to(address());
@@ -232,7 +252,15 @@ Task<> NodeLink::renew() {
   shared_.credits.set_grant(node_, shared_.ailing_spare == node_ ? admission::Grant() : credits);
   shared_.credits.set_boosts(node_, request, reply);
   has_tenants_ = reply.has_tenants();
+  if (has_tenants_) share_queues(request, reply);
   grant(request, reply, lease);
+}
+
+void NodeLink::share_queues(const pb::RenewRequest& request, const pb::RenewReply& reply) {
+  shared_.window.note_tenants(env().now());
+  if (!shared_.reads.is_engaged() && shared_.are_reads_queueing()) shared_.reads.engage();
+  shared_.writes.set_boosts(request, reply);
+  shared_.reads.set_boosts(request, reply);
 }
 
 LeaseHolder* NodeLink::holder_of(DiskId disk, uint32_t term) const {

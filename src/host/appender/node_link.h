@@ -25,6 +25,9 @@ namespace millpond::appender {
 // Throws kUnavailable if the directory does not know the node.
 std::string log_address(const cluster::Directory& directory, NodeId node);
 
+// For the mean time of reads that miss the cache: see FairQueue::steer.
+inline constexpr Duration kTolerableRead = 10ms;
+
 class NodeLink {
  public:
   struct Shared {
@@ -35,7 +38,9 @@ class NodeLink {
     admission::Credits credits{network.env()};
     LeaseHolders holders;
     LeaseHolders appending;  // those that have records unacknowledged
-    Window window;
+    admission::FairQueue writes{network.env(), pb::TenantLoad::WRITES};
+    admission::FairQueue reads{network.env(), pb::TenantLoad::READS, kTolerableRead};
+    Window window{&writes};
     NodeId ailing_spare = 0;  // it gets only hedges, so its grant holds no disk back
     NodeId lossy = 0;         // it is asked last, even before it is left
     uint64_t renewals = 0;    // that have been sent
@@ -46,6 +51,7 @@ class NodeLink {
     std::function<bool()> reaches_pool = [] { return true; };
     // Since when a segment has waited with none stored; kNever if none waits.
     std::function<Time()> pool_stalled_since = [] { return kNever; };
+    std::function<bool()> are_reads_queueing = [] { return false; };
   };
 
   NodeLink(Shared& shared, NodeId node);
@@ -102,6 +108,7 @@ class NodeLink {
   pb::RenewRequest empty_request() const;
   uint64_t& stranded();
   Task<pb::RenewReply> call(pb::RenewRequest& request);
+  void share_queues(const pb::RenewRequest& request, const pb::RenewReply& reply);
   void grant(const pb::RenewRequest& request, const pb::RenewReply& reply, Lease lease);
   Line::Events events(std::function<void()> reconnected);
   void on_ack(const log::Ack& ack, Time now);
@@ -116,6 +123,7 @@ class NodeLink {
   uint32_t log_id_ = 0;
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
+  Duration quickest_renewal_ = 1h;
   bool accepting_ = false;
   bool has_tenants_ = false;
   bool tried_ = false;

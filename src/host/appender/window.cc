@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/base/probe.h"
+#include "storage/admission/fair_queue.h"
 
 namespace millpond::appender {
 namespace {
@@ -22,6 +23,13 @@ constexpr Duration kCongestionRemembered = 5s;
 // If the way to the logs has become longer, that is believed at 1 ms in 10 s.
 constexpr int64_t kUnqueuedRisesSlowerBy = 10'000;
 
+// What the fair queue leaves in a link, and in anything else. A drive gains by a deep queue, and a
+// link does not.
+constexpr Duration kLinkTarget = 3ms;
+constexpr Duration kTenantsTarget = 15ms;
+constexpr Duration kLinkRest = 30s;
+constexpr Duration kRenewalsRemembered = 500ms;
+
 }  // namespace
 
 Duration Window::tolerable_wait() const {
@@ -30,9 +38,53 @@ Duration Window::tolerable_wait() const {
 
 void Window::note_time(Time now, Duration queued) {
   queued_ = queued;
-  if (queued > kCrowdedFrom) crowded_until_ = now + kCongestionRemembered;
+  // Whatever it keeps out of the network would queue there.
+  const bool is_holding = queue_ != nullptr && queue_->waited() > kLinkTarget;
+  if (is_holding) {
+    queued_ += queue_->waited();
+    congested_until_ = now + kCongestionRemembered;
+  }
+  if (queued_ > kCrowdedFrom || is_holding) crowded_until_ = now + kCongestionRemembered;
   crowded_since_ = now < crowded_until_ ? std::min(crowded_since_, now) : kNever;
   is_congested_ = is_crowded() && now < congested_until_;
+}
+
+void Window::note_renewal(Time now, Duration queued) {
+  if (now >= period_ends_) {
+    renewals_queued_ = {0s, renewals_queued_[0]};
+    period_ends_ = now + kRenewalsRemembered;
+  }
+  renewals_queued_[0] = std::max(renewals_queued_[0], queued);
+}
+
+void Window::note_tenants(Time now) { tenants_until_ = now + kCongestionRemembered; }
+
+void Window::note_destage(Time now) {
+  link_rests_until_ = std::max(link_rests_until_, now + kCongestionRemembered);
+}
+
+bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
+  const bool has_tenants = now < tenants_until_;
+  // Hosts with unlike targets would not share by their tenants' weights.
+  if (has_tenants) link_rests_until_ = now + kCongestionRemembered;
+  if (has_tenants || !queue_->is_engaged()) is_link_full_ = false;
+  if ((has_shrunk_ || queue_->is_engaged()) && quickest > tolerable_wait()) {
+    is_link_full_ |= now >= link_rests_until_ && std::ranges::min(renewals_queued_) > quickest / 2;
+    if (is_link_full_ || has_tenants) queue_->engage();
+  }
+  if (!queue_->is_engaged()) return false;
+  // Destage is taking what guests leave of the link, or the drives need more to be in flight.
+  if (is_link_full_ && queue_->has_lost_speed()) {
+    probe("appender.short_queue_given_up");
+    is_link_full_ = false;
+    link_rests_until_ = now + kLinkRest;
+  }
+  // Renewals are too few to steer by, but show how much of the wait can be the link's.
+  const Duration on_link = std::min(mean, 3 * std::ranges::max(renewals_queued_));
+  const Duration in_all = mean - std::max(unqueued_ - kTenantsTarget, 0ns);
+  queue_->steer(std::max(is_link_full_ ? in_seconds(on_link) / in_seconds(kLinkTarget) : 0,
+                         has_tenants ? in_seconds(in_all) / in_seconds(kTenantsTarget) : 0));
+  return is_link_full_ || has_tenants;
 }
 
 void Window::note_refusal(uint64_t pending_bytes) {
@@ -41,6 +93,8 @@ void Window::note_refusal(uint64_t pending_bytes) {
 
 void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   quickest_ = std::min(quickest_, took);
+  sum_ += took;
+  ++answers_;
   most_pending_ = std::max(most_pending_, pending_bytes);
   // A change shows only in the answers to records that were sent after it.
   if (now - round_began_ < std::max(kShortestRound, quickest_)) return;
@@ -48,8 +102,11 @@ void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   const Duration quickest = std::exchange(quickest_, Duration::max());
   const uint64_t used = std::min(bytes_, std::exchange(most_pending_, 0));
   unqueued_ = std::min(quickest, unqueued_ + round / kUnqueuedRisesSlowerBy);
+  const Duration mean = std::exchange(sum_, 0s) / std::exchange(answers_, 0);
   // Steps of a fixed size would make the queue swing, and favour hosts whose logs swing together.
-  const double slack = 1 - in_seconds(quickest) / in_seconds(tolerable_wait());
+  // An engaged fair queue has taken this job over, and gives disks unlike windows.
+  const bool is_relieved = queue_ != nullptr && steer_queue(now, quickest, mean);
+  const double slack = is_relieved ? 1 : 1 - in_seconds(quickest) / in_seconds(tolerable_wait());
   const auto scaled = [&](uint64_t bytes) {
     return static_cast<uint64_t>(static_cast<double>(bytes) * std::max(1 + slack / 4, 0.5)) +
            (slack > 0.5 ? kBlockBytes : kEvenStepBytes);

@@ -100,6 +100,7 @@ struct Context {
         fetching(budget.fetching()),
         slow(network, directory) {
     links.watch_stalls([this] { return pool.reach().stalled_since(); });
+    links.watch_reads([this] { return pool::are_reads_queueing(pool.peers()); });
   }
 
   void set_budget(const Budget& part) {

@@ -21,7 +21,7 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
       tail_(tail ? std::move(*tail) : Tail(context.tails, record().destaged())),
       straight_(context, ownership_, stack_),
       destager_(context, ownership_, stack_, tail_, straight_, [this] { on_destaged(); }),
-      reading_{context, ownership_, stack_, tail_, boots_},
+      reading_{context, ownership_, stack_, tail_, boots_, turnstile_.weights()},
       tasks_(context.env) {}
 
 Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch& stopwatch,
@@ -66,6 +66,7 @@ void Disk::begin_serving() {
                                  .fenced = [this] { ownership_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Ownership::end, &ownership_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); }});
+  appender_->share_by(turnstile_.weights());
   epochs_.emplace(context_, ownership_, tail_, destager_, *appender_);
   if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }

@@ -181,6 +181,7 @@ void Reading::note_read(map::BlockRange blocks) const {
 }
 
 std::optional<pool::Favour> Reading::try_note_miss(map::BlockRange blocks) const {
+  if (!misses.is_free()) return std::nullopt;
   const std::optional<pool::Favour> favour = clone.try_note_miss(blocks);
   if (favour) boots.note_miss(blocks);
   return favour;
@@ -198,7 +199,9 @@ Task<Rope> Reading::read(uint64_t offset, uint64_t length) const {
 
 Task<Rope> Reading::read_missed(uint64_t offset, uint64_t length,
                                 std::optional<pool::Favour> known) const {
+  admission::FairQueue::Place place;
   if (!known) {
+    if (!misses.is_free()) place = co_await misses.enter(length);
     boots.note_miss(blocks_of(offset, length));
     known = co_await clone.note_miss(blocks_of(offset, length));
   }

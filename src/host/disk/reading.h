@@ -16,6 +16,8 @@ struct Reading {
   Stack& stack;
   const Tail& tail;
   Boots& boots;
+  const admission::Weights& weights;
+  mutable admission::FairQueue::Flow misses{context.links.read_queue(), weights};
   mutable cache::CacheLink::Reader clone{context.cache, ownership.record()};
   mutable map::Extents scratch{};
   // So that a disk whose logs are silent leaves most of the host's share to the others.
@@ -28,7 +30,8 @@ struct Reading {
   // memory say where all of it is, and neither the tail nor a patch has any.
   bool try_locate(uint64_t offset, uint64_t length) const;
   void note_read(map::BlockRange blocks) const;
-  // Nothing, and it has noted nothing, if another loop must hear of it first.
+  // Nothing, and it has noted nothing, if another loop must hear of it first, or it must
+  // wait for its turn.
   std::optional<pool::Favour> try_note_miss(map::BlockRange blocks) const;
   // It notes the miss, unless it is given what came of that.
   Task<Rope> read_missed(uint64_t offset, uint64_t length, std::optional<pool::Favour> known) const;

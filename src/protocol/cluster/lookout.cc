@@ -27,7 +27,7 @@ constexpr size_t kFullFrameBytes = 10 * kKiB;
 constexpr Duration kFullFrameInterval = 4s;
 // On a full link those calls take guests' bandwidth. If it began to drop large packets, its queue
 // would be gone.
-constexpr Duration kQueuedFrom = 50ms;
+constexpr Duration kQueuedFrom = 15ms;
 constexpr Duration kFullFramePutOffBy = 8s;
 
 constexpr Duration kLookBack = 10s;

@@ -63,48 +63,53 @@ void Credits::set_boosts(NodeId node, const pb::RenewRequest& request,
   if (!is_lowest(node) || (boosts_.empty() && reply.boosts().empty())) return;
   boosts_.clear();
   for (int i = 0; i < std::min(request.tenants_size(), reply.boosts_size()); ++i) {
-    if (reply.boosts(i) > 1) boosts_[request.tenants(i).tenant()] = reply.boosts(i);
+    const pb::TenantLoad& load = request.tenants(i);
+    if (load.resource() == pb::TenantLoad::CREDITS && reply.boosts(i) > 1)
+      boosts_[load.tenant()] = reply.boosts(i);
   }
   for (Account* account : accounts_) {
-    account->boost_ = std::min(boost_of(account->tenant_), account->most_boost_);
+    account->boost_ = std::min(boost_of(account->weights_.tenant_id), account->most_boost_);
   }
   changed_.notify_all();
 }
 
 void Credits::add_loads(pb::RenewRequest& request, bool log_has_tenants) {
-  if (!log_has_tenants && std::ranges::none_of(accounts_, &Account::tenant_)) return;
+  const auto has_tenant = [](const Account* account) { return account->weights_.tenant_id != 0; };
+  if (!log_has_tenants && std::ranges::none_of(accounts_, has_tenant)) return;
   if (const Time now = env_.now(); now >= measured_at_ + kLoadMeasuredOver) {
     const double seconds = in_seconds(now - std::exchange(measured_at_, now));
     loads_.clear();
-    for (Account* account : accounts_) account->measure(seconds, loads_[account->tenant_]);
+    for (Account* account : accounts_)
+      account->measure(seconds, loads_[account->weights_.tenant_id]);
   }
   for (const auto& [tenant, load] : loads_) *request.add_tenants() = load;
 }
 
 // A disk counts for the part of its share that it uses: without its tenant's boost, and with it.
 void Account::measure(double seconds, pb::TenantLoad& load) {
-  load.set_tenant(tenant_);
-  load.set_weight(tenant_weight_);
+  load.set_tenant(weights_.tenant_id);
+  load.set_weight(weights_.tenant);
   speed_ -= (std::exchange(spent_, 0) / seconds - speed_) * std::expm1(-seconds);
   const bool waits = std::exchange(has_waited_, false) || queue_.held() > 0;
-  const double share = static_cast<double>(credits_.lowest_.share) * weight_;
+  const double share = static_cast<double>(credits_.lowest_.share) * weights_.disk;
   if (share == 0) {
     boost_ = most_boost_ = 1;
     return;
   }
-  const double boost = credits_.boost_of(tenant_);
+  const double boost = credits_.boost_of(weights_.tenant_id);
   const double used = waits ? boost : speed_ / share;
-  load.set_plain_shares(load.plain_shares() + static_cast<float>(std::min(used, 1.0) * weight_));
+  load.set_plain_shares(load.plain_shares() +
+                        static_cast<float>(std::min(used, 1.0) * weights_.disk));
   load.set_boosted_shares(load.boosted_shares() +
-                          static_cast<float>(std::min(used / boost, 1.0) * weight_));
+                          static_cast<float>(std::min(used / boost, 1.0) * weights_.disk));
   most_boost_ = used >= kBusyFrom ? kBoostRise * boost_ : 1;
 }
 
 void Account::set_weight(uint32_t weight) {
   weight = std::max(weight, 1U);
-  if (weight == weight_) return;
-  credits_.weight_ = credits_.weight_ - weight_ + weight;
-  weight_ = weight;
+  if (weight == weights_.disk) return;
+  credits_.weight_ = credits_.weight_ - weights_.disk + weight;
+  weights_.disk = weight;
   credits_.changed_.notify_all();
 }
 
@@ -114,14 +119,14 @@ void Account::close() {
 }
 
 void Account::collect(double waiting_for) {
-  const double burst = static_cast<double>(credits_.lowest_.burst) * weight_;
+  const double burst = static_cast<double>(credits_.lowest_.burst) * weights_.disk;
   const double earned = credits_.earned(credits_.env_.now());
   if (std::exchange(shortage_, credits_.shortage_) != credits_.shortage_) {
     balance_ = burst * kOpeningPart;
   } else {
-    const double more_saved =
-        static_cast<double>(credits_.lowest_.share) * weight_ * (boost_ - 1) * kBoostSavedSeconds;
-    balance_ = std::min(balance_ + (earned - collected_) * weight_ * boost_,
+    const double more_saved = static_cast<double>(credits_.lowest_.share) * weights_.disk *
+                              (boost_ - 1) * kBoostSavedSeconds;
+    balance_ = std::min(balance_ + (earned - collected_) * weights_.disk * boost_,
                         burst + more_saved + waiting_for);
   }
   collected_ = earned;
@@ -141,9 +146,9 @@ void Account::note_write(uint64_t credits) {
 bool Account::spend_as_light(double price) {
   const Grant& grant = credits_.lowest_;
   if (grant.share == 0) return false;
-  const double rate = static_cast<double>(grant.light_rate) * weight_;
+  const double rate = static_cast<double>(grant.light_rate) * weights_.disk;
   const double most = std::min(rate * kShortTabSeconds,
-                               static_cast<double>(grant.burst) * weight_ * kShortTabBursts);
+                               static_cast<double>(grant.burst) * weights_.disk * kShortTabBursts);
   tab_ = std::max(tab_ - rate * take_seconds_for_tab(), 0.0) + price;
   // However much a disk has written, it is light again after a rest.
   if (rate > 0) tab_ = std::min(tab_, 2 * most);
@@ -168,7 +173,7 @@ Task<> Account::spend(uint64_t credits, std::function<bool()> gives_up) {
     while (balance_ < deposit && credits_.lowest_.share != 0 && !closed_) {
       if (gives_up && gives_up()) co_return;
       probe("admission.waited_for_credit");
-      const double speed = static_cast<double>(credits_.lowest_.share) * weight_ * boost_;
+      const double speed = static_cast<double>(credits_.lowest_.share) * weights_.disk * boost_;
       const std::chrono::duration<double> wait((deposit - balance_) / speed);
       co_await credits_.changed_.wait_until(
           env.now() + std::clamp(std::chrono::ceil<Duration>(wait), kShortestWait, kLongestWait));

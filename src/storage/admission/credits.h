@@ -20,6 +20,7 @@
 #include "runtime/io/env.h"
 #include "runtime/io/sync.h"
 #include "storage/admission/cost.h"
+#include "storage/admission/fair_queue.h"
 
 namespace millpond::admission {
 
@@ -73,19 +74,20 @@ class Account {
  public:
   explicit Account(Credits& credits)
       : credits_(credits), place_(credits.accounts_.insert(credits.accounts_.end(), this)) {
-    credits.weight_ += weight_;
+    credits.weight_ += weights_.disk;
   }
   Account(const Account&) = delete;
   ~Account() {
-    credits_.weight_ -= weight_;
+    credits_.weight_ -= weights_.disk;
     credits_.accounts_.erase(place_);
   }
 
   void set_weight(uint32_t weight);
   void set_tenant(uint32_t tenant, uint32_t weight) {
-    tenant_ = tenant;
-    tenant_weight_ = weight;
+    weights_.tenant_id = tenant;
+    weights_.tenant = weight;
   }
+  const Weights& weights() const { return weights_; }
   // Lets every write through from now on.
   void close();
 
@@ -106,7 +108,7 @@ class Account {
 
   Credits& credits_;
   const std::list<Account*>::iterator place_;
-  uint32_t weight_ = 1;
+  Weights weights_;
   bool closed_ = false;
   uint64_t shortage_ = 0;
   double collected_ = 0;  // Credits::earned, when last added to the balance
@@ -115,8 +117,6 @@ class Account {
   Time tab_paid_until_;
   Semaphore queue_;
 
-  uint32_t tenant_ = 0;
-  uint32_t tenant_weight_ = 0;
   double spent_ = 0;  // since it was last measured
   double speed_ = 0;
   bool has_waited_ = false;  // likewise

@@ -7,11 +7,11 @@
 namespace millpond::admission {
 
 void TenantShares::answer(Time now, const pb::RenewRequest& request, pb::RenewReply& reply) {
-  reply.set_has_tenants(!boosts_.empty() && boosts_.rbegin()->first != 0);
+  reply.set_has_tenants(!boosts_.empty() && boosts_.rbegin()->first.first != 0);
   if (request.tenants().empty()) return;
   reports_[request.session()] = {now, {request.tenants().begin(), request.tenants().end()}};
   for (const pb::TenantLoad& load : request.tenants()) {
-    const auto boost = boosts_.find(load.tenant());
+    const auto boost = boosts_.find({load.tenant(), load.resource()});
     reply.add_boosts(boost == boosts_.end() ? 1 : static_cast<float>(boost->second));
   }
 }
@@ -23,23 +23,26 @@ double TenantShares::update(Time now) {
     double boosted = 0;
   };
   std::erase_if(reports_, [now](const auto& each) { return each.second.time + log::kLease < now; });
-  std::map<uint32_t, Sum> sums;
+  std::map<Key, Sum> sums;
   for (const auto& [session, report] : reports_) {
     for (const pb::TenantLoad& load : report.loads) {
-      Sum& sum = sums[load.tenant()];
+      Sum& sum = sums[{load.tenant(), load.resource()}];
       sum.weight = std::max<double>(sum.weight, load.weight());
       sum.plain += load.plain_shares();
       sum.boosted += load.boosted_shares();
     }
   }
-  double level = 0;  // the shares that go with a tenant's weight of 1
-  for (const auto& [tenant, sum] : sums) level = std::max(level, sum.plain / sum.weight);
+  // The shares that go with a tenant's weight of 1.
+  std::map<pb::TenantLoad::Resource, double> levels;
+  for (const auto& [key, sum] : sums)
+    levels[key.second] = std::max(levels[key.second], sum.plain / sum.weight);
   boosts_.clear();
   double added = 0;
-  for (const auto& [tenant, sum] : sums) {
-    const double boost = std::max(level * sum.weight / std::max(sum.boosted, 1.0), 1.0);
-    boosts_[tenant] = boost;
-    added += (boost - 1) * sum.boosted;
+  for (const auto& [key, sum] : sums) {
+    const double boost =
+        std::max(levels[key.second] * sum.weight / std::max(sum.boosted, 1.0), 1.0);
+    boosts_[key] = boost;
+    if (key.second == pb::TenantLoad::CREDITS) added += (boost - 1) * sum.boosted;
   }
   return added;
 }

@@ -1,5 +1,5 @@
-// Divides a log that is short of room between tenants, by their weights. Belongs to the log's
-// thread.
+// Divides a log that is short of room between tenants, by their weights, and likewise whatever its
+// hosts' fair queues wait for. Belongs to the log's thread.
 //
 // A grant is the same for every disk, so by itself it gives most to the tenant with most busy
 // disks. That tenant goes on with the plain share. Each other gets a *boost*: a factor for its busy
@@ -20,17 +20,19 @@ class TenantShares {
  public:
   // Notes the loads in a host's renewal, and gives it the boosts of the last update.
   void answer(Time now, const pb::RenewRequest& request, pb::RenewReply& reply);
-  // Returns how many shares the boosts add.
+  // Returns how many shares the boosts of credits add.
   double update(Time now);
 
  private:
+  using Key = std::pair<uint32_t, pb::TenantLoad::Resource>;  // of a tenant
+
   struct Report {
     Time time;
     std::vector<pb::TenantLoad> loads;
   };
 
   std::map<SessionId, Report> reports_;
-  std::map<uint32_t, double> boosts_;
+  std::map<Key, double> boosts_;
 };
 
 }  // namespace millpond::admission

@@ -35,6 +35,7 @@ class Turnstile {
   // Of the disk's own limits and its tenant's, the lower ones hold.
   void set_limits(const pb::Limits& limits);
   void set_tenant(uint32_t tenant, TenantTerms terms);
+  const Weights& weights() const { return account_.weights(); }
   void note_destaged(Seq destaged, double tail_fill) { pacer_.note_destaged(destaged, tail_fill); }
   // The disk has stopped: whoever waits for a limit or a credit is let through to find that out.
   void close();

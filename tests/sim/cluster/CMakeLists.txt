@@ -12,7 +12,13 @@ else()
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
                 wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
-                slow-pool-10 narrow-nodes-3 tenants rack)
+                slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 tenants-on-links
+                tenants-on-deep-links tenants-apart tenants-reading tenants-reading-at-hosts
+                tenants-on-slow-logs)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
+  # See docs/known-issues.md.
+  add_test(NAME drill_rack-0.4 COMMAND millpond_sim drill rack-0.4 --misses "survivors' longest")
+  add_test(NAME drill_tenants-apart-shallow
+           COMMAND millpond_sim drill tenants-apart-shallow --misses "a tenant's 3 hogs")
 endif()

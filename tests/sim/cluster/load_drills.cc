@@ -577,10 +577,10 @@ void drill_rack(Score& score, double fill, const RackTargets& targets) {
   score.at_most("seconds until every tail has its copies", in_seconds(trial.now() - kLoss),
                 in_seconds(targets.restored));
   trial.run_until(trial.now() + 5s);
-  for (const auto& [kind, tally] : {std::pair("write", &Trial::writes), {"read", &Trial::reads}}) {
-    score.at_most(fmt::format("survivors' longest {} in ms", kind),
-                  in_ms((trial.*tally)("survivor", kLoss, trial.now()).longest()), targets.wait_ms);
-  }
+  score.at_most("survivors' longest wait in ms",
+                in_ms(std::max(trial.writes("survivor", kLoss, trial.now()).longest(),
+                               trial.reads("survivor", kLoss, trial.now()).longest())),
+                targets.wait_ms);
 }
 
 // Each of the first three asks for more than all that the pools take.
@@ -606,6 +606,91 @@ void drill_tenants(Score& score) {
                 in_ms(trial.writes("modest:light", 40s, 100s).percentile(0.99)), 20);
 }
 
+// Tenants on different hosts meet in no fair queue, only through their hosts' windows.
+constexpr double kLeastIfApart = 0.7;
+
+// The nodes' links give out, and the logs never fill.
+void drill_tenants_on_links(Score& score, bool is_shallow, bool are_apart = false) {
+  constexpr int kNodes = 3;
+  constexpr uint64_t kLinkSpeed = 4 * kMiB;
+  constexpr double kCarried = double{kLinkSpeed} * kNodes / 2 / sent_for(8 * kKiB);
+  std::vector<Habit> habits{{"hog", 100, 2 * kCarried / 100, 0, 8 * kKiB},
+                            {"few:hog", 3, 2 * kCarried / 3, 0, 8 * kKiB}};
+  habits[1].tenant_weight = 1;
+  if (are_apart) {
+    habits[0].hosts = {0, 1};
+    habits[1].hosts = {2};
+  }
+  Plan plan = busy_plan(kNodes, 3, 2 * kLogBytes);
+  if (!is_shallow) plan.repair_delay = 1h;  // or the image's third copy takes the links
+  Trial trial(score, plan, habits);
+  for (size_t i = 0; i < kNodes; ++i) {
+    trial.node(i).process.downlink.speed = kLinkSpeed;
+    trial.node(i).process.downlink.is_shallow = is_shallow;
+  }
+  trial.run_until(70s);
+  const double many = trial.speed("hog", 30s, 70s);
+  const double few = trial.speed("few:hog", 30s, 70s);
+  score.at_least("a tenant's 3 hogs, against another's 100", few / many,
+                 are_apart ? kLeastIfApart : 0.9);
+  // One host reaches two links only, so equal shares leave a ninth unused.
+  score.at_least("all writes, as a part of what the links carry", (many + few) / kCarried,
+                 are_apart ? 0.8 : 0.9);
+}
+
+// Reads fill the links of all the nodes, or of all the hosts.
+void drill_tenants_reading(Score& score, Role narrow, bool are_apart = false) {
+  constexpr int kMachines = 3;
+  constexpr uint64_t kLinkSpeed = 2 * kMiB;
+  constexpr double kCarried = double{kLinkSpeed} * kMachines / sent_for(kBlockBytes);
+  std::vector<Habit> habits{{"hog", 100, 0, 2 * kCarried / 100},
+                            {"few:hog", 3, 0, 2 * kCarried / 3},
+                            {"double:hog", 12, 0, 2 * kCarried / 12}};
+  habits[1].tenant_weight = 1;
+  habits[2].tenant_weight = 2;
+  for (size_t i = 0; are_apart && i < habits.size(); ++i) habits[i].hosts = {i};
+  Plan plan = busy_plan(kMachines, kMachines, kLogBytes);
+  plan.host_bytes = 32 * kMiB;  // so that most reads miss the cache
+  plan.repair_delay = 1h;       // or the image's third copy takes the links
+  Trial trial(score, plan, habits);
+  std::vector<Link*> links;
+  for (Member* member : trial.stage.cluster.members(narrow)) {
+    links.push_back(narrow == Role::kNode ? &member->process.uplink : &member->process.downlink);
+    links.back()->speed = kLinkSpeed;
+  }
+  const auto carried_by = [&](Duration time) {
+    trial.run_until(time);
+    uint64_t bytes = 0;
+    for (const Link* link : links) bytes += link->carried();
+    return static_cast<double>(bytes);
+  };
+  const double before = carried_by(12s);
+  const double use = (carried_by(25s) - before) / 13 / kLinkSpeed / kMachines;
+  const auto speed = [&](size_t habit) {
+    return static_cast<double>(trial.reads(habits[habit].name, 12s, 25s).latencies.size());
+  };
+  score.at_least("a tenant's 3 hogs, against another's 100", speed(1) / speed(0),
+                 are_apart ? kLeastIfApart : 0.9);
+  score.at_least("12 hogs of a tenant of weight 2, likewise", speed(2) / speed(0),
+                 2 * (are_apart ? kLeastIfApart : 0.9));
+  score.at_most("12 hogs of a tenant of weight 2, likewise", speed(2) / speed(0), 2.2);
+  score.at_least("the part of the time in which the links are busy", use, 0.9);
+}
+
+// Writes take long with no queue, so holding any back would only lose throughput.
+void drill_tenants_on_slow_logs(Score& score) {
+  constexpr int kNodes = 3;
+  constexpr double kAsked = 2000;
+  std::vector<Habit> habits{{"desktop", 50, kAsked / 50}, {"other:light", 3, 10}};
+  habits[1].tenant_weight = 1;
+  Trial trial(score, busy_plan(kNodes, 3, 2 * kLogBytes), habits);
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).log().write_latency = {30ms, 40ms};
+  trial.run_until(25s);
+  score.at_least("writes, as a part of what is asked", trial.speed("desktop", 5s, 25s) / kAsked,
+                 0.97);
+  score.at_most("their p99 in ms", in_ms(trial.writes("desktop", 5s, 25s).percentile(0.99)), 200);
+}
+
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
 
 Drills all_drills() {
@@ -622,6 +707,15 @@ Drills all_drills() {
       {"overload-packed-hogs", [](Score& score) { drill_overload(score, 3, Compressing::kHogs); }},
       {"crowd", [](Score& score) { drill_crowd(score, 8); }},
       {"tenants", drill_tenants},
+      {"tenants-on-links", [](Score& score) { drill_tenants_on_links(score, true); }},
+      {"tenants-on-deep-links", [](Score& score) { drill_tenants_on_links(score, false); }},
+      {"tenants-apart", [](Score& score) { drill_tenants_on_links(score, false, true); }},
+      {"tenants-apart-shallow", [](Score& score) { drill_tenants_on_links(score, true, true); }},
+      {"tenants-reading", [](Score& score) { drill_tenants_reading(score, Role::kNode); }},
+      {"tenants-reading-apart",
+       [](Score& score) { drill_tenants_reading(score, Role::kNode, true); }},
+      {"tenants-reading-at-hosts", [](Score& score) { drill_tenants_reading(score, Role::kHost); }},
+      {"tenants-on-slow-logs", drill_tenants_on_slow_logs},
       {"tiny-logs", drill_tiny_logs},
       {"narrow-uplinks", drill_narrow_uplinks},
       {"narrow-nodes-0.8", [](Score& score) { drill_narrow_nodes(score, 0.8, false); }},

@@ -1,6 +1,5 @@
 // Disks that ask for little, on small logs and beside busy ones.
 #include "unit/host/site.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -41,7 +40,7 @@ TEST_P(LightDisksOnFullLinks, ShouldPassTheQueueInTheNetwork) {
   for (int i = 0; i < 20 && was_prompt; ++i, world.run_for(50ms))
     was_prompt = client->succeeds(client->send_write(0, 2), 20ms);
   ASSERT_FALSE(hog->has_succeeded(last));
-  expect_to_fail("a light disk's write takes under 20 ms", was_prompt);
+  EXPECT_TRUE(was_prompt);
 }
 
 }  // namespace
