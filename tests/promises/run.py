@@ -204,7 +204,7 @@ def _options(plan: Plan, pond: DevPond, shape: Shape, rng: random.Random) -> lis
         --log-size {scale * rng.choice([4, 8, 16])}M --pool-size {pool}M
         --destage-limit {scale * rng.choice([0, 0, 8])}M --node-cache {rng.choice(["1M", "32M"])}
         --host-memory {scale * rng.choice([16, 64])}M --repair-delay {rng.choice(["3s", "75s"])}
-        --cold-after 2s
+        {"" if plan.upgrade_from else "--cold-after 2s"}
         """.split()
     return [*options, "--drives", str(rng.choice([1, 2, 2])), "--host-cache", str(CACHE_BYTES)]
 
