@@ -23,7 +23,7 @@ from .demands import demand, demand_clean_check, demand_health
 from .dev import DevPond
 from .hog import Hog
 from .network import Network
-from .record import AWAY, DONE, DRAINED, EMPTIED, HOG, SLOW, UPGRADE, Fault
+from .record import AWAY, DONE, DRAINED, EMPTIED, HOG, SLOW, UNREADABLE, UPGRADE, Fault
 from .sightings import note_caches, note_packed_caches, note_state
 from .site import Site
 
@@ -216,7 +216,7 @@ class Faults:
             return
         demand_health(pond)
         [lost], [source] = self._take("node", 1), self._take("node", 1)
-        with contextlib.ExitStack() as errors, self._noted("read errors", [source]):
+        with contextlib.ExitStack() as errors, self._noted(UNREADABLE, [source]):
             with self._down("kill", [lost]):
                 pond.caches[source].order("unreadable pool")
                 errors.callback(pond.caches[source].order, "unreadable")

@@ -8,8 +8,8 @@ from typing import Any
 from .echoes import Echoes
 from .findings import Findings, Promise
 from .outages import Outages
-from .record import (AWAY, DONE, DRAINED, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN, Command,
-                     Fault)
+from .record import (AWAY, DONE, DRAINED, ENDING, NO_SOCKET, REFUSED, ROLL_CALLS, UNKNOWN,
+                     UNREADABLE, Command, Fault)
 
 FRESH = 0.5  # How old a heartbeat may be, for its sender to be called up.
 GRACE = 3.0  # How long one that is back may take to be heard, once the managers work.
@@ -30,6 +30,11 @@ class Presence:
                     self._away[name].append((fault.start, self._heard(fault.end)))
                 elif fault.kind in (*ENDING, "freeze"):
                     self._stopped[name].append(fault)
+        # A blank pool cannot catch up while its partner's copies cannot be read.
+        self._blank = [(name, wipe.start, self._heard(errors.end))
+                       for errors in faults if errors.kind == UNREADABLE
+                       for wipe in faults if wipe.kind == "wipe" for name in wipe.targets
+                       if errors.start < wipe.start < errors.end and name not in errors.targets]
 
     def check(self, findings: Findings) -> None:
         known: dict[str, dict[str, float]] = {"node": {}, "host": {}}  # And since when.
@@ -61,6 +66,8 @@ class Presence:
 
     def _check_one(self, command: Command, name: str, up: bool | None, findings: Findings) -> None:
         kept = self._may_be_up(name, command) if up else self._was_away(name, command)
+        kept |= up is False and any(_process(name) == blank and start < command.end
+                                    and command.start < end for blank, start, end in self._blank)
         kept |= up is None and any(_process(name) in removal.targets and removal.start < command.end
                                    and command.start < removal.end + GRACE
                                    for removal in self._removals)

@@ -47,6 +47,7 @@ AWAY = "away"  # No fault, but all the time for which one may have kept a proces
 EMPTIED = "emptied etcd"  # Its members run, and have no metadata until that is recovered.
 DRILL = "drill"  # From just before the cluster's only fault, until it is healed.
 SLOW = "slow drive"  # It works, so this excuses nothing.
+UNREADABLE = "read errors"  # Of a node's pools.
 HOG = "hog"  # A client was filling the pool.
 DRAINED = "remove drained"  # A node that still runs is being removed.
 UPGRADE = "upgrade"  # A process changed to the new program.

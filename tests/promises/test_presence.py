@@ -6,7 +6,8 @@ import pytest
 
 from .findings import Promise
 from .presence import FRESH, GRACE
-from .record import AWAY, DONE, DRAINED, EMPTIED, NO_SOCKET, REFUSED, UNKNOWN, Command, Fault
+from .record import (AWAY, DONE, DRAINED, EMPTIED, NO_SOCKET, REFUSED, UNKNOWN, UNREADABLE, Command,
+                     Fault)
 from .story import Story, both
 
 NODES = {"node0": True, "node1": True, "node2": True}
@@ -60,6 +61,21 @@ def test_node_stays_down_after_the_metadata_is_recovered(planted: bool) -> None:
     story = seen_whole(Fault(AWAY, ["node0"], 90, 100),
                        Fault(EMPTIED, ["etcd0"], 90, 101 if planted else 140))
     ask(story, 130, "node ls", NODES | {"node0": False}, {})
+    story.expect(Promise.PRESENCE, planted)
+
+
+@both
+@pytest.mark.parametrize("flaw", ["not wiped", "wiped before", "own errors", "late", "left out"])
+def test_blank_node_waits_for_no_partner(planted: bool, flaw: str) -> None:
+    flaw *= planted
+    at = 70 if flaw == "wiped before" else 91
+    story = seen_whole(Fault(AWAY, ["node0"], 69, 100),
+                       Fault("wipe", ["node2" if flaw == "not wiped" else "node0"], at, at + 1),
+                       Fault(UNREADABLE, ["node0" if flaw == "own errors" else "node1"], 90, 110))
+    story.events.append(Command("disk ls a".split(), 200, 201, DONE))
+    own = {} if flaw == "left out" else {"node0": False}
+    ask(story, 110 + GRACE + (0.1 if flaw == "late" else -0.1), "node ls",
+        {"node1": True, "node2": True, **own}, {})
     story.expect(Promise.PRESENCE, planted)
 
 
