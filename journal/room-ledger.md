@@ -14,7 +14,7 @@ And an acknowledged write could lose its room in three ways: to another file on 
 | **A pool has allocated the room that its log's records need** | `Store::allocate_for_log` | `ReservedRoom.OutlastsFileSystemsThatFillAtAStroke` |
 | **The cleaner does not shift data into that room** | `Headroom::allows` | `HeadroomTest.SurvivorsThatKeepGoingOneWay...` |
 | **Busy disks share the room by their weights, and a quiet one does not wait** | `RoomLedger::steer` | `CleanedPool`, `ReservedRoom.AQuietDisk...` |
-| **At the limit a write is answered or refused within 3 s, and with room to spare never refused** | `RoomLedger::refuses` | `CleanedPool.Slivers...`, `CleanedPool.ADeepQueue...` |
+| **While only a sliver remains a write is answered or refused within 3 s, and with room to spare it is never refused** | `RoomLedger::refuses` | `CleanedPool.Slivers...`, `CleanedPool.ADeepQueue...` |
 
 Repair already left the logs' debt free, and imports write as guests do. `ReservedRoom` checks throughout that no destage lacks room for 5 s.
 
@@ -38,10 +38,27 @@ compression, with no list of disks. There is no grant until disks exceed the spe
 
 `bench/well_filled.py`: three nodes and one host, in memory, on a busy machine, one run each. Four disks keep 32 writes of 64 KiB in flight. Times are in ms.
 
-| Pools, live data | Quiet p50, p99, longest | Busy p50, longest, MiB/s |
-|---|---|---|
-| 512 MiB, 80%: before | 144, 1,047, 2,814 | 5,998, 8,256, 1.7 |
-| With an advance for any disk | 0.5, 8.2, 28 | 5,040, 5,984, 2.1 |
+| Pools, live data | | Quiet p50, p99, longest | Busy p50, longest, MiB/s |
+|---|---|---|---|
+| 512 MiB, 64% | Before | 23, 58, 58 | 507, 1,233, 15.7 |
+| | After | 0.4, 2.4, 6 | 392, 1,010, 19.9 |
+| 512 MiB, 80% | Before | 144, 1,047, 2,814 | 5,998, 8,256, 1.7 |
+| | After | 0.6, 1.5, 2 | 5,757, 9,064, 1.8 |
+| 2 GiB, 80% | Before | 13, 22, 26 | 331, 444, 24.9 |
+| | After | 0.6, 7.6, 11 | 330, 443, 25.8 |
+| The same, with 12 disks and writes of 4 KiB | Before | 6.4, 10, 13 | 116, 301, 12.4 |
+| | After | 0.4, 11, 27 | 100, 289, 14.5 |
+| 512 MiB, 82%, with 8 writes of 2 MiB each | Before | 0.5, 3,966, 6,066; 80 of 91 refused | 114, 20,088; 1,293 of 1,300 refused |
+| | After | 0.4, 30, 1,191; none refused | 4,017, **46,081**; 103 of 153 refused |
+
+The first three pairs are from before the light rate was divided among loops. Until then the 12 disks passed as light and met the line, and their longest wait was 3.2 s.
+A small pool keeps an eighth for its cleaner, so 80% of 512 MiB is 98% of what guests may fill.
+
+**Two targets are missed.** No write was to wait over 100 ms at 80%. A busy disk waits for its queue divided by its speed, and 8 MiB at 26 MiB/s take 0.3 s. Only more cleaning helps:
+in a trace the cleaner was not flat out, and kept half of the spare room free.
+
+And a deep queue still waits long where the cleaner keeps freeing more than a sliver: 64 MiB at under 2 MiB/s, in the last row. That is inferred from the speeds, and not traced. A wider sliver would
+refuse those writes, and also those at 80%, whose slack peaks at 9 MiB. Telling the two apart needs the pool's garbage in the view. Waiting was preferred to a needless ENOSPC.
 
 ## Allocating for the log
 
@@ -60,7 +77,7 @@ The plan was to delete detours, trims that go ahead, and borrowing. They stay, b
 - Room on a node that is lost is lost. Kept room covers that, and borrowing covers equal pools that keep none. Nothing covers a survivor that is full already.
 
 A bound on the debt, by what the pools could take after the worst loss, would close the last case. On paper it lets one small full pool throttle a cluster of large ones, and stops guests early while etcd is away.
-So the code about room grew: from 2,550 lines to 2,653, in the 27 files that deal with it. Trims that go ahead, and the export of a disk on a detour, are about 300 lines that can go once 0.8.4 is no longer upgraded from, if the other two cases may wait for room.
+So the code about room grew: from 2,550 lines to about 2,670, in the 27 files that deal with it. Trims that go ahead, and the export of a disk on a detour, are about 300 lines that can go once 0.8.4 is no longer upgraded from, if the other two cases may wait for room.
 
 ## A changed test
 

@@ -139,12 +139,14 @@ void RoomLedger::steer() {
     books.waited_at_ = std::max(books.waited_at_, now - kLookEvery);
   const bool is_needed = now < books.waited_at_ + kLiftedAfter;
   const double share = books.share_ = is_needed ? speed * books.offered_ / books.taken_ : 0;
+  // The demand also tells of the disks on other loops.
+  const double parts = is_needed ? std::max(weight, speed / share) : weight;
   lock.unlock();
 
   credits_.set_grant(Credits::kRoom,
                      {.share = static_cast<uint64_t>(std::ceil(share)),
-                      .burst = static_cast<uint64_t>(std::max(budget / weight, kLeastBurst)),
-                      .light_rate = static_cast<uint64_t>(pace / 2 / weight)});
+                      .burst = static_cast<uint64_t>(std::max(budget / parts, kLeastBurst)),
+                      .light_rate = static_cast<uint64_t>(pace / 2 / parts)});
   if (is_needed && !std::exchange(is_granting_, true)) tasks_.spawn(keep_steering());
 }
 

@@ -91,7 +91,7 @@ Task<> Turnstile::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero,
   }
   // Logs that the pool cannot empty grant next to nothing, and it takes trims to make room.
   const auto gives_up = [this, is_zero, since] {
-    return is_zero ? room_.is_closed() || credits_.is_lowest(Credits::kRoom) : room_.refuses(since);
+    return is_zero ? room_.is_closed() || credits_.is_lowest(Credits::kRoom) : is_refused(since);
   };
   if (credits > 0 && !gives_up()) {
     const TimedWait wait =
@@ -102,11 +102,19 @@ Task<> Turnstile::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero,
   }
 }
 
+// The writes that come just after an overdue one have waited as long, unseen, in their socket.
+bool Turnstile::is_refused(Time since) {
+  if (since < overdue_at_ + kQuietAfter) return room_.refuses(Time::min());
+  if (!room_.refuses(since)) return false;
+  overdue_at_ = env_.now();
+  return true;
+}
+
 Task<> Turnstile::await_room(Need need, Time since) {
   const TimedWait wait = timed(Queue::kRoom);
   quiet_from_ = kNever;
   const absl::Cleanup over = [this] { quiet_from_ = env_.now() + kQuietAfter; };
-  co_await room_.await_room(need, since);
+  co_await room_.await_room(need, is_refused(since) ? Time::min() : since);
 }
 
 }  // namespace millpond::admission

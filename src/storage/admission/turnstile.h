@@ -62,6 +62,7 @@ class Turnstile {
  private:
   void apply_limits();
   Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero, Time since);
+  bool is_refused(Time since);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
   Env& env_;
@@ -71,6 +72,7 @@ class Turnstile {
   Credits& credits_;
   Account account_{credits_};
   RoomLedger& room_;
+  Time overdue_at_ = Time::min();  // when a write last waited too long
   Time quiet_from_ = Time::min();  // a while after it has last waited for credits or room
   pb::Limits limits_;
   TenantTerms terms_;

@@ -288,6 +288,32 @@ TEST_F(CleanedPool, SliversOfRoomKeepNoWriteWaitingForOver3Seconds) {
   EXPECT_GT(busy.written, 25 * kMiB);
 }
 
+TEST_F(CleanedPool, DisksOnLoopsOfTheirOwnAreSlowedAsEvenly) {
+  std::deque<Credits> of_loops;
+  std::deque<RoomLedger> ledgers;
+  for (DiskId disk = 2; disk < 14; ++disk) {
+    Credits& own = of_loops.emplace_back(env);
+    RoomLedger& ledger = ledgers.emplace_back(env, directory, own, books);
+    guests.push_back(std::make_unique<Guest>(env, own, ledger, disk));
+    writers.spawn(write_on(*guests.back(), 4 * kBlockBytes, 5ms));
+  }
+  run_for(20s, 12 * kMiB);
+  run_for(20s, 12 * kMiB);
+  for (const auto& guest : guests) {
+    EXPECT_LT(guest->longest, 50ms);
+    EXPECT_NEAR(guest->written, 20 * kMiB, 2 * kMiB);
+  }
+  writers.cancel();
+  guests.clear();
+}
+
+TEST_F(CleanedPool, WritesThatQueueBehindAnOverdueOneAreNotKeptWaitingAgain) {
+  Guest& busy = start(32, 256 * kKiB, 10ms);
+  while (busy.refused == 0) run_for(200ms, kMiB / 2);
+  const log::RecordHeader next{.length = 256 * kKiB};
+  EXPECT_LT(time_of(busy.turnstile.pass(next, {}, env.now())), 1ms);
+}
+
 TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
   start(8, 64 * kKiB);
   run_for(10s, 8 * kMiB);
