@@ -39,7 +39,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
-      summary: Health, and what to do about it, up to 2 s old
+      summary: Health, what to do about it, and when the pool will be full, up to 2 s old
       x-role: reader
       x-all-tenants: true
       responses:
@@ -1110,19 +1110,36 @@ components:
         application/json:
           schema:
             type: object
-            required: [health, problems]
+            required: [health, maintenance, problems, capacity]
             properties:
               health: {enum: [ok, degraded, unavailable]}
+              maintenance: {type: boolean, description: Health is degraded only by machines that are away on purpose}
+              capacity:
+                type: object
+                description: Bytes are those of one copy, as stored. What is not known is null
+                properties:
+                  provisioned_bytes: {type: [integer, "null"], description: The sum of all disks' sizes}
+                  image_bytes: {type: [integer, "null"]}
+                  desktop_bytes: {type: [integer, "null"]}
+                  snapshot_bytes: {type: [integer, "null"]}
+                  garbage_bytes: {type: [integer, "null"]}
+                  compression_ratio: {type: [number, "null"]}
+                  growth_bytes_per_day: {type: [integer, "null"]}
+                  days_left: {type: [number, "null"], description: Also null while the data is not growing}
               problems:
                 type: array
                 items:
                   type: object
-                  required: [severity, what, why, action]
+                  required: [severity, what, why, action, code, cause, planned, runbook]
                   properties:
                     severity: {enum: [warning, degraded, unavailable]}
                     what: {type: string}
                     why: {type: string}
                     action: {type: string}
+                    code: {type: [string, "null"], description: Never changes. The runbook lists them}
+                    cause: {type: [string, "null"], description: The code of the problem to see to first}
+                    planned: {type: boolean}
+                    runbook: {type: [string, "null"]}
     Disk:
       description: A disk
       content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}

@@ -10,6 +10,9 @@ groups:
         expr: >
           min by (job) (millpond_cluster_health{health="unavailable"}
           and on (job, instance) millpond:informed) == 1
+      # Machines are away on purpose, and nothing else counts against health.
+      - record: millpond:maintenance
+        expr: min by (job) (millpond_cluster_maintenance and on (job, instance) millpond:informed) == 1
       - alert: MillpondUnavailable
         expr: millpond:unavailable
         for: 30s
@@ -52,18 +55,23 @@ groups:
         expr: >
           min by (job) (millpond_cluster_degraded_bytes and on (job, instance) millpond:informed) > 0
           unless sum by (job) (rate(millpond_pool_repaired_bytes_total[5m])) > 0
+          unless millpond:maintenance
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize1024 }}B lack a copy, and nothing is being repaired."
       - alert: MillpondDegraded
-        expr: max by (job) (millpond_cluster_health{health="ok"}) == 0 unless millpond:unavailable
+        expr: >
+          max by (job) (millpond_cluster_health{health="ok"}) == 0
+          unless millpond:unavailable unless millpond:maintenance
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: It is not safe to stop a machine. Run `millpond status`.
       - alert: MillpondNodeDown
-        expr: min by (job, node) (millpond_cluster_node_up and on (job, instance) millpond:informed) == 0
+        expr: >
+          min by (job, node) (millpond_cluster_node_up and on (job, instance) millpond:informed) == 0
+          unless max by (job, node) (millpond_cluster_node_away and on (job, instance) millpond:informed) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -85,19 +93,25 @@ groups:
         annotations:
           summary: If node {{ $labels.node }} were lost, its copies would not fit on the others.
       - alert: MillpondHostDown
-        expr: min by (job, host) (millpond_cluster_host_up and on (job, instance) millpond:informed) == 0
+        expr: >
+          min by (job, host) (millpond_cluster_host_up and on (job, instance) millpond:informed) == 0
+          unless max by (job, host) (millpond_cluster_host_away and on (job, instance) millpond:informed) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.host }} is down, or a manager does not hear it.
       - alert: MillpondManagerDown
-        expr: max by (job, manager) (millpond_cluster_manager_up and on (job, instance) millpond:informed) == 0
+        expr: >
+          max by (job, manager) (millpond_cluster_manager_up and on (job, instance) millpond:informed) == 0
+          unless max by (job, manager) (millpond_cluster_manager_away and on (job, instance) millpond:informed) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: The manager at {{ $labels.manager }} is down.
       - alert: MillpondEtcdMemberDown
-        expr: max by (job, etcd_member) (millpond_cluster_etcd_member_up and on (job, instance) millpond:informed) == 0
+        expr: >
+          max by (job, etcd_member) (millpond_cluster_etcd_member_up and on (job, instance) millpond:informed) == 0
+          unless max by (job, etcd_member) (millpond_cluster_etcd_member_away and on (job, instance) millpond:informed) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -110,6 +124,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Only {{ $value | humanizePercentage }} of the pool is left for writes.
+      - alert: MillpondPoolFilling
+        expr: >
+          max by (job) (millpond_cluster_capacity_left_seconds and on (job, instance) millpond:informed)
+          < 30 * 86400 unless millpond:maintenance
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: At the present trend the pool is full in {{ $value | humanizeDuration }}.
       - alert: MillpondBackupLate
         expr: max by (job) (millpond_cluster_backup_late_disks and on (job, instance) millpond:informed) > 0
         for: 5m

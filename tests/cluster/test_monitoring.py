@@ -95,6 +95,7 @@ def test_metrics_alone_tell_of_a_failure_and_its_repair(
 
 def test_the_rules_name_only_metrics_that_exist(shared_cluster: Cluster) -> None:
     run("promtool", "check", "rules", ALERTS)
+    wait_until(lambda: shared_cluster.status()["capacity"]["image_bytes"] is not None, "a count")
     text = ""
     for role in ROLES:
         status, body = fetch(setting(shared_cluster, role, "metrics_address"), "/metrics")
@@ -134,6 +135,68 @@ def test_a_manager_that_is_cut_off_silences_no_alert(tmp_path: Path) -> None:
                         for name, more in firing],
     }
     check_rules(tmp_path, series, check)
+
+
+def firing_with(tmp_path: Path, lines: list[str], alerts: list[str]) -> None:
+    series = [
+        {"series": "millpond_cluster_" + name.replace("{", '{job="millpond",instance="a",'),
+         "values": f"{value}+0x80"}
+        for name, value in map(str.split, ["etcd_up{} 1", *lines])
+    ]
+    samples = [{"labels": f'{{alertname="Millpond{name}"}}', "value": 1} for name in alerts]
+    check_rules(tmp_path, series, {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+                                   "eval_time": "70m", "exp_samples": samples})
+
+
+@pytest.mark.parametrize("planned", [0, 1])
+def test_only_a_stop_that_is_not_planned_raises_alerts(tmp_path: Path, planned: int) -> None:
+    lines = ['health{health="ok"} 0', "degraded_bytes{} 9", f"maintenance{{}} {planned}"]
+    for role in ("node", "host", "manager", "etcd_member"):
+        lines += [f'{role}_up{{{role}="c"}} 0', f'{role}_away{{{role}="c"}} {planned}']
+    alerts = ["Degraded", "RepairStalled", "NodeDown", "HostDown", "ManagerDown", "EtcdMemberDown"]
+    firing_with(tmp_path, lines, [] if planned else alerts)
+
+
+@pytest.mark.parametrize("days", [29, 31])
+def test_an_alert_fires_a_month_before_the_pool_is_full(tmp_path: Path, days: int) -> None:
+    lines = [f"capacity_left_seconds{{}} {days * 86400}"]
+    firing_with(tmp_path, lines, ["PoolFilling"] if days < 30 else [])
+
+
+def test_every_problem_has_its_section_of_the_runbook() -> None:
+    root = Path(__file__).parents[2]
+    header = (root / "src/protocol/admin/problems.h").read_text()
+    codes = re.findall(r'^    \{"([\w-]+)"', header, re.MULTILINE)
+    runbook = (root / "docs/runbook.md").read_text()
+    sections = re.findall(r"^### (.+)\n\n[^#]", runbook, re.MULTILINE)
+    assert "node-down" in codes and sections == codes
+
+
+def test_a_machine_that_is_away_is_not_to_be_removed(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(nodes=3, hosts=2)
+    cluster.cli("node", "away", "node1")
+    cluster.cli("host", "drain", "host1")
+    cluster.kill("node1", "host1")
+    cluster.wait_for_member("node1", up=False)
+    cluster.wait_for_member("host1", up=False)
+    wait_until(lambda: cluster.status()["maintenance"], cluster.status)
+    printed = cluster.cli("status").stdout
+    assert "runbook.md#node-away" in printed and "remove" not in printed
+    metrics = fetch(setting(cluster, "manager", "metrics_address"), "/metrics")[1]
+    for name in ("maintenance", 'node_away{node="node1"}', 'host_away{host="host1"}'):
+        assert f"millpond_cluster_{name} 1" in metrics
+
+    cluster.kill("node2")
+    cluster.wait_for_member("node2", up=False)
+    status = cluster.status()
+    assert not status["maintenance"] and status["problems"][0]["code"] == "node-down"
+
+
+def test_a_changed_number_of_copies_is_named(cluster: Cluster) -> None:
+    cluster.kill("manager0")
+    cluster.config.write_text(cluster.config.read_text().replace("copies = 2", "copies = 3"))
+    cluster.start("manager0")
+    wait_until(lambda: "`copies = 3` has no effect" in cluster.cli("status").stdout, cluster.status)
 
 
 def test_hosts_have_a_spare_log_by_the_time_dev_up_returns(

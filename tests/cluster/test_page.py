@@ -1,5 +1,6 @@
 """The manager's web page, in a real browser."""
 
+import os
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -43,6 +44,7 @@ def test_it_follows_the_cluster(cluster: Cluster, browser: Any) -> None:
 
     cluster.kill("node1")
     wait_for_text(browser, "problems", "node node1 is down")
+    wait_for_text(browser, "problems", "runbook.md#node-down")
     # On a machine with no network, Chromium's own start page complains.
     assert [e for e in browser.get_log("browser") if not e["message"].startswith("chrome:")] == []
     loaded = browser.execute_script("return performance.getEntriesByType('resource')")
@@ -52,6 +54,27 @@ def test_it_follows_the_cluster(cluster: Cluster, browser: Any) -> None:
     wait_for_text(browser, "health", "does not answer")
     cluster.start("manager0", "node1")
     wait_for_text(browser, "health", "ok")
+
+
+def test_it_tells_what_the_pool_holds_and_when_it_is_full(cluster: Cluster, browser: Any) -> None:
+    cluster.create("a")
+    cluster.write("a", 0, b"".join(os.urandom(2048) + bytes(2048) for _ in range(1024)))
+    cluster.cli("disk", "detach", "a")
+    origin = f"http://{setting(cluster, 'manager', 'page_address')}/"
+    browser.get(origin)
+    for text in ("Provisioned\n64 MiB", "Desktops\n2.", "Compression\n1.", "Full\nnot known yet"):
+        wait_for_text(browser, "capacity", text)
+
+    # Days cannot pass here, so the page is handed a trend.
+    script = """const real = fetch;
+        window.fetch = async (url) => {
+          const data = await (await real(url)).json();
+          Object.assign(data.capacity ?? {}, {days_left: 12.5, growth_bytes_per_day: 2 ** 30});
+          return Response.json(data);
+        };"""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
+    browser.get(origin)
+    wait_for_text(browser, "capacity", "in 12 days, at 1 GiB a day")
 
 
 def test_names_stay_text_and_cycles_end(shared_cluster: Cluster, browser: Any) -> None:

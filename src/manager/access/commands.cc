@@ -108,7 +108,7 @@ void warn_of_keys(pb::ClusterStatus& status, const manager::Context& context,
     if (host.credential() == 0 && !members.contains(host_of(host.address()))) names.push_back(name);
   }
   if (names.empty()) return;
-  manager::add(status, pb::Problem::WARNING,
+  manager::add(status, "key-exposed", pb::Problem::WARNING,
                "the cluster's key is on " + manager::names_text("host", std::move(names)),
                "whoever breaks into such a machine can read or delete every disk",
                "give each a credential of its own, with `millpond invite NAME --host-only` and "

@@ -14,14 +14,14 @@ void judge_verification(pb::ClusterStatus& status, const pb::Verification& state
   status.mutable_verification()->set_points(state.points());
   status.mutable_verification()->set_damaged_points(damaged);
   if (damaged != 0) {
-    add(status, pb::Problem::WARNING,
+    add(status, "backup-damaged", pb::Problem::WARNING,
         fmt::format("{} cannot be restored", count_text(damaged, "restore point")), state.fault(),
         "back the disks up again, and remove the points that `millpond backup verify` still "
         "names. They are read again every hour");
   }
   if (state.trouble().empty()) return;
-  add(status, pb::Problem::WARNING, "restore points cannot be verified", state.trouble(),
-      "mend that; it is tried again by itself");
+  add(status, "backup-failing", pb::Problem::WARNING, "restore points cannot be verified",
+      state.trouble(), "mend that; it is tried again by itself");
 }
 
 }  // namespace
@@ -35,7 +35,7 @@ Task<> judge_backup_jobs(pb::ClusterStatus& status, meta::Client meta) {
   if (!trouble || trouble->record.jobs() == 0) co_return;
   const pb::BackupJob& job = trouble->record.first();
   const auto disk = co_await reader.get(meta::disks() / job.disk());
-  add(status, pb::Problem::WARNING,
+  add(status, "backup-failing", pb::Problem::WARNING,
       fmt::format("{} cannot be made", count_text(trouble->record.jobs(), "backup")),
       fmt::format("{}@{}: {}", disk ? disk->record.name() : job.removed_from(), job.snapshot(),
                   job.trouble()),

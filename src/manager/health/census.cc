@@ -69,6 +69,7 @@ void Census::take(const pb::Entry& entry) {
   Summary& disk = disks_[entry.key()];
   disk.reading = readings_;
   disk.name = record_.name();
+  disk.size = record_.removed() ? 0 : record_.size();
   disk.owner = record_.owner().empty() ? std::nullopt : std::optional(record_.owner_session());
   if (meta::has_lost_owner_to_leap(record_)) disk.owner = 0;
   disk.lost = !record_.loss().empty();
@@ -105,6 +106,7 @@ Census::Count Census::count() const {
   absl::flat_hash_set<size_t> users;
   absl::flat_hash_set<NodeId> awaited;
   for (const auto& [key, disk] : disks_) {
+    count.provisioned_bytes += disk.size;
     users.insert(disk.users.begin(), disk.users.end());
     for (size_t i = 0; i < disk.logs.size(); ++i) {
       const NodeId node = disk.logs[i].first;

@@ -26,6 +26,7 @@ class Census {
   };
 
   struct Count {
+    uint64_t provisioned_bytes = 0;
     Tally exposed;   // an epoch names a boot that is not up, so log records lack a copy
     Tally stranded;  // the owner is not up
     Tally lost;      // down until an operator accepts a loss
@@ -51,6 +52,7 @@ class Census {
  private:
   struct Summary {
     std::string name;
+    uint64_t size = 0;
     std::optional<SessionId> owner;
     absl::InlinedVector<std::pair<NodeId, size_t>, 3> logs;  // with a hash of the boot; sorted
     absl::InlinedVector<size_t, 1> users;  // hashes of the names of the hosts where it is in use

@@ -8,6 +8,7 @@
 namespace millpond::manager {
 
 void judge_etcd_room(pb::ClusterStatus& status, const Peers& peers);
-void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members);
+void judge_etcd(pb::ClusterStatus& status, const std::vector<meta::Store::Member>& members,
+                std::span<const pb::Node> nodes);
 
 }  // namespace millpond::manager

@@ -159,7 +159,7 @@ void Losses::judge(pb::ClusterStatus& status) const {
   const std::set<std::string> lost = victims();
   if (!lost.empty()) {
     const size_t others = lost.size() - 1;
-    add(status, pb::Problem::DEGRADED,
+    add(status, "data-lost", pb::Problem::DEGRADED,
         fmt::format("{}{} lost data", *lost.begin(),
                     others == 0 ? " has" : fmt::format(" and {} more have", others)),
         "no good copy is left of some blocks, so reads of them fail",
@@ -171,23 +171,26 @@ void Losses::judge(pb::ClusterStatus& status) const {
                           keeper));
   } else if (!segments.empty() &&
              (!found_.problems.empty() || !std::ranges::includes(examined_, segments))) {
-    add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
+    add(status, "loss-unknown", pb::Problem::DEGRADED, "some blocks have no good copy",
         "it is not yet known whether a disk needs them", "wait, or run `millpond check`");
   } else if (std::ranges::any_of(context_.liveness.last_pool_reports(), may_omit_segments)) {
-    add(status, pb::Problem::DEGRADED, "some blocks have no good copy",
+    add(status, "loss-unknown", pb::Problem::DEGRADED, "some blocks have no good copy",
         "they are too many to list, so a disk may need one", "run `millpond check`");
   } else if (finding() != 0 && finding() != examined_finding_) {
-    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+    add(status, "loss-unknown", pb::Problem::DEGRADED,
+        "it is not yet known whether any disk has lost data",
         "a drive was replaced or a loss was found, and this manager is still reading the maps",
         "wait, or run `millpond check`");
   } else if (!std::ranges::includes(examined_unheard_, awaited)) {
-    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+    add(status, "loss-unknown", pb::Problem::DEGRADED,
+        "it is not yet known whether any disk has lost data",
         fmt::format("{} was lost with what may be the only good copies, and this manager is still "
                     "reading the maps",
                     keeper),
         "wait");
   } else if (leap() != examined_leap_ && !status.deletion_stopped()) {
-    add(status, pb::Problem::DEGRADED, "it is not yet known whether any disk has lost data",
+    add(status, "loss-unknown", pb::Problem::DEGRADED,
+        "it is not yet known whether any disk has lost data",
         "the metadata once went back in time, and this manager is still reading the maps", "wait");
   }
 }

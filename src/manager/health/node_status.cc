@@ -99,17 +99,19 @@ void judge_running(pb::ClusterStatus& status, const pb::NodeStatus& node,
                    const Diagnosis& diagnosis) {
   if (diagnosis.ailment != pb::SOUND) {
     const bool full = diagnosis.ailment == pb::UNWRITABLE;
-    add(status, pb::Problem::WARNING, fmt::format("node {} is {}", node.name(), node.ailment()),
+    using admin::ProblemCode;
+    add(status, node.useless() ? ProblemCode("node-useless") : ProblemCode("node-slow"),
+        pb::Problem::WARNING, fmt::format("node {} is {}", node.name(), node.ailment()),
         (full ? "its file system is full, and " : "") + diagnosis.evidence,
         remedy_for(diagnosis.ailment, node.name()));
   } else if (diagnosis.file_system_full) {
-    add(status, pb::Problem::WARNING,
+    add(status, "file-system-full", pb::Problem::WARNING,
         fmt::format("the file system under node {} is full", node.name()),
         "its log and its pool can use only the space that they have already",
         remedy_for(pb::UNWRITABLE, node.name()));
   }
   if (diagnosis.ailment < pb::STALLED && !diagnosis.cut_hosts.empty()) {
-    add(status, pb::Problem::DEGRADED,
+    add(status, "link-cut", pb::Problem::DEGRADED,
         fmt::format("{} cannot reach node {}", names_text("host", diagnosis.cut_hosts),
                     node.name()),
         "guests there would wait if another node stopped",
@@ -125,37 +127,37 @@ void judge_absences(pb::ClusterStatus& status, const std::string& name,
     why += fmt::format(", and is dealt no hosts for {:.0f} min more",
                        std::ceil(in_seconds(absences.trusted_at - now) / 60));
   }
-  add(status, pb::Problem::WARNING, fmt::format("node {} is flapping", name), std::move(why),
+  add(status, "node-flapping", pb::Problem::WARNING, fmt::format("node {} is flapping", name),
+      std::move(why),
       fmt::format("look at its machine and its link, or `millpond node drain {}`", name));
-}
-
-void add_failed_drive(pb::ClusterStatus& status, const std::string& name,
-                      const std::string& failure) {
-  add(status, pb::Problem::WARNING, fmt::format("node {} is down: its drive has failed", name),
-      failure,
-      fmt::format("run `millpond node away {0}`, replace the drive and `systemctl reload "
-                  "millpond-node`, or `millpond node remove {0}`",
-                  name));
 }
 
 void judge_stopped(pb::ClusterStatus& status, pb::NodeStatus& node, const std::string& failure,
                    int64_t now) {
   node.set_failed(!failure.empty());
-  if (!failure.empty()) return add_failed_drive(status, node.name(), failure);
   const std::string what = fmt::format("node {} is down", node.name());
-  if (node.away_until() == 0) {
-    return add(status, pb::Problem::WARNING, what, "it sends no heartbeats",
-               fmt::format("start it, or `millpond node remove {}`", node.name()));
+  if (!failure.empty()) {
+    const std::string release = fmt::format("run `millpond node away {}`, ", node.name());
+    add(status, "drive-failed", pb::Problem::WARNING, what + ": its drive has failed", failure,
+        (node.away() ? "" : release) + "replace the drive and `systemctl reload millpond-node`")
+        .set_drive(node.drive());
+    return;
+  }
+  if (!node.away()) {
+    add(status, "node-down", pb::Problem::WARNING, what, "it sends no heartbeats",
+        fmt::format("start it; if it is gone for good, run `millpond node remove {}`",
+                    node.name()));
+    return;
   }
   const int64_t minutes = (node.away_until() - now + 59) / 60;
-  add(status, pb::Problem::WARNING, what,
+  add(status, "node-away", pb::Problem::WARNING, what,
       fmt::format("it is away as planned, and nothing is rebuilt for {} min more", minutes),
       "start it before then");
 }
 
 void judge_replacement(pb::ClusterStatus& status, const pb::Node& node) {
   if (!node.may_format_log()) return;
-  add(status, pb::Problem::WARNING,
+  add(status, "log-replacement", pb::Problem::WARNING,
       fmt::format("node {} may format a blank log at its next start", node.name()),
       fmt::format("`node replace` holds until then, or until it has run on for {} min",
                   kReplacementLapses / 1min),
@@ -178,7 +180,7 @@ void judge_unusable_room(pb::ClusterStatus& status, const pb::ClusterView& view)
       std::ranges::any_of(view.nodes(), admission::is_awaited)) {
     return;
   }
-  add(status, pb::Problem::WARNING,
+  add(status, "domains-unequal", pb::Problem::WARNING,
       fmt::format("{} in {} cannot be used", human_size(bytes),
                   names_text("failure domain", unusable.domains)),
       "a domain takes one copy at most, and the other domains are too small for the rest",
@@ -187,7 +189,8 @@ void judge_unusable_room(pb::ClusterStatus& status, const pb::ClusterView& view)
 
 void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
   if (admission::is_limit_waived(view)) {
-    add(status, pb::Problem::WARNING, "the room to rebuild a failure domain is not kept back",
+    add(status, "no-room-to-rebuild", pb::Problem::WARNING,
+        "the room to rebuild a failure domain is not kept back",
         "that would leave guests little or none", "add a node, or remove disks or snapshots");
   }
   const std::optional<admission::Room> room = admission::Room::of(view);
@@ -202,9 +205,9 @@ bool judge_waiting(pb::ClusterStatus& status, const pb::StoppedDrive& drive) {
        {std::pair(cluster::kBlankLogWords, "log"), std::pair(cluster::kBlankPoolWords, "pool"),
         std::pair(cluster::kUnmountedWords, "file system")}) {
     if (!drive.failure().contains(words)) continue;
-    add(status, pb::Problem::WARNING,
+    add(status, "drive-waiting", pb::Problem::WARNING,
         fmt::format("node {} is down: it waits for its {}", drive.name(), awaited), drive.failure(),
-        "");
+        fmt::format("put its {} back in place", awaited));
     return true;
   }
   return false;
@@ -230,7 +233,8 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     const pb::Node& record = each.node();
     const Diagnosis& diagnosis = diagnoses.at(record.id());
     pb::NodeStatus& node = add_row(status, context.liveness, each, diagnosis, groups[record.id()]);
-    if (meta::is_away(record)) node.set_away_until(now + meta::seconds_away(record, now));
+    node.set_away(meta::is_away(record));
+    if (node.away()) node.set_away_until(now + meta::seconds_away(record, now));
     if (count) {
       const auto found = count->log_disks.find(record.id());
       node.set_log_disks(found == count->log_disks.end() ? 0 : found->second);
@@ -246,14 +250,14 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
     judge_absences(status, record.name(), context.overview.absences().of(record.id()),
                    context.env().now());
     if (!record.unmet().empty()) {
-      add(status, pb::Problem::WARNING, fmt::format("node {} is not as configured", record.name()),
-          record.unmet(),
+      add(status, "setting-ignored", pb::Problem::WARNING,
+          fmt::format("node {} is not as configured", record.name()), record.unmet(),
           "change the setting back, or drain and remove the node and start it on blank files");
     }
     const pb::LogReport& log = context.liveness.log(record.boot())->report;
     if (log.share() != 0) share = std::min(share, log.share());
     if (log.damaged()) {
-      add(status, pb::Problem::DEGRADED,
+      add(status, "log-damaged", pb::Problem::DEGRADED,
           fmt::format("the log of node {} is damaged", record.name()),
           "some of its records cannot be read", "wait while hosts destage them; check its device");
     }
@@ -263,10 +267,12 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
         repair::holdings_of(record.id(), view, context.liveness.last_pool_reports());
     node.set_groups(left.groups);
     if (left.groups != 0) {
-      add(status, pb::Problem::WARNING, fmt::format("node {} is not yet drained", record.name()),
-          left.obstacle, "");
+      add(status, "node-draining", pb::Problem::WARNING,
+          fmt::format("node {} is not yet drained", record.name()), left.obstacle,
+          left.obstacle.empty() ? "wait" : "mend that, and the drain goes on");
     } else if (count && node.log_disks() == 0) {
-      add(status, pb::Problem::WARNING, fmt::format("node {} is drained", record.name()), "",
+      add(status, "node-draining", pb::Problem::WARNING,
+          fmt::format("node {} is drained", record.name()), "",
           fmt::format("`millpond node remove {}`, then stop it", record.name()));
     }
   }
@@ -274,12 +280,14 @@ void add_nodes(pb::ClusterStatus& status, const Context& context, const pb::Clus
   judge_kept_room(status, view);
   for (const auto& [name, drive] : stopped) {
     if (judge_waiting(status, drive)) continue;
-    add(status, pb::Problem::WARNING, fmt::format("the drive of node {} cannot be used", name),
-        failure_text(drive),
-        "replace it, or take it out of the configuration, and `systemctl reload millpond-node`");
+    add(status, "drive-failed", pb::Problem::WARNING,
+        fmt::format("the drive of node {} cannot be used", name), failure_text(drive),
+        "replace it, or take it out of the configuration, and `systemctl reload millpond-node`")
+        .set_drive(drive.path());
   }
   if (share != UINT64_MAX) {
-    add(status, pb::Problem::WARNING, fmt::format("busy disks are held to {} KiB/s", share / kKiB),
+    add(status, "throttling", pb::Problem::WARNING,
+        fmt::format("busy disks are held to {} KiB/s", share / kKiB),
         "writes arrive faster than they are destaged", "if it lasts, add nodes or faster pools");
   }
 }

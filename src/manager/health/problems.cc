@@ -4,15 +4,23 @@
 
 #include <algorithm>
 
+#include "protocol/meta/away.h"
+#include "runtime/base/address.h"
+
 namespace millpond::manager {
 
-void add(pb::ClusterStatus& status, pb::Problem::Severity severity, std::string what,
-         std::string why, std::string action) {
-  pb::Problem& problem = *status.add_problems();
-  problem.set_severity(severity);
-  problem.set_what(std::move(what));
-  problem.set_why(std::move(why));
-  problem.set_action(std::move(action));
+bool is_machine_away(std::span<const pb::Node> nodes, const std::string& address) {
+  const auto is_there = [&](const pb::Node& node) {
+    return host_of(node.log_address()) == host_of(address);
+  };
+  return std::ranges::any_of(nodes, is_there) &&
+         std::ranges::all_of(
+             nodes, [&](const pb::Node& node) { return meta::is_away(node) || !is_there(node); });
+}
+
+void add_away(pb::ClusterStatus& status, pb::Problem::Severity severity, std::string what) {
+  add(status, "machine-away", severity, std::move(what), "it is away as planned",
+      "start it when the work is done");
 }
 
 std::string names_text(std::string_view noun, std::vector<std::string> names) {

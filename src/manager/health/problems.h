@@ -1,16 +1,20 @@
 // How `status` words what is wrong.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "protocol/admin/admin.pb.h"
+#include "protocol/admin/problems.h"
 
 namespace millpond::manager {
 
-void add(pb::ClusterStatus& status, pb::Problem::Severity severity, std::string what,
-         std::string why, std::string action);
+using admin::add;
+
+// Whether it has nodes, and all of them are out for maintenance. Its other roles then are too.
+bool is_machine_away(std::span<const pb::Node> nodes, const std::string& address);
+void add_away(pb::ClusterStatus& status, pb::Problem::Severity severity, std::string what);
 
 // "host a", "hosts a, b", or the first few "and 7 more".
 std::string names_text(std::string_view noun, std::vector<std::string> names);

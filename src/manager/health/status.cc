@@ -13,7 +13,6 @@
 #include "manager/health/problems.h"
 #include "manager/health/storage_status.h"
 #include "manager/health/trial.h"
-#include "protocol/admin/recovery.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/skipping.h"
 #include "runtime/base/probe.h"
@@ -41,7 +40,8 @@ void add_totals(pb::ClusterStatus& status, const Counts& counts) {
 
 void judge_broken_link(pb::ClusterStatus& status, const std::string& link) {
   if (link.empty()) return;
-  add(status, Problem::DEGRADED, "the metadata is damaged, so nothing is being deleted", link,
+  add(status, "metadata-damaged", Problem::DEGRADED,
+      "the metadata is damaged, so nothing is being deleted", link,
       "start every member of etcd with an empty folder, and run `millpond metadata recover`");
 }
 
@@ -55,32 +55,33 @@ bool is_revoked(const pb::Host& host, const pb::Cluster& cluster) {
 
 void judge_absent_hosts(pb::ClusterStatus& status, const Roster::Records& records) {
   std::vector<std::string> down;
+  std::vector<std::string> away;
   for (const pb::HostStatus& host : status.hosts()) {
     if (is_revoked(records.hosts.at(host.name()), records.cluster)) {
-      add(status, Problem::WARNING, fmt::format("host {} cannot come back", host.name()),
-          "its credential has been revoked",
+      add(status, "host-revoked", Problem::WARNING,
+          fmt::format("host {} cannot come back", host.name()), "its credential has been revoked",
           "forget it with `millpond host remove`, or once the machine is clean, invite it again "
           "with `millpond invite NAME --host-only`");
     } else if (!host.up()) {
-      down.push_back(host.name());
+      (host.away() ? away : down).push_back(host.name());
     }
   }
   if (!status.hosts().empty() && std::ranges::none_of(status.hosts(), &pb::HostStatus::up)) {
-    add(status, Problem::UNAVAILABLE, "no disk can be served", "no host is up",
+    add(status, "no-host", Problem::UNAVAILABLE, "no disk can be served", "no host is up",
         "start one with `millpond host`");
   }
+  const auto are_down = [](const std::vector<std::string>& names) {
+    return fmt::format("{} {} down", names_text("host", names), names.size() == 1 ? "is" : "are");
+  };
+  if (!away.empty()) add_away(status, Problem::WARNING, are_down(away));
   if (down.empty()) return;
-  add(status, Problem::WARNING,
-      fmt::format("{} {} down", names_text("host", down), down.size() == 1 ? "is" : "are"),
-      "no heartbeats arrive", "start what is down, or forget it with `millpond host remove`");
+  add(status, "host-down", Problem::WARNING, are_down(down), "no heartbeats arrive",
+      "start what is down; if it is gone for good, run `millpond host remove`");
 }
 
 void conclude(pb::ClusterStatus& status) {
-  auto& problems = *status.mutable_problems();
-  std::sort(problems.pointer_begin(), problems.pointer_end(), [](auto* a, auto* b) {
-    return std::pair(b->severity(), a->what()) < std::pair(a->severity(), b->what());
-  });
-  const Problem::Severity worst = problems.empty() ? Problem::WARNING : problems[0].severity();
+  Problem::Severity worst = Problem::WARNING;
+  for (const Problem& problem : status.problems()) worst = std::max(worst, problem.severity());
   status.set_health(std::array{"ok", "degraded", "unavailable"}[worst]);
 }
 
@@ -107,6 +108,7 @@ Task<Status::Shared> Status::compose(pb::StatusRequest request) {
     // A pause at any point of the work makes every heartbeat look old.
     if (status.gaps() == 0 || context_.liveness.settled()) {
       complete(status);
+      admin::trace_causes(status);
       co_return std::make_shared<pb::ClusterStatus>(std::move(status));
     }
     co_await context_.env().sleep(kPollInterval);
@@ -127,11 +129,14 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   }
   pb::ClusterStatus status;
   if (!outage) {
-    judge_etcd(status, co_await store_.members());
+    const std::vector<meta::Store::Member> members = co_await store_.members();
+    judge_etcd(status, members, context_.roster.records().nodes);
     co_await attempt(judge_backup_jobs(status, context_.meta));
     if (const auto read = co_await attempt(std::move(disks_read)); !read)
       outage = read.error().what();
   }
+  std::optional<Forecast::Basis> basis;
+  if (!outage) basis = (co_await attempt(forecast_.read())).value_or(std::nullopt);
   co_await await_heartbeats(asked);
   co_await await_overdue_answers(context_, asked);
 
@@ -140,22 +145,24 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
   if (outage && store_.needs_recovery()) {
-    add(status, Problem::UNAVAILABLE,
+    add(status, "metadata-lost", Problem::UNAVAILABLE,
         "etcd lacks the metadata, so no disk can be opened or changed", *outage,
-        std::string(admin::kRecoveryRemedy));
+        "start the nodes, and run `millpond metadata recover`");
   } else if (outage && !store_.unheard().empty()) {
-    add(status, Problem::UNAVAILABLE, "the metadata is not served, since it may be an old copy",
+    add(status, "metadata-unconfirmed", Problem::UNAVAILABLE,
+        "the metadata is not served, since it may be an old copy",
         "it has not been confirmed by " + names_text("node", store_.unheard()),
         meta::start_or_skip({store_.unheard().begin(), store_.unheard().end()}));
   } else if (outage) {
-    add(status, view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
+    add(status, "etcd-down", view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
         "etcd does not answer: attached disks go on until the log fills, and all else waits",
         *outage,
         "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
         "If it is one of two, set it up again with `millpond invite`. Then, or if most have new "
         "addresses, have lost their data or are damaged, run `millpond metadata recover`");
   }
-  if (view.copies() == 0) add(status, Problem::WARNING, kNoMembers, "", "");
+  if (view.copies() == 0)
+    add(status, "members-unknown", Problem::WARNING, kNoMembers, "", "start etcd");
   status.set_copies(view.copies());
   status.set_etcd_up(!outage);
   status.set_deletion_stopped(context_.roster.records().cluster.deletion_stopped());
@@ -172,9 +179,10 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     judge_storage(status, view, context_.liveness.last_pool_reports(), diagnoses,
                   context_.overview.has_been_refusing());
     losses_.judge(status);
+    if (basis) judge_capacity(status, *basis);
   }
   if (status.deletion_stopped()) {
-    add(status, Problem::DEGRADED, "nothing is being deleted from the pool",
+    add(status, "deletion-stopped", Problem::DEGRADED, "nothing is being deleted from the pool",
         "the metadata went back in time, so it may not know of all the data",
         "run `millpond check`, and once the recovered disks will do, `millpond resume-deletion`");
   }
@@ -233,6 +241,9 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
     host.set_draining(record.draining());
     host.set_address(record.address());
     host.set_up(context_.liveness.host_up(record.session()));
+    host.set_away(
+        !host.up() &&
+        (record.draining() || is_machine_away(context_.roster.records().nodes, record.address())));
     add_totals(status, record.earlier());
     const auto* heard = context_.liveness.host(record.session());
     if (heard != nullptr) add_totals(status, heard->report);
@@ -242,22 +253,23 @@ void Status::add_hosts(pb::ClusterStatus& status) const {
     host.set_map_bytes(heard->report.map_bytes());
     *host.mutable_cache() = heard->report.cache();
     if (const std::string& failure = host.cache().file_failure(); !failure.empty()) {
-      add(status, Problem::WARNING, fmt::format("host {} cannot use its cache file", name), failure,
+      add(status, "cache-failed", Problem::WARNING,
+          fmt::format("host {} cannot use its cache file", name), failure,
           "mend that, or its boots are read from the nodes after each restart");
     }
     if (const auto failure = context_.hosts.failure_of(record)) {
-      add(status, Problem::WARNING,
+      add(status, "link-cut", Problem::WARNING,
           fmt::format("host {} does not take the disks that it is given", name), *failure,
           "check that managers can reach its port, and read its log");
     }
     if (Liveness::cannot_serve(context_.hosts.voice_of(record.session()))) {
-      add(status, Problem::DEGRADED, fmt::format("host {} cannot serve", name),
+      add(status, "link-cut", Problem::DEGRADED, fmt::format("host {} cannot serve", name),
           "too few nodes hear from it", "check the network between it and the nodes");
     }
   }
   if (status.hosts().empty() && context_.roster.records().revision != 0) {
-    add(status, Problem::WARNING, "the cluster has no host yet", "only a host serves disks",
-        "start one with `millpond host`");
+    add(status, "no-host", Problem::WARNING, "the cluster has no host yet",
+        "only a host serves disks", "start one with `millpond host`");
   }
   judge_absent_hosts(status, context_.roster.records());
 }
@@ -269,20 +281,31 @@ void Status::add_managers(pb::ClusterStatus& status) const {
   for (const Peers::Peer& peer : peers_.all()) {
     suspects.insert(peer.held_back.begin(), peer.held_back.end());
     if (!peer.repair_trouble.empty()) {
-      add(status, Problem::WARNING, "copying between nodes makes no progress", peer.repair_trouble,
-          "mend that; nodes must reach each other's pools");
+      add(status, "repair-stalled", Problem::WARNING, "copying between nodes makes no progress",
+          peer.repair_trouble, "mend that; nodes must reach each other's pools");
     }
     status.set_cleaned_bytes(status.cleaned_bytes() + peer.cleaned_bytes);
     pb::ManagerStatus& manager = *status.add_managers();
     manager.set_address(peer.address);
     manager.set_up(peer.up);
-    if (!peer.up) {
-      add(status, Problem::WARNING, fmt::format("the manager at {} is down", peer.address),
-          "it does not answer", "start it with `millpond manager`");
+    manager.set_away(is_machine_away(context_.roster.records().nodes, peer.address));
+    if (peer.copies != 0 && status.copies() != 0 && peer.copies != status.copies()) {
+      add(status, "setting-ignored", Problem::WARNING,
+          fmt::format("`copies = {}` has no effect on the manager at {}", peer.copies,
+                      peer.address),
+          fmt::format("the cluster first started with {} copies, and keeps that", status.copies()),
+          fmt::format("set `copies = {}` in its configuration, and restart it", status.copies()));
+    }
+    if (!peer.up && manager.away()) {
+      add_away(status, Problem::WARNING, fmt::format("the manager at {} is down", peer.address));
+    } else if (!peer.up) {
+      add(status, "manager-down", Problem::WARNING,
+          fmt::format("the manager at {} is down", peer.address), "it does not answer",
+          "start it with `millpond manager`");
     }
   }
   if (!suspects.empty()) {
-    add(status, Problem::DEGRADED,
+    add(status, "takeover-held", Problem::DEGRADED,
         fmt::format("the takeover of {} is held back", count_text(suspects.size(), "disk")),
         "hosts died soon after taking them", "read those hosts' logs; `disk attach` overrides");
   }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "manager/health/census.h"
+#include "manager/health/forecast.h"
 #include "manager/health/losses.h"
 #include "manager/membership/failover.h"
 #include "runtime/io/shuttle.h"
@@ -19,11 +20,13 @@ class Status {
         peers_(peers),
         failover_(failover),
         census_(context),
-        losses_(context) {}
+        losses_(context),
+        forecast_(context) {}
 
   // A crowd of askers, as after an outage, shares a few reports, and takes turns to be sent them.
   Task<pb::ClusterStatus> answer(pb::StatusRequest request);
   const Losses& losses() const { return losses_; }
+  Forecast& forecast() { return forecast_; }
 
   std::function<void(pb::ClusterStatus&, size_t disks_with_first_key)> judge_keys;
   std::function<void(pb::ClusterStatus&)> complete;  // adds what other parts know, to each report
@@ -48,6 +51,7 @@ class Status {
   const Failover& failover_;
   Census census_;
   Losses losses_;
+  Forecast forecast_;
   std::map<std::pair<bool, bool>, Shuttle<Shared>> reports_;  // by what is asked
   Time next_answer_ = Time::min();
 };

@@ -37,28 +37,29 @@ void judge_quorum(pb::ClusterStatus& status, const pb::ClusterView& view) {
       std::ranges::any_of(domains, [](auto& each) { return each.second.size() == 1; });
   const bool any_useless = std::ranges::any_of(status.nodes(), &pb::NodeStatus::useless);
   if (up < view.copies()) {
-    add(status, Problem::UNAVAILABLE, "writes are waiting",
+    add(status, "too-few-nodes", Problem::UNAVAILABLE, "writes are waiting",
         fmt::format("every write needs {} nodes, and {} up{}", view.copies(),
                     up == 1 ? "1 is" : fmt::format("{} are", up),
                     any_useless ? " and working" : ""),
-        any_useless ? "mend the nodes named below" : "start nodes with `millpond node`");
+        "start nodes with `millpond node`");
   } else if (all_domains.size() < view.copies()) {
-    add(status, Problem::UNAVAILABLE, "writes are waiting",
+    add(status, "too-few-nodes", Problem::UNAVAILABLE, "writes are waiting",
         fmt::format("every write needs {} failure domains, and the nodes that work span {}",
                     view.copies(), all_domains.size()),
-        "bring back the nodes named below, or add one in another failure domain");
+        "add a node in another failure domain");
   } else if (domains.size() < view.copies()) {
-    add(status, Problem::DEGRADED, "a drain is set aside, and no further node may stop",
+    add(status, "no-spare-node", Problem::DEGRADED,
+        "a drain is set aside, and no further node may stop",
         fmt::format("the pool needs {} failure domains, and the nodes that work and are not "
                     "draining span {}",
                     view.copies(), domains.size()),
-        "bring back the nodes that are down, or run `millpond node drain --cancel`");
+        "run `millpond node drain --cancel`");
   } else if (domains.size() - (any_alone ? 1 : 0) < view.copies()) {
-    add(status, Problem::DEGRADED, "no further node may stop",
+    add(status, "no-spare-node", Problem::DEGRADED, "no further node may stop",
         fmt::format("{} copies need as many failure domains, and the nodes that take writes and "
                     "are not draining span {}",
                     view.copies(), domains.size()),
-        "bring back the nodes named below, or add one in another failure domain");
+        "add a node in another failure domain");
   }
 }
 
@@ -76,7 +77,7 @@ void warn_of_shortfalls(pb::ClusterStatus& status, const pb::ClusterView& view,
     most = std::max(most, shortfall->second);
   }
   if (names.empty()) return;
-  add(status, Problem::WARNING,
+  add(status, "no-room-to-rebuild", Problem::WARNING,
       fmt::format("if {}{} were lost, its copies could not all be rebuilt",
                   names.size() == 1 ? "" : "one of ", names_text("node", names)),
       fmt::format("up to {} of them would find no room on other machines", human_size(most)),
@@ -98,9 +99,28 @@ void judge_incomplete(pb::ClusterStatus& status, const pb::ClusterView& view,
   }
   const auto by_all = [&](const auto& each) { return each.second >= view.copies(); };
   if (std::ranges::none_of(dropped, by_all)) return;
-  add(status, Problem::DEGRADED, "some of the pool's data has no copy left",
+  add(status, "data-lost", Problem::DEGRADED, "some of the pool's data has no copy left",
       "it was still in the logs, and all the logs that held it have been replaced or damaged",
       "put one of those logs back, or run `millpond check`, which names the disks that need it");
+}
+
+std::pair<admin::ProblemCode, const char*> advice_on(repair::Deficit::Kind kind) {
+  using enum repair::Deficit::Kind;
+  switch (kind) {
+    case kMaintenance:
+      return {"copies-away", "start those nodes when the work is done"};
+    case kAbsent:
+      return {"copies-missing", "bring back the nodes that have them"};
+    case kRebuilding:
+      return {"copies-rebuilding", "wait for the repair"};
+    case kHomeless:
+      return {"copies-homeless", "add a node in another failure domain"};
+    case kBadBlocks:
+      return {"copies-damaged", "see to the drives that are down or give errors"};
+    case kOrphaned:
+      return {"data-lost", "bring back one of those nodes with its pool"};
+  }
+  std::unreachable();
 }
 
 void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
@@ -109,9 +129,12 @@ void judge_pool(pb::ClusterStatus& status, const pb::ClusterView& view,
   status.set_degraded_bytes(assessment.degraded_bytes);
   Problem::Severity severity = assessment.whole ? Problem::WARNING : Problem::DEGRADED;
   if (!assessment.available) severity = Problem::UNAVAILABLE;
-  for (const std::string& problem : assessment.problems) add(status, severity, problem, "", "");
+  for (const auto& [kind, text] : assessment.problems) {
+    const auto [code, remedy] = advice_on(kind);
+    add(status, code, severity, text, "", remedy);
+  }
   if (severity != Problem::WARNING && assessment.problems.empty()) {
-    add(status, severity, "some data lacks a copy", "", "repair is under way");
+    add(status, "copies-rebuilding", severity, "some data lacks a copy", "", "wait for the repair");
   }
   warn_of_shortfalls(status, view, assessment);
 }
@@ -129,22 +152,24 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Di
     remedy += " outside " + names_text("failure domain", unusable.domains);
   }
   if (admission::is_full(view)) {
-    return add(status, Problem::DEGRADED,
-               has_been_refusing ? "writes are refused" : "writes are waiting for room",
-               "the pool is full", remedy);
+    add(status, "pool-full", Problem::DEGRADED,
+        has_been_refusing ? "writes are refused" : "writes are waiting for room",
+        "the pool is full", remedy);
+    return;
   }
   if (room->is_spent()) {
-    return add(status, Problem::DEGRADED, "writes are waiting for room",
-               "the pool has no room left without the nodes that are out of reach",
-               "bring back the nodes named below, or make room");
+    add(status, "room-out-of-reach", Problem::DEGRADED, "writes are waiting for room",
+        "the pool has no room left without the nodes that are out of reach", remedy);
+    return;
   }
   if (slack <= 0) {
-    return add(status, Problem::DEGRADED, "writes are waiting for destage",
-               "the rest of the pool is kept for what is in the logs", remedy);
+    add(status, "pool-full", Problem::DEGRADED, "writes are waiting for destage",
+        "the rest of the pool is kept for what is in the logs", remedy);
+    return;
   }
   const auto little = static_cast<int64_t>(room->capacity / 100 * kWarnBelowPercent);
   if (slack < little) {
-    add(status, Problem::WARNING, "the pool is nearly full",
+    add(status, "pool-nearly-full", Problem::WARNING, "the pool is nearly full",
         fmt::format("writes will be refused after {} more", human_size(slack)), remedy);
   }
   // So close to the end, the warning says more than which stop would bring it on.
@@ -154,10 +179,10 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Di
       std::ranges::any_of(diagnoses, [](const auto& each) { return each.second.file_system_full; });
   if (const std::optional<int64_t> left = admission::slack_after_a_stop(view);
       left && *left <= (any_confined ? little : 0)) {
-    add(status, Problem::DEGRADED, "no further node may stop",
+    add(status, "no-spare-room", Problem::DEGRADED, "no further node may stop",
         fmt::format("the others have room for {} of writes",
                     human_size(std::max<int64_t>(*left, 0))),
-        any_confined ? "make room on the file systems named below" : remedy);
+        any_confined ? "make room on the file systems that are full" : remedy);
   }
 }
 

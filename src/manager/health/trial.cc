@@ -19,8 +19,9 @@ Task<> try_drive(rpc::Network& network, std::string node, std::string address,
   const Result<pb::Echo> tried = co_await attempt(
       network.peer(address, cluster::kQuietLane).call(cluster::kTryDrive, {}, kDriveTrialTimeout));
   if (tried) co_return;
-  add(found, pb::Problem::DEGRADED, fmt::format("node {} has failed a trial write", node),
-      tried.error().what(), "check its drive, and that managers can reach its ports");
+  add(found, "node-useless", pb::Problem::DEGRADED,
+      fmt::format("node {} has failed a trial write", node), tried.error().what(),
+      "check its drive, and that managers can reach its ports");
 }
 
 // One that does not know the call is judged by its heartbeats alone.
@@ -67,12 +68,12 @@ Task<std::vector<pb::Problem>> hold_trial(const Context& context) {
   for (const pb::NodeView& each : view.nodes()) {
     const auto cut = cut_hosts.find(each.node().id());
     if (cut == cut_hosts.end()) continue;
-    add(found, pb::Problem::DEGRADED,
+    add(found, "link-cut", pb::Problem::DEGRADED,
         fmt::format("{} cannot reach node {}", names_text("host", cut->second), each.node().name()),
         "its calls have just gone unanswered", "check the network between them");
   }
   if (!mute_hosts.empty()) {
-    add(found, pb::Problem::DEGRADED,
+    add(found, "link-cut", pb::Problem::DEGRADED,
         fmt::format("a manager cannot call {}", names_text("host", mute_hosts)),
         "no disk can be moved there, and links from there cannot be tried",
         "check that managers can reach the port in the host's `address`");

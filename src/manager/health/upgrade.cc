@@ -32,18 +32,16 @@ void judge_upgrade(pb::ClusterStatus& status, const Roster::Records& records, co
   if (status.level() >= cluster::kOwnLevel) {
     for (const Peers::Peer& peer : peers.all()) {
       if (!peer.up || peer.level == 0 || peer.level >= cluster::kOwnLevel) continue;
-      add(status, pb::Problem::WARNING, fmt::format("the manager at {} cannot serve", peer.address),
+      add(status, "upgrade-incomplete", pb::Problem::WARNING,
+          fmt::format("the manager at {} cannot serve", peer.address),
           "it runs an older millpond than the rest of the cluster", "upgrade it, and restart it");
     }
     return;
   }
   const std::vector<std::string> behind = programs_behind(records, peers);
   if (behind.empty()) return;
-  add(status, pb::Problem::WARNING, "the upgrade is not complete",
-      fmt::format("it waits for {}", fmt::join(behind, "; ")),
-      "upgrade and restart each. Remove one that is gone for good with `millpond node remove` or "
-      "`host remove`. A manager is passed over after five minutes, if most others run; else "
-      "delete its table from their configurations, and restart them");
+  add(status, "upgrade-incomplete", pb::Problem::WARNING, "the upgrade is not complete",
+      fmt::format("it waits for {}", fmt::join(behind, "; ")), "upgrade and restart each");
 }
 
 }  // namespace millpond::manager

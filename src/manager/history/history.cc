@@ -268,7 +268,7 @@ void History::describe(pb::ClusterStatus& status) const {
     if (holder.is_worth_awaiting()) continue;
     why = fmt::format("node {}: {}", holder.node().name(), holder.trouble());
   }
-  add(status, is_awaited_ ? pb::Problem::DEGRADED : pb::Problem::WARNING,
+  add(status, "metadata-copy-behind", is_awaited_ ? pb::Problem::DEGRADED : pb::Problem::WARNING,
       fmt::format("the nodes' copy of the metadata is up to date in {} of {} failure domains",
                   domains, needed_),
       std::move(why),

@@ -136,7 +136,7 @@ Task<> Erasures::look() {
 
 void Erasures::describe(pb::ClusterStatus& status) const {
   if (last_report_.outstanding().empty()) return;
-  add(status, pb::Problem::WARNING,
+  add(status, "erasure-incomplete", pb::Problem::WARNING,
       fmt::format("the erasure of {} is not complete", names_text("tenant", unfinished_)),
       fmt::format("these may still have a key: {}", fmt::join(last_report_.outstanding(), ", ")),
       "start them, or remove them from the cluster and destroy their drives");

@@ -295,16 +295,16 @@ Task<pb::MasterKeyCheck> KeyService::check(pb::MasterKeyCheck request) {
 void KeyService::describe_replacement(pb::ClusterStatus& status) const {
   const Peers::Peer* ahead = manager_ahead();
   if (ahead != nullptr && second_.empty() && has_customers()) {
-    add(status, pb::Problem::WARNING, "the new master key cannot be used",
+    add(status, "key-change", pb::Problem::WARNING, "the new master key cannot be used",
         "there are tenants, and their keys cannot be replaced",
         "give the former recovery key to `millpond key restore` on every manager's machine");
   } else if (ahead != nullptr) {
     const std::vector<std::string> behind = managers_without(ahead->master);
-    add(status, pb::Problem::WARNING, "the new master key is not in use yet",
+    add(status, "key-change", pb::Problem::WARNING, "the new master key is not in use yet",
         "it waits for " + (behind.empty() ? "the nodes" : names_text("manager", behind)),
         "start them, and give the same file to `millpond key replace` on every manager's machine");
   } else if (trouble_.empty() && *master_ && (*master_)->is_on_every_machine) {
-    add(status, pb::Problem::WARNING, "any machine's files give the master key",
+    add(status, "key-exposed", pb::Problem::WARNING, "any machine's files give the master key",
         "it was derived from cluster.key",
         "write a new recovery key to a file with `openssl rand -hex 32`, and give that to "
         "`millpond key replace` on every manager's machine");
@@ -317,11 +317,13 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
   const auto severity = keys_can_be_had ? pb::Problem::DEGRADED : pb::Problem::UNAVAILABLE;
   for (const Peers::Peer& peer : peers_.all()) {
     if (peer.key_trouble.empty()) continue;
-    add(status, severity, fmt::format("the manager at {} cannot open the keystore", peer.address),
-        peer.key_trouble, std::string(kRestoreRemedy));
+    add(status, "key-missing", severity,
+        fmt::format("the manager at {} cannot open the keystore", peer.address), peer.key_trouble,
+        std::string(kRestoreRemedy));
   }
   if (record().tenant() != packing::kDefaultTenant && unconverted != 0) {
-    add(status, pb::Problem::WARNING, "the former master key may still open some data",
+    add(status, "key-change", pb::Problem::WARNING,
+        "the former master key may still open some data",
         unconverted ? fmt::format("disks and snapshots left to convert: {}", *unconverted)
                     : "this manager has not looked yet",
         "wait. The conversion needs free room and those disks' hosts, and stops while deletion "
@@ -330,7 +332,7 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
   describe_table(status);
   if (!serves()) return;
   if (const std::string later = find_second(0); second_.empty() && !later.empty()) {
-    add(status, pb::Problem::WARNING,
+    add(status, "key-change", pb::Problem::WARNING,
         "the master key has been replaced, but the metadata names the former",
         fmt::format("what was written since needs the key with the fingerprint {:016x}",
                     keys::record_of(later).master()),
@@ -338,14 +340,15 @@ void KeyService::describe(pb::ClusterStatus& status, std::optional<size_t> uncon
   } else if (const auto nodes =
                  copies_.nodes_with_other_than(second_.empty() ? keystore_ : second_);
              !nodes.empty()) {
-    add(status, pb::Problem::WARNING, "another keystore is on " + names_text("node", nodes),
+    add(status, "key-change", pb::Problem::WARNING,
+        "another keystore is on " + names_text("node", nodes),
         "the cluster has had another master key. What was written then needs that key, and the "
         "metadata of that time",
         "if none of it is wanted, retire those nodes one at a time, and add them again blank");
   }
   describe_replacement(status);
   if (trouble_.empty() && *master_ && (*master_)->is_derived && !record().master_was_shown()) {
-    add(status, pb::Problem::WARNING, "the recovery key has not been saved",
+    add(status, "recovery-key-unsaved", pb::Problem::WARNING, "the recovery key has not been saved",
         "disks are now encrypted, and without it they are lost with the managers' machines",
         "on a manager's machine run `millpond key show`, and keep what it prints in a safe place");
   }

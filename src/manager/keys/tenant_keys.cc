@@ -132,14 +132,14 @@ Task<> KeyService::make_durable(keys::Table entries) {
 
 void KeyService::describe_table(pb::ClusterStatus& status) const {
   for (const auto& [node, why] : table_.refusals()) {
-    add(status, pb::Problem::WARNING, fmt::format("node {} does not take tenants' keys", node), why,
-        "replace its drive");
+    add(status, "key-change", pb::Problem::WARNING,
+        fmt::format("node {} does not take tenants' keys", node), why, "replace its drive");
   }
   const auto exposed = std::ranges::count_if(
       table_.table().entries(),
       [this](const keys::TableEntry& entry) { return entry.generation < record().tenant(); });
   if (exposed == 0) return;
-  add(status, pb::Problem::WARNING,
+  add(status, "key-exposed", pb::Problem::WARNING,
       fmt::format("the former master key opens the data of {}", count_text(exposed, "tenant")),
       "they were made while it was being replaced", "erase them, and make them again");
 }

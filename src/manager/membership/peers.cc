@@ -88,6 +88,7 @@ Task<> Peers::watch(Peer& peer) {
     peer.repair_trouble = reply ? reply->repair_trouble() : "";
     peer.key_trouble = reply ? reply->key_trouble() : "";
     peer.master = reply ? reply->master() : 0;
+    peer.copies = reply ? reply->copies() : 0;
     peer.held_back.clear();
     peer.full_etcd_members.clear();
     if (reply) {

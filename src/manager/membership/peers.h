@@ -24,8 +24,9 @@ class Peers {
     uint64_t seed = 0;
     bool up = true;
     Time answered = Time::min();
-    bool fit = true;     // it reaches etcd and hears the nodes
-    uint32_t level = 0;  // when it last answered
+    bool fit = true;      // it reaches etcd and hears the nodes
+    uint32_t level = 0;   // when it last answered
+    uint32_t copies = 0;  // in its configuration
     bool trusts_store = false;
     uint64_t cleaned_bytes = 0;
     std::set<DiskId> held_back;

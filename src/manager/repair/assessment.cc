@@ -40,45 +40,46 @@ std::set<GroupId> moved_in_parts(const Picture& present) {
   return {ids.begin(), ids.end()};
 }
 
-// Why a member does not count as a copy, and what comes next. Empty if it does count.
-std::string trouble_with(const Picture& picture, const GroupState& group, NodeId id,
-                         bool moves_in_parts) {
+// Why a member does not count as a copy, and what comes next. Nothing if it does count.
+std::optional<Deficit> trouble_with(const Picture& picture, const GroupState& group, NodeId id,
+                                    bool moves_in_parts) {
+  using enum Deficit::Kind;
   const NodeState& node = picture.node(id);
   const std::vector<NodeId> partners = without(group.final_nodes(), id);
   const bool cramped = std::ranges::count(group.cramped, id) > 0;
+  const std::string on = "on " + node.name;
   if (node.presence == Presence::kServing && !cramped) {
+    if (!picture.is_verified(group, id) && picture.has_source(group)) {
+      return Deficit{kRebuilding, on + " are being compared with its partners' after a restart"};
+    }
     if (!picture.is_verified(group, id)) {
-      return fmt::format(
-          picture.has_source(group)
-              ? fmt::runtime("on {} are being compared with its partners' after a restart")
-              : fmt::runtime("on {} may be old, and its partners are down: start "
-                             "them, wait for the repair delay, or `millpond node remove --force` "
-                             "those that are lost"),
-          node.name);
+      return Deficit{kAbsent, on + " may be old, and its partners are down"};
     }
     // Not with one that is joining, which may be taking its place.
     const auto& present = group.record.nodes();
     if (!picture.shares_domain(id, without({present.begin(), present.end()}, id))) return {};
-    return fmt::format(
-        "on {} share a failure domain with a partner: they move when another has room", node.name);
+    return Deficit{kHomeless,
+                   on + " share a failure domain with a partner: they move when another has room"};
   }
-  const char* const absence = node.presence == Presence::kAway ? "are out of reach" : "are lost";
-  const std::string lost =
-      fmt::format("on {} {}", node.name, cramped ? "are missing, with no room there" : absence);
-  if (!picture.has_survivor(group)) return lost + ", and wait for a partner to return";
-  if (std::ranges::count(group.record.leaving(), id) > 0) return lost + ", and are being rebuilt";
+  const bool is_away = node.presence == Presence::kAway;
+  const char* const absence = is_away ? " are out of reach" : " are lost";
+  const std::string lost = on + (cramped ? " are missing, with no room there" : absence);
+  if (!picture.has_survivor(group)) {
+    return Deficit{kAbsent, lost + ", and wait for a partner to return"};
+  }
+  const Deficit rebuilding{kRebuilding, lost + ", and are being rebuilt"};
+  if (std::ranges::count(group.record.leaving(), id) > 0) return rebuilding;
   if (picture.is_extra(group, id)) return {};
+  if (is_away && node.is_excused) {
+    return Deficit{kMaintenance,
+                   fmt::format("in {} are out of reach for maintenance", node.domain)};
+  }
   if (!moves_in_parts && picture.find_home(partners, group.bytes) == nullptr) {
-    return fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners));
+    return Deficit{
+        is_away ? kAbsent : kHomeless,
+        fmt::format("{}, and cannot be rebuilt, since {}", lost, picture.why_homeless(partners))};
   }
-  if (node.presence == Presence::kAway && node.is_excused) {
-    return fmt::format(
-        "in {} are out of reach for maintenance: they are rebuilt once its time is up",
-        node.domain);
-  }
-  return lost + (node.presence == Presence::kAway
-                     ? ": bring it back, or they are rebuilt after the repair delay"
-                     : ", and are being rebuilt");
+  return is_away ? Deficit{kAbsent, lost + ", and are rebuilt after the repair delay"} : rebuilding;
 }
 
 uint64_t flawed_bytes(const Reports& reports, NodeId node, const GroupState& group) {
@@ -110,7 +111,8 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
   const Picture picture(view, reports);
   const std::set<GroupId> in_parts = moved_in_parts(picture);
   Assessment assessment;
-  std::map<std::string, uint64_t> bytes_by_trouble;
+  using enum Deficit::Kind;
+  std::map<Deficit, uint64_t> bytes_by_trouble;
   for (const GroupState& group : picture.groups) {
     const auto& members = group.record.nodes();
     if (std::ranges::none_of(members, [&](NodeId id) { return picture.node(id).readable; }) &&
@@ -118,38 +120,39 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
       assessment.available = false;
     }
     if (picture.is_orphaned(group)) {
-      bytes_by_trouble
-          ["were all on nodes that have been wiped or removed: bring one back with its "
-           "pool, or delete the disks that `millpond check` names and run it again"] +=
+      bytes_by_trouble[{kOrphaned, "were all on nodes that have been wiped or removed"}] +=
           group.bytes * members.size();
       continue;
     }
     for (const NodeId id : picture.returned(group)) {
-      bytes_by_trouble[fmt::format(
-          "may lack data that {} has brought back, and are being compared with it",
-          picture.node(id).name)] += group.bytes;
+      const std::string text =
+          fmt::format("may lack data that {} has brought back, and are being compared with it",
+                      picture.node(id).name);
+      bytes_by_trouble[{kRebuilding, text}] += group.bytes;
     }
     for (const NodeId id : members) {
-      const std::string trouble =
-          trouble_with(picture, group, id, in_parts.contains(group.record.id()));
-      if (!trouble.empty()) bytes_by_trouble[trouble] += group.bytes - group.copied_for(id);
-      if (const uint64_t bytes = trouble.empty() ? flawed_bytes(reports, id, group) : 0) {
-        bytes_by_trouble[fmt::format(
-            "on {} have bad blocks, and are mended once a good copy can be read: see to the nodes "
-            "and drives that are down or give errors, and put back any log that is missing",
-            picture.node(id).name)] += bytes;
+      if (const auto trouble =
+              trouble_with(picture, group, id, in_parts.contains(group.record.id()))) {
+        bytes_by_trouble[*trouble] += group.bytes - group.copied_for(id);
+      } else if (const uint64_t bytes = flawed_bytes(reports, id, group)) {
+        const std::string text =
+            fmt::format("on {} have bad blocks, and are mended once a good copy can be read",
+                        picture.node(id).name);
+        bytes_by_trouble[{kBadBlocks, text}] += bytes;
       }
     }
   }
   for (const auto& [trouble, bytes] : bytes_by_trouble) {
     assessment.degraded_bytes += bytes;
-    assessment.problems.push_back(
-        (bytes == 0 ? "groups with no known data " : human_size(bytes) + " of copies ") + trouble);
+    const std::string amount =
+        bytes == 0 ? "groups with no known data " : human_size(bytes) + " of copies ";
+    assessment.problems.push_back({trouble.kind, amount + trouble.text});
   }
   if (picture.groups.empty()) {
     assessment.problems.push_back(
-        fmt::format("the pool has no groups yet: it needs {} nodes in different failure domains",
-                    view.copies()));
+        {kHomeless,
+         fmt::format("the pool has no groups yet: it needs {} nodes in different failure domains",
+                     view.copies())});
   }
   assessment.whole = assessment.problems.empty();
   if (assessment.whole) assessment.shortfalls = shortfalls_in(without_third_copies(picture));

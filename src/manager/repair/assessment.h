@@ -17,11 +17,27 @@ using Reports = std::map<NodeId, pb::PoolReport>;
 // Bytes of each pool.
 using Promised = std::map<NodeId, uint64_t>;
 
+struct Deficit {
+  enum class Kind : uint8_t {
+    kMaintenance,
+    kAbsent,
+    kRebuilding,
+    kHomeless,
+    kBadBlocks,
+    kOrphaned
+  };
+
+  Kind kind;
+  std::string text;  // what is wrong and what comes next, in a sentence or two
+
+  auto operator<=>(const Deficit&) const = default;
+};
+
 struct Assessment {
-  bool whole = true;                  // every group has all its copies, and there are groups
-  bool available = true;              // every group that holds data has a copy within reach
-  uint64_t degraded_bytes = 0;        // of the copies that are missing, away or not yet compared
-  std::vector<std::string> problems;  // what is wrong and what to do, a sentence or two each
+  bool whole = true;            // every group has all its copies, and there are groups
+  bool available = true;        // every group that holds data has a copy within reach
+  uint64_t degraded_bytes = 0;  // of the copies that are missing, away or not yet compared
+  std::vector<Deficit> problems;
   // While it is whole: see shortfalls.h.
   std::map<NodeId, uint64_t> shortfalls;
   bool splitting = false;  // groups that are too large may be their cause, and are being split

@@ -218,6 +218,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
     erasures_.describe(status);
   };
   status_.complete = std::bind_front(&Manager::complete, this);
+  peers_.self().copies = options.copies;
   context_.has_bucket = options.has_bucket;
   if (!options.was_founded && options.note_founded)
     tasks_.spawn(once_founded(options.note_founded));
@@ -237,6 +238,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, sweeps));
+  tasks_.spawn(status_.forecast().keep_history(sweeps));
   tasks_.spawn(cleaner_.run());
   tasks_.spawn(librarian_.run(std::bind_front(&WatchedStore::lately, &store_)));
   for (const auto& service : options.services) tasks_.spawn(service(service_parts_));
@@ -341,14 +343,16 @@ void Manager::complete(pb::ClusterStatus& status) {
     }
   });
   if (foreigner_heard_ > env_.now() - kReconnection) {
-    add(status, pb::Problem::WARNING, "nodes or hosts of another cluster are refused",
+    add(status, "foreign-cluster", pb::Problem::WARNING,
+        "nodes or hosts of another cluster are refused",
         "etcd was empty when a manager started, or is not the one that they used",
         "correct the managers' addresses for etcd, put its data back, or empty it again and run "
         "`millpond metadata recover`");
   }
   for (const pb::Node& node : roster_.records().nodes) {
     if (liveness_.node_up(node.boot()) || !outreach_.spares(node.id())) continue;
-    add(status, pb::Problem::WARNING, fmt::format("node {} reaches no manager", node.name()),
+    add(status, "link-cut", pb::Problem::WARNING,
+        fmt::format("node {} reaches no manager", node.name()),
         "hosts find it sound, so it is rebuilt only after an hour",
         "check the network between it and the managers, or stop it");
   }
@@ -403,6 +407,7 @@ Task<pb::PulseReply> Manager::answer_pulse(pb::Pulse pulse) {
     reply.set_level(cluster::kOwnLevel);
     reply.set_repair_trouble(peers_.self().repair_trouble);
     reply.set_key_trouble(peers_.self().key_trouble);
+    reply.set_copies(peers_.self().copies);
     reply.set_master(peers_.self().master);
     for (const std::string& member : peers_.self().full_etcd_members) {
       reply.add_full_etcd_members(member);

@@ -137,7 +137,7 @@ void Lags::describe(pb::ClusterStatus& status) const {
   const auto warn = [&](const pb::LagStatus& lags, std::string_view what, const char* action) {
     if (lags.late_disks() == 0) return;
     const pb::DiskLag& worst = lags.worst(0);
-    add(status, pb::Problem::WARNING,
+    add(status, "backup-failing", pb::Problem::WARNING,
         fmt::format("{} is late for {}", what, disks_text(lags.late_disks(), worst.name())),
         fmt::format("the lag of {} is {}", worst.name(), seconds_text(worst.lag_seconds())),
         action);
@@ -150,12 +150,13 @@ void Lags::describe(pb::ClusterStatus& status) const {
   for (const auto& [tenant, following] : followings_) {
     if (following.trouble().empty()) continue;
     const std::string who = tenant == meta::kLaterTenants ? "new tenants" : "tenant " + tenant;
-    add(status, pb::Problem::WARNING, who + " cannot follow the bucket", following.trouble(),
-        "mend that; it is tried again by itself");
+    add(status, "backup-failing", pb::Problem::WARNING, who + " cannot follow the bucket",
+        following.trouble(), "mend that; it is tried again by itself");
   }
   if (expiry_trouble_.empty()) return;
-  add(status, pb::Problem::WARNING, "the room of expired restore points is not freed",
-      expiry_trouble_, "mend that; it is tried again every hour");
+  add(status, "backup-failing", pb::Problem::WARNING,
+      "the room of expired restore points is not freed", expiry_trouble_,
+      "mend that; it is tried again every hour");
 }
 
 }  // namespace millpond::manager

@@ -86,26 +86,27 @@ void Timetable::describe(pb::ClusterStatus& status) const {
     const std::string name = meta::full_name_of(schedule.settings());
     if (is_overdue) {
       const auto progress = progress_.find(id_of(schedule.settings()));
-      add(status, pb::Problem::WARNING,
+      add(status, "schedule-failing", pb::Problem::WARNING,
           fmt::format("schedule {} is {} late", name, seconds_text(delay)),
           progress == progress_.end() ? "" : progress->second.trouble,
           "check the managers' clocks, and read their logs");
     } else if (run.failures().empty()) {
-      add(status, pb::Problem::WARNING,
+      add(status, "guest-not-frozen", pb::Problem::WARNING,
           fmt::format("schedule {} could not freeze the guest of {}", name,
                       disks_text(run.unfrozen_disks(), run.unfrozen().name())),
           run.unfrozen().error(),
           "run QEMU's guest agent there. The snapshots were taken, as a power cut would leave "
           "them");
     } else {
-      add(status, pb::Problem::WARNING,
+      add(status, "schedule-failing", pb::Problem::WARNING,
           fmt::format("schedule {} fails for {}", name,
                       disks_text(run.failed_disks(), run.failures(0).name())),
           run.failures(0).error(), "mend that; it is tried again by itself");
     }
   }
   if (troubled > kMostSchedulesWarnedOf) {
-    add(status, pb::Problem::WARNING, fmt::format("{} schedules fail or are late", troubled), "",
+    add(status, "schedule-failing", pb::Problem::WARNING,
+        fmt::format("{} schedules fail or are late", troubled), "",
         "`millpond schedule ls` shows them all");
   }
   lags_.describe(status);

@@ -1,9 +1,6 @@
 // Filling etcd from the nodes' copy of the metadata. Call it as the commands of methods.h.
 #pragma once
 
-#include <algorithm>
-#include <string_view>
-
 #include "protocol/admin/admin.pb.h"
 #include "protocol/admin/recovery.pb.h"
 #include "runtime/rpc/method.h"
@@ -16,12 +13,5 @@ inline constexpr rpc::Method<pb::RecoverRequest, pb::RecoverReply> kRecover{0x0b
 inline constexpr rpc::Method<pb::BackupRecords, pb::AdminDone> kOfferBackup{0x0b11};
 // Members of etcd keep asking each manager whether a recovery waits for an empty etcd.
 inline constexpr rpc::Method<pb::FreshStart, pb::FreshStart> kFreshStart{0x0b12};
-
-inline constexpr std::string_view kRecoveryRemedy =
-    "start the nodes, and run `millpond metadata recover`";
-
-inline bool awaits_recovery(const pb::ClusterStatus& status) {
-  return std::ranges::count(status.problems(), kRecoveryRemedy, &pb::Problem::action) != 0;
-}
 
 }  // namespace millpond::admin

@@ -238,6 +238,10 @@ std::optional<uint64_t> Cleaner::stored_bytes(const pb::Layer& layer) const {
   return state_->stock.totals_of(layer).bytes;
 }
 
+Task<std::optional<Contents>> Cleaner::contents() const {
+  return count_contents(state_->env, state_->taker.census(), state_->stock, state_->images);
+}
+
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
   MapReport report;
   co_await check_maps(std::move(suspects), scope, report);

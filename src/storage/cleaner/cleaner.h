@@ -14,6 +14,7 @@
 #include "protocol/meta/client.h"
 #include "protocol/pool/lost_sectors.h"
 #include "runtime/rpc/network.h"
+#include "storage/cleaner/contents.h"
 #include "storage/cleaner/image_layout.h"
 #include "storage/cleaner/surplus.h"
 
@@ -101,6 +102,10 @@ class Cleaner {
   // What the pool holds of a layer, and of those that it has absorbed: one copy, as stored, with
   // its garbage. Nothing until the pool has been listed.
   std::optional<uint64_t> stored_bytes(const pb::Layer& layer) const;
+
+  // As of the last round. It looks at every layer, and lets other tasks run meanwhile. Nothing
+  // until the pool has been listed.
+  Task<std::optional<Contents>> contents() const;
 
   // Reads the map of every layer in use, and looks for every segment that one names.
   Task<MapReport> check_maps(Suspects suspects = {}, Scope scope = Scope::kAll);

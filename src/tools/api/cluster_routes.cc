@@ -1,9 +1,8 @@
 // The index, and the cluster as a whole.
-#include <absl/strings/ascii.h>
-
 #include "protocol/admin/credentials.h"
 #include "tools/api/backup_routes.h"
 #include "tools/api/call.h"
+#include "tools/monitor/activity_json.h"
 
 namespace millpond::api {
 namespace {
@@ -34,15 +33,10 @@ Task<Json> get_cluster(Call& call) {
 
 Task<Json> get_status(Call& call) {
   const pb::ClusterStatus status = co_await call.cluster.recent_status();
-  Json problems = Json::array();
-  for (const pb::Problem& each : status.problems()) {
-    problems.push_back(
-        {{"severity", absl::AsciiStrToLower(pb::Problem::Severity_Name(each.severity()))},
-         {"what", each.what()},
-         {"why", each.why()},
-         {"action", each.action()}});
-  }
-  co_return Json{{"health", status.health()}, {"problems", problems}};
+  co_return Json{{"health", status.health()},
+                 {"maintenance", status.maintenance()},
+                 {"problems", monitor::problems_json(status)},
+                 {"capacity", monitor::capacity_json(status)}};
 }
 
 Task<Json> ask_allowance(Call& call, pb::AllowRequest request) {

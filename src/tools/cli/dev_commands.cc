@@ -1,4 +1,4 @@
-#include "protocol/admin/recovery.h"
+#include "protocol/admin/problems.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/progress.h"
@@ -26,7 +26,7 @@ void up(Context& context, const std::string& dir, const dev::Layout& layout) {
   if (status.health() != "ok") print_problems(stderr, status);
   const bool serves = status.health() == "ok" || status.health() == "degraded";
   // That is how such a cluster is started for its recovery.
-  if (!serves && !admin::awaits_recovery(status)) {
+  if (!serves && !admin::has_problem(status, "metadata-lost")) {
     throw Error(Code::kUnavailable, "every process runs, but the cluster does not serve");
   }
   if (context.json) return print_json({{"config", file}, {"health", status.health()}});

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/admin/problems.h"
 #include "runtime/base/wording.h"
 #include "tools/monitor/activity_json.h"
 
@@ -114,6 +115,32 @@ void add_maintenance(Table& table, const pb::ClusterStatus& status) {
   }
 }
 
+std::string outlook_text(const pb::Capacity& capacity) {
+  if (!capacity.has_growth_bytes_per_day()) return "not known before four whole days of data";
+  if (capacity.growth_bytes_per_day() < 1) return "never, since the data is not growing";
+  if (!capacity.has_days_left()) return "not known while too few nodes take writes";
+  return fmt::format("in {}, at {} more a day",
+                     count_text(static_cast<uint64_t>(capacity.days_left()), "day"),
+                     human_size(static_cast<uint64_t>(capacity.growth_bytes_per_day())));
+}
+
+void add_capacity(Table& table, const pb::Capacity& capacity) {
+  if (!capacity.has_provisioned_bytes()) return;
+  table.add({"Disks", human_size(capacity.provisioned_bytes()) + " provisioned"});
+  if (!capacity.has_contents()) return;
+  const pb::Contents& contents = capacity.contents();
+  const std::string ratio =
+      contents.has_compression_ratio()
+          ? fmt::format("; compressed {:.2f} to 1", contents.compression_ratio())
+          : "";
+  table.add({"One copy",
+             fmt::format("{} images, {} desktops, {} snapshots, {} garbage{}",
+                         human_size(contents.image_bytes()), human_size(contents.desktop_bytes()),
+                         human_size(contents.snapshot_bytes()),
+                         human_size(contents.garbage_bytes()), ratio)});
+  table.add({"Full", outlook_text(capacity)});
+}
+
 void add_images(Table& table, const pb::ClusterStatus& status) {
   if (status.images().empty()) return;
   const auto has_third = [](const pb::ImageStatus& image) { return image.copies() >= 3; };
@@ -189,6 +216,7 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
     table.add({"Encryption", "old data is yet to be wiped from the free space of " +
                                  count_text(status.unwiped_nodes(), "node")});
   }
+  add_capacity(table, status.capacity());
   add_images(table, status);
   add_lags(table, "Backups", status.backup());
   add_verification(table, status);
@@ -215,6 +243,7 @@ void print_problems(std::FILE* to, const pb::ClusterStatus& status) {
     fmt::print(to, "{}: {}\n", monitor::severity_text(problem), problem.what());
     if (!problem.why().empty()) fmt::print(to, "  why: {}\n", problem.why());
     if (!problem.action().empty()) fmt::print(to, "  do:  {}\n", problem.action());
+    if (!problem.code().empty()) fmt::print(to, "  see: {}\n", admin::runbook_link(problem));
   }
 }
 
@@ -242,11 +271,13 @@ void print_hosts(const pb::ClusterStatus& status) {
 
 Json status_json(const pb::ClusterStatus& status) {
   Json json = {{"health", status.health()},
+               {"maintenance", status.maintenance()},
                {"problems", monitor::problems_json(status)},
                {"copies", status.copies()},
                {"log", space_json(status.log())},
                {"pool", space_json(status.pool())},
                {"kept_back_bytes", status.kept_back_bytes()},
+               {"capacity", monitor::capacity_json(status)},
                {"totals",
                 {{"written_bytes", status.written_bytes()},
                  {"destaged_bytes", status.destaged_bytes()},

@@ -3,7 +3,7 @@
 #include "host/disk/budget.h"
 #include "manager/etcd/roll_call.h"
 #include "protocol/admin/client.h"
-#include "protocol/admin/recovery.h"
+#include "protocol/admin/problems.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/files.h"
 #include "runtime/os/heap.h"
@@ -56,7 +56,7 @@ class Watch {
     const Time deadline = network.env().now() + kReadyWithin;
     while (network.env().now() < deadline) {
       co_await refresh(network);
-      if (admin::awaits_recovery(status_)) co_return;
+      if (admin::has_problem(status_, "metadata-lost")) co_return;
       if (is_whole() || (status_.health() == "degraded" && !can_be_ok)) break;
       co_await network.env().sleep(kPollInterval);
     }
@@ -121,9 +121,7 @@ class Watch {
 
   // A node with several drives runs on without it.
   bool has_failed(const node::DriveOptions& drive) const {
-    return std::ranges::any_of(status_.problems(), [&](const pb::Problem& problem) {
-      return problem.why().starts_with(drive.pool_path + ":");
-    });
+    return std::ranges::count(status_.problems(), drive.pool_path, &pb::Problem::drive) != 0;
   }
 
   bool is_listed_as_up(const Process& process) const {
@@ -166,7 +164,7 @@ class Watch {
     for (const std::string& address : process.addresses) {
       while (!co_await attempt(env.connect(address))) co_await env.sleep(kPollInterval);
     }
-    while (!is_listed_as_up(process) && !admin::awaits_recovery(status_)) {
+    while (!is_listed_as_up(process) && !admin::has_problem(status_, "metadata-lost")) {
       co_await refresh(network);
       if (!is_listed_as_up(process)) co_await env.sleep(kPollInterval);
     }

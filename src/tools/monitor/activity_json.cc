@@ -4,12 +4,16 @@
 
 #include <cmath>
 
+#include "protocol/admin/problems.h"
+
 namespace millpond::monitor {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
 double rounded(double value) { return std::round(value * 1000) / 1000; }
+
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json json_of(const Flow& flow) {
   return {{"per_second", rounded(flow.requests)},
@@ -78,7 +82,11 @@ Json json_of(const pb::Problem& problem) {
   return {{"severity", severity_text(problem)},
           {"what", problem.what()},
           {"why", problem.why()},
-          {"action", problem.action()}};
+          {"action", problem.action()},
+          {"code", text_or_null(problem.code())},
+          {"cause", text_or_null(problem.cause())},
+          {"planned", problem.planned()},
+          {"runbook", text_or_null(admin::runbook_link(problem))}};
 }
 
 Json list_of(const auto& items) {
@@ -95,6 +103,25 @@ std::string severity_text(const pb::Problem& problem) {
 
 Json images_json(const pb::ClusterStatus& status) { return list_of(status.images()); }
 
+Json capacity_json(const pb::ClusterStatus& status) {
+  const pb::Capacity& capacity = status.capacity();
+  const pb::Contents& contents = capacity.contents();
+  const auto if_known = [](bool is_known, auto value) { return is_known ? Json(value) : Json(); };
+  const auto part = [&](uint64_t bytes) { return if_known(capacity.has_contents(), bytes); };
+  const bool fills = capacity.has_days_left() && std::isfinite(capacity.days_left());
+  return {{"provisioned_bytes",
+           if_known(capacity.has_provisioned_bytes(), capacity.provisioned_bytes())},
+          {"image_bytes", part(contents.image_bytes())},
+          {"desktop_bytes", part(contents.desktop_bytes())},
+          {"snapshot_bytes", part(contents.snapshot_bytes())},
+          {"garbage_bytes", part(contents.garbage_bytes())},
+          {"compression_ratio",
+           if_known(contents.has_compression_ratio(), rounded(contents.compression_ratio()))},
+          {"growth_bytes_per_day", if_known(capacity.has_growth_bytes_per_day(),
+                                            std::llround(capacity.growth_bytes_per_day()))},
+          {"days_left", if_known(fills, rounded(capacity.days_left()))}};
+}
+
 Json problems_json(const pb::ClusterStatus& status) { return list_of(status.problems()); }
 
 Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
@@ -107,6 +134,7 @@ Json activity_json(const pb::ClusterStatus& status, const Activity& activity) {
           {"destaged_bytes_per_second", std::llround(activity.destaged_bytes)},
           {"log", json_of(activity.log)},
           {"pool", json_of(activity.pool)},
+          {"capacity", capacity_json(status)},
           {"degraded_bytes", status.degraded_bytes()},
           {"repaired_bytes_per_second", std::llround(activity.repaired_bytes)},
           {"attached_disks", activity.attached_disks},

@@ -12,6 +12,7 @@ namespace millpond::monitor {
 std::string severity_text(const pb::Problem& problem);
 
 nlohmann::ordered_json images_json(const pb::ClusterStatus& status);
+nlohmann::ordered_json capacity_json(const pb::ClusterStatus& status);
 nlohmann::ordered_json problems_json(const pb::ClusterStatus& status);
 nlohmann::ordered_json activity_json(const pb::ClusterStatus& status, const Activity& activity);
 

@@ -30,6 +30,8 @@ double value_of(const Message& message, const FieldDescriptor& field) {
       return fields.GetString(message, &field).empty() ? 0 : 1;
     case FieldDescriptor::CPPTYPE_UINT32:
       return fields.GetUInt32(message, &field);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return fields.GetDouble(message, &field);
     default:
       return static_cast<double>(fields.GetUInt64(message, &field));
   }
@@ -73,6 +75,9 @@ void Metrics::add_field(const std::string& prefix, const Message& message,
       absl::ConsumeSuffix(&stem, "_microseconds") && marks.HasExtension(pb::gauge)) {
     add_gauge(absl::StrCat(stem, "_seconds"), marks.GetExtension(pb::gauge),
               value_of(message, field) / 1e6, labels);
+  } else if (absl::ConsumeSuffix(&stem, "_days_left")) {
+    add_gauge(absl::StrCat(stem, "_left_seconds"), marks.GetExtension(pb::gauge),
+              value_of(message, field) * in_seconds(24h), labels);
   } else if (marks.HasExtension(pb::gauge)) {
     add_gauge(name, marks.GetExtension(pb::gauge), value_of(message, field), labels);
   } else if (marks.HasExtension(pb::counter)) {

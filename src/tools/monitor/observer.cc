@@ -1,5 +1,6 @@
 #include "tools/monitor/observer.h"
 
+#include "protocol/admin/problems.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/meta/tenants.h"
 
@@ -22,11 +23,9 @@ void keep_disks_of(const std::string& tenant, pb::Figures& figures) {
 void report_outage(pb::ClusterStatus& status, const Error& error) {
   status.set_health("unavailable");
   status.clear_problems();
-  pb::Problem& problem = *status.add_problems();
-  problem.set_severity(pb::Problem::UNAVAILABLE);
-  problem.set_what("no manager answers");
-  problem.set_why(error.what());
-  problem.set_action("start a manager; attached disks carry on until the log is full");
+  status.clear_maintenance();
+  admin::add(status, "no-manager", pb::Problem::UNAVAILABLE, "no manager answers", error.what(),
+             "start a manager; attached disks carry on until the log is full");
 }
 
 Task<Observer::View> Observer::look(Duration memory, std::vector<std::string> chosen_disks) {

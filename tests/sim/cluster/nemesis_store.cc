@@ -1,6 +1,7 @@
 // Faults that cost etcd its data. The operator's only remedy is `metadata recover`.
 #include <spdlog/spdlog.h>
 
+#include "protocol/admin/problems.h"
 #include "protocol/admin/recovery.h"
 #include "sim/cluster/nemesis.h"
 
@@ -54,7 +55,7 @@ Task<> Nemesis::recover_when_told() {
   for (;; co_await stage_.env.sleep(500ms)) {
     const auto status =
         co_await attempt(stage_.admin.call(admin::kStatus, admin::health_request()));
-    if (!status || !admin::awaits_recovery(*status)) continue;
+    if (!status || !admin::has_problem(*status, "metadata-lost")) continue;
     pb::RecoverRequest request;
     request.set_id(stage_.env.random() | 1);
     const auto reply = co_await attempt(stage_.admin.call(admin::kRecover, request));

@@ -1,4 +1,5 @@
 // `metadata recover`, after etcd has been emptied.
+#include "protocol/admin/problems.h"
 #include "protocol/admin/recovery.h"
 
 #include <gmock/gmock.h>
@@ -58,8 +59,9 @@ TEST_P(LostMetadata, ComesBackWithEveryWriteSnapshotAndCloneThoughANodeIsLostToo
   client->write(0, 4);
   lose_etcd_and({first});
   wipe(*first);
-  ASSERT_TRUE(eventually(
-      [&] { return admin::awaits_recovery(command(admin::kStatus, admin::health_request())); }));
+  ASSERT_TRUE(eventually([&] {
+    return admin::has_problem(command(admin::kStatus, admin::health_request()), "metadata-lost");
+  }));
 
   EXPECT_THAT(recover().unheard(), ElementsAre(first->name()));
   EXPECT_THAT(snapshots(), ElementsAre("z", "a", "m"));
@@ -214,7 +216,8 @@ TEST_P(LostMetadata, AwaitsARecoveryThatWasCutShortBeforeItErasedAnything) {
   put.set_value(meta::encode_value(1, begun));
   cluster.store().commit_now(commit);
   world.run_for(5s);
-  ASSERT_TRUE(admin::awaits_recovery(command(admin::kStatus, admin::health_request())));
+  ASSERT_TRUE(
+      admin::has_problem(command(admin::kStatus, admin::health_request()), "metadata-lost"));
   recover();
   snapshot("d@s");
   EXPECT_EQ(open(1, "d@s")->read(0), 1);
@@ -244,7 +247,8 @@ TEST_P(LostMetadata, IsNotServedFromARecoveryThatWasCutShort) {
 
   restart(only_manager, [&] { cluster.store().put_back(unfinished); });
   world.run_for(1s);
-  EXPECT_TRUE(admin::awaits_recovery(command(admin::kStatus, admin::health_request())));
+  EXPECT_TRUE(
+      admin::has_problem(command(admin::kStatus, admin::health_request()), "metadata-lost"));
   recover();
   EXPECT_EQ(open(0)->read(0), 1);
 }

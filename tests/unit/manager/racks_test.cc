@@ -13,7 +13,9 @@ TEST_F(Racks, WithOneLeftHealthSaysThatWritesAreWaiting) {
   world.run_for(3s);
   const pb::ClusterStatus status = ask(admin::kStatus);
   EXPECT_EQ(status.health(), "unavailable");
-  EXPECT_EQ(status.problems(0).what(), "writes are waiting");
+  EXPECT_EQ(status.problems(0).what(), "node n2 is down");
+  EXPECT_EQ(status.problems(1).what(), "writes are waiting");
+  EXPECT_EQ(status.problems(1).cause(), "node-down");
 }
 
 }  // namespace

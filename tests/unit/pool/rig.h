@@ -165,10 +165,15 @@ class Rig {
   const pb::NodeView* node_view(const Node& node) const { return directory.node(node.id); }
   uint64_t used_bytes(const Node& node) { return reports[node.id].used_bytes(); }
   repair::Assessment assess() const { return repair::assess(directory.view(), reports); }
+  std::vector<std::string> troubles() const {
+    std::vector<std::string> texts;
+    for (const repair::Deficit& each : assess().problems) texts.push_back(each.text);
+    return texts;
+  }
   void wait_until(const std::function<bool()>& done, Duration limit = 2min) {
     for (const Duration end = world.now() + limit; !done(); world.run_for(100ms)) {
       if (world.now() > end) {
-        throw sim::Failure("timed out with " + testing::PrintToString(assess().problems));
+        throw sim::Failure("timed out with " + testing::PrintToString(troubles()));
       }
     }
   }

@@ -108,7 +108,7 @@ TEST_F(BadCopies, TheyCountAsMissingUntilTheyAreMended) {
   world.wires().cut_one_way(nodes[0].process, nodes[1].process);
   hint(nodes[0], written);
   world.run_for(1s);
-  EXPECT_THAT(assess().problems, Contains(HasSubstr("on node0 have bad blocks")));
+  EXPECT_THAT(troubles(), Contains(HasSubstr("on node0 have bad blocks")));
   world.wires().heal_all();
   wait_until_whole();
   expect_all_copies();

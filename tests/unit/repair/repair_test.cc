@@ -47,7 +47,7 @@ TEST_F(RepairTest, SaysWhyThereAreNoGroups) {
   add_node(16 * kMiB, "a");
   start_manager();
   world.run_for(2s);
-  EXPECT_THAT(assess().problems, Contains(HasSubstr("different failure domains")));
+  EXPECT_THAT(troubles(), Contains(HasSubstr("different failure domains")));
 }
 
 TEST_F(RepairTest, AllNodesRebuildALostOneAfterTheDelay) {
@@ -145,7 +145,7 @@ TEST_F(RepairTest, AnOldDiskDoesNotReplaceAPartnerThatIsDown) {
   nodes[1].process.kill();
   return_with(nodes[0], old);
   world.run_for(3 * repair_delay);
-  EXPECT_THAT(assess().problems, Contains(HasSubstr("node0 may be old")));
+  EXPECT_THAT(troubles(), Contains(HasSubstr("node0 may be old")));
   start(nodes[1]);
   wait_until_whole();
   expect_all_copies();
@@ -242,7 +242,7 @@ TEST_F(RepairTest, StaysDegradedAndServingWithoutRoom) {
   EXPECT_TRUE(assess().shortfalls.contains(nodes[0].id));
   nodes[0].process.kill();
   world.run_for(3 * repair_delay);
-  EXPECT_THAT(assess().problems, Contains(HasSubstr("no other node has room")));
+  EXPECT_THAT(troubles(), Contains(HasSubstr("no other node has room")));
   EXPECT_TRUE(assess().available);
   expect_reads();
   const Revision revision = store.revision();

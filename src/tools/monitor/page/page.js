@@ -198,15 +198,33 @@ function drawTenants(tenants) {
   });
 }
 
+const line = (label, text, className = "quiet") =>
+  el("p", "", el("span", "", label), el("span", className, text));
+
 function drawSpace(now) {
-  const line = (label, text, className = "quiet") =>
-    el("p", "", el("span", "", label), el("span", className, text));
   const used = (space) => `${size(space.used_bytes)} of ${size(space.capacity_bytes)}`;
   $("space").replaceChildren(
     line("Pool", used(now.pool)), bar("destage", now.pool),
     line("Log", used(now.log)), bar("fill", now.log),
     line("Short of a copy", size(now.degraded_bytes), now.degraded_bytes ? "degraded" : "quiet"),
     line("Repair", now.repaired_bytes_per_second ? speed(now.repaired_bytes_per_second) : "idle"));
+}
+
+function outlook({ days_left: days, growth_bytes_per_day: growth }) {
+  if (days !== null) return `in ${count(Math.floor(days), "day")}, at ${size(growth)} a day`;
+  return growth !== null && growth < 1 ? "never: not growing" : "not known yet";
+}
+
+function drawCapacity({ capacity }) {
+  const known = (value, format) => (value === null ? "–" : format(value));
+  $("capacity").replaceChildren(
+    line("Provisioned", known(capacity.provisioned_bytes, size)),
+    line("Images", known(capacity.image_bytes, size)),
+    line("Desktops", known(capacity.desktop_bytes, size)),
+    line("Snapshots", known(capacity.snapshot_bytes, size)),
+    line("Garbage", known(capacity.garbage_bytes, size)),
+    line("Compression", known(capacity.compression_ratio, (ratio) => `${ratio.toFixed(2)} to 1`)),
+    line("Full", outlook(capacity)));
 }
 
 function showHealth(text, className) {
@@ -223,12 +241,13 @@ function drawActivity(now) {
   $("members").textContent = `${nodesUp} of ${count(now.nodes.length, "node")} up · ` +
     `${hostsUp} of ${count(now.hosts.length, "host")} up · ` +
     `${count(now.attached_disks, "disk")} attached`;
-  $("problems").replaceChildren(...now.problems.map(({ severity, what, why, action }) =>
-    el("li", severity, el("b", "", what), " ",
-      el("span", "quiet", [why, action].filter(Boolean).join("; ")))));
+  $("problems").replaceChildren(...now.problems.map(({ severity, what, why, action, cause, runbook }) =>
+    el("li", cause ? `${severity} effect` : severity, el("b", "", what), " ",
+      el("span", "quiet", [why, action, runbook].filter(Boolean).join("; ")))));
   drawCharts(now);
   drawTables(now);
   drawSpace(now);
+  drawCapacity(now);
 }
 
 // The clone tree. Only what is open is in the document, a page of rows at a time.
