@@ -109,6 +109,7 @@ def commands(cluster: Cluster, options: argparse.Namespace) -> Results:
     disks = make_a_week(cluster, options.disks, WRITTEN_DISKS)
     time.sleep(3)
     yield "starting_the_program_ms", median_ms("--version")
+    yield "status_ms", median_ms("status")
     yield "snapshot_ls_ms", median_ms("snapshot", "ls", disks[0])
     yield "disk_info_ms", median_ms("disk", "info", disks[0])
     yield "snapshot_ls_of_the_image_ms", median_ms("snapshot", "ls", "golden")

@@ -20,3 +20,8 @@ The cleaner already keeps each layer's totals, so the split needs no map and no 
 | Chosen | The daily median at first, the lower of the two until day 22, and then the weekly one. Never less than the least of the last seven daily rises |
 
 No real site's history has been tried.
+
+## Its cost
+
+With 12,000 disks and 84,000 snapshots, as `bench/many_disks.py commands` makes them, eleven runs of `status` took 142 to 311 ms, median 252. On the same cluster while empty they took 140 to 295 ms, median 201.
+Only 112 of those layers had data, and the walk passes quickly over the others. A site whose layers all have data has not been timed. The walk yields every 1,000 layers, and rests 99 times as long as it took.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "host/appender/loss.h"
 #include "protocol/meta/lineage.h"
 
 namespace millpond::appender {
@@ -212,13 +211,14 @@ std::optional<History> judge(const pb::Disk& disk, int copies, const Testimonies
   Loss loss{.through = last < history.mark ? history.mark : 0, .reused = provable && released};
   if (!provable) loss.add(loss_of_witnesses(disk, copies, testimonies));
 
-  const Loss recorded = Loss::from_words(disk.loss());
+  const Loss recorded = Loss::of(disk);
   if ((recorded.logs || last < recorded.through) && loss == Loss{} && !is_complete) {
     return std::nullopt;
   }
   if (loss != Loss{} || !is_over(recorded, disk, last, testimonies)) loss.add(recorded);
   note_holders(disk, testimonies, history);
   history.loss = loss.words();
+  history.facts = loss;
   history.skipped = skipped_logs(disk, last, testimonies);
   history.is_doubtful = std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
     return !epoch.has_end() && may_have_rotted(epoch, last + 1, copies, testimonies);

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/appender/loss.h"
 #include "protocol/log/record.h"
 #include "protocol/meta/records.pb.h"
 
@@ -40,6 +41,7 @@ struct History {
   std::vector<std::bitset<8>> holders;
   // If not empty, why acknowledged records may be missing from it.
   std::string loss;
+  Loss facts;
   // The next record was in a torn batch, and no log can deny that it was acknowledged.
   bool is_doubtful = false;
   std::vector<pb::SkippedLog> skipped;

@@ -7,18 +7,18 @@
 #include <algorithm>
 #include <vector>
 
+#include "runtime/base/checksum.h"
+
 namespace millpond::appender {
 namespace {
 
-// These are stored. Any other reason ends with the number of a record.
+// A host of 0.8.4 stores and reads only words. Any other reason ends with the number of a record.
 constexpr std::string_view kLogsWords =
     "every log that may have held its last writes is damaged or gone";
 constexpr std::string_view kReusedWords =
     "it was attached when the metadata was backed up, and the logs have been reused";
 
-}  // namespace
-
-Loss Loss::from_words(std::string_view words) {
+Loss from_words(std::string_view words) {
   Loss loss;
   const std::vector<std::string> reasons =
       absl::StrSplit(std::string(words), "; ", absl::SkipEmpty());
@@ -30,6 +30,23 @@ Loss Loss::from_words(std::string_view words) {
               .reused = reason == kReusedWords});
   }
   return loss;
+}
+
+}  // namespace
+
+Loss Loss::of(const pb::Disk& disk) {
+  const pb::LossFacts& facts = disk.loss_facts();
+  if (facts.words() != checksum(bytes_in(disk.loss()))) return from_words(disk.loss());
+  return {.through = facts.through(), .logs = facts.logs(), .reused = facts.reused()};
+}
+
+void Loss::record_in(pb::Disk& disk, const std::string& words) const {
+  disk.set_loss(words);
+  pb::LossFacts& facts = *disk.mutable_loss_facts();
+  facts.set_through(through);
+  facts.set_logs(logs);
+  facts.set_reused(reused);
+  facts.set_words(checksum(bytes_in(words)));
 }
 
 std::string Loss::words() const {

@@ -1,11 +1,10 @@
-// Why a disk is down, in a form that says what must come back. Its record keeps it as words, which
-// every version writes and shows.
+// Why a disk is down, in a form that says what must come back.
 #pragma once
 
 #include <string>
-#include <string_view>
 
 #include "protocol/log/record.h"
+#include "protocol/meta/records.pb.h"
 
 namespace millpond::appender {
 
@@ -14,7 +13,9 @@ struct Loss {
   bool logs = false;    // no sound log could say where the records end
   bool reused = false;  // the logs may have released records that restored metadata needs
 
-  static Loss from_words(std::string_view words);
+  static Loss of(const pb::Disk& disk);
+  // With `words` for people, which begin with its own.
+  void record_in(pb::Disk& disk, const std::string& words) const;
   // Empty if nothing is lost.
   std::string words() const;
 

@@ -161,7 +161,7 @@ bool Destager::tail_is_full(log::Kind next) const {
 void Destager::check_map() const {
   constexpr Duration kLostAfter = 30s;
   if (missed_page_ && failure_ && context_.env.now() - failing_since_ > kLostAfter &&
-      means_lost(*failure_, Missing::kLost) && !pool::may_come_back(failure_->what())) {
+      means_lost(*failure_, Missing::kLost) && !pool::may_come_back(*failure_)) {
     throw Error(Code::kDamaged,
                 "disk {} has lost a page of its map: roll it back, reset it or remove it",
                 ownership_.record().name());

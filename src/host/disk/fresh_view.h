@@ -14,8 +14,7 @@ namespace millpond::disk {
 
 // A disk may have been flattened since a view was made, and its image's key then erased.
 inline bool may_pass(const Error& error) {
-  return error.code() == Code::kStale || error.code() == Code::kNoKey ||
-         pool::may_come_back(error.what());
+  return error.code() == Code::kStale || error.code() == Code::kNoKey || pool::may_come_back(error);
 }
 
 // Runs `use(view)` on `source.view()`, and again after `source.reload(view)` while that is stale.
@@ -28,18 +27,20 @@ std::invoke_result_t<Use, const LayerView&> with_fresh_view(Env& env, Source& so
   for (bool retried = false;;) {
     const std::shared_ptr<const LayerView> view = source.view();
     std::string missed;
+    bool is_awaited = false;
     try {
       co_return co_await use(*view);
     } catch (const Error& error) {
       if (!may_pass(error)) throw;
       missed = error.what();
+      is_awaited = pool::may_come_back(error);
       if (error.code() == Code::kNoKey && reloads_for[missed] == kMostReloads) throw;
     }
     probe("disk.stale_view");
     // A newer view usually cures it, at no cost. It does not if the chain is what is stale.
     if (source.view() != view && !std::exchange(retried, true)) continue;
     const int reloads = reloads_for[missed]++;
-    if (reloads == kMostReloads && !pool::may_come_back(missed)) {
+    if (reloads == kMostReloads && !is_awaited) {
       throw Error(Code::kDamaged, "data is missing: {}", missed);
     }
     if (reloads > 0) co_await env.sleep(std::min(reloads, 100) * 10ms);

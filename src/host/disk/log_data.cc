@@ -98,7 +98,7 @@ Task<> fetch_data(Context& context, Ownership& ownership, std::map<Seq, uint64_t
       // A takeover's commit moves records to an epoch that this fetch did not know of.
       if (ownership.revision() != asked_at) continue;
       co_await ownership.declare_loss(
-          fmt::format("no node can produce acknowledged write {}", first));
+          {.through = first}, fmt::format("no node can produce acknowledged write {}", first));
     }
     co_await context.env.sleep(kRereadPause);
   }

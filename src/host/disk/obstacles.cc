@@ -9,10 +9,9 @@ Task<> report_obstacle(Ownership& ownership, Error why) {
   if (!meta::obstacle_of(ownership.record()).empty()) co_return;
   probe("disk.obstacle_reported");
   const Ownership::Lock lock = co_await ownership.lock();
-  co_await ownership.commit(lock, meta::Urgency::kNormal,
-                            [&](pb::Disk& disk, meta::Transaction& /*transaction*/) {
-                              meta::set_obstacle(disk, why.what());
-                            });
+  co_await ownership.commit(
+      lock, meta::Urgency::kNormal,
+      [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { meta::set_obstacle(disk, why); });
 }
 
 Task<> require_no_obstacle(meta::Reader& reader, LayerId layer) {

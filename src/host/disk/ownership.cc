@@ -71,10 +71,11 @@ pb::Epoch Ownership::draft_epoch() {
   return make_epoch(term_, ++epochs_drafted_, context_.links.log_set());
 }
 
-Task<> Ownership::declare_loss(std::string what, std::string advice) {
+Task<> Ownership::declare_loss(appender::Loss loss, std::string what, std::string advice) {
   const Lock held = co_await lock();
-  co_await commit(held, meta::Urgency::kUrgent,
-                  [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { disk.set_loss(what); });
+  co_await commit(
+      held, meta::Urgency::kUrgent,
+      [&](pb::Disk& disk, meta::Transaction& /*transaction*/) { loss.record_in(disk, what); });
   probe("disk.loss");
   if (advice.empty()) {
     advice = fmt::format(

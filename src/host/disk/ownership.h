@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 
+#include "host/appender/loss.h"
 #include "host/disk/context.h"
 #include "protocol/keys/names.h"
 
@@ -45,7 +46,7 @@ class Ownership {
 
   // Commits that acknowledged writes are lost, ends the ownership and throws kDamaged, with
   // `advice` if the usual one will not do.
-  Task<> declare_loss(std::string what, std::string advice = {});
+  Task<> declare_loss(appender::Loss loss, std::string what, std::string advice = {});
 
   // The first reason stays. kUndecided means that the metadata may still name this host.
   void end(Error why);

@@ -69,6 +69,7 @@ void end_at_backup(const pb::Disk& disk, Recovered& recovered) {
 struct Decided {
   Recovered recovered;
   std::string loss;
+  appender::Loss facts;
   Time surveyed;
 };
 
@@ -76,14 +77,15 @@ struct Decided {
 Task<> report_silent_log(Context& context, Ownership& ownership, NodeId id) {
   const pb::NodeView* node = context.links.directory().node(id);
   if (node == nullptr) co_return;
-  const Error why(Code::kUnavailable, "{0} while {1} does not reach the log of node {2}: {3}",
-                  meta::kCannotOpen, context.host, node->node().name(),
-                  meta::start_or_skip({meta::machine_of(node->node())}));
+  const Error why(Code::kUnavailable,
+                  "it cannot open while {} does not reach the log of node {}: {}", context.host,
+                  node->node().name(), meta::start_or_skip({meta::machine_of(node->node())}));
   if (!ownership.record().loss().empty()) {
-    co_await ownership.declare_loss(ownership.record().loss(),
+    co_await ownership.declare_loss(appender::Loss::of(ownership.record()),
+                                    ownership.record().loss(),
                                     fmt::format("Besides, {}", why.what()));
   }
-  co_await attempt(report_obstacle(ownership, why));
+  co_await attempt(report_obstacle(ownership, why.because(Error::Reason::kLogAwaited)));
 }
 
 // Surveys until every record that is needed has been read. A source that stops answering drops out
@@ -122,7 +124,7 @@ Task<Decided> decide_history(Context& context, Ownership& ownership, const pb::D
       std::fill(
           recovered.holders.begin() + static_cast<ptrdiff_t>(recovered.mark - disk.destaged()),
           recovered.holders.end(), 0);
-      co_return {std::move(recovered), history.loss, surveyed};
+      co_return {std::move(recovered), history.loss, history.facts, surveyed};
     }
     probe("takeover.source_lost");
     for (const NodeId node : appender::members_of(disk)) {
@@ -150,7 +152,8 @@ Task<> stay_down(Context& context, Ownership& ownership, const Decided& decided,
       meta::lost_snapshots(context.meta, ownership.record(), decided.recovered.mark));
   const std::string_view trims = trims_ahead_text(ownership.record(), decided.recovered);
   co_await ownership.declare_loss(
-      fmt::format("{}{}{}", decided.loss, trims, snapshots.value_or("")), std::move(advice));
+      decided.facts, fmt::format("{}{}{}", decided.loss, trims, snapshots.value_or("")),
+      std::move(advice));
 }
 
 // Accepting a loss moves cuts back, so nothing but the disk itself may be left to read their
@@ -249,7 +252,10 @@ Task<Recovered> recover(Context& context, Ownership& ownership, bool accept_loss
     co_return co_await recover(context, ownership, false, era);
   }
   const Seq mark = decided.recovered.mark;
-  if (accept_loss && decided.loss.empty()) decided.loss = ownership.record().loss();
+  if (accept_loss && decided.loss.empty()) {
+    decided.loss = ownership.record().loss();
+    decided.facts = appender::Loss::of(ownership.record());
+  }
   if (!decided.loss.empty()) {
     if (!accept_loss) co_await stay_down(context, ownership, decided);
     co_await require_no_casualties(context, ownership, decided);
@@ -294,6 +300,7 @@ Task<> begin_first_epoch(Context& context, Ownership& ownership, const Recovered
     }
     *disk.add_epochs() = epoch;
     disk.clear_loss();
+    disk.clear_loss_facts();
     disk.clear_obstacle();
     meta::add_skipped_logs(disk, recovered.skipped);
     if (recovered.is_doubtful) {

@@ -4,7 +4,6 @@
 #include "protocol/meta/migration.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::host {
 namespace {
@@ -63,7 +62,7 @@ Task<> order_handover(rpc::Network& network, meta::Client meta, std::string host
   const std::string address = co_await address_of(meta, std::move(host));
   const Result<pb::Done> done =
       co_await attempt(network.peer(address).call(control::kHandOverVm, order, kDetachTimeout));
-  is_old = !done && std::string_view(done.error().what()).ends_with(rpc::kNotServed);
+  is_old = !done && done.error().reason() == Error::Reason::kNotServed;
   if (!is_old) unwrap(done);
 }
 

@@ -107,6 +107,7 @@ bool may_have_lost_writes(const pb::Disk& disk) {
 Task<> drop_partial_point(meta::Reader& reader, meta::Transaction& transaction, pb::Disk& disk) {
   co_await Discarding::discard(reader, transaction, disk);
   disk.clear_loss();
+  disk.clear_loss_facts();
   disk.clear_doubtful_term();
   disk.mutable_standby()->clear_receiving();
 }

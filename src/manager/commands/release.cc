@@ -53,8 +53,8 @@ Task<> hide(Context& context, meta::Reader& reader, meta::Transaction& transacti
 void refuse_if_waiting(Context& context, const pb::Disk& disk) {
   const std::string obstacle = meta::obstacle_of(disk);
   const pb::Host* owner = context.roster.host(disk.owner());
-  if (obstacle.starts_with(meta::kCannotOpen) && owner != nullptr &&
-      owner->session() == disk.owner_session() && !context.hosts.is_silent(disk.owner_session())) {
+  if (meta::awaits_log(disk) && owner != nullptr && owner->session() == disk.owner_session() &&
+      !context.hosts.is_silent(disk.owner_session())) {
     throw Error(Code::kBusy, "disk {} is waiting, since {}", disk.name(), obstacle);
   }
 }

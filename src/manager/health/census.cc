@@ -76,6 +76,7 @@ void Census::take(const pb::Entry& entry) {
   disk.first_key = !record_.owner().empty() && record_.tenant() == 0;
   disk.doubtful = record_.doubtful_term() != 0 && !meta::is_gone(record_);
   disk.trouble = disk.lost ? record_.loss() : meta::obstacle_of(record_);
+  disk.awaits_log = meta::awaits_log(record_);
   disk.users.clear();
   for (const pb::Attachment& each : record_.attachments()) {
     if (meta::is_in_use(record_, each)) disk.users.push_back(absl::HashOf(each.client().host()));
@@ -118,7 +119,7 @@ Census::Count Census::count() const {
     }
     if (disk.first_key) count.first_key.add(disk.name);
     if (disk.doubtful) count.doubtful.add(disk.name);
-    if (disk.trouble.starts_with(meta::kCannotOpen)) {
+    if (disk.awaits_log) {
       if (count.shut.add(disk.name)) count.wait = disk.trouble;
       for (const auto& [node, boot] : disk.logs) awaited.insert(node);
       continue;

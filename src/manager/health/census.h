@@ -58,6 +58,7 @@ class Census {
     absl::InlinedVector<size_t, 1> users;  // hashes of the names of the hosts where it is in use
     bool lost = false;
     bool doubtful = false;
+    bool awaits_log = false;
     bool first_key = false;
     std::string trouble;   // the loss, or else the obstacle
     uint64_t reading = 0;  // the last that found it

@@ -10,7 +10,6 @@
 #include "manager/membership/lapses.h"
 #include "manager/repair/assessment.h"
 #include "protocol/cluster/ailment.h"
-#include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/away.h"
 #include "runtime/base/timing.h"
@@ -201,10 +200,14 @@ void judge_kept_room(pb::ClusterStatus& status, const pb::ClusterView& view) {
 
 // Whether the drive only waits for something, which is no failure. Its own words say what to do.
 bool judge_waiting(pb::ClusterStatus& status, const pb::StoppedDrive& drive) {
-  for (const auto& [words, awaited] :
-       {std::pair(cluster::kBlankLogWords, "log"), std::pair(cluster::kBlankPoolWords, "pool"),
-        std::pair(cluster::kUnmountedWords, "file system")}) {
-    if (!drive.failure().contains(words)) continue;
+  using Drive = pb::StoppedDrive;
+  // A node of 0.8.4 tells it only in these words.
+  for (const auto& [kind, awaited, words] :
+       {std::tuple(Drive::LOG, "log", "is blank, and its pool has been in use"),
+        std::tuple(Drive::POOL, "pool", "is blank, and may not replace the former one"),
+        std::tuple(Drive::FILE_SYSTEM, "file system", "which is not mounted")}) {
+    const bool is_told = drive.awaited() != Drive::UNTOLD;
+    if (is_told ? drive.awaited() != kind : !drive.failure().contains(words)) continue;
     add(status, "drive-waiting", pb::Problem::WARNING,
         fmt::format("node {} is down: it waits for its {}", drive.name(), awaited), drive.failure(),
         fmt::format("put its {} back in place", awaited));

@@ -4,7 +4,6 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/usual_time.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::manager {
 namespace {
@@ -38,7 +37,7 @@ Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> metho
   if (state) state = std::unexpected(Error(Code::kNotFound, "another node has its address"));
   const Code code = state.error().code();
   if (code == Code::kInvalid && method.id == cluster::kAppendHistory.id &&
-      !std::string_view(state.error().what()).ends_with(rpc::kNotServed)) {
+      state.error().reason() != Error::Reason::kNotServed) {
     probe("history.fork");
     source_.on_fork("a node has other changes");
   }

@@ -12,7 +12,6 @@
 #include "node/role/ports.h"
 #include "node/role/succession.h"
 #include "node/role/witness.h"
-#include "protocol/cluster/blank_log.h"
 #include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
 #include "runtime/base/probe.h"
@@ -284,20 +283,22 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
   co_await run_all(env_, std::move(tasks));
 }
 
-void Drive::note_obstacle(std::string why) {
-  if (why != obstacle_) spdlog::warn("drive {} waits, since {}", options_.name, why);
-  obstacle_ = std::move(why);
+void Drive::note_obstacle(Error::Reason reason, const std::string& why) {
+  if (!obstacle_ || why != obstacle_->what())
+    spdlog::warn("drive {} waits, since {}", options_.name, why);
+  obstacle_ = Error(Code::kUnavailable, "{}", why).because(reason);
 }
 
 Task<bool> Drive::await_log(const Plan& plan) {
   if (options_.log_path == options_.pool_path) co_return true;
   const auto listen = [&] { return plan.listen(env_, options_.pool_address, 1); };
   const auto on_wait = [this] {
-    if (obstacle_.empty()) probe("node.waited_for_log");
-    note_obstacle(
-        fmt::format("its log {} {}: mount the log or put it back, or if it is gone for good run "
-                    "`millpond node replace {}`",
-                    options_.log_path, cluster::kBlankLogWords, options_.name));
+    if (!obstacle_) probe("node.waited_for_log");
+    note_obstacle(Error::Reason::kBlankLog,
+                  fmt::format("its log {} is blank, and its pool has been in use: mount the log or "
+                              "put it back, or if it is gone for good run "
+                              "`millpond node replace {}`",
+                              options_.log_path, options_.name));
   };
   const bool may_open =
       co_await outlast_blank_log({surroundings_.network, surroundings_.uplink.meta(), options_,
@@ -309,16 +310,16 @@ Task<bool> Drive::await_log(const Plan& plan) {
 // A blank file is not kept open meanwhile, so a late mount is found.
 Task<> Drive::await_mounts(const Plan& plan) {
   for (;;) {
-    std::string why = co_await obstacle_to_blank_pool(surroundings_, record_, plan.options);
+    const std::string why = co_await obstacle_to_blank_pool(surroundings_, record_, plan.options);
     if (!why.empty()) {
-      if (obstacle_.empty()) probe("node.waited_for_pool");
-      note_obstacle(std::move(why));
+      if (!obstacle_) probe("node.waited_for_pool");
+      note_obstacle(Error::Reason::kBlankPool, why);
       co_await env_.sleep(kBlankLogPause);
     } else if (co_await await_log(plan)) {
       break;
     }
   }
-  obstacle_.clear();
+  obstacle_.reset();
 }
 
 // The pool is opened first, because it holds the drive's id, and says what the log must keep.

@@ -40,7 +40,7 @@ class Drive {
   const pb::Node& record() const { return record_; }
   bool is_registered() const { return registered_; }
   // Why it waits for an operator before it opens, if it does.
-  const std::string& obstacle() const { return obstacle_; }
+  const Error* obstacle() const { return obstacle_ ? &*obstacle_ : nullptr; }
 
   // These throw kUnavailable until that part is open.
   Task<pb::LogReport> log_report() const;
@@ -54,7 +54,7 @@ class Drive {
 
   static Task<> serve_log(const Plan& plan, NodeId id, Workplace place);
   static Task<> serve_pool(const Plan& plan, Workplace place);
-  void note_obstacle(std::string why);
+  void note_obstacle(Error::Reason reason, const std::string& why);
   Task<bool> await_log(const Plan& plan);
   Task<> await_mounts(const Plan& plan);
   Task<> follow_pool(Plan plan, DataThread& log_thread);
@@ -67,7 +67,7 @@ class Drive {
   uint32_t number_;
   pb::Node record_;
   bool registered_ = false;
-  std::string obstacle_;
+  std::optional<Error> obstacle_;
   pb::PoolReport unopened_pool_;  // while its log is blank
   Remote<OpenLog> log_;
   Remote<OpenPool> pool_;

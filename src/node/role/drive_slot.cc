@@ -19,6 +19,19 @@ bool shows_failure(const Report& report) {
   return !report.failure().empty() || report.drive().stalled();
 }
 
+pb::StoppedDrive::Awaited awaited_for(Error::Reason reason) {
+  switch (reason) {
+    case Error::Reason::kBlankLog:
+      return pb::StoppedDrive::LOG;
+    case Error::Reason::kBlankPool:
+      return pb::StoppedDrive::POOL;
+    case Error::Reason::kUnmounted:
+      return pb::StoppedDrive::FILE_SYSTEM;
+    default:
+      return pb::StoppedDrive::NOTHING;
+  }
+}
+
 }  // namespace
 
 DriveSlot::DriveSlot(const Surroundings& surroundings, DriveOptions options, uint32_t number,
@@ -125,13 +138,14 @@ void DriveSlot::ask(const std::shared_ptr<Round>& round) {
 
 // The first reports go where every version of the manager looks for them.
 void DriveSlot::report(pb::Heartbeat& heartbeat, bool with_pool) {
-  std::string failure = run_ ? run_->drive.obstacle() : "";
-  if (failure.empty() && stopped_by() != nullptr) failure = stopped_by()->what();
-  if (!failure.empty()) {
+  const Error* failure = run_ ? run_->drive.obstacle() : nullptr;
+  if (failure == nullptr) failure = stopped_by();
+  if (failure != nullptr) {
     pb::StoppedDrive& stopped = *heartbeat.add_stopped_drives();
     stopped.set_name(options_.name);
     stopped.set_path(options_.pool_path);
-    stopped.set_failure(std::move(failure));
+    stopped.set_failure(failure->what());
+    stopped.set_awaited(awaited_for(failure->reason()));
   }
   if (!run_) return;
   if (std::optional<pb::LogReport> log = run_->log.take()) {

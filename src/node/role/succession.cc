@@ -3,13 +3,11 @@
 #include "node/log/device.h"
 #include "node/pool/superblock.h"
 #include "node/role/inheritance.h"
-#include "protocol/cluster/blank_log.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/loss_finding.h"
 #include "protocol/pool/blank_member.h"
 #include "runtime/base/address.h"
 #include "runtime/io/usual_time.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::node {
 namespace {
@@ -114,8 +112,7 @@ Task<std::string> claim_of_former_pool(const Surroundings& surroundings, const p
     co_return fmt::format("which is still at {}: correct the path", former.drive());
   }
   const Result<bool> is_needed = co_await attempt(uplink.needs_former_pool(former.id(), false));
-  const bool is_manager_old =
-      !is_needed && std::string_view(is_needed.error().what()).contains(rpc::kNotServed);
+  const bool is_manager_old = !is_needed && is_needed.error().reason() == Error::Reason::kNotServed;
   if ((!is_manager_old && unwrap(is_needed)) ||
       (log_owner == 0 && co_await is_last_keeper(uplink.meta(), former))) {
     co_return "which may have the last copy of some data: mount that or put it back";
@@ -150,7 +147,8 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
         co_await attempt(claim_of_former_pool(surroundings, self, parts, log_owner));
     if (!claim && claim.error().code() == Code::kDenied) throw Error(claim.error());
     if (!claim) continue;
-    const std::string blank = fmt::format("its pool {} {}", self.drive(), cluster::kBlankPoolWords);
+    const std::string blank =
+        fmt::format("its pool {} is blank, and may not replace the former one", self.drive());
     if (!claim->empty()) {
       co_return fmt::format("{}, {}, or give it up with `millpond node replace {}`", blank, *claim,
                             self.name());

@@ -11,7 +11,6 @@
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::admin {
 namespace {
@@ -123,7 +122,7 @@ Error error_of(const pb::Outcome& outcome) {
 }
 
 Error explained(const Error& refusal) {
-  if (!std::string_view(refusal.what()).ends_with(rpc::kNotServed)) return refusal;
+  if (refusal.reason() != Error::Reason::kNotServed) return refusal;
   return {refusal.code(), "a manager is too old for this command, so upgrade the managers: {}",
           refusal.what()};
 }

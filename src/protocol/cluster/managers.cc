@@ -8,7 +8,6 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::cluster {
 namespace {
@@ -48,8 +47,7 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
 template <class Reply>
 Task<std::optional<Reply>> if_served(Task<Reply> call) {
   Result<Reply> reply = co_await attempt(std::move(call));
-  if (!reply && std::string_view(reply.error().what()).ends_with(rpc::kNotServed))
-    co_return std::nullopt;
+  if (!reply && reply.error().reason() == Error::Reason::kNotServed) co_return std::nullopt;
   co_return unwrap(std::move(reply));
 }
 

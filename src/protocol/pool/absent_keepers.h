@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/cluster/directory.h"
+#include "runtime/base/error.h"
 
 namespace millpond::pool {
 
@@ -47,9 +48,9 @@ inline std::set<NodeId> awaited_keepers(const pb::Group& group,
   return awaited;
 }
 
-// Ends the error for a missing or damaged segment of a group that has such nodes.
-inline constexpr std::string_view kUnlessAwaited = ", unless a node that is down has it";
-
-inline bool may_come_back(std::string_view error) { return error.ends_with(kUnlessAwaited); }
+// Whether it is for a missing or damaged segment of a group that has such nodes.
+inline bool may_come_back(const Error& error) {
+  return error.reason() == Error::Reason::kNodeAwaited;
+}
 
 }  // namespace millpond::pool

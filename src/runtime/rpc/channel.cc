@@ -7,7 +7,6 @@
 
 #include "runtime/base/probe.h"
 #include "runtime/rpc/inquiry.h"
-#include "runtime/rpc/not_served.h"
 
 namespace millpond::rpc {
 
@@ -38,8 +37,12 @@ bool is_answer(const FrameHeader& header) {
   return header.kind == Kind::kReply || header.kind == Kind::kFailure;
 }
 
+// Part of the protocol: it ends the failure of a call that the server does not know.
+constexpr std::string_view kNotServed = "is not served here";
+
 Error decode_failure(const FrameHeader& header, const Bytes& message) {
-  return {static_cast<Code>(header.subject), "{}", message.text()};
+  const Error error(static_cast<Code>(header.subject), "{}", message.text());
+  return message.text().ends_with(kNotServed) ? error.because(Error::Reason::kNotServed) : error;
 }
 
 }  // namespace

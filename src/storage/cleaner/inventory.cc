@@ -3,7 +3,6 @@
 #include "protocol/pool/changes.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/task_group.h"
-#include "runtime/rpc/not_served.h"
 #include "storage/pool/client.h"
 
 namespace millpond::cleaner {
@@ -20,7 +19,7 @@ class Listing {
   // What a node has of other groups is on its way there, or about to be dropped.
   Task<> add_node(NodeId node, std::set<GroupId> groups) {
     Result<> listed = co_await attempt(list_by_layer(node, groups));
-    if (!listed && std::string_view(listed.error().what()).ends_with(rpc::kNotServed)) {
+    if (!listed && listed.error().reason() == Error::Reason::kNotServed) {
       listed = co_await attempt(list_by_group(node, groups));
     }
     if (listed) inventory.answered.insert(groups.begin(), groups.end());

@@ -87,10 +87,12 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
     }
     const pb::Group& group = groups_.find(address.group)->group();
     const std::set<NodeId> keepers = awaited_keepers(group, peers_.directory());
-    const std::string_view unless = keepers.empty() ? "" : kUnlessAwaited;
+    const std::string_view unless = keepers.empty() ? "" : ", unless a node that is down has it";
+    const auto reason = keepers.empty() ? Error::Reason::kNone : Error::Reason::kNodeAwaited;
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
     if (!answers.missing.empty()) {
-      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment), unless);
+      throw Error(Code::kStale, "{} is no longer in the pool{}", describe(address.segment), unless)
+          .because(reason);
     }
     // One that was drained of all that it could read still runs.
     if (!keepers.empty() && std::ranges::all_of(keepers, std::bind_front(&Peers::is_up, &peers_))) {
@@ -104,7 +106,8 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       }
     }
     throw Error(Code::kDamaged, "every copy of {} is damaged or lost{}", describe(address.segment),
-                unless);
+                unless)
+        .because(reason);
   }
 }
 

@@ -10,7 +10,6 @@
 #include <optional>
 #include <set>
 
-#include "protocol/cluster/blank_log.h"
 #include "runtime/base/error.h"
 #include "runtime/os/files.h"
 
@@ -130,9 +129,11 @@ void require_mounted(const Path& path, const Path& note) {
   for (const std::string& former : mounts_noted_in(note)) {
     if (!is_within(resolved(path), former) || is_within(mount_point_of(path), former)) continue;
     throw Error(Code::kUnavailable,
-                "{} was on a file system at {}, {}: mount it, or a new one in its place. If it is "
+                "{} was on a file system at {}, which is not mounted: mount it, or a new one in "
+                "its place. If it is "
                 "gone for good, delete {}",
-                path.string(), former, cluster::kUnmountedWords, note.string());
+                path.string(), former, note.string())
+        .because(Error::Reason::kUnmounted);
   }
 }
 

@@ -264,6 +264,14 @@ TEST_F(RecordedLoss, OfReusedLogsIsForGood) {
   EXPECT_TRUE(stays_down(sound({header(1, 1)}), sound({header(1, 1)})));
 }
 
+TEST_F(RecordedLoss, RestsOnItsFactsUntilAnOlderHostRewritesItsWords) {
+  Loss{.through = 2}.record_in(disk, "some writes are missing; so is snapshot 2027");
+  EXPECT_TRUE(stays_down(sound({header(1, 1)}), sound()));
+  EXPECT_FALSE(stays_down(sound({header(1, 1), header(1, 2)}), sound()));
+  disk.set_loss("the logs lack some writes up to 3");
+  EXPECT_TRUE(stays_down(sound({header(1, 1), header(1, 2)}), sound()));
+}
+
 TEST_F(RecordedLoss, IsUnderstoodInTheWordsOfEveryVersion) {
   for (const char* words :
        {"no node has acknowledged write 1 of 2", "no node can produce acknowledged write 2"}) {

@@ -44,17 +44,17 @@ TEST(Forecast, SplitsThePoolByWhatItIsFor) {
   snapshot.set_snapshot("desk0@night");
   pool.command(admin::kCreateSnapshot, snapshot);
   pool.fill("desk0", 0, 8 * kMiB);
-  // Too little of any segment to be worth cleaning.
   std::unique_ptr<Client> client = pool.open(0);
   for (uint64_t piece = 0; piece < 64; ++piece) client->write(piece * kPieceBlocks, 1);
   client.reset();
   pool.detach("desk0");
-  pool.world.run_for(10s);
+  // Before the pool counts as idle, and is tidied.
   const pb::Capacity capacity = pool.status().capacity();
   EXPECT_EQ(capacity.provisioned_bytes(), 2 * kGiB);
   EXPECT_THAT(capacity.contents().image_bytes(), about_mib(4));
   EXPECT_THAT(capacity.contents().snapshot_bytes(), about_mib(2));
   EXPECT_THAT(capacity.contents().desktop_bytes(), about_mib(8));
+  EXPECT_THAT(capacity.contents().garbage_bytes(), testing::Gt(kMiB / 5));
   EXPECT_THAT(capacity.contents().garbage_bytes(), testing::Lt(kMiB));
   EXPECT_NEAR(capacity.contents().compression_ratio(), 1, 0.05);
   EXPECT_TRUE(std::isinf(capacity.days_left()));
