@@ -7,6 +7,8 @@
 #include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
 namespace millpond::appender {
 namespace {
 
@@ -162,7 +164,7 @@ void Appender::append(log::Run run) {
   }
   begin_appending();
   const Time now = links_.env().now();
-  const MemberSet chosen = choose({}, copies_, now);
+  const MemberSet chosen = choose_first(now);
   if (chosen[copies_]) probe("appender.diverted");
   bool all_sound = true;
   for (log::Record& record : run.records) {
@@ -282,8 +284,9 @@ void Appender::prepare(Pending& pending, Time now) {
 }
 
 void Appender::launch(Pending& pending) {
-  prepare(pending, links_.env().now());
-  send_until(pending, copies_);
+  const Time now = links_.env().now();
+  prepare(pending, now);
+  send_to(pending, choose_first(now));
   pending.first_choices = pending.sent;
   if (pending.sent[copies_]) probe("appender.diverted");
 }
@@ -296,6 +299,28 @@ bool Appender::is_sound(Pending& pending) {
   spoiled_ = true;
   busy_or_idle_.notify_all();
   return false;
+}
+
+MemberSet Appender::choose_first(Time now) const {
+  if (!links_.is_jittery() || KNOB("MODE", 2) == 0) return choose({}, copies_, now);
+  const Duration patience = links_.hedge_delay();
+  const Duration behind(int64_t(patience.count() * KNOB("BEH", 1)));
+  MemberSet chosen;
+  const size_t most = KNOB("MODE", 2) == 2 ? members_.size() : copies_;
+  for (size_t i = 0; i < members_.size() && chosen.count() < most; ++i) {
+    const NodeLink& link = *members_[i].link;
+    chosen[i] = members_[i].reachable() && (!KNOB("LAG", 1) || !link.lagging(now, patience)) && link.line().behind_by(now) < behind;
+  }
+  while (chosen.count() < copies_) {
+    size_t best = members_.size();
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (chosen[i] || !members_[i].reachable()) continue;
+      if (best == members_.size() || members_[i].link->line().behind_by(now) < members_[best].link->line().behind_by(now)) best = i;
+    }
+    if (best == members_.size()) break;
+    chosen.set(best);
+  }
+  return chosen;
 }
 
 // More members, those that keep up first, until they are `wanted` together with those in `sent`.
@@ -312,11 +337,14 @@ MemberSet Appender::choose(MemberSet sent, size_t wanted, Time now) const {
 }
 
 void Appender::send_until(Pending& pending, size_t wanted) {
+  send_to(pending, choose(pending.sent, wanted, links_.env().now()));
+}
+
+void Appender::send_to(Pending& pending, MemberSet chosen) {
   if (pending.is_held) return;
   // A full log still takes the record that follows its own mark.
   log::RecordHeader& header = pending.record.header;
   if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
-  const MemberSet chosen = choose(pending.sent, wanted, links_.env().now());
   if (chosen.none() || !is_sound(pending)) return;
   for (size_t i = 0; i < members_.size(); ++i) {
     if (!chosen[i]) continue;
@@ -355,7 +383,7 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack, Time now) {
   if (pending.durable.count() < copies_) {
     // If this copy was late too, the delay was probably not the other node's, which gets as long
     // again.
-    const Duration patience = std::max(links_.hedge_delay() / 2, now - pending.sent_at);
+    const Duration patience = KNOB("AGAIN", 1) && links_.is_jittery() ? Duration(int64_t(KNOB("GRACE", 1) * 1e6)) : std::max(links_.hedge_delay() / 2, now - pending.sent_at);
     pending.hedge_at = std::max(pending.hedge_at, now + patience);
     return;
   }
@@ -402,7 +430,7 @@ bool Appender::awaits_a_silent_log(const Pending& pending, Time now) const {
 // With the budget spent, a member that is still answering is waited for, unless it alone is slow
 // and new records go round it.
 bool Appender::is_worth_a_hedge(const Pending& pending, Time now) const {
-  if (links_.appending().has_credit() || now > pending.sent_at + kHedgedRegardlessAfter)
+  if (links_.appending().has_credit() || (KNOB("WORTH", 1) && links_.is_jittery()) || now > pending.sent_at + kHedgedRegardlessAfter)
     return true;
   for (size_t i = 0; i < members_.size(); ++i) {
     if (!pending.sent[i] || pending.durable[i]) continue;
@@ -467,7 +495,7 @@ Task<> Appender::keep_hedging() {
       if (pending.is_held || pending.durable.count() >= copies_) continue;
       // The spare can stand in for one copy. While more are missing, it would only add to the load.
       const bool all_late =
-          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
+          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_ && !(KNOB("BOTH", 0) && links_.is_jittery());
       const bool is_abandoned = awaits_a_silent_log(pending, now);
       if (is_abandoned) pending.hedge_at = now;
       if (pending.hedge_at <= now && all_late) {
@@ -478,7 +506,7 @@ Task<> Appender::keep_hedging() {
         pending.hedge_at = now + links_.hedge_delay() / 2;
       } else if (pending.hedge_at <= now) {
         probe("appender.hedged");
-        if (pending.sent.count() == copies_) links_.appending().note_hedge();
+        if (pending.sent.count() == copies_ && !links_.is_jittery()) links_.appending().note_hedge();
         send_until(pending, members_.size());
         pending.hedge_at = now + kResendEvery;
       }

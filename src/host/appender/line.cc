@@ -25,8 +25,9 @@ Line::~Line() {
 }
 
 void Line::append(ByteSpan preamble, const Bytes& rest, size_t records) {
-  if (unanswered_ == 0) progress_ = env().now();
-  unanswered_ += records;
+  const Time now = env().now();
+  if (unanswered_.empty()) progress_ = now;
+  unanswered_.insert(unanswered_.end(), records, now);
   const auto header = load<log::RecordHeader>(preamble.subspan(log::kBootIdBytes));
   connection_->vouch(log::right_to(header.disk, log::term_of(header.epoch)));
   connection_->notify_bytes(records == 1 ? log::kAppend.id : log::kAppendRun.id, preamble, {rest});
@@ -62,7 +63,7 @@ Task<> Line::watch_connection() {
   set_connection(co_await network_.connect(address, &router_));
   // If the log has moved, what answers here may be another drive of its machine.
   while (connected() && !is_silent(env().now(), kAppendTimeout) && address == events_.address()) {
-    if (unanswered_ > 0) say_still_here(/*heard_manager=*/false);
+    if (!unanswered_.empty()) say_still_here(/*heard_manager=*/false);
     co_await env().sleep_until(ticks_.next(env().now(), kRenewEvery));
   }
 }
@@ -70,7 +71,7 @@ Task<> Line::watch_connection() {
 void Line::set_connection(std::shared_ptr<rpc::Connection> connection) {
   if (connection_) connection_->close();
   connection_ = std::move(connection);
-  unanswered_ = 0;
+  unanswered_.clear();
   told_of_manager_.reset();
   events_.reconnected();
 }
@@ -78,7 +79,10 @@ void Line::set_connection(std::shared_ptr<rpc::Connection> connection) {
 void Line::on_acks(const Bytes& message) {
   progress_ = env().now();
   for (const log::Ack& ack : log::decode_acks(message)) {
-    if (unanswered_ > 0) --unanswered_;
+    if (!unanswered_.empty()) {
+      stalls_.note_answer(unanswered_.front(), progress_);
+      unanswered_.pop_front();
+    }
     events_.answered(ack, progress_);
   }
 }

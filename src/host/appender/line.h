@@ -2,11 +2,13 @@
 // Owned by the host's thread.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <span>
 #include <string>
 
+#include "host/appender/stalls.h"
 #include "protocol/log/protocol.h"
 #include "runtime/base/timing.h"
 #include "runtime/io/task_group.h"
@@ -31,11 +33,14 @@ class Line {
   ~Line();
 
   bool connected() const { return connection_ && connection_->is_open(); }
-  uint64_t unanswered() const { return unanswered_; }
+  uint64_t unanswered() const { return unanswered_.size(); }
   // It has answered no append for `patience`, and so is not just working through a queue.
   bool is_silent(Time now, Duration patience) const {
-    return unanswered_ > 0 && now > progress_ + patience;
+    return !unanswered_.empty() && now > progress_ + patience;
   }
+  // How long its oldest unanswered record has waited.
+  Duration behind_by(Time now) const { return unanswered_.empty() ? 0ns : now - unanswered_[0]; }
+  const Stalls& stalls() const { return stalls_; }
 
   // It must be connected. `rest` begins with the data of the first of the `records`.
   void append(ByteSpan preamble, const Bytes& rest, size_t records);
@@ -58,8 +63,9 @@ class Line {
   const Events events_;
   rpc::Router router_;
   std::shared_ptr<rpc::Connection> connection_;
-  uint64_t unanswered_ = 0;
+  std::deque<Time> unanswered_;  // when each was sent
   Time progress_;  // the last answer, or the first append after a time with none unanswered
+  Stalls stalls_;
   std::optional<Time> told_of_manager_;
   TaskGroup tasks_;
 };

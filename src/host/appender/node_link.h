@@ -76,6 +76,7 @@ class NodeLink {
   // It has been late or slow recently, or is silent.
   bool lagging(Time now, Duration patience) const;
   bool is_silent(Time now, Duration patience) const;
+  const Line& line() const { return line_; }
   // Of the records for which it has lately been a first choice.
   double late_share() const { return late_share_; }
   void note_timeliness(bool is_late, double rival_late_share);

@@ -36,7 +36,7 @@ Duration Window::tolerable_wait() const {
   return std::max(unqueued_, kLeastUnqueued) + kTolerableQueue;
 }
 
-void Window::note_time(Time now, Duration queued) {
+void Window::note_time(Time now, Duration queued, bool is_jittery) {
   queued_ = queued;
   // Whatever it keeps out of the network would queue there.
   const bool is_holding = queue_ != nullptr && queue_->waited() > kLinkTarget;
@@ -45,6 +45,7 @@ void Window::note_time(Time now, Duration queued) {
     congested_until_ = now + kCongestionRemembered;
   }
   if (queued_ > kCrowdedFrom || is_holding) crowded_until_ = now + kCongestionRemembered;
+  if (is_jittery) crowded_until_ = now;
   crowded_since_ = now < crowded_until_ ? std::min(crowded_since_, now) : kNever;
   is_congested_ = is_crowded() && now < congested_until_;
 }

@@ -30,13 +30,14 @@ class Window {
   // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
   // before the window could.
   Duration longest_wait() const { return tolerable_wait() * 4 / 3; }
-  // Whether most first copies have queued in the last few seconds. One slow node cannot cause this.
+  // Whether most first copies have queued in the last few seconds. Neither one slow node nor
+  // stalls can cause this.
   bool is_crowded() const { return crowded_since_ != kNever; }
   Time crowded_since() const { return crowded_since_; }
   // Whether the window has had to shrink twice running, too.
   bool is_congested() const { return is_congested_; }
   // Call it a few times a second, with what a first copy usually waits.
-  void note_time(Time now, Duration queued);
+  void note_time(Time now, Duration queued, bool is_jittery);
   Duration queued() const { return queued_; }
 
   // The last copy that a record needed, from a disk that had `pending_bytes` unacknowledged.

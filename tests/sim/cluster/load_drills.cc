@@ -8,6 +8,7 @@
 #include "runtime/base/probe.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/crowd.h"
+#include "sim/cluster/jitter.h"
 #include "sim/cluster/tool.h"
 
 namespace millpond::sim {
@@ -691,6 +692,36 @@ void drill_tenants_on_slow_logs(Score& score) {
   score.at_most("their p99 in ms", in_ms(trial.writes("desktop", 5s, 25s).percentile(0.99)), 200);
 }
 
+// Any two of three logs and either of two copies will do, so guests should fare better than a bare
+// round trip. Later one node all but stops, though it goes on answering.
+void drill_jitter(Score& score) {
+  constexpr int kNodes = 8;
+  Plan plan = busy_plan(kNodes, kNodes, kLogBytes);
+  plan.cache_bytes = 16 * kMiB;
+  plan.repair_delay = 1h;
+  Trial trial(score, plan, {{"desktop", 48, 130, 130}});
+  for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
+  Jitter jitter(trial.stage, score.options.seed);
+  trial.run_until(3s);
+  const auto show = [&](std::string_view what, const Tally& t) {
+    fmt::print("{} {:.1f}/{:.0f}/{:.0f}/{:.0f}  ", what, in_ms(t.percentile(0.5)),
+               in_ms(t.percentile(0.9)), in_ms(t.percentile(0.99)), in_ms(t.percentile(0.999)));
+  };
+  const auto phase = [&](Duration to) {
+    const Duration from = trial.now();
+    const uint64_t before = jitter.intake();
+    jitter.take_round_trips();
+    trial.run_until(to);
+    show("X probe", jitter.take_round_trips());
+    show("w", trial.writes("desktop", from, to));
+    show("r", trial.reads("desktop", from, to));
+    fmt::print("in {:.2f}\n", double(jitter.intake() - before) / trial.writes("desktop", from, to).latencies.size() / 2 / sent_for(kBlockBytes));
+  };
+  phase(12s);
+  jitter.stalls_of(trial.node(0)) = {0.95, 30ms};
+  phase(19s);
+}
+
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
 
 Drills all_drills() {
@@ -723,6 +754,7 @@ Drills all_drills() {
       {"narrow-nodes-3", [](Score& score) { drill_narrow_nodes(score, 3, false); }},
       {"narrow-nodes-killed", [](Score& score) { drill_narrow_nodes(score, 0.8, true); }},
       {"shallow-links", drill_shallow_links},
+      {"jitter", drill_jitter},
       {"wrap", [](Score& score) { drill_wrapping(score, {100, 100}, 2.3, 1.5); }},
       {"wrap-narrow-links", [](Score& score) { drill_wrapping(score, {1.4, 100}, 2.3, 500); }},
       {"wrap-slow-drives",
