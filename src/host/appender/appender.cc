@@ -7,8 +7,6 @@
 #include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
 namespace millpond::appender {
 namespace {
 
@@ -18,6 +16,7 @@ constexpr size_t kMostHeldRecords = 4;
 constexpr Duration kResendEvery = 50ms;
 constexpr Duration kHedgedRegardlessAfter = 1s;
 constexpr Duration kLongestSilence = 50ms;
+constexpr Duration kAnswersOfOneTurn = 1ms;
 constexpr Duration kWedgedAfter = 5s;
 
 auto preamble(const BootId& boot, const log::RecordHeader& header) {
@@ -164,7 +163,7 @@ void Appender::append(log::Run run) {
   }
   begin_appending();
   const Time now = links_.env().now();
-  const MemberSet chosen = choose_first(now);
+  const MemberSet chosen = choose({}, copies_, now);
   if (chosen[copies_]) probe("appender.diverted");
   bool all_sound = true;
   for (log::Record& record : run.records) {
@@ -284,9 +283,8 @@ void Appender::prepare(Pending& pending, Time now) {
 }
 
 void Appender::launch(Pending& pending) {
-  const Time now = links_.env().now();
-  prepare(pending, now);
-  send_to(pending, choose_first(now));
+  prepare(pending, links_.env().now());
+  send_until(pending, copies_);
   pending.first_choices = pending.sent;
   if (pending.sent[copies_]) probe("appender.diverted");
 }
@@ -301,50 +299,28 @@ bool Appender::is_sound(Pending& pending) {
   return false;
 }
 
-MemberSet Appender::choose_first(Time now) const {
-  if (!links_.is_jittery() || KNOB("MODE", 2) == 0) return choose({}, copies_, now);
-  const Duration patience = links_.hedge_delay();
-  const Duration behind(int64_t(patience.count() * KNOB("BEH", 1)));
-  MemberSet chosen;
-  const size_t most = KNOB("MODE", 2) == 2 ? members_.size() : copies_;
-  for (size_t i = 0; i < members_.size() && chosen.count() < most; ++i) {
-    const NodeLink& link = *members_[i].link;
-    chosen[i] = members_[i].reachable() && (!KNOB("LAG", 1) || !link.lagging(now, patience)) && link.line().behind_by(now) < behind;
-  }
-  while (chosen.count() < copies_) {
-    size_t best = members_.size();
-    for (size_t i = 0; i < members_.size(); ++i) {
-      if (chosen[i] || !members_[i].reachable()) continue;
-      if (best == members_.size() || members_[i].link->line().behind_by(now) < members_[best].link->line().behind_by(now)) best = i;
-    }
-    if (best == members_.size()) break;
-    chosen.set(best);
-  }
-  return chosen;
-}
-
 // More members, those that keep up first, until they are `wanted` together with those in `sent`.
 MemberSet Appender::choose(MemberSet sent, size_t wanted, Time now) const {
   MemberSet all = sent;
-  for (const bool take_laggards : {false, true}) {
-    for (size_t i = 0; i < members_.size() && all.count() < wanted; ++i) {
-      const Member& member = members_[i];
-      if (all[i] || !member.reachable()) continue;
-      all[i] = take_laggards || !member.link->lagging(now, links_.hedge_delay());
-    }
+  absl::InlinedVector<std::pair<Duration, size_t>, 4> laggards;
+  for (size_t i = 0; i < members_.size() && all.count() < wanted; ++i) {
+    if (all[i] || !members_[i].reachable()) continue;
+    const NodeLink& link = *members_[i].link;
+    all[i] = !link.lagging(now, links_.hedge_delay());
+    if (!all[i])
+      laggards.emplace_back(links_.window().is_jittery() ? link.line().behind_by(now) : 0ns, i);
   }
+  std::ranges::sort(laggards);
+  for (const auto& [behind, i] : laggards) all[i] = all.count() < wanted;
   return all & ~sent;
 }
 
 void Appender::send_until(Pending& pending, size_t wanted) {
-  send_to(pending, choose(pending.sent, wanted, links_.env().now()));
-}
-
-void Appender::send_to(Pending& pending, MemberSet chosen) {
   if (pending.is_held) return;
   // A full log still takes the record that follows its own mark.
   log::RecordHeader& header = pending.record.header;
   if (std::exchange(header.mark, acknowledged_) != acknowledged_) log::seal(header);
+  const MemberSet chosen = choose(pending.sent, wanted, links_.env().now());
   if (chosen.none() || !is_sound(pending)) return;
   for (size_t i = 0; i < members_.size(); ++i) {
     if (!chosen[i]) continue;
@@ -382,8 +358,10 @@ void Appender::on_ack(NodeLink& link, const log::Ack& ack, Time now) {
   pending.durable.set(index);
   if (pending.durable.count() < copies_) {
     // If this copy was late too, the delay was probably not the other node's, which gets as long
-    // again.
-    const Duration patience = KNOB("AGAIN", 1) && links_.is_jittery() ? Duration(int64_t(KNOB("GRACE", 1) * 1e6)) : std::max(links_.hedge_delay() / 2, now - pending.sent_at);
+    // again. But stalls end at random, so one that has lasted long is no nearer its end.
+    const Duration patience = links_.window().is_jittery()
+                                  ? kAnswersOfOneTurn
+                                  : std::max(links_.hedge_delay() / 2, now - pending.sent_at);
     pending.hedge_at = std::max(pending.hedge_at, now + patience);
     return;
   }
@@ -428,10 +406,15 @@ bool Appender::awaits_a_silent_log(const Pending& pending, Time now) const {
 }
 
 // With the budget spent, a member that is still answering is waited for, unless it alone is slow
-// and new records go round it.
+// and new records go round it. Jitter needs no budget, only a spare that is no further behind.
 bool Appender::is_worth_a_hedge(const Pending& pending, Time now) const {
-  if (links_.appending().has_credit() || (KNOB("WORTH", 1) && links_.is_jittery()) || now > pending.sent_at + kHedgedRegardlessAfter)
-    return true;
+  const Duration waited = now - pending.sent_at;
+  if (waited > kHedgedRegardlessAfter) return true;
+  if (links_.window().is_jittery()) {
+    const auto spare = static_cast<size_t>(std::countr_one(pending.sent.to_ulong()));
+    return spare < members_.size() && members_[spare].link->line().behind_by(now) <= waited;
+  }
+  if (links_.appending().has_credit()) return true;
   for (size_t i = 0; i < members_.size(); ++i) {
     if (!pending.sent[i] || pending.durable[i]) continue;
     const NodeLink& link = *members_[i].link;
@@ -495,7 +478,7 @@ Task<> Appender::keep_hedging() {
       if (pending.is_held || pending.durable.count() >= copies_) continue;
       // The spare can stand in for one copy. While more are missing, it would only add to the load.
       const bool all_late =
-          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_ && !(KNOB("BOTH", 0) && links_.is_jittery());
+          pending.sent.count() >= copies_ && pending.durable.count() + 1 < copies_;
       const bool is_abandoned = awaits_a_silent_log(pending, now);
       if (is_abandoned) pending.hedge_at = now;
       if (pending.hedge_at <= now && all_late) {
@@ -506,7 +489,12 @@ Task<> Appender::keep_hedging() {
         pending.hedge_at = now + links_.hedge_delay() / 2;
       } else if (pending.hedge_at <= now) {
         probe("appender.hedged");
-        if (pending.sent.count() == copies_ && !links_.is_jittery()) links_.appending().note_hedge();
+        // One stall would spend the whole budget, which is there for full links.
+        if (links_.window().is_jittery()) {
+          probe("appender.hedged_for_jitter");
+        } else if (pending.sent.count() == copies_) {
+          links_.appending().note_hedge();
+        }
         send_until(pending, members_.size());
         pending.hedge_at = now + kResendEvery;
       }

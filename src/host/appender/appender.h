@@ -123,11 +123,9 @@ class Appender : private LeaseHolder {
   void launch(Pending& pending);
   bool must_hold() const { return held_ > 0 || (flow_ && !flow_->is_free()); }
   Task<> launch_held();
-  MemberSet choose_first(Time now) const;
   MemberSet choose(MemberSet sent, size_t wanted, Time now) const;
   bool is_sound(Pending& pending);
   void send_until(Pending& pending, size_t wanted);
-  void send_to(Pending& pending, MemberSet chosen);
   void note_front_refused();
   void advance();
   void judge(Pending& pending);

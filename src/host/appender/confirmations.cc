@@ -4,8 +4,6 @@
 #include "protocol/cluster/level.h"
 #include "runtime/base/probe.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
 namespace millpond::appender {
 namespace {
 
@@ -52,7 +50,7 @@ Task<> Confirmations::run() {
       if (at_once_ == 1) return kNever;
       return rounds_.back().began + std::max(usual / at_once_, kBetweenRounds);
     };
-    if (next_round_at() <= now) begin_round(now, std::exchange(was_late, false) || is_jittery(now));
+    if (next_round_at() <= now) begin_round(now, std::exchange(was_late, false));
     if (rounds_.empty()) continue;
     co_await changed_.wait_until(std::min(next_round_at(), rounds_.front().began + patience));
   }
@@ -120,13 +118,6 @@ bool Confirmations::add_to_round(DiskId disk, Time now, bool of_all) {
   return asked >= copies;
 }
 
-bool Confirmations::is_jittery(Time now) const {
-  return KNOB("CONF", 1) && std::ranges::any_of(logs_, [&](const auto& each) {
-    const Stalls& stalls = each.second.stalls;
-    return Stalls::are_common(stalls.share()) && !stalls.has_standing_queue(now);
-  });
-}
-
 // The first is late, and those behind it have gone the same way. If no log has answered, the delay
 // is probably this host's own.
 void Confirmations::end_late_rounds(Time now) {
@@ -175,7 +166,6 @@ void Confirmations::on_answer(const log::Confirmation& answer) {
 void Confirmations::note_time(Log& log, const log::Confirmation::Head& head) {
   const Time now = network_.env().now();
   const Duration took = now - Time(Duration(head.asked_at_ns));
-  log.stalls.note_answer(now - took, now);
   log.answered = head.renewal;
   log.quickest = std::min(log.quickest.value_or(took), took);
   if (head.renewal > answered_) {

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "host/appender/lease_holder.h"
-#include "host/appender/stalls.h"
 #include "protocol/log/confirmation.h"
 #include "runtime/io/hedging.h"
 #include "runtime/io/standing.h"
@@ -40,7 +39,6 @@ class Confirmations {
     uint64_t answered = 0;                  // the last renewal
     std::optional<Duration> quickest;       // of its answers
     Standing standing{50ms, 10s};
-    Stalls stalls;
   };
   struct Round {
     uint64_t number = 0;  // among the renewals
@@ -55,7 +53,6 @@ class Confirmations {
   Task<> call(std::shared_ptr<NodeLink> link, log::Confirmation asked);
   // Whether enough logs were asked for the round to confirm the disk.
   bool add_to_round(DiskId disk, Time now, bool of_all);
-  bool is_jittery(Time now) const;
   void end_late_rounds(Time now);
   void on_answer(const log::Confirmation& answer);
   void note_time(Log& log, const log::Confirmation::Head& head);

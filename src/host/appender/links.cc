@@ -12,8 +12,6 @@
 #include "runtime/base/checksum.h"
 #include "runtime/base/mix.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
 namespace millpond::appender {
 namespace {
 
@@ -118,7 +116,7 @@ void Links::release(const pb::Disk& before, const pb::Disk& after) {
 
 // If the queue is on this host's own link, a third copy only lengthens it.
 Duration Links::hedge_delay() const {
-  if (is_jittery_) return std::max<Duration>(3ms, Duration(int64_t(appending_.usual().count() * KNOB("MUL", 2))));
+  if (shared_.window.is_jittery()) return appending_.late();
   return std::max(appending_.patience(),
                   shared_.window.is_congested() ? kHedgeDelayIfCongested : 0ns);
 }
@@ -173,27 +171,23 @@ void Links::set_resting(bool rests) {
   shared_.news.notify_all();
 }
 
-void Links::note_jitter() {
+bool Links::finds_jitter() const {
   const Time now = env().now();
-  double share = 0;
-  int clear = 0;
-  std::string l;
+  bool any_stalls = false;
+  bool any_room = false;
   for (const pb::Member& member : log_set_) {
     const NodeLink* link = find(member.node());
     if (link == nullptr || !link->alive()) continue;
     const Line& line = link->line();
-    share = std::max(share, line.stalls().share());
-    if (line.unanswered() == 0 || !line.stalls().has_standing_queue(now)) ++clear;
-    l += fmt::format(" {}:{} {:.2f}{}", directory().node(member.node())->node().name(), line.behind_by(now) / 1ms, line.stalls().share(), line.stalls().has_standing_queue(now) ? "Q" : "");
+    any_stalls |= line.stalls().are_common(now);
+    any_room |= line.stalls().has_room(now);
   }
-  is_jittery_ = KNOB("J", 1) && Stalls::are_common(share) && clear >= copies();
-  if (getenv("DBG") && !shared_.holders.empty()) spdlog::warn("D u {} jit {} cr {} cg {} win {} credit {} hd {} {}", appending_.usual() / 1ms, +is_jittery_, +shared_.window.is_crowded(), +shared_.window.is_congested(), shared_.window.bytes() / 1024, +appending_.has_credit(), hedge_delay() / 1ms, l);
+  return any_stalls && any_room;
 }
 
 Task<> Links::keep_choosing() {
   for (;;) {
-    note_jitter();
-    shared_.window.note_time(env().now(), appending_.queued(), is_jittery_);
+    shared_.window.note_time(env().now(), appending_.queued(), finds_jitter());
     if (!rests_) choose();
     std::erase_if(links_, [](const auto& entry) { return entry.second.use_count() == 1; });
     co_await shared_.news.wait_until(rests_ && links_.empty() ? kNever : next_renewal());

@@ -105,9 +105,6 @@ class Links {
   bool has_queue() const {
     return appending_.queued() + shared_.writes.waited() > Window::kCrowdedFrom;
   }
-  // Whether logs often stall, and have room for more. Any two are then not as quick as the first
-  // two of three, and a late record is no sign of a queue.
-  bool is_jittery() const { return is_jittery_; }
   Hedging& appending() { return appending_; }
   Hedging& fetching() { return fetching_; }
 
@@ -120,7 +117,7 @@ class Links {
   };
 
   Task<> keep_choosing();
-  void note_jitter();
+  bool finds_jitter() const;
   void note_hand();
   void prefer(std::vector<NodeId> nodes, const std::vector<NodeId>& then);
   Roll call_roll() const;
@@ -135,7 +132,6 @@ class Links {
   NodeLink::Shared shared_;
   const uint64_t rank_seed_;
   bool rests_ = false;
-  bool is_jittery_ = false;
   std::vector<const pb::NodeView*> ranked_;
   uint64_t ranked_edition_ = 0;  // of the directory
   std::map<NodeId, std::shared_ptr<NodeLink>> links_;

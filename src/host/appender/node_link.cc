@@ -71,7 +71,8 @@ bool NodeLink::untried() const { return !tried_ && env().now() < created_ + kSil
 
 bool NodeLink::lagging(Time now, Duration patience) const {
   return shared_.ailing_spare == node_ || shared_.lossy == node_ || standing_.is_avoided(now) ||
-         is_silent(now, patience);
+         is_silent(now, patience) ||
+         (shared_.window.is_jittery() && line_.behind_by(now) > patience);
 }
 
 bool NodeLink::is_silent(Time now, Duration patience) const {

@@ -73,10 +73,10 @@ class NodeLink {
   // Too new to tell whether it is alive.
   bool untried() const;
   bool connected() const { return line_.connected(); }
-  // It has been late or slow recently, or is silent.
+  const Line& line() const { return line_; }
+  // It has been late or slow recently, or is silent, or is behind on a jittery network.
   bool lagging(Time now, Duration patience) const;
   bool is_silent(Time now, Duration patience) const;
-  const Line& line() const { return line_; }
   // Of the records for which it has lately been a first choice.
   double late_share() const { return late_share_; }
   void note_timeliness(bool is_late, double rival_late_share);

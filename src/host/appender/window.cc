@@ -37,6 +37,7 @@ Duration Window::tolerable_wait() const {
 }
 
 void Window::note_time(Time now, Duration queued, bool is_jittery) {
+  is_jittery_ = is_jittery;
   queued_ = queued;
   // Whatever it keeps out of the network would queue there.
   const bool is_holding = queue_ != nullptr && queue_->waited() > kLinkTarget;
@@ -45,7 +46,7 @@ void Window::note_time(Time now, Duration queued, bool is_jittery) {
     congested_until_ = now + kCongestionRemembered;
   }
   if (queued_ > kCrowdedFrom || is_holding) crowded_until_ = now + kCongestionRemembered;
-  if (is_jittery) crowded_until_ = now;
+  if (is_jittery && !is_holding) crowded_until_ = now;
   crowded_since_ = now < crowded_until_ ? std::min(crowded_since_, now) : kNever;
   is_congested_ = is_crowded() && now < congested_until_;
 }
@@ -67,8 +68,9 @@ void Window::note_destage(Time now) {
 bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
   const bool has_tenants = now < tenants_until_;
   // Hosts with unlike targets would not share by their tenants' weights.
-  if (has_tenants) link_rests_until_ = now + kCongestionRemembered;
-  if (has_tenants || !queue_->is_engaged()) is_link_full_ = false;
+  // Nor can a queue be kept as short as a link's where stalls are longer than that.
+  if (has_tenants || is_jittery_) link_rests_until_ = now + kCongestionRemembered;
+  if (has_tenants || is_jittery_ || !queue_->is_engaged()) is_link_full_ = false;
   if ((has_shrunk_ || queue_->is_engaged()) && quickest > tolerable_wait()) {
     is_link_full_ |= now >= link_rests_until_ && std::ranges::min(renewals_queued_) > quickest / 2;
     if (is_link_full_ || has_tenants) queue_->engage();
@@ -106,7 +108,8 @@ void Window::note_answer(Time now, Duration took, uint64_t pending_bytes) {
   const Duration mean = std::exchange(sum_, 0s) / std::exchange(answers_, 0);
   // Steps of a fixed size would make the queue swing, and favour hosts whose logs swing together.
   // An engaged fair queue has taken this job over, and gives disks unlike windows.
-  const bool is_relieved = queue_ != nullptr && steer_queue(now, quickest, mean);
+  const bool is_relieved =
+      queue_ != nullptr && steer_queue(now, quickest, is_jittery_ ? quickest : mean);
   const double slack = is_relieved ? 1 : 1 - in_seconds(quickest) / in_seconds(tolerable_wait());
   const auto scaled = [&](uint64_t bytes) {
     return static_cast<uint64_t>(static_cast<double>(bytes) * std::max(1 + slack / 4, 0.5)) +

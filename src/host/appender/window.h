@@ -31,11 +31,14 @@ class Window {
   // before the window could.
   Duration longest_wait() const { return tolerable_wait() * 4 / 3; }
   // Whether most first copies have queued in the last few seconds. Neither one slow node nor
-  // stalls can cause this.
+  // jitter can cause this.
   bool is_crowded() const { return crowded_since_ != kNever; }
   Time crowded_since() const { return crowded_since_; }
   // Whether the window has had to shrink twice running, too.
   bool is_congested() const { return is_congested_; }
+  // Whether logs often stall, while one at least has room. A late record is then no sign of a
+  // queue, and the spare is likely to be quicker.
+  bool is_jittery() const { return is_jittery_; }
   // Call it a few times a second, with what a first copy usually waits.
   void note_time(Time now, Duration queued, bool is_jittery);
   Duration queued() const { return queued_; }
@@ -61,6 +64,7 @@ class Window {
   uint64_t bytes_ = kMostBytes;
   Duration unqueued_ = 1h;  // what an answer takes with no queue
   Duration queued_{};
+  bool is_jittery_ = false;
   bool is_congested_ = false;
   Time congested_until_ = Time::min();
   Time crowded_since_ = kNever;

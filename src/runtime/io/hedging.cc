@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : (d); return v; }())
 namespace millpond {
 namespace {
 
@@ -48,24 +46,10 @@ void Hedging::note_answer(Time now, Duration took) {
   usual_ = took > usual_ ? usual_ + usual_ / 8 : std::max(usual_ - usual_ / 17, kLeastUsual);
   const Duration since = now - std::exchange(noted_at_, now);
   quickest_ = std::min(took, quickest_ + since / kQuickestRisesSlowerBy);
-  if (floor_.answers >= KNOB("FN", 64) || now > floor_.began + 100ms)
-    floor_before_ = std::exchange(floor_, {.began = now}).took;
-  floor_.took = std::min(floor_.took, took);
-  ++floor_.answers;
-  held_up_share_ += ((took > floor() * 3 / 2 + 2ms ? 1 : 0) - held_up_share_) / 1024;
-  extras_.earn(now, standing_queue());
+  extras_.earn(now, queued());
 }
 
-void Hedging::note_hedge() { extras_.spend(is_jittery() ? KNOB("COST", 0.25) : 1); }
-
-Duration Hedging::standing_queue() const { return KNOB("ST", 0) ? std::max(floor() - quickest_, 0ns) : queued(); }
-
-bool Hedging::is_jittery() const { return KNOB("JIT", 0) && held_up_share_ > KNOB("SH", 0.2) && standing_queue() < kHalvingQueue; }
-
-Duration Hedging::late() const {
-  const Duration late = is_jittery() ? std::min(4 * usual_, std::max(4 * floor(), Duration(int64_t(usual_.count() * KNOB("MUL", 2))))) : 4 * usual_;
-  return std::clamp(late, kLeastPatience, kMostPatience);
-}
+Duration Hedging::late() const { return std::clamp(4 * usual_, kLeastPatience, kMostPatience); }
 
 Duration Hedging::patience() const {
   if (extras_.has_credit()) return late();

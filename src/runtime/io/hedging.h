@@ -15,7 +15,7 @@ class Extras {
 
   bool has_credit() const { return credit_ >= 1; }
   // Requests that are late together have all counted on the same credit, so it can go into debt.
-  void spend(double cost = 1) { credit_ = std::max(credit_ - cost, -kMostCredit); }
+  void spend() { credit_ = std::max(credit_ - 1, -kMostCredit); }
 
   // The pause before a request is sent again: with no credit, it grows twice as fast.
   Waiter before_retry(Backoff& backoff);
@@ -42,18 +42,12 @@ class Hedging {
   // The time that the first source to answer a request took, from when that source was asked. So
   // one slow source does not raise the patience, and a busy cluster does.
   void note_answer(Time now, Duration took);
-  void note_hedge();
+  void note_hedge() { extras_.spend(); }
 
   // About two in three answers are quicker than this.
   Duration usual() const { return usual_; }
   // How much of that is spent in queues.
   Duration queued() const { return std::max(usual_ - quickest_, 0ns); }
-  // The part of that which even the quickest of the recent answers has waited. A stall ends with
-  // nothing left waiting, and the queue of a full link does not.
-  Duration standing_queue() const;
-  // Whether many answers are held up by stalls, and none by a standing queue. Another source is
-  // then likely to be quicker, and has the time.
-  bool is_jittery() const;
   bool has_credit() const { return extras_.has_credit(); }
   // Longer than nearly every answer of a sound source.
   Duration late() const;
@@ -62,22 +56,10 @@ class Hedging {
   Duration patience() const;
 
  private:
-  // The quickest answer of a short stretch of time.
-  struct Floor {
-    Duration took = Duration::max();
-    Time began;
-    int answers = 0;
-  };
-
-  Duration floor() const { return std::min({usual_, floor_.took, floor_before_}); }
-
   Extras& extras_;
   Duration usual_ = 500us;
   Duration quickest_ = 1s;
   Time noted_at_;
-  Floor floor_;
-  Duration floor_before_ = Duration::max();
-  double held_up_share_ = 0;
 };
 
 // The calls for one request that any of several sources could answer. Destroying it cancels those

@@ -14,7 +14,7 @@ else()
                 wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
                 slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 tenants-on-links
                 tenants-on-deep-links tenants-apart tenants-reading tenants-reading-at-hosts
-                tenants-on-slow-logs)
+                tenants-on-slow-logs jitter)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # See docs/known-issues.md.

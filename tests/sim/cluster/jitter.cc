@@ -19,7 +19,7 @@ Jitter::Jitter(Stage& stage, uint64_t seed) : stage_(stage), tasks_(stage.env) {
   Random seeds(seed);
   stage.world.wires().latency = {700us, 1800us};
   for (const Role role : {Role::kHost, Role::kNode}) {
-    for (size_t i = 0; Member* member : stage.cluster.members(role)) {
+    for (size_t i = 0; Member * member : stage.cluster.members(role)) {
       const auto [usual, slow] =
           role == Role::kHost ? std::pair(kHost, kSlowHost) : std::pair(kNode, kSlowNode);
       stalls_[&member->process] = ++i % 8 == 0 ? slow : usual;

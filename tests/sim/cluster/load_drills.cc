@@ -703,23 +703,25 @@ void drill_jitter(Score& score) {
   for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
   Jitter jitter(trial.stage, score.options.seed);
   trial.run_until(3s);
-  const auto show = [&](std::string_view what, const Tally& t) {
-    fmt::print("{} {:.1f}/{:.0f}/{:.0f}/{:.0f}  ", what, in_ms(t.percentile(0.5)),
-               in_ms(t.percentile(0.9)), in_ms(t.percentile(0.99)), in_ms(t.percentile(0.999)));
-  };
-  const auto phase = [&](Duration to) {
+  const auto judge = [&](std::string_view when, Duration to) {
     const Duration from = trial.now();
     const uint64_t before = jitter.intake();
     jitter.take_round_trips();
     trial.run_until(to);
-    show("X probe", jitter.take_round_trips());
-    show("w", trial.writes("desktop", from, to));
-    show("r", trial.reads("desktop", from, to));
-    fmt::print("in {:.2f}\n", double(jitter.intake() - before) / trial.writes("desktop", from, to).latencies.size() / 2 / sent_for(kBlockBytes));
+    const double bare = in_ms(jitter.take_round_trips().percentile(0.99));
+    const Tally writes = trial.writes("desktop", from, to);
+    score.at_most(fmt::format("{}p99 of writes in ms, against a round trip's", when),
+                  in_ms(writes.percentile(0.99)), bare);
+    score.at_most("p99 of reads in ms, likewise",
+                  in_ms(trial.reads("desktop", from, to).percentile(0.99)), bare);
+    score.at_most("the nodes' intake, as a multiple of two copies",
+                  static_cast<double>(jitter.intake() - before) /
+                      static_cast<double>(writes.latencies.size()) / (2 * sent_for(kBlockBytes)),
+                  1.3);
   };
-  phase(12s);
+  judge("", 12s);
   jitter.stalls_of(trial.node(0)) = {0.95, 30ms};
-  phase(19s);
+  judge("then, ", 19s);
 }
 
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
