@@ -40,7 +40,7 @@ How fast a backlog drains is a measure of the room on the way. `Stalls` keeps it
 
 ## What to do about it
 
-Commit TRIAL has these variants. Seeds 1 and 3, before the fair queue:
+Commit a2d3e743 has these variants. Seeds 1 and 3, before the fair queue:
 
 | While logs stall | Write p50 | p99 | p99 with the sick node | Intake, over two copies |
 |---|---|---|---|---|
