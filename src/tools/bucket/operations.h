@@ -12,6 +12,9 @@ void read_point(Catalog& catalog, const pb::PointName& point,
 Verified verify_points(Store& store, Keyring& keys, const Selection& selection,
                        uint64_t bytes_per_second);
 Pruned prune_bucket(Catalog& catalog);
+// Throws kDamaged if a layer is missing. What lay under that is unknown, and needed again if it is
+// put back, so nothing may be deleted.
+void require_chain(const View& view, const PointObject& record);
 // Frees room with deletions alone, for a bucket that takes no put: all of each series whose points
 // are among `going` or removed, and on which no other lies. Gives the bytes, and the ids of the
 // records that it has deleted.

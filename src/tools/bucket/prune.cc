@@ -110,10 +110,8 @@ class Pruner {
   void find_needed_layers() {
     for (const PointObject& record : records_) {
       if (removed_.contains(record.id) || need_chain(record.id)) continue;
-      // What lay under the missing layer is unknown, and needed again if that is put back.
       commit_round(store_, round_);
-      throw Error(Code::kDamaged, "{}. No room is freed until it is back, or {} is removed",
-                  *fault_in([&] { view_.chain_of(record); }), describe(record.point()));
+      require_chain(view_, record);
     }
     for (const auto& [id, layer] : view_.layers) {
       if (!removed_.contains(id)) need_chain(id);
@@ -232,6 +230,13 @@ class Pruner {
 };
 
 }  // namespace
+
+void require_chain(const View& view, const PointObject& record) {
+  if (const std::optional<std::string> fault = fault_in([&] { view.chain_of(record); })) {
+    throw Error(Code::kDamaged, "{}. No room is freed until it is back, or {} is removed", *fault,
+                describe(record.point()));
+  }
+}
 
 void forget_missing_suspects(Store& store) {
   const std::set<std::string> found = list_suspects(store);

@@ -49,6 +49,7 @@ Shed shed_series(Store& store, const std::set<Id>& going) {
   std::vector<LayerObject> layers = list_layers(store);
   std::set<Id> with_layers;
   for (const LayerObject& layer : layers) with_layers.insert(layer.id);
+  const View view(latest_round(store), layers);
   for (const PointObject& record : records) {
     if (going.contains(record.id)) continue;
     // A record that is cut short may have a tombstone's size.
@@ -56,6 +57,7 @@ Shed shed_series(Store& store, const std::set<Id>& going) {
         !record.is_whole() && (!with_layers.contains(record.id) ||
                                is_tombstone(store.get(record.name, {}).value_or(Bytes())));
     is_removed ? void(gone.insert(record.id)) : void(with_points.insert(record.series));
+    if (!is_removed) require_chain(view, record);
   }
   std::set<Series> chosen = unneeded_series(layers, gone);
   std::erase_if(chosen, [&](const Series& series) { return with_points.contains(series); });

@@ -2,6 +2,7 @@
 
 #include "tools/bucket/expiry.h"
 #include "unit/bucket/memory_bucket.h"
+#include "unit/known_bug.h"
 
 namespace millpond::bucket {
 namespace {
@@ -691,6 +692,78 @@ TEST_F(BucketTest, ABackupWhoseBaseIsDeletedFromAFullBucketIsWholeOrFails) {
   objects.quota = 1;
   at_every_request([&](Repository& own) { own.remove({image.name()}); },
                    [&] { backup = with_quota(0, [&] { back_up(*open(), clone); }); }, check);
+}
+
+TEST_F(BucketTest, AFullBucketKeepsWhatMayLieUnderAMissingLayer) {
+  const Snapshot& image = add("golden", nullptr, {0, kMiB});
+  const Snapshot& first = add("acme:desk", &image, {0, kKiB});
+  const Snapshot& second = add("acme:desk", &first, {kKiB, kKiB});
+  repository->remove({image.name()});
+  objects.quota = 1;
+  const auto before = objects.all;
+  for (const std::string& name : objects.names("layers/acme/")) {
+    objects.all = before;
+    auto lost = objects.all.extract(name);
+    EXPECT_TRUE(fails(Code::kDamaged, "is missing", [&] { open()->prune(); }));
+    objects.all.insert(std::move(lost));
+    EXPECT_TRUE(restores(*open(), second));
+  }
+}
+
+TEST_F(BucketTest, AFullBucketShouldBeFreedOfSomeOfADisksPoints) {
+  const Snapshot& older = add("db", nullptr, {0, kMiB});
+  const Snapshot& newer = add("db", &older, {0, kMiB});
+  objects.quota = objects.bytes() - kMiB / 2;
+  std::ignore = outcome_of([&] { repository->remove({older.name()}); });
+  std::ignore = outcome_of([&] { repository->prune(); });
+  EXPECT_TRUE(restores(*open(), newer));
+  expect_to_fail("an expiry makes room", objects.bytes() < objects.quota);
+}
+
+TEST_F(BucketTest, AFullBucketShouldBeFreedByARemovalThatIsInterruptedAndRepeated) {
+  const Snapshot& kept = add("db", nullptr, {0, kMiB});
+  const Snapshot& first = add("scratch", nullptr, {0, kMiB});
+  const Snapshot& second = add("scratch", &first, {0, kMiB});
+  objects.quota = 3 * kMiB / 2;
+  const std::vector going{first.name(), second.name()};
+  const auto before = objects.all;
+  bool is_always_freed = true;
+  for (int requests = 0;; ++requests) {
+    objects.all = before;
+    if (outcome_of([&] { open(crash_after(requests))->remove(going); })) break;
+    std::ignore = outcome_of([&] { open()->remove(going); });
+    std::ignore = outcome_of([&] { open()->prune(); });
+    ASSERT_TRUE(restores(*open(), kept));
+    is_always_freed &= objects.bytes() < objects.quota;
+  }
+  expect_to_fail("the room is freed", is_always_freed);
+}
+
+TEST_F(BucketTest, NoPointIsSpoiltByAPruningBesideTheFreeingOfAFullBucket) {
+  const Snapshot& base = add("golden", nullptr, {0, kMiB});
+  const Snapshot& image = add("middle", &base, {0, kMiB / 2});
+  const Snapshot& clone = add("desk", &image, {0, kKiB});
+  const Snapshot& other = add("other", &base, {0, kKiB});
+  const Snapshot& last = add("other", &other, {0, kMiB / 2});
+  repository->remove({base.name(), image.name(), other.name()});
+  const auto with_quota = [&](uint64_t quota, const std::function<void()>& work) {
+    const uint64_t before = objects.quota.exchange(quota);
+    std::ignore = outcome_of(work);
+    objects.quota = before;
+  };
+  const auto check = [&](const Result<>& /*outcome*/) {
+    EXPECT_TRUE(restores(*open(), clone));
+    with_quota(0, [&] { open()->prune(); });
+    EXPECT_TRUE(restores(*open(), clone));
+    EXPECT_FALSE(open()->has(last.name()));
+  };
+  const auto before = objects.all;
+  at_every_request([](Repository& own) { own.prune(); },
+                   [&] { with_quota(1, [&] { open()->remove({last.name()}); }); }, check);
+  objects.all = before;
+  objects.quota = 1;
+  at_every_request([&](Repository& own) { own.remove({last.name()}); },
+                   [&] { with_quota(0, [&] { open()->prune(); }); }, check);
 }
 
 TEST_F(BucketTest, APageAndTheSearchForClonesOpenOnlyThePointsThatTheyConcern) {
