@@ -10,12 +10,13 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
-from cluster import MIB, PATIENCE, assert_same, wait_until
+from cluster import MIB, PATIENCE, Cluster, assert_same, wait_until
 from s3 import Server
 from test_second_site import Sites
 
 SIZE = 256 * 1024
 REMOVED, GIVEN_UP, HELD = "-0", "-1", "-2"  # how a notice's name ends
+TAKEN_OVER = "-1"  # which comes before that
 
 
 class Pair:
@@ -59,6 +60,16 @@ class Pair:
             return [n for n in self.bucket.objects(f"notices/{tenant}/") if n.endswith(fate)]
 
         wait_until(lambda: len(found()) >= count, found)
+
+    @contextlib.contextmanager
+    def another_site(self, name: str) -> Iterator[Cluster]:
+        sites = Sites(self.first.dir.parent, self.bucket.server)
+        sites.bucket = self.bucket
+        try:
+            yield sites.start(name)
+        finally:
+            for cluster in sites.clusters:
+                cluster.destroy()
 
     def snapshot(self, path: str) -> bytes:
         self.first.write(path.split("@")[0], 0, data := os.urandom(SIZE))
@@ -364,17 +375,25 @@ def test_a_successors_removal_counts_everywhere_though_it_has_no_points(pair: Pa
     first.cli("disk", "rm", "heirs:old")
     pair.wait_for_notices("heirs", REMOVED, 3)
     assert not any(each["disk_removed"] for each in first.json(*heirs, "ls"))
-    sites = Sites(first.dir.parent, pair.bucket.server)
-    sites.bucket = pair.bucket
-    try:
-        third = sites.start("d")
+    with pair.another_site("d") as third:
         said = third.cli(*heirs, "restore", "--all", *pair.key, status=3).stderr
         (site,) = re.findall(r"busy was removed at site (\w+)", said)
         third.cli(*heirs, "restore", "--all", *pair.key, "--site", site)
         assert [disk["name"] for disk in third.json("--tenant", "heirs", "disk", "ls")] == ["db"]
-    finally:
-        for cluster in sites.clusters:
-            cluster.destroy()
+
+
+def test_a_late_takeover_keeps_removed_what_it_has_left_out(pair: Pair) -> None:
+    new_tenant(pair, "late")
+    for name in ("db", "gone"):
+        pair.add(f"late:{name}")
+    pair.restore("late")
+    pair.second.cli("disk", "rm", "late:gone")
+    for _ in range(2):
+        assert "1 disk left out" in pair.restore("late", "--take-over")
+    pair.wait_for_notices("late", TAKEN_OVER + REMOVED, 1)
+    with pair.another_site("e") as third:
+        third.cli("--tenant", "late", "backup", "restore", "--all", *pair.key)
+        assert [disk["name"] for disk in third.json("--tenant", "late", "disk", "ls")] == ["db"]
 
 
 def test_a_rehearsal_keeps_no_disk_from_counting_as_removed(pair: Pair) -> None:

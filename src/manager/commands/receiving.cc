@@ -502,6 +502,7 @@ Task<pb::Outcomes> demote(Context& context, pb::DemoteRequest request) {
 }
 
 Task<pb::Outcomes> promote(Context& context, pb::PromoteRequest request) {
+  co_await take_over_removals(context, {request.removed().begin(), request.removed().end()});
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {

@@ -1,9 +1,42 @@
 #include "manager/commands/sites.h"
 
+#include "manager/commands/converge.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/tenants.h"
+#include "runtime/base/pieces.h"
 
 namespace millpond::manager {
+namespace {
+
+Task<bool> try_take_over_removals(Context& context, std::span<uint64_t> first_ids) {
+  meta::Reader reader(context.meta);
+  std::vector<meta::Key<pb::DiskNotice>> keys;
+  for (const uint64_t id : first_ids) keys.push_back(meta::disk_notices() / id);
+  meta::Transaction transaction(context.meta);
+  bool has_changes = false;
+  for (auto& found : co_await reader.get_all(std::move(keys))) {
+    if (!found) continue;
+    auto& [notice, revision] = *found;
+    const bool is_of_copy = notice.generation() != 0 && !notice.took_over();
+    if (notice.fate() != pb::DiskNotice::REMOVED || !is_of_copy) continue;
+    notice.set_took_over(true);
+    notice.set_order(reader.revision() + 1);
+    transaction.expect(meta::disk_notices() / notice.first_id(), revision);
+    transaction.put(meta::disk_notices() / notice.first_id(), notice);
+    has_changes = true;
+  }
+  if (!has_changes) co_return true;
+  co_return (co_await transaction.commit()).has_value();
+}
+
+}  // namespace
+
+Task<> take_over_removals(Context& context, std::vector<uint64_t> first_ids) {
+  constexpr size_t kInCommit = 32;
+  for (const auto some : in_pieces(first_ids, kInCommit)) {
+    co_await converge(context, [&] { return try_take_over_removals(context, some); });
+  }
+}
 
 Task<> leave_notice(Context& context, meta::Reader& reader, meta::Transaction& transaction,
                     const pb::Disk& disk, pb::DiskNotice::Fate fate, bool takes_over) {

@@ -92,9 +92,10 @@ Task<std::vector<std::string>> list_standbys(admin::Client& admin, std::string t
 
 // Gives how many it has promoted.
 Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<std::string> names,
-                           bool takes_over) {
-  if (names.empty()) co_return 0;
+                           bool takes_over, std::vector<uint64_t> removed = {}) {
+  if (names.empty() && removed.empty()) co_return 0;
   pb::PromoteRequest request;
+  request.mutable_removed()->Assign(removed.begin(), removed.end());
   request.set_takes_over(takes_over);
   request.mutable_intent()->set_must_be_noted(true);
   request.mutable_names()->Assign(names.begin(), names.end());
@@ -177,14 +178,16 @@ class Restoration {
     const size_t refused = standbys.size() - promoted;
     // No other site has a disk that was removed, so this one cannot have just a copy.
     std::set<std::string> taken(summary.revived.begin(), summary.revived.end());
+    std::vector<uint64_t> left_out;
     if (takes_over) {
+      left_out = summary.removed_ids;
       taken.insert(summary.received.begin(), summary.received.end());
       taken.insert(summary.present.begin(), summary.present.end());
       for (const std::string& name : standbys) taken.erase(name);
     }
     std::erase_if(taken, [&](const std::string& name) { return summary.failures.contains(name); });
     const std::vector rest(taken.begin(), taken.end());
-    co_await promote_disks(context_, admin_, rest, true);
+    co_await promote_disks(context_, admin_, rest, true, left_out);
     co_await give_settings(tenant, disks.settings());
     fmt::print(stderr, "Tenant {}: {} made ready, {} there already, {} failed; {} in {:.1f} s.\n",
                tenant, count_text(ready.size() - refused, "disk"), summary.present.size(),

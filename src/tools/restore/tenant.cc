@@ -191,6 +191,7 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
   if (revived_.contains(id)) summary.revived.push_back(name);
   if (disk.is_removed) {
     if (here == nullptr || here->has_standby()) summary.removed.push_back(name);
+    if (here == nullptr) summary.removed_ids.push_back(id);
     return;
   }
   if (!disk.newest || disk.doubt) {

@@ -15,7 +15,8 @@ class TenantDisks {
     std::vector<std::string> received;
     std::vector<std::string> present;  // ordinary disks that have, or have had, their newest point
     std::vector<std::string> removed;  // at their site. Each has its name here, if it has one
-    std::vector<std::string> revived;  // those, after `take_removed`
+    std::vector<uint64_t> removed_ids;
+    std::vector<std::string> revived;  // the same disks, after `take_removed`
     Receiver::Failures failures;
   };
 
