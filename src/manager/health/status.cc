@@ -79,6 +79,27 @@ void judge_absent_hosts(pb::ClusterStatus& status, const Roster::Records& record
       "start what is down; if it is gone for good, run `millpond host remove`");
 }
 
+void judge_outage(pb::ClusterStatus& status, const WatchedStore& store, const std::string& outage,
+                  bool knows_members) {
+  if (store.needs_recovery()) {
+    add(status, "metadata-lost", Problem::UNAVAILABLE,
+        "etcd lacks the metadata, so no disk can be opened or changed", outage,
+        "start the nodes, and run `millpond metadata recover`");
+  } else if (!store.unheard().empty()) {
+    add(status, "metadata-unconfirmed", Problem::UNAVAILABLE,
+        "the metadata is not served, since it may be an old copy",
+        "it has not been confirmed by " + names_text("node", store.unheard()),
+        meta::start_or_skip({store.unheard().begin(), store.unheard().end()}));
+  } else {
+    add(status, "etcd-down", knows_members ? Problem::DEGRADED : Problem::UNAVAILABLE,
+        "etcd does not answer: attached disks go on until the log fills, and all else waits",
+        outage,
+        "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
+        "If it is one of two, set it up again with `millpond invite`. Then, or if most have new "
+        "addresses, have lost their data or are damaged, run `millpond metadata recover`");
+  }
+}
+
 void conclude(pb::ClusterStatus& status) {
   Problem::Severity worst = Problem::WARNING;
   for (const Problem& problem : status.problems()) worst = std::max(worst, problem.severity());
@@ -144,23 +165,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
   if (!outage) judge_disks(status, count.emplace(census_.count()));
   const Diagnoses diagnoses = context_.overview.diagnose_now();
   const pb::ClusterView view = context_.overview.plain_view(diagnoses);
-  if (outage && store_.needs_recovery()) {
-    add(status, "metadata-lost", Problem::UNAVAILABLE,
-        "etcd lacks the metadata, so no disk can be opened or changed", *outage,
-        "start the nodes, and run `millpond metadata recover`");
-  } else if (outage && !store_.unheard().empty()) {
-    add(status, "metadata-unconfirmed", Problem::UNAVAILABLE,
-        "the metadata is not served, since it may be an old copy",
-        "it has not been confirmed by " + names_text("node", store_.unheard()),
-        meta::start_or_skip({store_.unheard().begin(), store_.unheard().end()}));
-  } else if (outage) {
-    add(status, "etcd-down", view.copies() == 0 ? Problem::UNAVAILABLE : Problem::DEGRADED,
-        "etcd does not answer: attached disks go on until the log fills, and all else waits",
-        *outage,
-        "start every member of etcd; for one that is lost, run `millpond start-without MACHINE`. "
-        "If it is one of two, set it up again with `millpond invite`. Then, or if most have new "
-        "addresses, have lost their data or are damaged, run `millpond metadata recover`");
-  }
+  if (outage) judge_outage(status, store_, *outage, view.copies() != 0);
   if (view.copies() == 0)
     add(status, "members-unknown", Problem::WARNING, kNoMembers, "", "start etcd");
   status.set_copies(view.copies());

@@ -67,7 +67,7 @@ std::optional<Deficit> trouble_with(const Picture& picture, const GroupState& gr
   if (!picture.has_survivor(group)) {
     return Deficit{kAbsent, lost + ", and wait for a partner to return"};
   }
-  const Deficit rebuilding{kRebuilding, lost + ", and are being rebuilt"};
+  Deficit rebuilding{kRebuilding, lost + ", and are being rebuilt"};
   if (std::ranges::count(group.record.leaving(), id) > 0) return rebuilding;
   if (picture.is_extra(group, id)) return {};
   if (is_away && node.is_excused) {

@@ -5,6 +5,8 @@
 
 #include <ranges>
 
+#include "manager/health/problems.h"
+
 namespace millpond::admin {
 namespace {
 
@@ -53,6 +55,19 @@ TEST(Problems, AreMaintenanceOnlyWhileNothingElseExplainsThem) {
   add(status, "node-down", Problem::WARNING, "", "", "");
   trace_causes(status);
   EXPECT_FALSE(status.maintenance());
+}
+
+TEST(Problems, AMachineIsAwayOnlyWhileAllItsNodesAre) {
+  std::vector<pb::Node> nodes(3);
+  nodes[0].set_log_address("10.0.0.1:7401");
+  nodes[1].set_log_address("10.0.0.1:7403");
+  nodes[2].set_log_address("10.0.0.2:7401");
+  nodes[0].set_away_until(1);
+  EXPECT_FALSE(manager::is_machine_away(nodes, "10.0.0.1:2379"));
+  nodes[1].set_away_until(1);
+  EXPECT_TRUE(manager::is_machine_away(nodes, "10.0.0.1:2379"));
+  EXPECT_FALSE(manager::is_machine_away(nodes, "10.0.0.2:2379"));
+  EXPECT_FALSE(manager::is_machine_away(nodes, "10.0.0.3:2379"));
 }
 
 }  // namespace
