@@ -123,6 +123,42 @@ paths:
       responses: &gives_nothing
         "200": {$ref: "#/components/responses/Done"}
         default: *error
+  /v1/tenants/{tenant}/disks/{disk}/history:
+    parameters: [*tenant, *disk]
+    get:
+      operationId: getDiskHistory
+      summary: A disk's load and latency over the last week, for every five minutes in which it had requests
+      x-role: reader
+      parameters: [{name: since, in: query, description: Unix time, schema: {type: integer}}]
+      responses:
+        "200":
+          description: Its periods, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [periods, managers_left_out]
+                properties:
+                  managers_left_out: {type: integer, description: "Managers that did not answer, and may have more"}
+                  periods:
+                    type: array
+                    items:
+                      type: object
+                      required: [start, seconds, reads, writes, read_bytes, written_bytes, read_p99_ms, write_p99_ms, slowest_ms, cause]
+                      properties:
+                        start: {type: integer, description: Unix time}
+                        seconds: {type: integer, description: "300, or fewer in the present period. Divide by it for rates"}
+                        reads: {type: integer}
+                        writes: {type: integer}
+                        read_bytes: {type: integer}
+                        written_bytes: {type: integer}
+                        read_p99_ms: {type: [number, "null"]}
+                        write_p99_ms: {type: [number, "null"]}
+                        slowest_ms: {type: number}
+                        cause: {type: [string, "null"], description: "The queue that its slow requests waited longest in, as in slow-requests.md"}
+                        machine: {type: [string, "null"], description: Where that queue is. Only for a token for all tenants}
+                        hosts: {type: array, items: {type: string}, description: Only for a token for all tenants}
+        default: *error
   /v1/tenants/{tenant}/disks/{disk}/resize:
     parameters: [*tenant, *disk]
     post:

@@ -114,6 +114,7 @@ def test_a_disk_s_life(operator: Api, api: Api) -> None:
     assert read(api, "d/snapshots/s") == b"a" * KIB
     assert api.post("clones", snapshot="d@s", name="c") == {"names": ["c"]}
     assert api.get("disks/c")["parent"] == "d@s"
+    assert api.get("disks/c/history")["periods"] == []
     assert [s["clones"] for s in api.items("disks/d/snapshots", usage=True)] == [1]
 
     write(api, "c", b"c" * KIB)

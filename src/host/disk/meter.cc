@@ -42,9 +42,7 @@ void Meter::Request::finish(uint64_t bytes, Time now) {
   meter_.bytes_ += bytes;
   const bool write = &traffic_ == &meter_.host_writes_;
   if (write) meter_.written_bytes_ += bytes;
-  if (meter_.slow_ != nullptr && meter_.slow_->would_keep(write, took)) {
-    meter_.slow_->keep(meter_.disk_, write, bytes, began_, began_ + took);
-  }
+  if (meter_.slow_ != nullptr) meter_.slow_->note(meter_.disk_, write, bytes, began_, now);
 }
 
 void Meter::go_on_from(const pb::DiskFigures& figures) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/disk/load_recorder.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/control/slow.h"
 #include "protocol/log/protocol.h"
@@ -46,6 +47,9 @@ std::string_view words_for(Queue queue) {
   constexpr std::array kWords{"busy thread", "no CPU",  "drive read", "drive write", "pool",
                               "network",     "network", "lease",      "limit",       "pace",
                               "credits",     "room",    "backlog",    "image fetch"};
+  static_assert(std::ranges::all_of(kWords, [](std::string_view word) {
+    return std::ranges::count(control::kCauses, word) == 1;
+  }));
   return kWords.at(std::to_underlying(queue));
 }
 
@@ -84,12 +88,33 @@ std::string machine_at(const pb::ClusterView& view, const std::string& address) 
 }  // namespace
 
 SlowRequests::SlowRequests(rpc::Network& network, const cluster::Directory& directory)
-    : network_(network), directory_(directory), tasks_(network.env()) {
+    : network_(network),
+      directory_(directory),
+      load_(std::make_unique<LoadRecorder>(network.env())),
+      tasks_(network.env()) {
   tasks_.spawn(keep_explaining());
 }
 
-void SlowRequests::keep(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended) {
-  Candidate& candidate = worst_[write] = {.to_beat = (ended - began) * 9 / 8, .ended = ended};
+SlowRequests::~SlowRequests() = default;
+
+void SlowRequests::note(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended) {
+  const Duration took = ended - began;
+  const bool is_sample = load_->count(disk.id(), write, bytes, took, took > kSlow, ended);
+  const bool is_worst = took > worst_[write].to_beat;
+  if (!is_sample && !is_worst) return;
+  Candidate candidate = trace(disk, write, bytes, began, ended);
+  if (is_sample) {
+    const auto [cause, machine] = main_wait(candidate);
+    load_->blame(disk.id(), write, cause, machine);
+  }
+  if (!is_worst) return;
+  worst_[write] = std::move(candidate);
+  found_.notify_all();
+}
+
+SlowRequests::Candidate SlowRequests::trace(const pb::Disk& disk, bool write, uint64_t bytes,
+                                            Time began, Time ended) const {
+  Candidate candidate{.to_beat = (ended - began) * 9 / 8, .ended = ended};
   candidate.request.set_disk(disk.name());
   candidate.request.set_write(write);
   candidate.request.set_bytes(bytes);
@@ -107,7 +132,38 @@ void SlowRequests::keep(const pb::Disk& disk, bool write, uint64_t bytes, Time b
       candidate.path.push_back(wait);
     }
   }
-  found_.notify_all();
+  return candidate;
+}
+
+std::string SlowRequests::address_of(const Wait& wait) const {
+  if (wait.queue != Queue::kLog) return network_.address_of(wait.peer);
+  const pb::NodeView* node = directory_.node(wait.peer);
+  return node == nullptr ? "" : node->node().log_address();
+}
+
+std::pair<std::string_view, std::string> SlowRequests::main_wait(const Candidate& candidate) const {
+  Duration left = 1us * static_cast<int64_t>(candidate.request.us());
+  const Time began = candidate.ended - left;
+  pb::SlowRequest all;
+  for (const Wait& wait : candidate.path) {
+    Duration time = wait.ended - wait.began;
+    if (wait.queue != Queue::kCall && wait.queue != Queue::kLog) {
+      take_step(all, wait.queue, {}, time, left);
+      continue;
+    }
+    for (const Queue queue : {Queue::kThread, Queue::kWaking}) {
+      time -= std::min(time, time_in(queue, candidate.stalls, wait.began, wait.ended));
+    }
+    left -= std::min(left, time);
+    add_step(all, wait.method == cluster::kRead.id ? control::kMetadataQueue : control::kNodeCause,
+             machine_at(directory_.view(), address_of(wait)), time);
+  }
+  for (const Queue queue : {Queue::kThread, Queue::kWaking}) {
+    take_step(all, queue, {}, time_in(queue, candidate.stalls, began, candidate.ended), left);
+  }
+  add_step(all, "short waits", {}, left);
+  const pb::SlowStep& longest = *std::ranges::max_element(all.steps(), {}, &pb::SlowStep::us);
+  return {*std::ranges::find(control::kCauses, longest.queue()), longest.machine()};
 }
 
 Task<> SlowRequests::keep_explaining() {
@@ -146,6 +202,9 @@ Task<> SlowRequests::explain(Candidate candidate) {
               reached);
 
   std::ranges::stable_sort(*request.mutable_steps(), std::greater(), &pb::SlowStep::us);
+  for (const pb::SlowStep& step : request.steps()) {
+    load_->note_finding(step.machine(), request.write(), step.queue(), 1us * step.us());
+  }
   if (kept_.size() == kMostKept) kept_.pop_front();
   kept_.push_back({candidate.ended, request.SerializeAsString()});
 }
@@ -153,10 +212,8 @@ Task<> SlowRequests::explain(Candidate candidate) {
 Task<> SlowRequests::explain_remote(Candidate& candidate, Wait wait) {
   const bool is_append = wait.queue == Queue::kLog;
   Duration left = wait.ended - wait.began;
-  const pb::NodeView* node = directory_.node(wait.peer);
-  if (is_append && node == nullptr) co_return add_step(candidate.request, "no answer", "?", left);
-  const std::string address =
-      is_append ? node->node().log_address() : network_.address_of(wait.peer);
+  const std::string address = address_of(wait);
+  if (is_append && address.empty()) co_return add_step(candidate.request, "no answer", "?", left);
   const std::string machine = machine_at(directory_.view(), address);
   const Result<rpc::Testimony> testimony =
       co_await attempt(inquiries_[address].ask(network_.env(), network_.peer(address), wait));

@@ -1,5 +1,5 @@
 // Keeps the slowest read and the slowest write of each half second, with where their time went.
-// Owned by the host's thread.
+// It also feeds each disk's history. Owned by the host's thread.
 //
 // A request is explained backwards from its end, by the long waits of this thread that can have
 // been its own. The node behind each such wait is then asked what it was doing at the time.
@@ -8,6 +8,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "protocol/cluster/directory.h"
 #include "protocol/control/slow.pb.h"
@@ -16,15 +17,18 @@
 
 namespace millpond::disk {
 
+class LoadRecorder;
+
 class SlowRequests {
  public:
   SlowRequests(rpc::Network& network, const cluster::Directory& directory);
+  ~SlowRequests();
 
-  bool would_keep(bool write, Duration took) const { return took > worst_[write].to_beat; }
-  // A request that has just ended, and that would be kept.
-  void keep(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended);
+  // Any request, as it ends.
+  void note(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended);
 
   Task<pb::SlowRequests> list(pb::SlowQuery query) const;
+  LoadRecorder& load() { return *load_; }
 
  private:
   static constexpr Duration kSlow = 2ms;
@@ -41,6 +45,11 @@ class SlowRequests {
     std::string request;  // serialized, which takes a quarter of the memory
   };
 
+  Candidate trace(const pb::Disk& disk, bool write, uint64_t bytes, Time began, Time ended) const;
+  // Its longest wait, as far as this thread can tell: the queue, and any other machine that has it.
+  std::pair<std::string_view, std::string> main_wait(const Candidate& candidate) const;
+  // Of the machine that it waited for. Empty if that has left the cluster.
+  std::string address_of(const Wait& wait) const;
   Task<> keep_explaining();
   Task<> explain(Candidate candidate);
   Task<> explain_remote(Candidate& candidate, Wait wait);
@@ -51,6 +60,7 @@ class SlowRequests {
   Condition found_;
   std::map<std::string, rpc::Inquiry> inquiries_;  // by address
   std::deque<Kept> kept_;
+  std::unique_ptr<LoadRecorder> load_;
   TaskGroup tasks_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/disk/load_recorder.h"
 #include "host/role/dispatch.h"
 #include "host/role/usage_keeper.h"
 #include "protocol/cluster/figures.h"
@@ -38,6 +39,7 @@ class Host {
         tasks_(network.env()) {
     rpc::Router& router = dispatch_.router();
     router.on(control::kSlowRequests, std::bind_front(&Host::slow_requests, this));
+    router.on(control::kLoadBatches, std::bind_front(&Host::load_batches, this));
     router.on(cluster::kFigures, std::bind_front(&Host::figures, this));
     router.on(cluster::kTryLinks, std::bind_front(&cluster::Lookout::try_links, &lookout_));
     router.on(cluster::kFindSound, std::bind_front(&cluster::Lookout::find_sound, &lookout_));
@@ -182,6 +184,17 @@ class Host {
     pb::SlowRequests all;
     for (auto& part : co_await loops_.on_each(ask, kFiguresPatience))
       all.MergeFrom(unwrap(std::move(part)));
+    co_return all;
+  }
+
+  Task<pb::LoadBatches> load_batches(pb::LoadPoll /*poll*/) {
+    const auto ask = [](Loop& loop) {
+      return loop.context.slow.load().batches(loop.context.host, loop.context.session);
+    };
+    pb::LoadBatches all;
+    for (const auto& part : co_await loops_.on_each(ask, kFiguresPatience)) {
+      if (part) all.MergeFrom(*part);
+    }
     co_return all;
   }
 

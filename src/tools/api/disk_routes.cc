@@ -2,10 +2,12 @@
 #include <absl/strings/ascii.h>
 
 #include "protocol/admin/labels.h"
+#include "protocol/control/load.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
 #include "tools/api/call.h"
+#include "tools/monitor/history_json.h"
 
 namespace millpond::api {
 namespace {
@@ -72,6 +74,14 @@ Task<Json> find_disk(Call& call, std::string name) {
 }
 
 Task<Json> get_disk(Call& call) { return find_disk(call, call.variable("disk")); }
+
+Task<Json> get_history(Call& call) {
+  pb::DiskHistoryQuery query;
+  query.set_name(call.disk());
+  if (call.has("since")) query.set_since(static_cast<int64_t>(call.number("since")));
+  const pb::DiskHistory history = co_await call.ask(control::kDiskHistory, query);
+  co_return monitor::history_json(history, call.token.tenant().empty());
+}
 
 Task<Json> list_disks(Call& call) {
   pb::ListDisksRequest request = listing_of(call, call.text("prefix", ""), call.limit());
@@ -190,6 +200,7 @@ Task<Json> cancel_migrations(Call& call) { return call.run_for_each(admin::kMigr
 }  // namespace
 
 void add_disk_routes(Routes& routes) {
+  routes.push_back(Route{"GET", in_disk("/history"), kReader, get_history, {"since"}}.scanning());
   routes.insert(
       routes.end(),
       {Route{"GET",

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 millpond_library(tools_cli tools_api tools_backup tools_device tools_image tools_libvirt tools_monitor
-                 tools_offsite tools_restore tools_setup tools_storm
+                 tools_history tools_offsite tools_restore tools_setup tools_storm
                  CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_compile_definitions(tools_cli PRIVATE MILLPOND_VERSION="${PROJECT_VERSION}")
 

@@ -29,8 +29,10 @@
 #include "tools/cli/output.h"
 #include "tools/cli/role_startup.h"
 #include "tools/config/host_sizes.h"
+#include "tools/config/lasting.h"
 #include "tools/config/learnt_managers.h"
 #include "tools/config/secrets.h"
+#include "tools/history/keeper.h"
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
@@ -235,6 +237,10 @@ void run_manager(Context& context, const std::string& name) {
   std::ranges::transform(config.hosts, std::back_inserter(hosts), &host::Options::name);
   options.services.emplace_back(
       std::bind_front(restore::lead_following, config.backup, hosts, config.manager_addresses));
+  const char* service = config::service_folder();
+  const std::filesystem::path folder = service != nullptr ? service : config.file.parent_path();
+  options.services.emplace_back(
+      std::bind_front(histories::keep_histories, folder / ("history-" + manager.name)));
   bool has_grown = false;
   run_monitored(context, monitored, [&](rpc::Network& network) {
     Env& env = network.env();

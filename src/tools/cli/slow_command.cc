@@ -8,6 +8,7 @@
 #include "protocol/control/slow.h"
 #include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/history_report.h"
 #include "tools/cli/output.h"
 
 namespace millpond::cli {
@@ -20,6 +21,7 @@ struct SlowArguments {
   double seconds = 60;
   size_t count = 10;
   std::string disk;
+  std::optional<Duration> since;
 };
 
 struct Found {
@@ -174,17 +176,25 @@ void show_slow(Context& context, const SlowArguments& arguments) {
 
 void add_slow_command(CLI::App& app, Context& context) {
   auto& arguments = context.make<SlowArguments>();
-  CLI::App& slow = add_command(app, "slow", "Show the slowest requests, and where their time went",
-                               {"slow", "slow --last 600 --disk alice"});
-  slow.add_option("--last", arguments.seconds, "Seconds to look back")
-      ->check(CLI::Range(0.1, 1e7))
-      ->capture_default_str();
-  slow.add_option("--count", arguments.count, "Requests to list")
+  CLI::App& slow =
+      add_command(app, "slow", "Show the slowest requests, and where their time went",
+                  {"slow", "slow --last 600 --disk alice", "slow --disk alice --since 2d"});
+  CLI::Option* last = slow.add_option("--last", arguments.seconds, "Seconds to look back")
+                          ->check(CLI::Range(0.1, 1e7))
+                          ->capture_default_str();
+  slow.add_option("--count", arguments.count, "Requests, or periods, to list")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
-  slow.add_option("--disk", arguments.disk, "Only this disk's requests");
+  CLI::Option* disk = slow.add_option("--disk", arguments.disk, "Only this disk's requests");
+  add_duration(slow, "--since", arguments.since,
+               "Show that disk's history from this long ago, up to 7d")
+      ->needs(disk)
+      ->excludes(last);
   add_json(slow, context);
-  slow.callback([&] { show_slow(context, arguments); });
+  slow.callback([&] {
+    if (!arguments.since) return show_slow(context, arguments);
+    show_history(context, arguments.disk, *arguments.since, arguments.count);
+  });
 }
 
 }  // namespace millpond::cli

@@ -69,12 +69,15 @@ class Server {
     if (found == site_.resources.end()) {
       return refuse(connection, MHD_HTTP_NOT_FOUND, "Nothing is here.\n");
     }
-    daemon_.respond_later(connection, answer(found->second));
+    const char* disk = MHD_lookup_connection_value(connection, MHD_GET_ARGUMENT_KIND, "disk");
+    daemon_.respond_later(connection, answer(found->second, disk != nullptr ? disk : ""));
     return MHD_YES;
   }
 
-  static Task<Response> answer(const Resource& resource) {
-    Result<std::string> body = co_await attempt(resource.body());
+  static Task<Response> answer(const Resource& resource, std::string disk) {
+    Task<std::string> making =
+        resource.of_disk ? resource.of_disk(std::move(disk)) : resource.body();
+    Result<std::string> body = co_await attempt(std::move(making));
     if (body) co_return page_response(MHD_HTTP_OK, resource.type, std::move(*body));
     co_return page_response(MHD_HTTP_SERVICE_UNAVAILABLE, kPlainText, body.error().what());
   }

@@ -14,6 +14,8 @@ struct Resource {
   std::string type;
   // An Error becomes status 503, with its message.
   std::function<Task<std::string>()> body;
+  // In place of that, for one that is about the disk which the query names.
+  std::function<Task<std::string>(std::string disk)> of_disk{};
 };
 
 struct Site {

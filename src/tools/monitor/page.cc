@@ -2,7 +2,9 @@
 
 #include "protocol/admin/parent.h"
 #include "protocol/admin/tenants.h"
+#include "protocol/control/load.h"
 #include "tools/monitor/activity_json.h"
+#include "tools/monitor/history_json.h"
 #include "tools/monitor/tenant_json.h"
 
 namespace millpond::monitor {
@@ -18,6 +20,9 @@ constexpr std::string_view kStyle =
     ;
 constexpr std::string_view kScript =
 #include "monitor/page.js.inc"
+    ;
+constexpr std::string_view kHistoryScript =
+#include "monitor/history.js.inc"
     ;
 
 Task<std::string> constant(std::string_view text) { co_return std::string(text); }
@@ -35,6 +40,8 @@ Site Page::site(std::string address) {
           {{"/", file("text/html", kHtml)},
            {"/page.css", file("text/css", kStyle)},
            {"/page.js", file("text/javascript", kScript)},
+           {"/history.js", file("text/javascript", kHistoryScript)},
+           {"/history.json", {"application/json", {}, std::bind_front(&Page::history, this)}},
            {"/activity.json", data(activity_)},
            {"/disks.json", data(disks_)},
            {"/tenants.json", data(tenants_)}}};
@@ -56,6 +63,14 @@ Task<std::string> Page::activity() {
 
 Task<std::string> Page::tenants() {
   co_return compact(tenants_json(co_await client_.call(admin::kListTenants, {})));
+}
+
+Task<std::string> Page::history(std::string disk) {
+  const auto is_plain = [](char letter) { return letter > ' ' && letter <= '~'; };
+  if (!std::ranges::all_of(disk, is_plain)) throw Error(Code::kInvalid, "that is no disk's name");
+  pb::DiskHistoryQuery query;
+  query.set_name(std::move(disk));
+  co_return compact(history_json(co_await client_.call(control::kDiskHistory, query), true));
 }
 
 // Rows without keys, at a third of the size.

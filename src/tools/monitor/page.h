@@ -29,6 +29,7 @@ class Page {
   Task<std::string> activity();
   Task<std::string> disks();
   Task<std::string> tenants();
+  Task<std::string> history(std::string disk);
 
   Env& env_;
   admin::Client client_;

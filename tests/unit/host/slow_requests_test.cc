@@ -1,6 +1,7 @@
 // Whether a slow request is blamed on the queue and the machine that held it.
 #include <gmock/gmock.h>
 
+#include "protocol/control/load.h"
 #include "protocol/control/slow.h"
 #include "unit/host/site.h"
 #include "unit/host/unlisting.h"
@@ -25,6 +26,17 @@ class SlowRequests : public Site {
     EXPECT_GE(worst.steps().at(0).us(), least / 1us);
     return fmt::format("{} {}", worst.steps(0).machine(), worst.steps(0).queue());
   }
+
+  // The main cause of the present period in the history of the host's one disk.
+  void expect_recorded(const std::string& machine, std::string_view cause,
+                       const std::string& host = "host0") {
+    const pb::LoadBatches offered = world.run(
+        stage.process, stage.network.peer(host + ":1").call(control::kLoadBatches, {}, 1s));
+    ASSERT_FALSE(offered.batches().empty());
+    const auto row = load<control::LoadRow>(bytes_in(offered.batches().rbegin()->rows()));
+    EXPECT_EQ(control::kCauses.at(row.cause), cause);
+    EXPECT_EQ(row.machine, control::machine_tag(machine));
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowRequests, kSeeds);
 
@@ -42,6 +54,7 @@ TEST_P(SlowRequests, ASlowDriveIsToldFromASlowLink) {
   delay_writes(second->log(), 40ms);
   client->write(0, 1);
   EXPECT_EQ(blamed(35ms), second->name() + " drive write");
+  expect_recorded(second->name(), "drive write");
 
   second->log().write_latency = usual;
   world.run_for(3s);
@@ -80,6 +93,7 @@ TEST_P(SlowRequests, AWaitForMetadataIsBlamedOnNoNode) {
   world.run_for(3s);
   EXPECT_EQ(guest->read(200), 1);
   EXPECT_EQ(blamed(20ms, "host1", "clone"), "manager0:1 metadata");
+  expect_recorded("manager0:1", "metadata", "host1");
 }
 
 TEST_P(SlowRequests, AnOperatorsLimitIsNamed) {
@@ -89,6 +103,7 @@ TEST_P(SlowRequests, AnOperatorsLimitIsNamed) {
   command(admin::kSetLimits, request);
   for (int i = 0; i < 4; ++i) client->write(0, 1);
   EXPECT_EQ(blamed(100ms), " limit");
+  expect_recorded("host0", "limit");
 }
 
 }  // namespace

@@ -48,22 +48,25 @@ function path(className, d) {
 }
 
 // Runs of points, broken where the page was not watching.
-function runsOf(height, span) {
-  const now = history.at(-1).time;
+function runsOf(height, { points, now, span, gap }) {
   const runs = [];
-  history.forEach((point, i) => {
-    if (i === 0 || point.time - history[i - 1].time > GAP_MS) runs.push([]);
+  points.forEach((point, i) => {
+    if (i === 0 || point.time - points[i - 1].time > gap) runs.push([]);
     runs.at(-1).push([100 - (100 * (now - point.time)) / span, 100 - 100 * height(point)]);
   });
   return runs;
 }
 
+function recent() {
+  const shown = history.at(-1);
+  const span = Math.max(SHORTEST_SPAN_MS, shown.time - history[0].time);
+  return { points: history, now: shown.time, span, gap: GAP_MS, shown, past: `${whole(span / 1000)} s ago` };
+}
+
 // Each line is [label, class, value]. `area` is one more, on a scale of its own from 0 to 100%.
 // With `decades`, the scale is logarithmic, so that one spike does not flatten the rest.
-function chart(id, { lines, format, step = 1000, area, decades }) {
-  const latest = history.at(-1);
-  const span = Math.max(SHORTEST_SPAN_MS, latest.time - history[0].time);
-  const most = Math.max(1, ...lines.flatMap(([, , value]) => history.map(value)));
+function chart(id, { lines, format, step = 1000, area, decades }, series = recent()) {
+  const most = Math.max(1, ...lines.flatMap(([, , value]) => series.points.map(value)));
   const top = decades ? 10 ** Math.ceil(Math.log10(most)) : roundUp(most, step);
   const height = (n) => (decades ? Math.max(0, 1 + Math.log10(n / top) / decades) : n / top);
   const svg = document.createElementNS("http://www.w3.org/2000/svg", "svg");
@@ -71,19 +74,19 @@ function chart(id, { lines, format, step = 1000, area, decades }) {
   svg.setAttribute("preserveAspectRatio", "none");
   svg.append(path("grid", "M0,0H100M0,50H100M0,100H100"));
   const figure = ([label, className, value], text) =>
-    el("div", "", el("b", className, text(value(latest))), el("span", "quiet", label));
+    el("div", "", el("b", className, text(value(series.shown))), el("span", "quiet", label));
   const figures = el("div", "figures", ...lines.map((line) => figure(line, format)));
   const plot = el("div", "plot", svg, el("span", "top", format(top)),
     el("span", "middle", format(decades ? top / 10 ** (decades / 2) : top / 2)),
-    el("span", "past", `${whole(span / 1000)} s ago`), el("span", "now", "now"));
+    el("span", "past", series.past), el("span", "now", "now"));
   if (area) {
-    const closed = runsOf(area[2], span).map((run) => `M${run.join("L")}V100H${run[0][0]}Z`);
+    const closed = runsOf(area[2], series).map((run) => `M${run.join("L")}V100H${run[0][0]}Z`);
     svg.append(path(`area ${area[1]}`, closed.join("")));
     figures.append(figure(area, percent));
     plot.append(el("span", "right", "100%"));
   }
   for (const [, className, value] of lines) {
-    const runs = runsOf((point) => height(value(point)), span);
+    const runs = runsOf((point) => height(value(point)), series);
     svg.append(path(className, runs.map((run) => `M${run.join("L")}`).join("")));
   }
   $(id).replaceChildren(figures, plot);
@@ -335,6 +338,8 @@ async function poll(url, intervalMs, draw, fail) {
     await pause;
   }
 }
+
+export { $, brief, chart, el, ms, speed, table };
 
 $("filter").oninput = drawTree;
 poll("activity.json", 1000, drawActivity, () => {

@@ -1,0 +1,1 @@
+millpond_library(tools_history manager_role protocol_control runtime_os)

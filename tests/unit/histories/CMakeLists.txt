@@ -1,0 +1,1 @@
+millpond_test(histories tools_history host_disk sim_world)
