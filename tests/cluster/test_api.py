@@ -499,6 +499,7 @@ def test_a_host_s_allowance_ends_with_its_credential(operator: Api) -> None:
     assert operator.get(f"{path}/allow") == {"patterns": []}
 
 
+@pytest.mark.usefixtures("pond")  # so that it runs on the worker whose routes are counted
 def test_a_tenant_gets_its_own_data_back_and_no_others(
     make_cluster: Callable[..., Cluster], bucket: Bucket
 ) -> None:
