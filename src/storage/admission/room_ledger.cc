@@ -18,8 +18,8 @@ constexpr Duration kGraceAfterReturn = 15s;
 // Longer than a quiet disk keeps its records in the log, where the cleaner cannot see what they
 // free.
 constexpr Duration kCleaningGrace = 3min;
-// At the least pace a deep queue would wait for minutes. Guests' drivers give up after 30 s.
-constexpr Duration kLongestCrawl = 15s;
+// A waiting write looks up whenever the share is steered, and so is answered within kRefuseAfter.
+constexpr Duration kOverdueAfter = kRefuseAfter - 2 * kLookEvery;
 
 // The allowance is to last a little longer than a view is late. At the line it lasts longer, so
 // that the slack stays well above what the cleaner borrows from one moment to the next.
@@ -74,14 +74,11 @@ void RoomLedger::read_view() {
     since = slack <= 0 && is_full(view, need) ? std::min(since, now) : kNever;
     line(need).allowance = slack > 0 ? ceil_div(slack, hosts) : 0;
   }
-  const auto note_within = [&](Time& since, uint64_t most, double lasts_seconds) {
-    most = std::min(most, static_cast<uint64_t>(kLeastPace * lasts_seconds) * hosts);
-    const bool is_within =
-        std::cmp_less_equal(room->slack(), most) && is_full(view, Need::kData, most);
-    since = is_within ? std::min(since, now) : kNever;
-  };
-  note_within(hovers_since_, room->reserve / 2, kLastsSeconds);
-  note_within(crawls_since_, room->reserve, kLastsSecondsAtTheLine);
+  const auto sliver =
+      std::min(room->reserve / 2, static_cast<uint64_t>(kLeastPace * kLastsSeconds) * hosts);
+  const bool hovers =
+      std::cmp_less_equal(room->slack(), sliver) && is_full(view, Need::kData, sliver);
+  hovers_since_ = hovers ? std::min(hovers_since_, now) : kNever;
 
   const std::lock_guard lock(books_.mutex_);
   if (room->slack(Need::kHiding) > 0) {
@@ -179,12 +176,7 @@ bool RoomLedger::refuses(Time since, Need need) {
   look();
   const Time now = env_.now();
   if (now < returned_at_ + kGraceAfterReturn) return false;
-  // A waiting write looks up whenever the share is steered, and so is answered within `longest`.
-  const auto is_overdue = [&](Time short_since, Duration longest) {
-    return short_since <= now - kRefuseAfter && since <= now - longest + 2 * kLookEvery;
-  };
-  if (need == Need::kData &&
-      (is_overdue(hovers_since_, kRefuseAfter) || is_overdue(crawls_since_, kLongestCrawl)))
+  if (need == Need::kData && hovers_since_ <= now - kRefuseAfter && since <= now - kOverdueAfter)
     return true;
   return line(need).full_since <= now - (need == Need::kPatching ? kCleaningGrace : kRefuseAfter);
 }

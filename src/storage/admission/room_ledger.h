@@ -99,7 +99,6 @@ class RoomLedger {
   std::set<NodeId> awaited_;
   Time returned_at_ = Time::min();  // the last of those
   Time hovers_since_ = kNever;      // with no more than a sliver of room
-  Time crawls_since_ = kNever;      // with no more than the least pace is given for
   Time waited_at_line_ = Time::min();
   bool wants_destage_ = false;
   double scarcity_ = 0;  // from 0, with an eighth of the pool left, to 1 with none

@@ -314,23 +314,6 @@ TEST_F(CleanedPool, WritesThatQueueBehindAnOverdueOneAreNotKeptWaitingAgain) {
   EXPECT_LT(time_of(busy.turnstile.pass(next, {}, env.now())), 1ms);
 }
 
-// It frees a few segments at a time, so the slack is never a sliver for long.
-TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpKeepsNoWriteWaitingForOver15Seconds) {
-  slack = 8 * kMiB;
-  show_slack(slack, Need::kData);
-  const Guest& busy = start(256, 256 * kKiB, 10ms);
-  Duration longest{};
-  uint64_t written = 0;
-  for (int round = 0; round < 60; ++round) {
-    slack += 5 * kMiB;
-    run_for(3s, 0);
-    longest = std::max(longest, busy.longest);
-    written += busy.written;
-  }
-  EXPECT_LE(longest, 15s);
-  EXPECT_GT(written, 270 * kMiB);
-}
-
 TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
   start(8, 64 * kKiB);
   run_for(10s, 8 * kMiB);
