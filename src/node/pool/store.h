@@ -224,7 +224,7 @@ class Store {
   Task<> sync_when_wanted();
   Task<> return_idle_space();
   Task<> keep_spare_space();
-  Task<> hold_more(uint64_t blocks);
+  Task<> hold(uint64_t blocks, uint64_t left_to_others);
 
   void note_plain(const Name& name, Plain plain);
   void forget_plain(const Name& name);
@@ -285,7 +285,8 @@ class Store {
   bool writing_again_ = false;
 
   Time file_system_full_until_ = Time::min();
-  uint64_t blocks_for_log_ = 0;
+  uint64_t blocks_for_debt_ = 0;
+  uint64_t blocks_for_log_ = 0;     // with what it may take next
   uint64_t least_warm_blocks_ = 0;  // in the present period
   uint64_t discarding_blocks_ = 0;  // or being wiped
   Semaphore free_space_at_rest_;    // held for either

@@ -10,6 +10,9 @@ constexpr Duration kSpareLookEvery = 1s;
 constexpr uint64_t kMostHeldAtOnce = 256 * kMiB;
 // A file system that is this near its end keeps the rest.
 constexpr uint64_t kLeftToOthers = 16 * kMiB;
+// Records that may never come leave it this much: a member of etcd may be there, and needs room to
+// start.
+constexpr uint64_t kLeftByLead = kGiB;
 // What a quiet log may take before its pool has looked again.
 constexpr uint64_t kLeastLead = 64 * kMiB;
 
@@ -23,29 +26,33 @@ uint64_t spare_for(uint64_t used) {
 // A busy log may take as much again before hosts hear of a full file system. Small records need
 // more room in the pool than in the log.
 void Store::allocate_for_log(uint64_t debt_bytes, uint64_t log_bytes) {
+  blocks_for_debt_ = debt_bytes / 2 * 3 / kBlockBytes;
   blocks_for_log_ =
-      std::max(std::min(kLeastLead + 2 * debt_bytes, log_bytes), debt_bytes / 2 * 3) / kBlockBytes;
+      std::max(std::min(kLeastLead + 2 * debt_bytes, log_bytes) / kBlockBytes, blocks_for_debt_);
 }
 
 Task<> Store::keep_spare_space() {
   for (; failure_.empty(); co_await env_.sleep(kSpareLookEvery)) {
     // Segments that are still in the log count as used, and have yet to take their space.
-    const uint64_t wanted =
-        spare_for(used_bytes()) / kBlockBytes + reserved_blocks_ + blocks_for_log_;
+    const uint64_t own = spare_for(used_bytes()) / kBlockBytes + reserved_blocks_;
+    const uint64_t wanted = own + blocks_for_log_;
     while (space_.held.blocks() > wanted + wanted / 2) {
       space_.warm.add(space_.held.take(space_.held.blocks() - wanted));
       space_freed_.notify_all();
     }
-    if (space_.held.blocks() < wanted) co_await attempt(hold_more(wanted - space_.held.blocks()));
+    co_await attempt(hold(own + blocks_for_debt_, kLeftToOthers));
+    if (blocks_for_log_ > blocks_for_debt_) co_await attempt(hold(wanted, kLeftByLead));
   }
 }
 
-Task<> Store::hold_more(uint64_t blocks) {
+Task<> Store::hold(uint64_t blocks, uint64_t left_to_others) {
+  if (space_.held.blocks() >= blocks) co_return;
+  const uint64_t lacking = blocks - space_.held.blocks();
   const std::optional<File::Footprint> footprint = co_await file_->footprint();
-  if (!footprint || footprint->spare_bytes <= kLeftToOthers || is_confined()) co_return;
-  const uint64_t most = std::min((footprint->spare_bytes - kLeftToOthers) / 2, kMostHeldAtOnce);
+  if (!footprint || footprint->spare_bytes <= left_to_others || is_confined()) co_return;
+  const uint64_t most = std::min((footprint->spare_bytes - left_to_others) / 2, kMostHeldAtOnce);
   const Runs runs = space_.allocate(
-      std::min({blocks, most / kBlockBytes, space_.warm.blocks() + space_.cold.blocks()}));
+      std::min({lacking, most / kBlockBytes, space_.warm.blocks() + space_.cold.blocks()}));
   least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
   // They stay free meanwhile, since this changes no contents. Warm space can be holes too.
   for (const Run& run : runs) space_.held.add(run);

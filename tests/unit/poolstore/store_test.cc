@@ -380,6 +380,21 @@ TEST_F(StoreTest, ReusesDeletedSpaceAndLaterGivesItBack) {
   EXPECT_LT(drive.allocated_bytes(), 100 * kKiB);
 }
 
+// A member of etcd on the same file system could not start again.
+TEST(SpareSpace, OnlyRecordsThatALogHasTakeTheLastOfAFileSystem) {
+  Machine node(1, 256 * kMiB);
+  node.open();
+  const uint64_t before = node.drive.allocated_bytes();
+  const auto taken_of = [&](uint64_t room) {
+    node.drive.most_bytes = before + room;
+    node.world.run_for(20s);
+    return node.drive.allocated_bytes() - before;
+  };
+  node.store->allocate_for_log(8 * kMiB, kGiB);
+  EXPECT_EQ(taken_of(200 * kMiB), 12 * kMiB);
+  EXPECT_EQ(taken_of(2 * kGiB), 80 * kMiB);
+}
+
 TEST_F(StoreTest, FailsOnceItsDataWritesKeepFailingThoughNoMoreCome) {
   ASSERT_TRUE(put(1, 8));
   const uint64_t used = store->used_bytes();
