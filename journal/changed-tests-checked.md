@@ -177,3 +177,15 @@ Read, and not run, by a model that wrote none of them.
 | The simulated operator repeats a drain | Stricter than f0c0d1a4, and **weaker** than before that. It excuses a drain that is lost because no node had registered, which is an open bug with an expected failure of its own. Narrow it when that is fixed |
 | `replace_master_key` polls again | As strict for this version. Only 0.8.4's own race is borne with |
 | `warm_as_one_swarm` tries again | The assertions are the same, and one warming must meet them all. A swarm that stalled for 2 s only now and then would no longer be noticed |
+
+# The ledger of room and cold data
+
+Checked by a model that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `OwingLogs::write_more_than_fits` | As strict. It still asserts that over 1 MiB is stuck, and the tests' own assertions are unchanged. Four breaks were run: no trim goes ahead, one goes ahead into a snapshot, no cut is needless, and every cut is. Each of the six tests failed under at least one. It no longer writes on until one waits |
+| `Site` runs with `allocates_for_log` off | As strict as before, since those nodes behave as they did. With it on, 306 of the 390 tests in the files that fill a file system pass. The other 84 are staged on a pool that has no room once its file system is full. Those that were read fail in that staging. But the many tests that fill none also run a setting that no user has, and need not |
+| `ADiskDoesNotWaitForRoomBehindAnothersWholeQueue` | As strict. The same 5 ms now cover the wait for credits, and the room must then be there at once |
+| `SurvivorsThatKeepGoingOneWay…` | Stricter. An expected failure became an assertion |
+| `cold_after` in the simulator's plans and in `tests/promises` | Stricter. It adds work, and no fault, bound or judge changed |

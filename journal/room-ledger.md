@@ -68,6 +68,8 @@ refuse those writes, and also those at 80%, whose slack peaks at 9 MiB. Telling 
 | Allocate a whole log's size | Not built. It doubles what an empty cluster takes |
 | **Twice the log's debt and 64 MiB, up to the log's size; at least 1.5 times the debt** | Kept. It misses only a file system that fills at a stroke just as a quiet log takes over 64 MiB |
 
+Beyond 1.5 times the debt, it [leaves a file system its last GiB](room-and-cold-data-tried.md#an-upgrade-filled-a-shared-file-system).
+
 ## What was not deleted
 
 The plan was to delete detours, trims that go ahead, and borrowing. They stay, because a log can still be left with no room:

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/world/world.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::admission {
@@ -312,6 +313,23 @@ TEST_F(CleanedPool, WritesThatQueueBehindAnOverdueOneAreNotKeptWaitingAgain) {
   while (busy.refused == 0) run_for(200ms, kMiB / 2);
   const log::RecordHeader next{.length = 256 * kKiB};
   EXPECT_LT(time_of(busy.turnstile.pass(next, {}, env.now())), 1ms);
+}
+
+// It frees a few segments at a time, so the slack is never a sliver for long.
+TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpKeepsNoWriteWaitingForOver3Seconds) {
+  slack = 8 * kMiB;
+  show_slack(slack, Need::kData);
+  const Guest& busy = start(256, 256 * kKiB, 10ms);
+  Duration longest{};
+  uint64_t written = 0;
+  for (int round = 0; round < 60; ++round) {
+    slack += 5 * kMiB;
+    run_for(3s, 0);
+    longest = std::max(longest, busy.longest);
+    written += busy.written;
+  }
+  EXPECT_GT(written, 270 * kMiB);
+  expect_to_fail("it is answered in time", longest <= kRefuseAfter);
 }
 
 TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
