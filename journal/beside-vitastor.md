@@ -2,7 +2,7 @@
 
 Millpond had been measured only beside Ceph. An independent comparison on eight cores, with files in memory, then found that
 0.8.4 loses the boot storm to Vitastor at every size, and that the host is the gap. To work on that we needed both systems under
-our own tools, in runs of seconds. [docs/benchmarks.md](../docs/benchmarks.md#vitastor) says how they are set up.
+our own tools, in runs of seconds. [docs/dev/benchmarks.md](../docs/dev/benchmarks.md#vitastor) says how they are set up.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Nothing feeds itself
 
 A model ran a whole site's processes on one machine: 40 nodes, 400 hosts and 12,000 disks. What gave out was not steady work, but
-bursts that made more of themselves. [rpc.md](../docs/formats/rpc.md#limits-of-a-connection) and
+bursts that made more of themselves. [rpc.md](../docs/dev/formats/rpc.md#limits-of-a-connection) and
 [metadata.md](../docs/metadata.md#when-something-fails) say what is done now.
 
 ## Measured

@@ -2,7 +2,7 @@
 
 Drafts A to T, lettered as they come in this entry, were commits that were squashed into 3f3b421. Only that can be checked out.
 
-[checking.md](../docs/checking.md) says how to run it. This page keeps past runs, and what was learnt in extending it.
+[checking.md](../docs/dev/checking.md) says how to run it. This page keeps past runs, and what was learnt in extending it.
 
 ## Losing unsynced writes under real processes
 

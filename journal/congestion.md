@@ -155,7 +155,7 @@ Each figure is from one run.
 
 ### Every target, at draft A
 
-The main figures are in [docs/overload.md](../docs/overload.md#on-real-processes). Five virtual machines of unlike speeds each ran some of
+The main figures are in [docs/overload.md](../docs/dev/drills.md#on-real-processes). Five virtual machines of unlike speeds each ran some of
 these, once. Storms had `--desktops 300 --settle 12 --seconds 20 --log-mib 2048`. That is well under 80% of what they can carry, which was not found.
 
 | Storm; writes, in ms | Median second's p99: before, after | Worst second after | Longest after | Machine |

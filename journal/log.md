@@ -1,6 +1,6 @@
 # The node's log
 
-The format is in [docs/formats/log.md](../docs/formats/log.md). This is how it came to be so.
+The format is in [docs/dev/formats/log.md](../docs/dev/formats/log.md). This is how it came to be so.
 
 ## Closing a chunk
 

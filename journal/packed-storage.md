@@ -1,6 +1,6 @@
 # Packed blocks beneath the hosts
 
-Hosts [pack](../docs/formats/piece.md) each block, so logs, pools, shards, repair and the cleaner had to carry blocks of 1 to 4,224 bytes with no key.
+Hosts [pack](../docs/dev/formats/piece.md) each block, so logs, pools, shards, repair and the cleaner had to carry blocks of 1 to 4,224 bytes with no key.
 All of them had taken 4,096 for granted. Figures here are from a shared machine.
 
 ## A block that does not compress

@@ -8,7 +8,7 @@ some storms fall seconds behind.
 Every byte of every storm was right.
 
 [scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, and
-[benchmarks.md](../docs/benchmarks.md) the workloads.
+[benchmarks.md](../docs/dev/benchmarks.md) the workloads.
 
 ## Hardware and method
 

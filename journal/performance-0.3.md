@@ -5,7 +5,7 @@ one machine with p99 within 5 ms, and this machine reaches about 5 ms at 600, in
 storm was right.
 
 [scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [boot-cache.md](../docs/boot-cache.md) the later mornings, and
-[benchmarks.md](../docs/benchmarks.md) the workloads.
+[benchmarks.md](../docs/dev/benchmarks.md) the workloads.
 
 ## Hardware and method
 

@@ -22,7 +22,7 @@ One machine carries 1,200 synthetic desktops with a write p99 of 4.5 ms. **The t
 are within it, and their writes take 9 to 12 ms. Recorded boots wait about a tenth as long as on Ceph. Every byte of every storm was right.
 
 [scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [boot-cache.md](../docs/boot-cache.md) what hosts fetch, and
-[benchmarks.md](../docs/benchmarks.md) the workloads.
+[benchmarks.md](../docs/dev/benchmarks.md) the workloads.
 
 ### Hardware and method
 

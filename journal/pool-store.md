@@ -1,6 +1,6 @@
 # A node's pool
 
-[docs/formats/pool.md](../docs/formats/pool.md) has the format. The choices in the first three
+[docs/dev/formats/pool.md](../docs/dev/formats/pool.md) has the format. The choices in the first three
 sections rest on arithmetic; only the one chosen was built.
 
 ## Where checksums go

@@ -35,7 +35,7 @@ Hosts fetched 26% of what desktops read. Hardly any work ran on a second loop.
 `bench/one-host`, on eight cores of an EPYC VM with files in memory. **The other 24 cores were overloaded throughout, and each figure is one run.**
 Figures within a quarter of each other are level. CPU is µs a request: fio + host + nodes.
 
-| Thousand reads a second | Before, two runs | This change alone | With [cheap confirmations](../docs/formats/rpc.md#confirmations), and files in memory read on the loop |
+| Thousand reads a second | Before, two runs | This change alone | With [cheap confirmations](../docs/dev/formats/rpc.md#confirmations), and files in memory read on the loop |
 |---|---|---|---|
 | Uncached, depth 128 | 48, 42; 9+21+50 | 55; 9+16+48, under the profiler | 87; 9+14+16 |
 | Eight disks | 42; 13+20+45 | 45; 13+16+44 | 69, 77; 13+24+25 |

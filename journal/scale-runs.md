@@ -256,7 +256,7 @@ machines' own cores, and it is the main limit below. A probe of seven machines g
 | Disk | 2–5 GB/s; a synchronous write of 32 KiB takes 0.10–0.16 ms |
 
 A machine runs one node, or hosts and their share of the client, or etcd and a manager. Every run is a
-[storm](../docs/benchmarks.md) on a new cluster, with 30 images, two copies, TLS, and logs of 1 GiB.
+[storm](../docs/dev/benchmarks.md) on a new cluster, with 30 images, two copies, TLS, and logs of 1 GiB.
 Rates are of the last two thirds of a run, and latencies of all of it.
 
 ```sh

@@ -1,6 +1,6 @@
 # The simulator
 
-[docs/testing.md](../docs/testing.md) says what it does. This page says why, what it found, and how
+[docs/dev/testing.md](../docs/dev/testing.md) says what it does. This page says why, what it found, and how
 far it can be trusted. Seed numbers are left out, since any change to the code gives a seed another
 course.
 

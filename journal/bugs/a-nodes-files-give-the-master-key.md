@@ -6,7 +6,7 @@
 
 **Cause.** Every block's key is derived from the master key, so to wrap the keystore under another would cure nothing.
 
-**Fix.** `key replace`, whose steps are in [formats/keys.md](../../docs/formats/keys.md#replacement). The keystore is only extended, so no key is ever dropped.
+**Fix.** `key replace`, whose steps are in [formats/keys.md](../../docs/dev/formats/keys.md#replacement). The keystore is only extended, so no key is ever dropped.
 It needs the operator: managers cannot write to `/etc`, and a key that they drew themselves would be in no safe place when it is first used.
 
 **Weighed, and not built.**

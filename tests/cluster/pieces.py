@@ -1,4 +1,4 @@
-"""Finding an encrypted block on a drive. docs/formats/piece.md has the layout."""
+"""Finding an encrypted block on a drive. docs/dev/formats/piece.md has the layout."""
 
 import mmap
 import struct

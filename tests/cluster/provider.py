@@ -2,7 +2,7 @@
 """A provider's customers use the HTTP API and NBD while processes are killed and frozen.
 
 Every byte read, every quota and the audit log are held against what the customers were told.
-It exits 1, and keeps the cluster's files, if any differs. See docs/checking.md.
+It exits 1, and keeps the cluster's files, if any differs. See docs/dev/checking.md.
 """
 
 from __future__ import annotations

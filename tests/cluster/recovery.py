@@ -17,7 +17,7 @@ def back_up(cluster: Cluster, file: Path) -> Path:
 
 
 def erase_copy(pool: Path) -> None:
-    """Of a stopped node. docs/formats/history.md has the blocks' header."""
+    """Of a stopped node. docs/dev/formats/history.md has the blocks' header."""
     with pool.open("r+b", buffering=0) as file:
         at = 0
         while True:

@@ -28,7 +28,7 @@ def become_one_before_encryption(cluster: Cluster) -> dict[str, bytes]:
 
 
 def derive_master_key(cluster: Cluster, cluster_key: str) -> None:
-    """As 0.8.0 did from cluster.key, on an operator's own etcd: see docs/formats/keys.md."""
+    """As 0.8.0 did from cluster.key, on an operator's own etcd: see docs/dev/formats/keys.md."""
     extracted = hmac.digest(bytes(32), cluster_key.strip().encode(), hashlib.sha256)
     file = cluster.dir / "master.key"
     file.touch(0o600)

@@ -1,4 +1,4 @@
-"""Writes a manager's files of disks' histories, from docs/formats/disk-history.md alone."""
+"""Writes a manager's files of disks' histories, from docs/dev/formats/disk-history.md alone."""
 
 import struct
 from pathlib import Path

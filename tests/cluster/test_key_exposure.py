@@ -11,7 +11,7 @@ from test_setup import Site
 
 
 def derive(secret: bytes, purpose: bytes, subject: bytes = b"") -> bytes:
-    """As docs/formats/keys.md says."""
+    """As docs/dev/formats/keys.md says."""
     info = b"millpond " + purpose + b":" + subject
     return hmac.digest(hmac.digest(b"", secret, "sha256"), info + b"\1", "sha256")
 

@@ -1,4 +1,4 @@
-"""What only a later libvirt than Debian 12's can do. docs/testing.md says how to run these."""
+"""What only a later libvirt than Debian 12's can do. docs/dev/testing.md says how to run these."""
 
 from pathlib import Path
 

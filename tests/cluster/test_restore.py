@@ -63,7 +63,7 @@ def present_revision(cluster: Cluster) -> int:
 
 
 def remembered(cluster: Cluster, node: str) -> tuple[int, ...]:
-    """The revision and the leap: see docs/formats/pool.md."""
+    """The revision and the leap: see docs/dev/formats/pool.md."""
     with open(cluster.dir / node / "pool", "rb") as pool:
         return struct.unpack("<8xq16xI", os.pread(pool.fileno(), 36, 2 * 4096))
 

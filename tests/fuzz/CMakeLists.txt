@@ -5,7 +5,7 @@ if(addresses_vary EQUAL 0)
 endif()
 
 # millpond_fuzzer(NAME RUNS DEPENDENCY...): NAME.cc as the libFuzzer program NAME_fuzz, and a test
-# that gives it a fixed number of inputs. docs/testing.md says how to fuzz at length.
+# that gives it a fixed number of inputs. docs/dev/testing.md says how to fuzz at length.
 function(millpond_fuzzer name runs)
   add_executable(${name}_fuzz ${name}.cc no_checksums.cc)
   set_target_properties(${name}_fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -1,4 +1,4 @@
-"""Reads a host's cache file with the master key alone, as docs/formats describes it."""
+"""Reads a host's cache file with the master key alone, as docs/dev/formats describes it."""
 
 import ctypes
 import hmac

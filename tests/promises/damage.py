@@ -8,7 +8,7 @@ from pathlib import Path
 
 BLOCK = 4096
 SUPERBLOCKS = 4 * BLOCK  # With both copies gone, a device is rightly refused as foreign.
-INDEX_SHARE = 0.04  # A pool's index lies within this much of its front: docs/formats/pool.md.
+INDEX_SHARE = 0.04  # A pool's index lies within this much of its front: docs/dev/formats/pool.md.
 
 
 def wipe(folder: Path) -> None:

@@ -43,7 +43,7 @@ FULL_BOOT = 15.0  # The logs hold all of it, so a longer one takes too much disk
 
 @dataclass
 class Plan:
-    """The options of docs/checking.md."""
+    """The options of docs/dev/checking.md."""
 
     program: Path
     seed: int

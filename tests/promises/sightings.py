@@ -15,7 +15,7 @@ LINES = {"no longer holds the blocks of": "drives that dropped incomplete segmen
 GAUGES = {"node": ("millpond_pool_unsettled_bytes", "bytes in scattered segments"),
           "host": ("millpond_host_cache_file_bytes", "bytes in hosts' cache files")}
 CACHE_BYTES = 32 << 20
-# The data of a pointer to 512 KiB or more: docs/formats/log.md.
+# The data of a pointer to 512 KiB or more: docs/dev/formats/log.md.
 POINTER = re.compile(rb"\x01\0\0\0.{20}\xff{16}", re.DOTALL)
 LOG_SAMPLE = 32 << 20
 PINNED = "millpond_log_pinned_bytes"
