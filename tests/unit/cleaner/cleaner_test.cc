@@ -132,7 +132,7 @@ TEST(Cleaner, TwoThatCompeteAndDieChangeNoByteAndLeaveNoGarbage) {
       const auto [name, reader] = *site.readers.begin();
       const map::Chain chain = site.chain_of(name);
       site.world.run_for(1ms * (site.world.random()() % (step % 20 == 19 ? 15'000 : 500)));
-      const Result<Contents> old = site.run(attempt(site.read(chain)));
+      const Result<BlockSeeds> old = site.run(attempt(site.read(chain)));
       ASSERT_TRUE(old ? *old == reader.contents : old.error().code() == Code::kStale);
       if (step % 7 == 6) {
         site.world.process("a").kill();

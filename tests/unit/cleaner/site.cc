@@ -65,11 +65,11 @@ void Site::create(const std::string& name, const std::string& origin) {
   put(transaction, meta::disks() / disk.id(), disk);
   put(transaction, meta::layers() / layer.id(), layer);
   ASSERT_TRUE(run(transaction.commit()));
-  readers[name] = {layer.id(), origin.empty() ? Contents() : readers.at(origin).contents,
+  readers[name] = {layer.id(), origin.empty() ? BlockSeeds() : readers.at(origin).contents,
                    disk.id()};
 }
 
-Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
+Task<bool> Site::try_write(LayerId id, BlockSeeds data, map::Extents zeros) {
   const auto key = meta::layers() / id;
   meta::Reader reader(meta);
   auto [layer, revision] = *co_await reader.get(key);
@@ -108,7 +108,7 @@ Task<bool> Site::try_write(LayerId id, Contents data, map::Extents zeros) {
 
 void Site::write(const std::string& name, const std::set<uint64_t>& blocks, bool zeros) {
   Reader& disk = readers.at(name);
-  Contents data;
+  BlockSeeds data;
   map::Extents holes;
   for (const uint64_t block : blocks) {
     if (zeros) {
@@ -165,8 +165,8 @@ map::Chain Site::chain_of(const std::string& name) {
   return chains.extend(run(chains.load(reader, top.record.parent())), top);
 }
 
-Task<Contents> Site::read(map::Chain chain) {
-  Contents contents;
+Task<BlockSeeds> Site::read(map::Chain chain) {
+  BlockSeeds contents;
   for (const auto& [blocks, address] : co_await chain.lookup({0, 4096})) {
     if (!address) continue;
     const Bytes data =
@@ -180,7 +180,7 @@ Task<Contents> Site::read(map::Chain chain) {
 
 void Site::expect_contents() {
   for (const auto& [name, reader] : readers) {
-    Result<Contents> found = run(attempt(read(chain_of(name))));
+    Result<BlockSeeds> found = run(attempt(read(chain_of(name))));
     for (int tries = 0; !found && found.error().code() == Code::kStale && tries < 10; ++tries) {
       found = run(attempt(read(chain_of(name))));
     }

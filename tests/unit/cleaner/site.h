@@ -11,13 +11,13 @@
 namespace millpond::cleaner {
 
 // What a disk or snapshot should read: the seed of each block that is not zeros.
-using Contents = std::map<uint64_t, uint64_t>;
+using BlockSeeds = std::map<uint64_t, uint64_t>;
 
 class Site : public pool::Rig {
  public:
   struct Reader {
     LayerId layer = 0;
-    Contents contents;
+    BlockSeeds contents;
     DiskId disk = 0;  // zero for a snapshot
   };
 
@@ -70,7 +70,7 @@ class Site : public pool::Rig {
 
   map::Chain chain_of(const std::string& name);
   // Everything that the chain reads. Throws kStale if cleaning has moved some of it.
-  Task<Contents> read(map::Chain chain);
+  Task<BlockSeeds> read(map::Chain chain);
   void expect_contents();
 
   std::vector<pool::StoredSegment> segments();
@@ -101,7 +101,7 @@ class Site : public pool::Rig {
 
  private:
   Task<> run_cleaner(Env& env, std::function<bool(LayerId)> is_mine);
-  Task<bool> try_write(LayerId id, Contents data, map::Extents zeros);
+  Task<bool> try_write(LayerId id, BlockSeeds data, map::Extents zeros);
 };
 
 // `count` of the first `limit` blocks, or a few less.
