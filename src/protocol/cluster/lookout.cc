@@ -1,6 +1,7 @@
 #include "protocol/cluster/lookout.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <vector>
 
@@ -23,7 +24,7 @@ constexpr Duration kEchoTimeout = 1s;
 constexpr Duration kOverdueAfter = kLookInterval * 3 / 2;
 constexpr Duration kOutOfReachAfter = 2500ms;
 // A path with the wrong MTU passes only small packets, so now and then a call fills a jumbo frame.
-constexpr size_t kFullFrameBytes = 10 * kKiB;
+constexpr size_t kFullFrameBytes = 9 * kKiB;
 constexpr Duration kFullFrameInterval = 4s;
 // On a full link those calls take guests' bandwidth. If it began to drop large packets, its queue
 // would be gone.
@@ -51,6 +52,9 @@ constexpr size_t kPaddingBytes = 256 * kKiB;
 constexpr int kLongCallsNeeded = 4;
 constexpr Duration kLeastNarrow = 3ms;
 constexpr int kNarrowFactor = 4;
+// A link is full while most of its last few answers have queued this long.
+constexpr Duration kShortQueue = 3ms;
+constexpr size_t kLatestAnswers = 5;
 
 struct Tally {
   NodeId node = 0;
@@ -191,21 +195,27 @@ void Lookout::judge() {
 
 Task<> Lookout::keep_calling(NodeId id, Watch& watch) {
   Time full_frame_due = env_.now();
+  // The log and the pool take turns, since a guest's write may have to wait for the frame.
+  bool is_pools_turn = false;
   while (const pb::NodeView* node = directory_.node(id)) {
     const Time asked = env_.now();
     const bool is_queued =
         !watch.answers.empty() && watch.answers.back().took >= kQueuedFrom && watch.failures == 0;
     const bool is_due = asked >= full_frame_due + (is_queued ? kFullFramePutOffBy : 0ns);
     const size_t padding = is_due ? kFullFrameBytes : 0;
-    const Result<> answered = co_await call_both(node->node(), padding);
+    const Result<> answered =
+        co_await call_both(node->node(), is_pools_turn ? 0 : padding, is_pools_turn ? padding : 0);
     const Time now = env_.now();
     watch.failures = answered ? 0 : watch.failures + 1;
     watch.failing_since = answered ? kNever : std::min(watch.failing_since, asked);
     // Hosts that started together must not send these together.
-    if (answered && padding != 0) {
+    if (answered && is_due && std::exchange(is_pools_turn, !is_pools_turn)) {
       full_frame_due = Ticks(mix(rank_seed_, id)).next(now, kFullFrameInterval);
     }
-    if (answered) watch.answers.push_back({now, now - asked});
+    if (answered) {
+      watch.answers.push_back({now, now - asked});
+      watch.quickest = std::min(watch.quickest, now - asked);
+    }
     if (watch.hurried) probe("cluster.probe_hurried");
     const Duration hurried = std::min(hurried_ * kHurriedInterval, kLookInterval);
     co_await env_.sleep_until(Ticks(rank_seed_).next(now, watch.hurried ? hurried : kLookInterval));
@@ -223,6 +233,18 @@ bool Lookout::is_calm() const {
   return 2 * std::ranges::count_if(watches_, is_prompt) > std::ssize(watches_);
 }
 
+// Links fail singly, but fill together.
+bool Lookout::are_links_full() const {
+  const auto is_full = [](const auto& each) {
+    const Watch& watch = each.second;
+    const auto latest = watch.answers | std::views::reverse | std::views::take(kLatestAnswers);
+    const auto queued = std::ranges::count_if(
+        latest, [&](const Answer& answer) { return answer.took - watch.quickest >= kShortQueue; });
+    return 2 * queued > std::ranges::ssize(latest);
+  };
+  return 2 * std::ranges::count_if(watches_, is_full) > std::ssize(watches_);
+}
+
 // Each host begins at another node, so that one which has just started meets them in turn. Nothing
 // waits for this, so it stops while the host or the nodes are busy.
 void Lookout::meet_next_node() {
@@ -234,16 +256,16 @@ void Lookout::meet_next_node() {
   meeting_.spawn(meet(next.node()));
 }
 
-Task<> Lookout::meet(pb::Node node) { co_await call_both(node, 0); }
+Task<> Lookout::meet(pb::Node node) { co_await call_both(node, 0, 0); }
 
 bool Lookout::has_met(const std::string& address) {
   return network_.peer(address, kQuietLane).last_answered() != Time::min();
 }
 
-Task<Result<>> Lookout::call_both(const pb::Node& node, size_t padding) {
+Task<Result<>> Lookout::call_both(const pb::Node& node, size_t log_padding, size_t pool_padding) {
   std::vector<Task<>> calls;
-  calls.push_back(call(node.log_address(), padding));
-  calls.push_back(call(node.pool_address(), padding));
+  calls.push_back(call(node.log_address(), log_padding));
+  calls.push_back(call(node.pool_address(), pool_padding));
   return attempt(run_all(env_, std::move(calls)));
 }
 
@@ -263,7 +285,7 @@ Task<pb::NodeIds> Lookout::try_links(pb::NodeIds excused) {
 Task<> Lookout::try_link(pb::Node node, pb::NodeIds& silent) {
   for (const Time deadline = env_.now() + kOutOfReachAfter; env_.now() < deadline;
        co_await env_.sleep(kHurriedInterval)) {
-    if (co_await call_both(node, kFullFrameBytes)) co_return;
+    if (co_await call_both(node, kFullFrameBytes, kFullFrameBytes)) co_return;
   }
   silent.add_nodes(node.id());
 }
@@ -302,6 +324,8 @@ Task<> Lookout::keep_gauging(NodeId id, Watch& watch) {
     const bool is_narrow = slow_calls >= kLongCallsNeeded;
     while (slow_calls == 0 && watch.suspicions < kSuspicionsNeeded) co_await watch.suspected.wait();
     co_await env_.sleep((is_narrow ? 4s : 500ms) + Duration(env_.random() % (1s / 1ns)));
+    // Every guest would wait for the long calls, and they would show nothing but the queues.
+    if (are_links_full()) continue;
     const Duration own = co_await time_for_padding(id);
     const auto next = std::next(watches_.find(id));
     const NodeId rival = (next == watches_.end() ? watches_.begin() : next)->first;

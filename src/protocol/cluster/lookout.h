@@ -40,6 +40,7 @@ class Lookout {
 
     BootId boot;
     std::deque<Answer> answers;  // the recent ones, oldest first
+    Duration quickest = Duration::max();
     Time failing_since = kNever;
     uint32_t failures = 0;  // in a row
     bool hurried = false;
@@ -55,12 +56,13 @@ class Lookout {
   void judge();
   // Most of the nodes that it watches have just answered promptly.
   bool is_calm() const;
+  bool are_links_full() const;
   void meet_next_node();
   Task<> meet(pb::Node node);
   bool has_met(const std::string& address);
   Task<> keep_calling(NodeId id, Watch& watch);
   Task<> try_link(pb::Node node, pb::NodeIds& silent);
-  Task<Result<>> call_both(const pb::Node& node, size_t padding);
+  Task<Result<>> call_both(const pb::Node& node, size_t log_padding, size_t pool_padding);
   Task<> examine(pb::Node node, pb::NodeIds& sound);
   void note_suspects();
   Task<> keep_gauging(NodeId id, Watch& watch);
