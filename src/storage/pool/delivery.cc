@@ -121,26 +121,31 @@ Task<pb::PoolDone> send_with_grants(rpc::Caller& caller, WriteMethod method, Tra
   co_return co_await caller.call(method, std::move(message), 60s);
 }
 
-// Null unless the segment is to trickle. Nothing else could pass it on a shared connection.
-Task<std::shared_ptr<rpc::Connection>> connect_for_trickle(Peers& peers, NodeId node,
-                                                           const Origin* origin) {
+struct TrickleWay {
+  Semaphore::Permit turn;
+  std::shared_ptr<rpc::Connection> connection;
+};
+
+// Empty unless the segment is to trickle. Nothing else could pass it on a shared connection.
+Task<TrickleWay> connect_for_trickle(Peers& peers, NodeId node, const Origin* origin) {
   Trickle* trickle = origin == nullptr ? nullptr : origin->trickle;
+  if (trickle == nullptr || !trickle->is_on()) co_return TrickleWay();
+  Semaphore::Permit turn = co_await trickle->take_turn(node);
   const pb::NodeView* view = peers.directory().node(node);
-  if (trickle == nullptr || !trickle->is_on() || view == nullptr) co_return nullptr;
+  if (!trickle->is_on() || view == nullptr || !view->up()) co_return TrickleWay();
   std::shared_ptr<rpc::Connection> connection =
       co_await peers.network().connect(view->node().pool_address(), nullptr, rpc::Traffic::kBulk);
   rpc::send_calls_in_slices(*connection, [trickle, node] { return trickle->next_slice(node); });
-  co_return connection;
+  co_return TrickleWay{std::move(turn), std::move(connection)};
 }
 
 // A queue on the node can make a healthy write slow, so it is pings that have a short timeout.
 Task<Result<pb::PoolDone>> send_watched(Peers& peers, WriteMethod method, Transfer transfer,
                                         const Rope& body, const WriteRequest& write_request) {
   const bool is_awaited = transfer.purpose == Purpose::kGuest;
-  const std::shared_ptr<rpc::Connection> own =
-      co_await connect_for_trickle(peers, transfer.node, write_request.origin);
-  rpc::Caller& caller =
-      own ? *own : peers.caller(transfer.node, is_awaited ? Lane::kLongRead : Lane::kBackground);
+  const TrickleWay own = co_await connect_for_trickle(peers, transfer.node, write_request.origin);
+  const Lane lane = is_awaited ? Lane::kLongRead : Lane::kBackground;
+  rpc::Caller& caller = own.connection ? *own.connection : peers.caller(transfer.node, lane);
   std::optional<Result<pb::PoolDone>> result;
   Condition done;
   TaskGroup call(peers.env());

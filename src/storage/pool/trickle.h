@@ -10,6 +10,7 @@
 #include <functional>
 #include <map>
 
+#include "runtime/io/sync.h"
 #include "storage/pool/delays.h"
 
 namespace millpond::pool {
@@ -23,6 +24,9 @@ class Trickle {
   void stop();
   bool is_on() const { return may_yield_ && may_yield_(); }
 
+  // One segment goes to a node at a time. Several would each take a share of its link, and their
+  // pings would all be prompt before any had sent a byte.
+  Task<Semaphore::Permit> take_turn(NodeId node) { return ways_[node].turn.acquire(); }
   // Waits, and gives the most bytes to move next. While it is off there is no limit.
   Task<uint64_t> next_slice(NodeId node);
   // When it last gave one while it was on.
@@ -30,6 +34,7 @@ class Trickle {
 
  private:
   struct Way {
+    Semaphore turn;
     uint64_t slice = 0;
     Time given_at = kNever;
     Duration late{};  // an average
