@@ -18,6 +18,8 @@ constexpr Duration kHedgedRegardlessAfter = 1s;
 constexpr Duration kLongestSilence = 50ms;
 constexpr Duration kAnswersOfOneTurn = 1ms;
 constexpr Duration kWedgedAfter = 5s;
+// A wedged disk would take back the room that it frees, before the disk that needs it had tried.
+constexpr Duration kFreedRoomLeftFor = 500ms;
 
 auto preamble(const BootId& boot, const log::RecordHeader& header) {
   std::array<uint8_t, log::kBootIdBytes + sizeof header> bytes;
@@ -74,12 +76,18 @@ void Appender::use_epoch(const pb::Epoch& epoch) {
   members_ = std::move(members);
   epoch_ = epoch;
   front_refused_since_ = kNever;
-  wedged_ = false;
+  const bool was_wedged = std::exchange(wedged_, false);
   update_lease();
   for (Pending& pending : pending_) {
     if (pending.is_held) break;
     probe("appender.resent_in_new_epoch");
-    launch(pending);
+    if (!was_wedged) {
+      launch(pending);
+      continue;
+    }
+    prepare(pending, links_.env().now());
+    pending.first_choices = {};
+    pending.hedge_at = pending.sent_at + kFreedRoomLeftFor;
   }
 }
 
