@@ -2,6 +2,7 @@
 #include "runtime/os/heap.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -25,11 +26,17 @@ bool asks_for_huge_pages(const void* data) {
   return false;
 }
 
-TEST(Heaps, OnceCommittedAskForHugePages) {
-  if (!std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled")) GTEST_SKIP();
+[[noreturn]] void commit_and_allocate() {
   run([](Env& env) { return commit_heap(env, 32 * kMiB); });
   const Bytes bytes = Bytes::allocate(16 * kMiB);
-  EXPECT_TRUE(asks_for_huge_pages(bytes.data() + bytes.size() / 2));
+  _exit(asks_for_huge_pages(bytes.data() + bytes.size() / 2) ? 0 : 1);
+}
+
+// A host commits its heap as it starts. Holes that other tests have left would be used instead.
+TEST(HeapDeathTest, OnceCommittedAsksForHugePages) {
+  if (!std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled")) GTEST_SKIP();
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // which starts the program anew
+  EXPECT_EXIT(commit_and_allocate(), testing::ExitedWithCode(0), "");
 }
 #endif
 
