@@ -157,6 +157,8 @@ Task<CopyReader::Answers> CopyReader::ask(Nodes nodes, Address address, uint32_t
     const size_t waiting = round.waited_for.size();
     calls.start(ask_one(round, nodes[i]));
     if (i + 1 == nodes.size()) break;
+    // It comes before one that is avoided, in case the view is old, but is not worth a wait.
+    if (!peers_.is_up(nodes[i]) && peers_.is_up(nodes[i + 1])) continue;
     const Time asked = env.now();
     bool has_ended = false;
     for (Time since = asked; !has_ended;) {

@@ -127,7 +127,8 @@ Task<> CopyReader::ask_or_hedge(Batch& batch, NodeId node, std::span<const size_
   const NodeId next = hedged == wanted.end() ? node : batch.unasked[*hedged].front();
   if (hedged == wanted.end()) co_await calls.wait_for_turn(kPatienceWithLastCopy);
   const Time asked = env.now();
-  for (Time since = asked; calls.are_running();) {
+  const bool is_worth_a_wait = peers_.is_up(node) || !peers_.is_up(next);
+  for (Time since = asked; is_worth_a_wait && calls.are_running();) {
     if (co_await calls.wait_until(next_look(ask))) break;
     if (!is_in_a_queue(ask, node, next, asked, std::exchange(since, env.now()))) break;
   }
