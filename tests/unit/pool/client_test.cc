@@ -220,6 +220,24 @@ TEST_F(ClientTest, ASlowNodeIsAvoidedAndThenTrustedAgain) {
   EXPECT_GT(nodes[0].drive().counts().reads - before, 50);
 }
 
+TEST_F(ClientTest, AReadDoesNotWaitForANodeThatIsDownThoughTheOtherIsAvoided) {
+  const Written written = write(8);
+  const std::vector<Node*> both = holders(written);
+  both[0]->process.pause();
+  wait_until([&] { return !node_view(*both[0])->up(); });
+  Peers peers(network, directory);
+  GroupRecords groups(directory, {host.env(), store});
+  CopyReader reader(peers, groups);
+  const auto time_a_read = [&] {
+    const Duration start = world.now();
+    EXPECT_EQ(world.run(host, reader.read(written.address, 1, Purpose::kGuest)).count(), 1);
+    return world.now() - start;
+  };
+  time_a_read();
+  ASSERT_TRUE(peers.health(both[1]->id).reads.failed(host.env().now()));
+  EXPECT_LT(time_a_read(), 2ms);
+}
+
 TEST_F(ClientTest, AWriterMovesOnFromAFrozenNode) {
   nodes[0].process.pause();
   const ProbeCount moved_on("pool.write_moved_on");
