@@ -189,3 +189,24 @@ Checked by a model that wrote neither.
 | `ADiskDoesNotWaitForRoomBehindAnothersWholeQueue` | As strict. The same 5 ms now cover the wait for credits, and the room must then be there at once |
 | `SurvivorsThatKeepGoingOneWay…` | Stricter. An expected failure became an assertion |
 | `cold_after` in the simulator's plans and in `tests/promises` | Stricter. It adds work, and no fault, bound or judge changed |
+
+# The other changes from 1ef32688 to ca843d80
+
+Read by a model that wrote none of them. Nothing had to be restored.
+
+| Change | Verdict |
+|---|---|
+| `test_status_says_if_their_room_cannot_be_freed` runs every 5 minutes, not every one | As strict, and the guess was right. The old test was staged with a minute's boundary 2, 4, 5, 6, 7 and 9 s after the last restart. At 4 and 5 s a third point came just too late for the pruning, and it would have failed. The next is an hour later, as the docs say, so the test was wrong. Its assertions are the same |
+| `NorOnceAnOperatorHasStartedWithoutThem` | As strict. It now stages what it used to get by timing |
+| The simulated operator repeats a drain | Stricter. Nodes that have yet to register no longer excuse its loss |
+| A host that opens by name, in `test_upgrade.py` | The expected failure asked that 0.8.4 refuse the host, which it still does not. The new test asserts the harm's absence in five cases. The refusal by this version is as before |
+| `test_growth.py`'s split | Stricter. The old staging must now end in a recovery. The old assertions stay, for the case that still needs an operator |
+| `drill_rack` scores the longer of two waits | As strict where it must pass. `rack-0.2` is new in CI. `rack-0.4` is an expected failure, and does not say which wait misses |
+| The tenants' eight new drills | None replaces one. Those on separate hosts ask for 0.7, where the target is 0.9, though `tenants-apart` gets 1.1. `tenants-reading-apart` got 0.73, and **CI does not run it** |
+| `History.KeepsADisk…` | The same assertions, for a site that has said that it took over. The promise changed on purpose, and a copy has its own test |
+| Nine breaks with new anchors | Each was run and caught: `epoch-destaged`, `lost-copy-in-time`, `block-slow-copy`, `clean-floor`, `bucket-held-elsewhere`, `bucket-rehearsals-removal`, `follower-session-after-an-erasure`, `noted-across-a-leap`, `tenant-boost-rise` |
+| The simulator's `cold_after` and spare memory | No fault or bound changed, and three of seven draws keep the default |
+| Expected failures in `follower_test.cc`, `light_disks_test.cc`, `slow_pools_test.cc`, `recovered_commands_test.cc` and `test_site_restores.py` | Stricter. They are assertions now |
+| `presence.py` lets a wiped node be down while its partner cannot be read | **Looser, and rightly**: a blank pool must catch up first. It covers only that node, only "down", and ends 3 s after the errors. Five planted flaws test those limits |
+| `racks_test.cc` | Stricter. It asks for the cause too |
+| `nemesis_store.cc`, `lost_metadata_test.cc` and the repair's tests go by codes | As strict. `metadata-lost` is set in the one place that gave the old remedy, and `troubles()` gives the same texts |

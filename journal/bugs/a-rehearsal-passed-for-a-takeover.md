@@ -19,7 +19,7 @@ A successor's removal beside later points of the old site is a fork, and is aske
 A site's own removal of a copy must count when it repeats its restore, and not when it rehearsed in spring and restores in autumn. My first rule, "while it has other disks of the tenant",
 fails when the autumn's restore is interrupted and repeated. So the removal must be later than the arrival of a disk that is still there.
 
-What is left: a copy that is removed comes back at a third site. That is what a copy means.
+What is left: a copy that is removed comes back at a third site. That is what a copy means, [unless its site takes over later](../backups-and-streams-tried.md#bugs).
 
 ## A notice was an event
 
