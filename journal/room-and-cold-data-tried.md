@@ -12,6 +12,7 @@ Four nodes with pools of 384 MiB, four busy disks and a quiet one. Everything wa
 | 64%, with 8 hosts and 200 idle disks; twice | Managers down, a host and a node killed, a node lost, snapshots, clones, resets, imports, takeovers, forced detaches | No ENOSPC. The quiet p99 was 6 and 11 ms, against 1,253 before. With no manager for 12 s, nothing is cleaned and a quiet write waited up to 6 s; 3.8 s before |
 | 76% | A node killed, drained, lost and replaced; a reset, takeovers, a forced detach | No ENOSPC |
 | 76% | etcd away for 10 s | ENOSPC after 7 s, and after 7 s before: guests had about 20 MiB left |
+| 72%, with a tenant of one busy disk and one of three | Managers down, a node killed | No ENOSPC. Each disk got the same, so the first tenant got a quarter. That is a known issue |
 | At its limit | A snapshot, a clone, a reset, an import, takeovers, a forced detach, a host killed; all trimmed, and filled again | The import was refused, and the rest worked. The second filling took as many writes as the first. The longest wait with all hosts up was 4.5 s |
 | 55% and 66%, on file systems that 0.8.4 had nearly or wholly filled | A rolling upgrade under load, then a reset | No ENOSPC. Health does not return to `ok` while the file systems are full, and did not before |
 
@@ -46,16 +47,16 @@ The ledger's own bound of 3 s has that cost too. In one of its two runs with ENO
 
 ## Cold data
 
-With `cold_after` of 1 s, and hosts with credentials. Each fault came within 0.2 s of a manager's choosing segments to recompress, so not every one met an order under way.
+With `cold_after` of 1 s. Each fault came within 0.2 s of a manager's choosing segments to recompress, so not every one met an order under way.
 
 | | |
 |---|---|
-| Runs | Three, of 10 minutes in all. One had a tenant, and one three copies and a `key replace` |
-| Faults | 49: kills and pauses of every role, cuts, power cuts, and 9 nodes that came back blank |
-| Meanwhile | Clones, flattening, resets, takeovers, warmed images, diffs, and 214 readers of snapshots. 27 backups were restored |
-| Read and compared | 11 GiB, beside 283 choices of segments |
+| Runs | Four, of 12 minutes in all. Two had a tenant, and one three copies and a `key replace`. Hosts had credentials in three, and the cluster's key in one |
+| Faults | 62: kills and pauses of every role, cuts, power cuts, and 12 nodes that came back blank |
+| Meanwhile | Clones, flattening, resets, takeovers, warmed images, diffs, and 269 readers of snapshots. 28 backups were restored |
+| Read and compared | 14 GiB, beside 356 choices of segments |
 
 Three more runs of 100 s had a random load whose record was judged sector by sector, with replaced keys and damaged cache files too. All data was right.
 Two had writes refused as read-only. In the one whose record was kept, a client's goodbye had died with its host, which is a known issue, and the next attachment on that host was therefore a reader.
 
-Not tried: hosts that have the cluster's key, disks with boot lists, erasing a tenant, tenants in a well-filled pool, and real drives.
+Not tried: disks with boot lists, erasing a tenant, and real drives.

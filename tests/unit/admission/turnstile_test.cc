@@ -332,6 +332,16 @@ TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpKeepsNoWriteWaitingForOver3Seconds)
   expect_to_fail("it is answered in time", longest <= kRefuseAfter);
 }
 
+TEST_F(CleanedPool, TenantsShareWhatIsFreedHoweverManyDisksEachHas) {
+  Guest& lone = start(8, 64 * kKiB);
+  lone.turnstile.set_tenant(1, {.weight = 1});
+  for (int disk = 0; disk < 3; ++disk) start(8, 64 * kKiB).turnstile.set_tenant(2, {.weight = 1});
+  run_for(30s, 8 * kMiB);
+  run_for(30s, 8 * kMiB);
+  EXPECT_GT(lone.written, 54 * kMiB);
+  expect_to_fail("it gets its tenant's half", lone.written > 108 * kMiB);
+}
+
 TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
   start(8, 64 * kKiB);
   run_for(10s, 8 * kMiB);
