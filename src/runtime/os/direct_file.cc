@@ -190,6 +190,7 @@ class DirectFile final : public File {
 
   Bytes write_buffer(size_t size) override {
     if (!buffers_) buffers_.emplace();
+    if (size > kBlockBytes) calls_.expect_streams();
     return buffers_->take(size);
   }
 

@@ -17,6 +17,8 @@ constexpr uint64_t kBytesPerRequest = 128 * kKiB;
 // At a time, by a loop, to or from a file in memory.
 constexpr size_t kLongestCopyOnLoop = 256 * kKiB;
 constexpr size_t kMostCopiedInATurn = kMiB;
+// Threads could only take turns at a stream, since each write has the file's lock.
+constexpr size_t kLongerForAStream = 8;
 constexpr uint64_t kUsualQueueDepth = 64;
 constexpr uint64_t kGreatestQueueDepth = 4096;
 
@@ -46,6 +48,7 @@ ssize_t perform_now(FileCall& call) {
 
 // In memory there is nothing to sync.
 ssize_t copy_now(FileCall& call) {
+  if (call.kind == FileCall::Kind::kSync) return 0;
   const int fd = call.fd->get();
   const auto offset = static_cast<off_t>(call.offset);
   const ssize_t done = call.kind == FileCall::Kind::kRead
@@ -77,10 +80,12 @@ FileCalls::FileCalls(Loop& loop, DeviceLoad& load, Medium medium)
 // A write would wait for the file's lock while a thread has that. As for a drive, only a loop on
 // io_uring makes any transfer itself.
 bool FileCalls::is_left_to_loop(const FileCall& call) const {
-  return medium_ == Medium::kMemory && loop_.backend() == Backend::kIoUring &&
-         call.kind != FileCall::Kind::kSync && call.buffer.size() <= kLongestCopyOnLoop &&
-         (call.kind == FileCall::Kind::kRead || threads_->held() == 0) &&
-         copied_ < kMostCopiedInATurn;
+  if (medium_ != Medium::kMemory || loop_.backend() != Backend::kIoUring) return false;
+  if (call.kind == FileCall::Kind::kSync) return true;
+  const bool is_read = call.kind == FileCall::Kind::kRead;
+  const size_t times = !is_read && takes_streams_ ? kLongerForAStream : 1;
+  return call.buffer.size() <= times * kLongestCopyOnLoop && copied_ < times * kMostCopiedInATurn &&
+         (is_read || threads_->held() == 0);
 }
 
 Task<> FileCalls::forget_copies_next_turn() {

@@ -35,6 +35,8 @@ class FileCalls {
 
   // A count of bytes, or a negated errno.
   Task<ssize_t> perform(FileCall call);
+  // The loop prepares long writes itself, and so can afford to make them, if they are only copies.
+  void expect_streams() { takes_streams_ = true; }
   // For other calls. See Workers::run.
   Task<> on_a_thread(std::function<void()> work);
 
@@ -47,6 +49,7 @@ class FileCalls {
   Medium medium_;
   std::shared_ptr<Semaphore> threads_;  // shared with the calls, which may outlive the file
   size_t copied_ = 0;                   // by the loop, since a turn last began afresh
+  bool takes_streams_ = false;
   TaskGroup tasks_{loop_};
 };
 

@@ -6,6 +6,9 @@
 #include <random>
 #include <set>
 
+#include "runtime/os/loop.h"
+#include "unit/os/fixture.h"
+
 namespace millpond::os {
 namespace {
 
@@ -40,6 +43,26 @@ TEST(WriteBuffersTest, WritesThatEndInTimeShareTwoHalves) {
     places.insert(previous.data());
   }
   EXPECT_EQ(places.size(), 2 * (WriteBuffers::kHalfBytes / previous.size()));
+}
+
+Task<> note_next_turn(Env& env, bool& has_come) {
+  co_await env.sleep(0ns);
+  has_come = true;
+}
+
+LOOP_TEST(WriteBuffers, GoToAFileInMemoryWithoutAThread) {
+  const ScratchDirectory directory("/dev/shm");
+  const auto file = co_await env.open(directory / "file", kMiB);
+  Bytes bytes = file->write_buffer(kMiB);
+  std::copy_n(noise(kMiB, 1).data(), kMiB, bytes.mutable_data());
+  bool has_waited = false;
+  TaskGroup watching(env);
+  watching.spawn(note_next_turn(env, has_waited));
+  co_await env.yield();
+  co_await file->write(0, bytes, File::Durability::kAtNextSync);
+  co_await file->sync();
+  EXPECT_EQ(has_waited, Loop::of(env).backend() != Backend::kIoUring);
+  EXPECT_TRUE(co_await file->read(0, kMiB) == bytes);
 }
 
 }  // namespace
