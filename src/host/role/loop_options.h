@@ -27,9 +27,10 @@ struct LoopOptions {
   std::function<std::optional<size_t>(DiskId)> steer{};
 };
 
-// With less memory, a loop's batches and its share of the maps would be too small.
+// With less memory, a loop's batches and its share of the maps would be too small. A busy loop's
+// guests and helpers need a core too, and a loop that has to share one costs more for each request.
 inline size_t most_loops_for(size_t cores, uint64_t memory_bytes) {
-  return std::clamp<size_t>(std::min<size_t>(cores - 1, memory_bytes / (128 * kMiB)), 1, 16);
+  return std::clamp<size_t>(std::min<size_t>((cores + 1) / 2, memory_bytes / (128 * kMiB)), 1, 16);
 }
 
 }  // namespace millpond::host
