@@ -16,17 +16,15 @@ Task<> Loan::run(SpareMemory spare) {
     co_await wanted_.wait();
     probe("cache.loan_wanted");
     for (Time until = env_.now() + kKeptUnread; env_.now() < until;) {
-      co_await set_to(
-          std::max<int64_t>(static_cast<int64_t>(cache_.borrowed_bytes()) + spare(), 0));
+      const int64_t most = static_cast<int64_t>(cache_.borrowed_bytes()) + spare();
+      // With no pause, in which a busy loop would take in more than has gone back.
+      while (!cache_.borrow_at_most(std::max<int64_t>(most, 0))) {
+      }
       co_await env_.sleep(kBetweenLooks);
       if (std::exchange(was_read_, false)) until = env_.now() + kKeptUnread;
     }
-    co_await set_to(0);
+    while (!cache_.borrow_at_most(0)) co_await env_.sleep(0ns);
   }
-}
-
-Task<> Loan::set_to(uint64_t bytes) {
-  while (!cache_.borrow_at_most(bytes)) co_await env_.sleep(0ns);
 }
 
 }  // namespace millpond::cache

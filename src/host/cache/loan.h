@@ -25,8 +25,6 @@ class Loan {
   Task<> run(SpareMemory spare);
 
  private:
-  Task<> set_to(uint64_t bytes);
-
   Env& env_;
   pool::ExtentCache& cache_;
   bool was_read_ = false;

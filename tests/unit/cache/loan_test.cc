@@ -12,6 +12,7 @@ class LoanTest : public testing::Test {
   LoanTest() {
     tasks.spawn(loan.run([this] {
       ++looks;
+      looked.notify_all();
       return unused - static_cast<int64_t>(cache.borrowed_bytes());
     }));
     world.run_for(1s);
@@ -27,12 +28,18 @@ class LoanTest : public testing::Test {
     }
   }
 
+  Task<> note_loan_after_next_look(std::optional<uint64_t>& borrowed) {
+    co_await looked.wait();
+    borrowed = cache.borrowed_bytes();
+  }
+
   sim::World world;
   Env& env = world.process("host").env();
   pool::ExtentCache cache{env, 8 * kMiB};
   Loan loan{env, cache};
   int64_t unused = 16 * kMiB;
   int looks = 0;
+  Condition looked;
   uint32_t blocks = 0;
   TaskGroup tasks{env};
 };
@@ -55,6 +62,17 @@ TEST_F(LoanTest, TakesWhatIsUnusedAndGivesWayAtOnce) {
   world.run_for(25ms);
   EXPECT_EQ(cache.borrowed_bytes(), 0);
   EXPECT_GT(cache.held_bytes(), 6 * kMiB);
+}
+
+// Each turn of a busy loop takes in more writes.
+TEST_F(LoanTest, GivesWayBeforeItsLoopDoesAnythingElse) {
+  miss(40 * kMiB);
+  ASSERT_GT(cache.borrowed_bytes(), 12 * kMiB);
+  std::optional<uint64_t> borrowed;
+  tasks.spawn(note_loan_after_next_look(borrowed));
+  unused = 0;
+  world.run_for(25ms);
+  EXPECT_EQ(borrowed, 0);
 }
 
 TEST_F(LoanTest, EndsWithTheBoots) {
