@@ -75,6 +75,17 @@ Raising its nice value cannot help, since that counts only within the session. I
 three of storms confined to four cores. The machine was busy, and the seconds' p99s ranged from 13 to 81 ms either way, with
 medians of 25 to 33. That decides nothing.
 
+## One host flat out in 0.3.0
+
+| Eight disks on one host | In the clear | With TLS to the nodes | The host's cores |
+|---|---|---|---|
+| 1 MiB reads | 6.8 GiB/s | 5.8 GiB/s | 3.1 to 3.4 |
+| Random 64 KiB reads | 8.6 GiB/s | 8.5 GiB/s | 3.5 |
+| Random 4 KiB reads | 256,000 a second | 252,000 | 1.3 |
+
+These are single runs of `bench/request_cost.py busy --disks 8 --seconds 2` with 0.3.0, on a 32-core virtual machine with one disk.
+The data fits the host's cache, which is cold only at the start of the first row. Large writes are limited by the nodes' drives: see [performance.md](../docs/performance.md).
+
 ## Not built
 
 **Unix sockets between processes of one machine.** A TCP send costs about three times a unix one, so this would take about a tenth off
