@@ -210,3 +210,8 @@ Read by a model that wrote none of them. Nothing had to be restored.
 | `presence.py` lets a wiped node be down while its partner cannot be read | **Looser, and rightly**: a blank pool must catch up first. It covers only that node, only "down", and ends 3 s after the errors. Five planted flaws test those limits |
 | `racks_test.cc` | Stricter. It asks for the cause too |
 | `nemesis_store.cc`, `lost_metadata_test.cc` and the repair's tests go by codes | As strict. `metadata-lost` is set in the one place that gave the old remedy, and `troubles()` gives the same texts |
+
+## A full file system, once pools allocate ahead
+
+`test_a_frozen_or_full_file_system_is_not_ok` waited in vain for a node to be called `full`. Its pool had allocated 14 MB for its log before the file system filled, so it still had room, and `status` rightly said
+only that the file system was full and that no further node might stop. The test now makes the node's files sparse again first, as it already did at its start. Its assertions are unchanged.

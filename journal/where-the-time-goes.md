@@ -73,3 +73,8 @@ Machines mostly waited: no kind had Millpond on more than a sixth of its cores. 
 2. The slowest 1% of writes take 3.7 times the probe's, though any two of three logs would do. A disk's writes are answered in order, so one late answer holds up the rest.
 3. Hosts that spread their disks over loops still fetch images' blocks through the first.
 4. Hosts needed 2.75 of the 4.05 TB at least once, so nodes sent 203 MB/s each, near what the tunnel carries. Only fetching from other hosts would cut that. Cache files fill when a host is quiet, so they held only 45 of 1,280 GB.
+
+## Again, after the changes
+
+The question, written before the run: overlapping confirmations, hedging under jitter, the fair queue and the quicker takeover were judged in the simulator or on one machine.
+Do they shorten the tails on this network, and does any of them feed itself when real links and drives are full?

@@ -94,7 +94,11 @@ def test_a_frozen_or_full_file_system_is_not_ok(
         run("fsfreeze", "--unfreeze", volume)
     cluster.wait_for_health()
 
+    # A pool allocates room ahead, and is not full while it has that.
     cluster.kill("node1")
+    run("cp", "-a", "--sparse=always", volume / "node1", cluster.dir / "sparse")
+    shutil.rmtree(volume / "node1")
+    run("cp", "-a", "--sparse=always", cluster.dir / "sparse", volume / "node1")
     run("dd", "if=/dev/zero", f"of={volume}/filler", "bs=1M", "conv=fsync", status=1)
     cluster.start("node1")
     status = wait_for_ailment(cluster, "node1", "full")
