@@ -151,6 +151,14 @@ Task<Failover::Holdings> Failover::read_holdings(meta::Reader reader, std::strin
   Holdings holdings{.owned = co_await reader.list(meta::owned_by(host))};
   Loss& loss = losses_.at(host);
   loss.disks = std::ssize(holdings.owned);
+  // Hosts that were lost together end their holds together, or one's failover would prolong the
+  // other's hold.
+  if (loss.others_first_until == kNever) {
+    for (const auto& [name, other] : losses_) {
+      if (other.noticed + kRetryInterval >= loss.noticed)
+        loss.others_first_until = std::min(loss.others_first_until, other.others_first_until);
+    }
+  }
   loss.others_first_until = std::min(loss.others_first_until, meta_.env.now() + kCommandsFirstFor);
   const bool standing_in = meta_.env.now() - loss.noticed >= kStandInDelay &&
                            meta_.env.now() >= loss.others_first_until && !peers_.outheard();
@@ -183,9 +191,12 @@ Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::st
     }
     const pb::ReadReply reply = co_await reader.read(std::move(request));
     for (size_t i = first; const pb::RangeResult& now : reply.results()) {
-      int64_t& disks = losses_.at(left[i++]).disks;
-      const int64_t before = std::exchange(disks, now.count());
-      credit += kCreditForADisk * std::max<int64_t>(before - disks, 0);
+      Loss& loss = losses_.at(left[i++]);
+      const int64_t before = std::exchange(loss.disks, now.count());
+      // Only a flow that lasts is a queue. One burst may be another manager's failover.
+      const int64_t earlier = std::exchange(loss.departed, before - loss.disks);
+      credit +=
+          kCreditForADisk * std::clamp<int64_t>(loss.departed, 0, std::max<int64_t>(earlier, 1));
     }
   }
   if (credit == 0s) co_return;

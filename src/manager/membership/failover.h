@@ -38,7 +38,8 @@ class Failover {
     Time others_first_until = kNever;
     // At the last look, all this manager's share was moving or left to commands.
     bool is_seen_to = false;
-    int64_t disks = 0;  // that it owned then
+    int64_t disks = 0;     // that it owned then
+    int64_t departed = 0;  // between the last two looks
     bool looking = false;
     ptrdiff_t managers = 0;  // that shared the work at the last look
   };
