@@ -20,7 +20,7 @@ A window tolerates its target times 1 + √(blocks of weight / window). Hosts th
 | `tenants-reading`, `-at-hosts` | 0.04; 0.03 | 0.98 to 1.02 on four seeds; 0.99 |
 | `tenants-apart`, `-reading-apart`, `-apart-shallow` | Not run | 1.1; **0.71**; **0.50** |
 
-On seed 3 of `tenants-reading` the links are busy only 64% of the time. The cause was not found.
+On seed 3 of `tenants-reading` the links are busy only 64% of the time. On a later such seed [one node had none of the image](narrow-passes.md#open).
 
 ## Each change
 

@@ -2,7 +2,7 @@
 
 **Problem.** When [a rack died in a storm](a-rack-dies-in-a-storm.md), a survivor waited up to 80 ms with links a fifth full, and 0.2 to 2.7 s at two fifths. A destage began only while pings were prompt, but then sent whole segments.
 
-**Targets:** 50 and 100 ms. **The first is met on three seeds of four, and the second on none.** All figures are from `rack-0.2` and `rack-0.4`, in virtual time. Runs that differ in anything can differ by a second at two fifths, so single changes there cannot be ranked.
+**Targets:** 50 and 100 ms. **The first is met on three seeds of four, and the second on none.** [Later changes](narrow-passes.md) shortened both. All figures are from `rack-0.2` and `rack-0.4`, in virtual time. Runs that differ in anything can differ by a second at two fifths, so single changes there cannot be ranked.
 
 | Each row adds to the one before | A fifth: longest wait, ms | Two fifths, seeds 1 and 2 | Last lost desktop, s |
 |---|---|---|---|
