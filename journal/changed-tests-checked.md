@@ -215,3 +215,6 @@ Read by a model that wrote none of them. Nothing had to be restored.
 
 `test_a_frozen_or_full_file_system_is_not_ok` waited in vain for a node to be called `full`. Its pool had allocated 14 MB for its log before the file system filled, so it still had room, and `status` rightly said
 only that the file system was full and that no further node might stop. The test now makes the node's files sparse again first, as it already did at its start. Its assertions are unchanged.
+
+Read, and not run, by a model that did not make that change to `test_health.py`: its assertions are the same, and the sparse copy gives the node the state in which it used to start, with nothing allocated.
+So it is as strict. It does not show that a node is called `full` once it has used up what it had allocated.
