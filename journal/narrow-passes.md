@@ -19,11 +19,11 @@
 | In place of that, one segment goes to a node at a time. A trickle that ended had let nine connections loose | 54 and 53 on seeds 1 and 3, each for a few requests |
 | A read does not wait for a node that is down. It was asked first whenever the other copy's node was avoided | 37, 36, 36, 30 |
 
-The last two rows are also on top of the changes for jitter. `rack-0.4` now gives 104, 105, 90 and 75 ms, against 100.
+The last two rows are also on top of the changes for jitter. With the change to holds too, six seeds give 26 to 36 ms, and `rack-0.4` gives 98, 106, 95 and 91 against 100.
 
 ## Open
 
-- **`rack-0.4`** is at its target, so its test, which expects a miss, can fail by meeting it. Its worst moments have many hosts reading in bursts from the same nodes, beside destages that do not trickle.
+- **`rack-0.4`** has no margin. Its test used to expect a miss, and now requires the target, which seed 1 meets and seed 2 does not. Its worst moments have many hosts reading in bursts from the same nodes, beside destages that do not trickle.
 - **`tenants-reading`** uses 98% of the links on 11 seeds of 12. On the other, one node of three served no read at all. It seems that every draw of a group for the image had left that node out.
 - **`overload-packed`** gives 92.4 to 94.0% on seven seeds, against 93.1%, and misses on four. The cause was not found.
 - **`LightDisksOnFullLinks`:** on one seed a write of 58 KB to the pool was in the way. On the other, the hog's first destage came before the fair queue had begun.

@@ -18,7 +18,6 @@ else()
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # See docs/known-issues.md.
-  add_test(NAME drill_rack-0.4 COMMAND millpond_sim drill rack-0.4 --misses "survivors' longest")
   add_test(NAME drill_tenants-apart-shallow
            COMMAND millpond_sim drill tenants-apart-shallow --misses "a tenant's 3 hogs")
 endif()
