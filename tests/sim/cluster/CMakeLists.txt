@@ -12,7 +12,7 @@ else()
   foreach(drill narrow-uplinks shallow-links narrow-nodes-killed overload-3 takeover frozen slow-pool-100
                 tiny-logs crowd narrow-link-named slow-pool-of-three killed cut-off no-power
                 wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
-                slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 tenants-on-links
+                slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 rack-0.4 tenants-on-links
                 tenants-on-deep-links tenants-apart tenants-reading tenants-reading-at-hosts
                 tenants-on-slow-logs jitter)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
