@@ -251,7 +251,7 @@ def test_a_newcomer_on_the_destination_does_not_take_a_migrating_disk(
     assert source.does("read -P 1") and source.does("write -P 3")
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="a host cannot tell this client from an idle VM")
+UNSEEN = pytest.mark.xfail(strict=True, reason="known issue 20: it looks like an idle VM")
 
 
 @pytest.mark.parametrize("delay", [20, pytest.param(0, marks=UNSEEN)])
@@ -265,7 +265,9 @@ def test_a_vm_that_closes_its_disk_after_a_restart_lets_go(
     strict.cli("disk", "rm", "d")
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its last flush waits")
+@pytest.mark.xfail(
+    strict=True, raises=subprocess.TimeoutExpired, reason="known issue 39: its last flush waits"
+)
 def test_a_migrations_source_quits_after_its_hosts_restart(
     strict: Cluster, clients: Clients
 ) -> None:

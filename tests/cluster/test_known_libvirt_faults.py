@@ -12,7 +12,6 @@ from libvirt_machine import Machine, create_guest, device_xml, domain_xml
 from test_libvirt import Machines, boot, plain_device
 from test_restore import OpenBug, require
 
-pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
 shared_site = test_libvirt.shared_site
 Site = tuple[Cluster, Machines]
 
@@ -33,6 +32,7 @@ def refusal(machine: Machine, *words: object) -> str:
     return result.stderr if result.returncode else ""
 
 
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 41")
 def test_two_vms_that_share_a_read_only_disk_both_migrate(
     shared_site: Site, disk: str, tmp_path: Path
 ) -> None:

@@ -8,9 +8,8 @@ import pytest
 from cluster import Cluster, run
 from test_restore import OpenBug, require
 
-pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="a known issue")
 
-
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 12")
 def test_an_older_releases_certificates_hold_on_a_clock_that_is_behind(cluster: Cluster) -> None:
     cluster.kill_all()
     # Release 0.6.0 dated them from their making.

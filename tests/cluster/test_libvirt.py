@@ -788,7 +788,7 @@ def test_a_suspended_vm_is_not_resumed_although_a_request_fails(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="libvirt ignores a paused VM's suspend"
+    strict=True, raises=pytest.fail.Exception, reason="known issue 42: libvirt ignores the suspend"
 )
 @with_a_vm_that_pauses
 def test_a_suspend_during_a_pause_for_the_host_lasts(

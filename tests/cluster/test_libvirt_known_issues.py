@@ -9,7 +9,6 @@ from libvirt_machine import create_guest, device_xml, domain_xml, made_to_pause
 from test_libvirt import Machines, boot, site
 from test_restore import OpenBug, require
 
-pytestmark = pytest.mark.xfail(strict=True, raises=OpenBug, reason="see docs/known-issues.md")
 Site = tuple[Cluster, Machines]
 
 
@@ -20,6 +19,7 @@ def own_site(tmp_path: Path) -> Iterator[Site]:
         yield made
 
 
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 43")
 def test_a_vm_that_waits_for_its_host_stays_paused_after_a_migration_with_suspend(
     own_site: Site, tmp_path: Path
 ) -> None:
@@ -36,6 +36,7 @@ def test_a_vm_that_waits_for_its_host_stays_paused_after_a_migration_with_suspen
     require(not b.is_resumed_within(60), "the service resumed it")
 
 
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 37")
 def test_a_vm_runs_on_though_its_destinations_service_stops(own_site: Site, tmp_path: Path) -> None:
     cluster, (a, b) = own_site
     boot((a, b), domain_xml(made_to_pause(device_xml(cluster, "d"))), tmp_path)

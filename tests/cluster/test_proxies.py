@@ -117,7 +117,9 @@ def test_a_reader_behind_a_proxy_keeps_its_snapshot_through_a_restart(
     wait_until(lambda: strict.cli("snapshot", "rm", "d@s", status=None).returncode == 0, "its end")
 
 
-@pytest.mark.xfail(strict=True, raises=Unmet, reason="it looks like a drive that is reconnecting")
+@pytest.mark.xfail(
+    strict=True, raises=Unmet, reason="known issue 21: it looks like a drive that is reconnecting"
+)
 def test_a_reader_that_closes_its_snapshot_after_a_restart_lets_go(
     strict: Cluster, clients: Clients
 ) -> None:
@@ -252,7 +254,9 @@ def test_a_tool_leaves_its_disk_to_a_remote_vm_that_is_away(strict: Cluster, tok
     assert port.open(port.uri(token)).pread(512, 0) == b"1" * 512
 
 
-@pytest.mark.xfail(strict=True, raises=Unmet, reason="it looks like a VM whose proxy restarts")
+@pytest.mark.xfail(
+    strict=True, raises=Unmet, reason="known issue 19: it looks like a VM whose proxy restarts"
+)
 def test_a_client_that_is_killed_out_of_sight_lets_go(
     strict: Cluster, clients: Clients, token: str, way: Proxy | Port
 ) -> None:

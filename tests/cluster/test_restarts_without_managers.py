@@ -9,7 +9,7 @@ from cluster import Cluster
 @pytest.mark.xfail(
     strict=True,
     raises=TimeoutError,
-    reason="a node that has restarted takes no writes until a new epoch has been committed",
+    reason="known issue 14: a node that has restarted takes no writes until a new epoch",
 )
 def test_a_disk_goes_on_while_nodes_restart_in_turn(cluster: Cluster) -> None:
     cluster.create("d")
