@@ -155,7 +155,7 @@ paths:
                         read_p99_ms: {type: [number, "null"]}
                         write_p99_ms: {type: [number, "null"]}
                         slowest_ms: {type: number}
-                        cause: {type: [string, "null"], description: "The queue that its slow requests waited longest in, as in slow-requests.md"}
+                        cause: {type: [string, "null"], description: "The queue that its slow requests waited longest in, as in monitoring.md"}
                         machine: {type: [string, "null"], description: Where that queue is. Only for a token for all tenants}
                         hosts: {type: array, items: {type: string}, description: Only for a token for all tenants}
         default: *error

@@ -94,7 +94,7 @@ before it is needed.
 
 ## Results
 
-Single runs of fc76a1c, with [the manual's method](../docs/boot-cache.md#measured):
+Single runs of fc76a1c, with [the manual's method](../docs/dev/boot-cache.md#measured):
 
 | Morning | From nodes, of images' bytes read | Fetched, for each distinct byte | Read p99, ms | A boot's wait for I/O, median, s | Wait on the way to the desktop, p99, s |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 A model ran a whole site's processes on one machine: 40 nodes, 400 hosts and 12,000 disks. What gave out was not steady work, but
 bursts that made more of themselves. [rpc.md](../docs/dev/formats/rpc.md#limits-of-a-connection) and
-[metadata.md](../docs/metadata.md#when-something-fails) say what is done now.
+[../docs/dev/metadata.md](../docs/dev/metadata.md#when-something-fails) say what is done now.
 
 ## Measured
 

@@ -2,7 +2,7 @@
 
 Draft A was a commit that was squashed into 3f3b421. Only that can be checked out.
 
-[docs/overload.md](../docs/overload.md) says what it does, and has the present figures.
+[../docs/dev/overload.md](../docs/dev/overload.md) says what it does, and has the present figures.
 
 ## A rate for each disk, not a stock for each host
 

@@ -1,6 +1,6 @@
 # A week of each disk, without a database
 
-`slow` named a limit at once, but hosts remembered 17 minutes, and a ticket comes hours later. [docs/slow-requests.md](../docs/slow-requests.md#a-disks-last-week) has the result.
+`slow` named a limit at once, but hosts remembered 17 minutes, and a ticket comes hours later. [../docs/monitoring.md](../docs/monitoring.md#a-disks-last-week) has the result.
 Only the last option of each table was built.
 
 | Where to keep it | Why not |

@@ -1,7 +1,7 @@
 # A host's memory
 
 The target: a host keeps to its setting. At first only the two caches, the tails' data and destage had
-shares, 11/16 in all. [docs/memory.md](../docs/memory.md) has the present ones.
+shares, 11/16 in all. [../docs/install.md](../docs/install.md#a-hosts-memory) has the present ones.
 
 | Resident size | Setting | Before | After |
 |---|---|---|---|

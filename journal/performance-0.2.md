@@ -96,7 +96,7 @@ Any further load can make a storm of 900 fall behind:
 ## Write amplification and the limit
 
 The nodes write 4.2 to 4.5 bytes for each byte that a guest writes. Two copies in the log and two in
-the pool account for 4. These storms are too short to show the cost of [cleaning](../docs/cleaning.md).
+the pool account for 4. These storms are too short to show the cost of [cleaning](../docs/space.md).
 
 A write averages 5.5 KB, so by arithmetic 1,800 desktops need about 1.6 GB/s of the one shared disk.
 Under a storm's mixture of reads, writes and flushes it gives about 1 GB/s. With the pools in memory,

@@ -4,7 +4,7 @@ Recorded boots are several times quicker than on Ceph. **The synthetic storm's t
 one machine with p99 within 5 ms, and this machine reaches about 5 ms at 600, in its quiet minutes. Every byte of every
 storm was right.
 
-[scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [boot-cache.md](../docs/boot-cache.md) the later mornings, and
+[scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [../docs/desktops.md](../docs/desktops.md#boot-caches) the later mornings, and
 [benchmarks.md](../docs/dev/benchmarks.md) the workloads.
 
 ## Hardware and method
@@ -66,7 +66,7 @@ Settling after such a storm takes 18 to 25 s.
 
 ## Where the time goes
 
-- **The one disk.** By [`millpond slow`](../docs/slow-requests.md), 70 to 90% of a slow write's time is the log's write. Besides the logs, that
+- **The one disk.** By [`millpond slow`](../docs/monitoring.md#when-guests-are-slow), 70 to 90% of a slow write's time is the log's write. Besides the logs, that
   disk serves 4,000 to 11,000 reads a second, the pools' and etcd's syncs, and logs ten times the size of the floor's.
 - **The first second**, when every cache is cold, has a write p99 of 26 ms or more, and so weighs heavily in a short storm.
 - **At 1,800** the disk takes about 800 MB/s, with a p99 near 30 ms, until destage begins. Then the cluster falls behind.

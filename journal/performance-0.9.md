@@ -21,7 +21,7 @@ never reached the old headline of 4.5 ms for writes and 1.5 for reads. The old s
 One machine carries 1,200 synthetic desktops with a write p99 of 4.5 ms. **The target is 1,800 within 5 ms, and is missed:** their reads
 are within it, and their writes take 9 to 12 ms. Recorded boots wait about a tenth as long as on Ceph. Every byte of every storm was right.
 
-[scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [boot-cache.md](../docs/boot-cache.md) what hosts fetch, and
+[scale.md](../docs/scale.md) has the runs on many machines and the sizing guide, [../docs/desktops.md](../docs/desktops.md#boot-caches) what hosts fetch, and
 [benchmarks.md](../docs/dev/benchmarks.md) the workloads.
 
 ### Hardware and method

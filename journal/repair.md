@@ -1,6 +1,6 @@
 # Repair
 
-[docs/repair.md](../docs/repair.md) has the protocol. This is how it came to differ from the first
+[../docs/drives.md](../docs/drives.md) has the protocol. This is how it came to differ from the first
 design, and what was checked.
 
 ## A node is verified for each group, not as a whole

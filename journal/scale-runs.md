@@ -393,4 +393,4 @@ morning. It is one run of draft A, on machines of 4 cores for a node and 6 for 1
 | Probe: the same | 2.7, 28 | 2.1, 4.9 |
 | MB/s out of a node in the first 20 s: least, mean, most | 171, 283, 471 | 1 at most |
 
-So every node shares the first morning's reads, but the busiest sends 1.7 times the mean. [Warm a new image](../docs/boot-cache.md) beforehand.
+So every node shares the first morning's reads, but the busiest sends 1.7 times the mean. [Warm a new image](../docs/desktops.md#boot-caches) beforehand.

@@ -1,6 +1,6 @@
 # One slow node must cost less than a dead one
 
-[docs/overload.md](../docs/overload.md) says what is done, and has the present figures.
+[../docs/dev/overload.md](../docs/dev/overload.md) says what is done, and has the present figures.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Explaining a slow request without tracing it
 
 The storm's p99 had been chased with temporary traces, one guess at a time. The product needed to say where a slow
-request waited, at no cost worth turning off. [docs/slow-requests.md](../docs/slow-requests.md) has the result.
+request waited, at no cost worth turning off. [../docs/monitoring.md](../docs/monitoring.md#when-guests-are-slow) has the result.
 
 | Option | Why not |
 |---|---|

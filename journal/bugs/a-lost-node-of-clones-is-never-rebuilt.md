@@ -40,7 +40,7 @@ The record of the cluster changes whenever groups are made, and managers then re
 | 10, 10 | 68% | 42 MiB left, 2 took some | All, by 9 |
 | 8, 8 | 68% | All, by 4 | All, by 7 |
 
-None of these had a warning. [docs/repair.md](../../docs/repair.md#space) has the runs near the limit. Two pools that 0.6.0 wrote, and whose managers and hosts were upgraded after the loss, were rebuilt too: 16 nodes at 55%, and 10 at 68%.
+None of these had a warning. [../../docs/space.md](../../docs/space.md#room-for-a-rebuild) has the runs near the limit. Two pools that 0.6.0 wrote, and whose managers and hosts were upgraded after the loss, were rebuilt too: 16 nodes at 55%, and 10 at 68%.
 
 The plans alone were run for forty nodes of 6 TiB in twenty pairs. At 96% of what guests may fill no group was over 96 GiB, there was no warning, and 38 nodes shared a rebuild.
 Filling it to 90% twice, with other pairs each time, reached the cap of 2,560 groups. Spare groups were then moved to the pairs that needed them, and none passed its limit.

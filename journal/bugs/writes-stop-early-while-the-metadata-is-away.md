@@ -8,7 +8,7 @@
 
 **Fix.** While any of a host's disks has waited 5 s for the metadata, the bound on writes is 16 times as high, and there is none on bytes, since a takeover leaves the data in the logs. That is more than a log of
 1 GiB holds of 4 KiB writes. **It is a partial fix.** With larger logs a disk still stops at 524,288 writes, and sooner
-if the writes' entries fill their part of the host's [memory](../../docs/memory.md). To go further a takeover must read the
+if the writes' entries fill their part of the host's [memory](../../docs/install.md#a-hosts-memory). To go further a takeover must read the
 headers in pages, and a host must be able to drop its entries.
 
 **Cost.** Writes pause for up to 6 s at the usual bound. When the metadata returns they wait until the tail is back under it, and
