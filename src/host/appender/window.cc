@@ -72,7 +72,8 @@ bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
   if (has_tenants || is_jittery_) link_rests_until_ = now + kCongestionRemembered;
   if (has_tenants || is_jittery_ || !queue_->is_engaged()) is_link_full_ = false;
   if ((has_shrunk_ || queue_->is_engaged()) && quickest > tolerable_wait()) {
-    is_link_full_ |= now >= link_rests_until_ && std::ranges::min(renewals_queued_) > quickest / 2;
+    is_link_full_ |= keeps_queues_short_ && now >= link_rests_until_ &&
+                     std::ranges::min(renewals_queued_) > quickest / 2;
     if (is_link_full_ || has_tenants) queue_->engage();
   }
   if (!queue_->is_engaged()) return false;

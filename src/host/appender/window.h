@@ -5,8 +5,9 @@
 // each other for dead. So the window shrinks while even the quickest answers have queued. A disk
 // may always have one record out, and so one that asks for little does not wait here.
 //
-// That leaves a queue, in which all disks wait alike. Where it is in a link, or there are tenants,
-// the window therefore engages a fair queue, and steers that to keep it shorter.
+// That leaves a queue, in which all disks wait alike. Where there are tenants, or if asked to,
+// where it is in a link, the window therefore engages a fair queue, and steers that to keep it
+// shorter.
 #pragma once
 
 #include <array>
@@ -25,6 +26,9 @@ class Window {
   static constexpr Duration kCrowdedFrom = 10ms;
 
   explicit Window(admission::FairQueue* queue = nullptr) : queue_(queue) {}
+
+  // See host::Options::short_queues.
+  void keep_queues_short(bool keeps) { keeps_queues_short_ = keeps; }
 
   uint64_t bytes() const { return bytes_; }
   // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
@@ -70,6 +74,7 @@ class Window {
   Time crowded_since_ = kNever;
   Time crowded_until_ = Time::min();
 
+  bool keeps_queues_short_ = false;
   Time tenants_until_ = Time::min();
   Time link_rests_until_ = Time::min();
   bool is_link_full_ = false;                  // since the queue was engaged

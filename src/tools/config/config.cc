@@ -218,7 +218,7 @@ class Loader {
     // Files of version 0.2 may set destage_pace, which now follows the load by itself.
     section.allow({"address", "socket", "socket_group", "memory", "cache", "cache_size",
                    "destage_pace", "remote_address", "remote_key_file", "metrics_address",
-                   "open_by_name", "confirm_reads", "loops", "credential_file"});
+                   "open_by_name", "confirm_reads", "short_queues", "loops", "credential_file"});
     read_metrics_address(section, "host", kHostMetricsPort);
     host::Options host{.name = section.name(), .managers = config_.manager_addresses};
     host.machine = machine_mark();
@@ -240,6 +240,7 @@ class Loader {
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
     host.confirm_reads = section.flag("confirm_reads", host.confirm_reads);
+    host.short_queues = section.flag("short_queues", host.short_queues);
     const size_t usual_loops = host::most_loops_for(os::usable_cores(), host.memory_bytes);
     host.loops.most = section.integer("loops", static_cast<int64_t>(usual_loops), 1, 64);
     if (std::getenv("MILLPOND_TEST_LOOPS") != nullptr) host.loops.spread_for_tests();

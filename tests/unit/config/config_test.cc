@@ -159,6 +159,10 @@ TEST(Config, HasHostsConfirmReadsByDefault) {
   EXPECT_TRUE(Draft(kFile, kSample).parse().hosts[0].confirm_reads);
 }
 
+TEST(Config, LeavesShortQueuesOffByDefault) {
+  EXPECT_FALSE(Draft(kFile, kSample).parse().hosts[0].short_queues);
+}
+
 TEST(Config, RefusesOpeningByNameOnlyWhereItIsOn) {
   EXPECT_THAT(mistake("[host.a]", "[host.a]\nopen_by_name = true"), HasSubstr("upgrade steps"));
   Draft off(kFile, kSample);
