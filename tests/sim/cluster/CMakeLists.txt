@@ -17,7 +17,7 @@ else()
                 tenants-on-slow-logs jitter)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
-  # See docs/known-issues.md: number 25, and the last of its missing features.
+  # See the last of the missing features in docs/known-issues.md.
   add_test(NAME drill_tenants-apart-shallow
            COMMAND millpond_sim drill tenants-apart-shallow --misses "a tenant's 3 hogs")
 endif()
