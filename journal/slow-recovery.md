@@ -1,7 +1,7 @@
 # A slow recovery stays on its path
 
 300 lost desktops wrote again in 3.0 s, but 3,000 took [13 to 25 s](attach-is-the-takeover.md), at twice the commits and many times the reads.
-**On four cores, 750 now take 4.9 s where they took 26.5, and on eight 2.7 to 3.6 s. 3,000 have not been measured since.** Each figure is one run of `bench/whole-site rack-unpowered`, on a machine with a load of 40 to 95.
+**On four cores, 750 now take 4.9 s where they took 26.5, and on eight 2.7 to 3.6 s. [3,000](#3000-before-and-after) take 5.5 to 9.9.** Each figure is one run of `bench/whole-site rack-unpowered`, on a machine with a load of 40 to 95.
 
 ## The cause
 
@@ -65,3 +65,18 @@ A manager spends about 0.25 ms on a commit, a third of it in `malloc`. So 3,000 
 **All but the storm's are missed**, and the noise hides any gain. In the last failover managers lost their connections to stand-ins, and I did not find out why.
 After the cut etcd took 9 to 15 s to answer, and the managers 7 to 12 s more, since stand-ins have no copy of the metadata. Then come 72,000 commits.
 In the traced run, reads at a given revision went to etcd and took 0.5 s, probably because the follower was over 10 ms behind. That is one more step of the kind above, and is still there.
+
+## 3,000, before and after
+
+`bench/whole-site --tail 1 rack-unpowered` ran at 1ef32688 and c6ee119f in turn, on a 32-core virtual machine that ran nothing else. Its host kept its cores waiting in every run. Each commit used its own benchmark, and the later one's platform has used its token before the loss.
+
+| In the order run | Before | After | Before | After | Before | After |
+|---|---|---|---|---|---|---|
+| Wait for cores, s, over all cores | 557 | 186 | 107 | 334 | 637 | 126 |
+| The last disk is attached, s | A manager did not answer the benchmark, which ended | 7.2 | 12.9 | 4.4 | 32.0 | 4.3 |
+| The last desktop has written | | 9.9 | 14.1 | 7.0 | 34.0 | 5.5 |
+| Claimed and surveyed: half; 90%; the last | | 5.2; 6.6; 6.7 | | 3.3; 3.6; 4.1 | | 3.2; 3.7; 3.8 |
+| Commits; reads, for each | | 3.3; 1.4 | 6.6; 10 | 2.4; 1.2 | 5.4; 28 | 2.3; 0.8 |
+| CPU meanwhile, s | | 131 | 273 | 121 | 540 | 79 |
+
+The estimate of 3.5 s was wrong. The work left is 79 to 131 s of CPU, which 32 cores need 2.5 to 4 s for, after the 2 s of silence and election. Most of it is hosts' and nodes', which a real site spreads over its machines.

@@ -78,3 +78,49 @@ Machines mostly waited: no kind had Millpond on more than a sixth of its cores. 
 
 The question, written before the run: overlapping confirmations, hedging under jitter, the fair queue and the quicker takeover were judged in the simulator or on one machine.
 Do they shorten the tails on this network, and does any of them feed itself when real links and drives are full?
+
+One of them did. The synthetic storm ran at a2dfe248, and then both storms at 30ff0b19 with [short queues](fair-queues.md) switched off, which 3859daf7 made the default.
+These three runs had other machines than the first two, with half as much stolen and a slower median round trip. **So only the two middle columns compare like with like.** All 100 machines reported, and no byte was wrong.
+
+| | Synthetic: before | With short queues | Without | Recorded: before | After |
+|---|---|---|---|---|---|
+| The probe: typical; slowest 1%, ms. Synthetic: before the fault | 6.9; 91 | 11.2; 75 | 9.7; 71 | 10.2; 118 | 11.6; 49 |
+| Writes: the same | 10.1; 340 | 13.6; **15,860** | 11.6; 369 | 10.5; 99 | 12.4; 47 |
+| Reads: the same | 11.1; 279 | 11.3; **15,598** | 9.5; 365 | 13.6; 74 | 12.3; 42 |
+| The median machine's write p99, likewise | 94 | 96 | 43 | 87 | 44 |
+| The typical write over its limit, which is the probe and 0.6 ms | 1.3 | 1.1 | 1.1 | 1.0 | 1.0 |
+| Write p99 of desktops that kept their host, over the whole run | 2,556 | 10,617 | 328 | | |
+| A desktop's wait until it is up: typical; slowest 1%, s | | | | 66; 161 | 51; 122 |
+| Its limit, of 3,850 times the probe's median | | | | 39 | 45 |
+| The last answer: half of the machines; 90%; the last, s | 150; 151; 160 | 150; 150; 160 | 150; 150; 153 | 313; 394; over 518 | 264; 293; 325 |
+| The longest wait on a machine that lost hosts, likewise | 9.0; 15; 29 | 17; 19; 67 | 9.1; 9.8; 22 | | |
+| The longest wait of a desktop that kept its host, likewise | 2.5; 7.4; 30 | 1.8; 16; 69 | 0.7; 1.5; 13 | 0.9; 1.7; 2.7 | 0.1; 0.4; 1.3 |
+| Hosts' cores, %: Millpond; the client; sending; stolen; idle | 16; 5; 14; 15; 50 | 17; 6; 16; 9; 52 | 18; 6; 16; 10; 50 | 15; 6; 15; 18; 47 | 19; 7; 19; 8; 46 |
+| Nodes' cores: Millpond; sending; stolen; idle | 14; 23; 17; 45 | 15; 27; 9; 48 | 15; 28; 8; 49 | 13; 22; 21; 43 | 15; 30; 6; 48 |
+| Nodes' drives were busy, % | 46 | 45 | 44 | 34 | 30 |
+| Slow reads' wait for the network; confirming; the first loop, % | 41; 7; 21 | 54; 9; 19 | 57; 10; 16 | 68; 6; 2 | 80; 5; 0 |
+| Slow writes' wait for the drive; the network | 44; 21 | 47; 31 | 47; 33 | 37; 35 | 38; 49 |
+
+### Short queues starved hosts
+
+With no fault, a tenth of the machines had a write p99 of 16 s or more, most of them on sound cores. Their hosts had counted up to 46,000 `admission.waited_in_fair_queue`, for one `fair_queue_engaged`.
+One stall engaged the queue, which then steered for 3 ms of delay on a network that has 10 of its own. Its guard against that compares speeds since it was engaged, and so probably never saw the true one. The drills had no traffic but ours.
+
+| Option | |
+|---|---|
+| Compare with the speed from before it engaged | Not built. The worst hosts were engaged from the storm's first second |
+| Open the window now and then, and see whether the speed rises | Not built. It also rises for one host among many on a link that is truly full |
+| Engage only after seconds of queue | [Tried before](fair-queues.md#where-the-short-queue-is-not-used): hosts began at different times, and starved each other |
+| **Off unless asked for** | Chosen. A light disk's 20 ms is then missed by default. No test has foreign traffic yet |
+
+Tenants' fair queues steer the same way, for 15 ms over the quickest answer. They are on wherever there are tenants, and **have not run on these machines.**
+
+### What stands in the way now
+
+- **Recorded boots are within 1.13 times their limit on this network,** from 1.7. The limit itself is the round trip that confirms or fetches each of 3,850 steps. The last six machines each lost 27 to 53% of their cores.
+- **The synthetic storm's slowest 1% is five times the probe's,** though the median machine's is below it. The five worst machines each lost 33 to 47% of their cores, and their own probes had a p99 of 109 to 138 ms.
+  Desktops there fall behind at 16 requests in flight. Only moving them would help, and the storage does not place VMs.
+- **Lost desktops still wait 9 s, against 3.** The benchmark moves each twice, one command at a time, while 3,000 of them ask for their disk ten times a second. A platform's [one call](slow-recovery.md) has not run on many machines.
+- Survivors' longest wait is under a second on half of the machines, and not on all.
+
+The five runs, a start that was stopped and the trials of the scripts took 615 core-hours.

@@ -1,5 +1,5 @@
 // The unit of a host's cache file: up to 1 MiB of one image's blocks, and a header that lists them.
-// docs/formats/cache.md describes the file.
+// docs/dev/formats/cache.md describes the file.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // Keeps what clones read at boot on their host: learns it, fetches it ahead, and holds it in memory
-// and in a file. For the host's thread. docs/boot-cache.md says how it behaves.
+// and in a file. For the host's thread. docs/dev/boot-cache.md says how it behaves.
 #pragma once
 
 #include "host/cache/clone.h"

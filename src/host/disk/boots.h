@@ -1,6 +1,6 @@
 // The boots of one attached disk: it fetches the disk's own boot set ahead of the guest, and keeps
 // its boot list up to date. No read waits for either, and whatever fails is left undone.
-// docs/boot-cache.md says how it behaves.
+// docs/dev/boot-cache.md says how it behaves.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,5 @@
-// How a host divides its configured memory. docs/memory.md has the table, and what lies outside it.
+// How a host divides its configured memory. docs/dev/memory.md has the table, and what lies outside
+// it.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // A pointer is the log record of a write whose blocks went straight to the pool. Here is its
-// format, and how reads and destage follow one. docs/formats/log.md has the layout.
+// format, and how reads and destage follow one. docs/dev/formats/log.md has the layout.
 #pragma once
 
 #include "host/disk/batch.h"

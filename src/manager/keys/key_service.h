@@ -1,5 +1,5 @@
 // A manager's part in encryption: it opens the keystore, keeps it on the nodes, and derives the
-// keys that hosts ask for. See docs/formats/keys.md.
+// keys that hosts ask for. See docs/dev/formats/keys.md.
 //
 // The cluster's record names one keystore, and no key of any other is given out. Nor is one before
 // the record says that the nodes have it. If the master key is replaced, the record goes on to the

@@ -1,4 +1,4 @@
-// How a node's log lies on its device. docs/formats/log.md gives the reasons.
+// How a node's log lies on its device. docs/dev/formats/log.md gives the reasons.
 #pragma once
 
 #include <algorithm>

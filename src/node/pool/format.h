@@ -1,5 +1,5 @@
-// What a pool keeps on its device: two superblocks, an index, and data. docs/formats/pool.md gives
-// the reasons.
+// What a pool keeps on its device: two superblocks, an index, and data. docs/dev/formats/pool.md
+// gives the reasons.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -21,7 +21,7 @@ Task<NodeId> owner_of(File& file);
 // Whether open_or_format() would format it.
 Task<bool> is_blank_pool(File& file);
 
-// The cluster's keystore follows each superblock, in its block. See docs/formats/keys.md.
+// The cluster's keystore follows each superblock, in its block. See docs/dev/formats/keys.md.
 inline constexpr size_t kKeystoreOffset = 128;
 inline constexpr size_t kMostKeystoreBytes = kBlockBytes - kKeystoreOffset - 8;
 // Empty unless one of the two copies is sound. Throws kIo if that may be one that cannot be read.

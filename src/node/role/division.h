@@ -1,4 +1,4 @@
-// One device as both a log and a pool. docs/formats/drive.md describes its label.
+// One device as both a log and a pool. docs/dev/formats/drive.md describes its label.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
 // Each disk's history. Hosts count, every manager asks them and keeps its own copy, and a question
-// is answered from all the managers' copies together. See docs/formats/disk-history.md.
+// is answered from all the managers' copies together. See docs/dev/formats/disk-history.md.
 #pragma once
 
 #include <algorithm>
@@ -24,7 +24,7 @@ inline constexpr int64_t kPeriodSeconds = 300;
 
 // Some node, of which no more was found out.
 inline constexpr std::string_view kNodeCause = "node";
-// The queues of docs/slow-requests.md. Their places are stored: only add to the end.
+// The queues of docs/monitoring.md. Their places are stored: only add to the end.
 inline constexpr auto kCauses = std::to_array<std::string_view>(
     {"", "busy thread", "no CPU", "drive read", "drive write", "pool", "network", "lease", "limit",
      "pace", "credits", "room", "backlog", "image fetch", "short waits", "no answer", "metadata",

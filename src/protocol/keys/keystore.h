@@ -1,5 +1,5 @@
 // The keystore: the tenants' keys, each wrapped by the master key. It is kept and compared as
-// encoded bytes. See docs/formats/keys.md.
+// encoded bytes. See docs/dev/formats/keys.md.
 #pragma once
 
 #include <map>

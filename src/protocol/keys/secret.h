@@ -1,4 +1,4 @@
-// Secrets, and how one is derived from another. See docs/formats/keys.md.
+// Secrets, and how one is derived from another. See docs/dev/formats/keys.md.
 #pragma once
 
 #include <string_view>

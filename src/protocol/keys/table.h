@@ -1,6 +1,6 @@
 // The key table: every tenant's key, wrapped by a key of the keystore. Its copies are merged, never
 // replaced, and merging gives the same result in any order. So it needs no one writer, and an old
-// copy can neither lose a key nor bring an erased one back. See docs/formats/keys.md.
+// copy can neither lose a key nor bring an erased one back. See docs/dev/formats/keys.md.
 #pragma once
 
 #include <optional>

@@ -1,6 +1,6 @@
 // A piece is one block of a disk, or a part of one, compressed and then encrypted. It describes
 // itself, so pieces can lie end to end, and be moved by those who have no key. On any thread.
-// docs/formats/piece.md has the layout.
+// docs/dev/formats/piece.md has the layout.
 #pragma once
 
 #include <optional>

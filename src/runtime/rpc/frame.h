@@ -1,4 +1,4 @@
-// The header in front of every message on a connection. See docs/formats/rpc.md.
+// The header in front of every message on a connection. See docs/dev/formats/rpc.md.
 #pragma once
 
 #include "runtime/base/bytes.h"

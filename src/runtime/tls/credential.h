@@ -1,5 +1,5 @@
 // What a machine proves itself with: the cluster's key, or a host's credential, which is derived
-// from that. docs/formats/rpc.md describes both.
+// from that. docs/dev/formats/rpc.md describes both.
 #pragma once
 
 #include <filesystem>

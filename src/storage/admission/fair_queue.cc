@@ -20,14 +20,14 @@ constexpr int kTicksInAMeasure = 4;
 constexpr Duration kOpensAfter = 3s;
 
 // Of the distance to the strain that it tolerates, a window goes this part in each round.
-constexpr double kGain = 0.3;
+constexpr double kWindowGain = 0.3;
 
 // A queue of one's own making shrinks with the window at no cost in speed. Any other delay stays,
 // and the speed falls.
 constexpr double kLeastOfBestSpeed = 0.4;
 constexpr double kLostSpeedBelow = 0.75;
 constexpr double kSpeedSeconds = 1.5;
-constexpr double kBestRememberedSeconds = 10;
+constexpr double kBestSpeedRememberedSeconds = 10;
 constexpr double kExcusedBeyond = 2;
 constexpr double kExcuseRememberedSeconds = 10;
 
@@ -150,7 +150,7 @@ void FairQueue::steer(double strain) {
   // Loops that share a queue meet the same strain, and so come to the same window for their weight.
   const double tolerated =
       excused_ * (1 + std::sqrt(weight_ * kBlockBytes / std::min(window_, used)));
-  const double factor = std::clamp(std::pow(tolerated / strain, kGain), 0.5, 1.25);
+  const double factor = std::clamp(std::pow(tolerated / strain, kWindowGain), 0.5, 1.25);
   if (factor < 1) {
     window_ = factor * std::min(window_, used);
   } else if (2 * used > window_) {
@@ -184,7 +184,7 @@ Task<> FairQueue::run() {
 // A disk counts for the part of its share that it uses: without its tenant's boost, and with it.
 void FairQueue::measure(double seconds) {
   speed_ -= (std::exchange(passed_, 0) / seconds - speed_) * std::expm1(-seconds / kSpeedSeconds);
-  best_speed_ = std::max(speed_, best_speed_ * std::exp(-seconds / kBestRememberedSeconds));
+  best_speed_ = std::max(speed_, best_speed_ * std::exp(-seconds / kBestSpeedRememberedSeconds));
   const double share = virtual_now_ - std::exchange(virtual_at_measuring_, virtual_now_);
   loads_.clear();
   double weight = 0;

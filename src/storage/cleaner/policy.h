@@ -1,5 +1,6 @@
 // How much to clean, and which segments. Pure arithmetic on estimates, none of which can make a
-// live block look dead: docs/cleaning.md has the reasons, journal/cleaning-policy.md the numbers.
+// live block look dead: docs/dev/cleaning.md has the reasons, journal/cleaning-policy.md the
+// numbers.
 #pragma once
 
 #include <functional>

@@ -1,7 +1,7 @@
 // A disk's boot list: the blocks that its latest boots read, in order. It is only a hint.
 //
 // It is stored as data of the disk, at blocks that no guest can address. So snapshots, rollbacks,
-// merges, cleaning and repair keep it without knowing of it. See docs/formats/map.md.
+// merges, cleaning and repair keep it without knowing of it. See docs/dev/formats/map.md.
 #pragma once
 
 #include "storage/map/extent.h"

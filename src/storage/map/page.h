@@ -1,5 +1,5 @@
 // A page of a map: a sorted table of bit-packed columns, searched as it is stored. It never
-// changes. docs/formats/map.md describes the format.
+// changes. docs/dev/formats/map.md describes the format.
 #pragma once
 
 #include <array>

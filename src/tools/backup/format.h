@@ -1,4 +1,5 @@
-// A backup: what a snapshot holds that its base does not. docs/formats/backup.md has the layout.
+// A backup: what a snapshot holds that its base does not. docs/dev/formats/backup.md has the
+// layout.
 //
 // It is written and read in one pass, so it can go through a pipe. Each checksum continues the one
 // before, so no record can be lost, repeated or taken from another file unnoticed.

@@ -1,6 +1,6 @@
 // The restore points in one bucket. It knows nothing of a cluster. Calls block, and any may run at
 // once, on any threads and machines. Keep one for long: it remembers what cannot change.
-// docs/formats/bucket.md has the objects, and why no race or interruption harms them.
+// docs/dev/formats/bucket.md has the objects, and why no race or interruption harms them.
 //
 // Besides a Store's errors, calls throw kNoKey, and kDamaged with the name of the object that is
 // damaged or missing.

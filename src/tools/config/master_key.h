@@ -1,4 +1,4 @@
-// Where a manager's machine keeps the master key. See docs/encryption.md.
+// Where a manager's machine keeps the master key. See docs/security.md.
 #pragma once
 
 #include <filesystem>

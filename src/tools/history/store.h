@@ -1,5 +1,5 @@
-// One manager's copy of all disks' histories: see docs/formats/disk-history.md. Its calls block,
-// and are for any thread.
+// One manager's copy of all disks' histories: see docs/dev/formats/disk-history.md. Its calls
+// block, and are for any thread.
 #pragma once
 
 #include <filesystem>

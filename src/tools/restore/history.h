@@ -42,7 +42,7 @@ struct BucketDisk {
   std::string name{};  // its last, or a spare one if another disk has had that since
   Result<pb::RestorePoint> newest{};
   std::optional<Error> doubt{};  // a point that cannot be opened may be newer
-  bool is_removed = false;       // see "Notices" in docs/formats/bucket.md
+  bool is_removed = false;       // see "Notices" in docs/dev/formats/bucket.md
 };
 using BucketDisks = std::map<uint64_t, BucketDisk>;  // by first id
 

@@ -1,4 +1,4 @@
-// How a Fleet lives through the month before an old morning. See docs/benchmarks.md.
+// How a Fleet lives through the month before an old morning. See docs/dev/benchmarks.md.
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>

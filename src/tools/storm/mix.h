@@ -1,4 +1,5 @@
-// The rates and sizes of the storms that are made up. docs/benchmarks.md gives them in one table.
+// The rates and sizes of the storms that are made up. docs/dev/benchmarks.md gives them in one
+// table.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// What a desktop asks of its disk, and when. docs/benchmarks.md gives the figures in one table.
+// What a desktop asks of its disk, and when. docs/dev/benchmarks.md gives the figures in one table.
 #pragma once
 
 #include "tools/storm/ledger.h"

@@ -9,7 +9,7 @@
 namespace millpond::sim {
 namespace {
 
-// The start of a piece, as docs/formats/piece.md gives it.
+// The start of a piece, as docs/dev/formats/piece.md gives it.
 struct PieceStart {
   DiskId owner;
   uint32_t tenant;

@@ -1,4 +1,4 @@
-// Faults and overloads in a busy cluster, held against the targets of docs/overload.md. Virtual
+// Faults and overloads in a busy cluster, held against the targets of docs/dev/drills.md. Virtual
 // time is exact, so a drill gives the same figures on any machine. It has no cost of CPU in it.
 #pragma once
 

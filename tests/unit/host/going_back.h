@@ -6,7 +6,7 @@
 
 namespace millpond::host {
 
-// docs/formats/history.md has the blocks' header.
+// docs/dev/formats/history.md has the blocks' header.
 inline void damage_copy_on(sim::Member& node, bool spare_last = false) {
   std::map<uint64_t, uint64_t> places;
   for (const auto& [number, block] : node.pool().save().blocks) {
