@@ -1,7 +1,7 @@
 # Measuring again for 0.9.0
 
 **The problem.** The manual's headline figures were single runs of two drafts that are not in the history, from before disks were encrypted.
-Nobody could repeat them. [The manual](../docs/performance.md) now has runs in turn with 0.6.0. They show no gain in the synthetic storm's p99, and 0.6.0 itself
+Nobody could repeat them. [Later runs](#packing-and-several-loops) were made in turn with 0.6.0. They show no gain in the synthetic storm's p99, and 0.6.0 itself
 never reached the old headline of 4.5 ms for writes and 1.5 for reads. The old storms had their files on disk, and the new ones in memory, so the two do not compare directly.
 
 **What failed.**
@@ -49,6 +49,21 @@ Two limits of this machine matter:
 - **Its disk slows down after about 7 GB of new data**, to what 1,150 desktops write. So larger storms must be short.
 
 ![Write and read p99 of the three storms](storm-p99-before-encryption.png)
+
+### Confirmed reads
+
+Only these figures have confirmed reads: the others have [`confirm_reads`](../docs/configuration.md#hostname) off. They are three runs of 0.8.4, with files in memory, on a virtual machine that waited for its cores in the second and the third.
+
+```sh
+export TMPDIR=/dev/shm
+scripts/storm build/millpond --seconds 10 --desktops 1200
+scripts/storm build/millpond --seconds 10 --workload recorded --desktops 120 --speed 8 --held-out
+```
+
+| | Write p99, ms | Read p99 | Read median | Hosts' CPU for a request, µs | Nodes' |
+|---|---|---|---|---|---|
+| 1,200 desktops | 9.2, 12, 31 | 7.7, 11, 28 | 1.5, 1.9, 3.9 | 97, 93, 90 | 45, 44, 41 |
+| 120 recorded boots | 3.8, 4.5, 4.4 | 2.0, 2.7, 3.0 | 0.57, 0.65, 0.65 | 247, 273, 268 | 90, 95, 95 |
 
 ### Packing and several loops
 

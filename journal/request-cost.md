@@ -84,7 +84,7 @@ medians of 25 to 33. That decides nothing.
 | Random 4 KiB reads | 256,000 a second | 252,000 | 1.3 |
 
 These are single runs of `bench/request_cost.py busy --disks 8 --seconds 2` with 0.3.0, on a 32-core virtual machine with one disk.
-The data fits the host's cache, which is cold only at the start of the first row. Large writes are limited by the nodes' drives: see [performance.md](../docs/performance.md).
+The data fits the host's cache, which is cold only at the start of the first row. Large writes are limited by the nodes' drives: see [performance-0.9.md](performance-0.9.md#one-disk-and-one-node).
 
 ## Not built
 

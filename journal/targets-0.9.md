@@ -36,7 +36,7 @@ Each figure is the latest, and many are of earlier commits than the release, or 
 
 ## A host's cores
 
-[host-loops.md](host-loops.md), [one-disk.md](one-disk.md), [storm-scheduling.md](storm-scheduling.md), [performance.md](../docs/performance.md)
+[host-loops.md](host-loops.md), [one-disk.md](one-disk.md), [storm-scheduling.md](storm-scheduling.md), [performance-0.9.md](performance-0.9.md)
 
 | | Target | Figure |
 |---|---|---|
