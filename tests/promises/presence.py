@@ -60,7 +60,7 @@ class Presence:
         if command.words[0] != "status":
             yield command.words[0], answer
         elif not (answer["health"] == "unavailable"
-                  and any(UNKNOWN in " ".join(problem.values()) for problem in answer["problems"])
+                  and any(UNKNOWN in str(problem.values()) for problem in answer["problems"])
                   and self._outages.unserved(command.start - GRACE, command.end)):
             yield from (("node", answer["nodes"]), ("host", answer["hosts"]))
 
