@@ -93,7 +93,9 @@ bool Warmer::can_store(const Image& image) const {
          !file_failures_.is_avoided(env_.now());
 }
 
-bool Warmer::is_finished(const Image& image) const { return !can_load(image) && !can_store(image); }
+bool Warmer::is_finished(const Image& image) const {
+  return storing_ != &image && !can_load(image) && !can_store(image);
+}
 
 bool Warmer::should(const Image& image, Work work) const {
   const Time now = env_.now();
@@ -149,11 +151,13 @@ Task<> Warmer::do_job(Job job) {
   }
   const bool overtaken = std::exchange(image.overtaken, false);
   const Time start = env_.now();
+  if (job.work == Work::kStore) storing_ = &image;
   const Result<FetchCounts> fetch_counts = co_await attempt(
       with_timeout(env_, kStepTimeout,
                    job.work == Work::kLoad    ? load_some(library_, image, most, fetched)
                    : job.work == Work::kStore ? store_some(library_, image)
                                               : store_strays(library_, image)));
+  storing_ = nullptr;
   const Time now = env_.now();
   if (job.work == Work::kLoad)
     image.lacks_key = !fetch_counts && fetch_counts.error().code() == Code::kNoKey;

@@ -39,6 +39,7 @@ class Warmer {
 
   Library& library_;
   Env& env_;
+  const Image* storing_ = nullptr;  // whose pass counts blocks that the file does not have yet
   bool busy_ = false;
   Time quiet_at_;
   Time favoured_at_;
