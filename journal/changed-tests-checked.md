@@ -218,3 +218,10 @@ only that the file system was full and that no further node might stop. The test
 
 Read, and not run, by a model that did not make that change to `test_health.py`: its assertions are the same, and the sparse copy gives the node the state in which it used to start, with nothing allocated.
 So it is as strict. It does not show that a node is called `full` once it has used up what it had allocated.
+
+## Not checked by a second person
+
+- `drill_rack-0.4` now requires its target, where it expected a miss.
+- `LightDisksOnFullLinks` is the expected failure that it was at 1ef32688, and `LightDisksWithShortQueues` requires its 20 ms.
+- The test of a warmed host [boots again after a late file](bugs/warming-ended-before-its-last-chunk-was-written.md).
+- The test of huge pages runs in a fresh process, and the judge of presence reads problems whose cause is null.
