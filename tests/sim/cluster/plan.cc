@@ -3,6 +3,17 @@
 #include <fmt/core.h>
 
 namespace millpond::sim {
+namespace {
+
+// So that a seed keeps the rest of its run.
+void draw_without_advancing(Plan& plan, const Random& random) {
+  plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
+  plan.unused_stay = Random(random).one_of<Duration>({1min, 2s, 300ms, 300ms, 1min});
+  plan.cold_after = Random(random).one_of<Duration>({1s, 48h, 1s, 4s, 48h, 1s, 48h});
+  plan.short_queues = Random(random).chance(0.5);
+}
+
+}  // namespace
 
 Plan Plan::draw(Random& random) {
   Plan plan{};
@@ -70,10 +81,7 @@ Plan Plan::draw(Random& random) {
   plan.more_disks_a_loop = random.one_of({0, 0, 1});
   plan.restlessness = random.one_of({0.0, 0.1, 0.9});
   plan.confirm_reads = random.chance(0.6);
-  plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
-  plan.unused_stay = Random(random).one_of<Duration>({1min, 2s, 300ms, 300ms, 1min});
-  plan.cold_after = Random(random).one_of<Duration>({1s, 48h, 1s, 4s, 48h, 1s, 48h});
-  plan.short_queues = Random(random).chance(0.5);
+  draw_without_advancing(plan, random);
   return plan;
 }
 
