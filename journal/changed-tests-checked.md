@@ -225,3 +225,4 @@ So it is as strict. It does not show that a node is called `full` once it has us
 - `LightDisksOnFullLinks` is the expected failure that it was at 1ef32688, and `LightDisksWithShortQueues` requires its 20 ms.
 - The test of a warmed host [boots again after a late file](bugs/warming-ended-before-its-last-chunk-was-written.md).
 - The test of huge pages runs in a fresh process, and the judge of presence reads problems whose cause is null.
+- `test_a_device_dies_and_is_replaced` failed once, with the drive taking writes for two minutes after it was to die. A write between truncating the file and resizing its device grows the file again. The test now repeats both until the device has no size.
