@@ -157,9 +157,9 @@ Task<> be_host(Crowd& crowd, uint64_t number) {
   report.set_session(crowd.session_of(number));
   report.set_logs(kLogsOfAHost);
   for (uint64_t i = 0; i <= kLogsOfAHost; ++i) {
-    pb::Sighting& sighting = *report.add_sightings();
-    sighting.set_node((number + i) % crowd.nodes + 1);
-    sighting.set_round_trip_microseconds(200);
+    pb::ProbeResult& probe_result = *report.add_probe_results();
+    probe_result.set_node((number + i) % crowd.nodes + 1);
+    probe_result.set_round_trip_microseconds(200);
   }
   cluster::Uplink uplink(network, crowd.config.manager_addresses, [&] { return heartbeat; });
   rpc::Router router;

@@ -8,7 +8,7 @@
 #include "runtime/base/histogram.h"
 #include "runtime/io/task_group.h"
 #include "runtime/os/os.h"
-#include "tools/storm/nbd_link.h"
+#include "storm/nbd_link.h"
 
 namespace millpond::bench {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
-#include "tools/storm/site.h"
+#include "storm/site.h"
 
 namespace millpond::bench {
 

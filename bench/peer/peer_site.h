@@ -1,7 +1,7 @@
 // Another storage system as the site of a storm. It has no hosts, and clones one disk at a time.
 #pragma once
 
-#include "tools/storm/site.h"
+#include "storm/site.h"
 
 namespace millpond::bench {
 

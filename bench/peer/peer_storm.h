@@ -1,7 +1,7 @@
 // `millpond bench storm`, aimed at another storage system: the same workload, checks and report.
 #pragma once
 
-#include "tools/cli/storm_command.h"
+#include "storm_commands/storm_command.h"
 
 namespace millpond::bench {
 

@@ -1,7 +1,7 @@
 // A Ceph pool as the site of a storm. $CEPH_CONF names the cluster. Each thread is its own client.
 #pragma once
 
-#include "tools/storm/site.h"
+#include "storm/site.h"
 
 namespace millpond::bench {
 

@@ -1,7 +1,7 @@
 // A Vitastor image with a client, a ring and connections of its own, as it has in QEMU.
 #pragma once
 
-#include "tools/storm/site.h"
+#include "storm/site.h"
 
 namespace millpond::bench {
 

@@ -1,7 +1,7 @@
 // A Vitastor cluster as the site of a storm. vitastor-cli, from $PATH, makes the disks.
 #pragma once
 
-#include "tools/storm/site.h"
+#include "storm/site.h"
 
 namespace millpond::bench {
 

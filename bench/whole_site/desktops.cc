@@ -13,7 +13,7 @@
 #include "runtime/os/os.h"
 #include "runtime/rpc/network.h"
 #include "runtime/tls/handshake.h"
-#include "tools/storm/cluster_site.h"
+#include "storm/cluster_site.h"
 
 namespace millpond::bench {
 namespace {

@@ -69,7 +69,7 @@ void Confirmations::begin_round(Time now, bool of_all) {
     if (log.next.disks.empty()) continue;
     round.asked.push_back(node);
     distance = std::max(distance, log.quickest.value_or(0ns));
-    log.next.head = {.asker = id_,
+    log.next.head = {.requester = id_,
                      .renewal = round.number,
                      .asked_at_ns = now.time_since_epoch().count(),
                      .node = node,
@@ -137,7 +137,7 @@ void Confirmations::end_late_rounds(Time now) {
 void Confirmations::on_answer(const log::Confirmation& answer) {
   const auto& [head, disks] = answer;
   NodeLink* link = links_.find(head.node);
-  if (head.asker != id_ || link == nullptr) return;
+  if (head.requester != id_ || link == nullptr) return;
   if (std::string_view(head.boot.data(), head.boot.size()) != link->boot())
     return link->renew_now();
   note_time(logs_[head.node], head);

@@ -21,10 +21,10 @@ constexpr Duration kAilingBelievedAfter = 4s;
 // A link that is merely full looks slow or lossy too, until a while after hosts have spared it.
 constexpr Duration kAilingLinkBelievedAfter = 15s;
 constexpr Duration kAilingRememberedFor = 30s;
-// How long the managers have to deal another log for a silent member: one that they call down, and
-// one that they still hear.
-constexpr Duration kDealAwaitedIfDown = 2s;
-constexpr Duration kDealAwaitedIfUp = 9s;
+// How long the managers have to assign another log for a silent member: one that they call
+// down, and one that they still hear.
+constexpr Duration kAssignmentAwaitedIfDown = 2s;
+constexpr Duration kAssignmentAwaitedIfUp = 9s;
 // Drives that stall together, or go on together, are heard of within this time.
 constexpr Duration kStallsHeardWithin = 600ms;
 
@@ -37,12 +37,12 @@ std::vector<NodeId> nodes_in(const LogSet& members) {
 // It serves only to keep writes going, never as the spare. A log may answer though its node's pool
 // has failed, and that node is about to be stopped. One that drains is soon taken out of the hand.
 bool is_last_resort(const pb::NodeView& view, const std::vector<NodeId>& hand) {
-  return view.ailment() == pb::STALLED ||
+  return view.impairment() == pb::STALLED ||
          (view.node().draining() && !absl::c_linear_search(hand, view.node().id()));
 }
 
 bool is_stalled(const pb::NodeView* view) {
-  return view != nullptr && view->up() && view->ailment() == pb::STALLED;
+  return view != nullptr && view->up() && view->impairment() == pb::STALLED;
 }
 
 bool are_all_stalled(const pb::ClusterView& view) {
@@ -58,7 +58,7 @@ bool do_other_links_ail(const pb::ClusterView& view, NodeId node) {
   for (const pb::NodeView& other : view.nodes()) {
     if (!other.up() || other.node().id() == node) continue;
     ++others;
-    if (other.ailment() != pb::SOUND && other.ailment() <= pb::SLOW_LINK) ++ailing;
+    if (other.impairment() != pb::SOUND && other.impairment() <= pb::SLOW_LINK) ++ailing;
   }
   return ailing * kOneIn > others;
 }
@@ -127,7 +127,7 @@ bool Links::is_ailing(NodeId node) const {
 }
 
 // Returns whether is_ailing has changed for any node.
-bool Links::note_ailments() {
+bool Links::note_impairments() {
   const Time now = env().now();
   bool changed = false;
   shared_.lossy = 0;
@@ -136,11 +136,11 @@ bool Links::note_ailments() {
     Ailing& ailing = at->second;
     const pb::NodeView* view = directory().node(at->first);
     // It answers renewals, which are small, or it would not be in the set.
-    const pb::Sighting* own = directory().sighting(at->first);
-    const bool is_choked = own != nullptr && own->ailment() == pb::UNREACHABLE;
-    const bool ails = is_choked || (view != nullptr && view->ailment() != pb::SOUND);
+    const pb::ProbeResult* own = directory().probe_result(at->first);
+    const bool is_choked = own != nullptr && own->impairment() == pb::UNREACHABLE;
+    const bool ails = is_choked || (view != nullptr && view->impairment() != pb::SOUND);
     if (ails) ailing.until = now + kAilingRememberedFor;
-    const bool is_link = ails && !is_choked && view->ailment() <= pb::SLOW_LINK;
+    const bool is_link = ails && !is_choked && view->impairment() <= pb::SLOW_LINK;
     // Little goes to the spare, so a host need not be crowded though that one's link is full.
     const bool is_spare = log_set_.size() > copies() && log_set_.rbegin()->node() == at->first;
     if (is_link && (shared_.window.is_crowded() ||
@@ -150,7 +150,7 @@ bool Links::note_ailments() {
     // Once it is spared, only long calls show whether it is still narrow.
     if (is_link && !shared_.window.is_crowded()) shared_.directory.suspect(at->first);
     // Its losses are too far apart for the penalties of lateness to add up.
-    if (is_link && view->ailment() == pb::LOSSY && !shared_.window.is_crowded() &&
+    if (is_link && view->impairment() == pb::LOSSY && !shared_.window.is_crowded() &&
         !do_other_links_ail(directory().view(), at->first)) {
       shared_.lossy = at->first;
     }
@@ -194,7 +194,8 @@ Task<> Links::keep_choosing() {
   }
 }
 
-// A manager that has no deal stored makes one up, which counts only until one has been stored.
+// A manager that has no assignment stored makes one up, which counts only until one has been
+// stored.
 void Links::note_hand() {
   const pb::ClusterView& view = directory().view();
   if (view.hand() == 0 && hand_number_ != 0) return;
@@ -238,8 +239,8 @@ bool Links::awaits_managers(const Roll& roll) {
     return false;
   return std::ranges::all_of(roll.silent, [&](NodeId node) {
     const pb::NodeView* view = directory().node(node);
-    return view != nullptr && view->ailment() != pb::STALLED &&
-           now < silent_since_ + (view->up() ? kDealAwaitedIfUp : kDealAwaitedIfDown);
+    return view != nullptr && view->impairment() != pb::STALLED &&
+           now < silent_since_ + (view->up() ? kAssignmentAwaitedIfUp : kAssignmentAwaitedIfDown);
   });
 }
 
@@ -277,7 +278,7 @@ void Links::add_epoch_changes(pb::HostReport& report) const {
 // scatters the hosts of a failed node. A slow node comes after all the sound ones.
 const std::vector<const pb::NodeView*>& Links::ranked_nodes() {
   std::vector<const pb::NodeView*>& nodes = ranked_;
-  const bool changed = note_ailments();
+  const bool changed = note_impairments();
   if (std::exchange(ranked_edition_, directory().edition()) == directory().edition() && !changed) {
     return nodes;
   }

@@ -63,7 +63,7 @@ class Links {
   // Up to copies + 1 live nodes in different failure domains, first choices first. Every disk of
   // the host uses the same ones, so that their records share messages. A change costs every disk
   // an epoch. So it is left to the managers while enough members answer, and a member that has
-  // been replaced is not taken back unless they deal it again.
+  // been replaced is not taken back unless they assign it again.
   const LogSet& log_set() const { return log_set_; }
   bool has_log_set() const { return !log_set_.empty() && log_set_.size() >= copies(); }
   // Whether a disk in an epoch of `members` should move to the log set.
@@ -125,7 +125,7 @@ class Links {
   std::string_view reason_for(const Roll& roll, const LogSet& chosen) const;
   void adopt_set(LogSet chosen, const Roll& roll);
   const std::vector<const pb::NodeView*>& ranked_nodes();
-  bool note_ailments();
+  bool note_impairments();
   bool is_ailing(NodeId node) const;
   void choose();
 

@@ -91,8 +91,8 @@ Task<History> survey(Links& links, meta::Client meta, const pb::Disk& disk,
   inquiry.request.set_after(disk.destaged());
   inquiry.request.set_takes_packed(true);
 
-  TaskGroup askers(links.env());
-  for (const NodeId node : members_of(disk)) askers.spawn(keep_asking(inquiry, node));
+  TaskGroup requesters(links.env());
+  for (const NodeId node : members_of(disk)) requesters.spawn(keep_asking(inquiry, node));
   for (Time late = links.env().now() + kLongSurvey;;) {
     if (std::optional<History> history = judge(disk, links.copies(), inquiry.testimonies)) {
       co_return std::move(*history);

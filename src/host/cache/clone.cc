@@ -5,7 +5,7 @@
 namespace millpond::cache {
 namespace {
 
-constexpr size_t kMostStrays = 16384;
+constexpr size_t kMostOrphans = 16384;
 constexpr uint32_t kNearRanges = 16;
 // Memory keeps a shorter read even if it is not favoured.
 constexpr uint64_t kLongReadBlocks = 64;
@@ -43,13 +43,13 @@ void Clone::note_read(map::BlockRange range) {
   const bool was_spent = image_->allowance.left() <= 0;
   image_->allowance.note_read(range);
   if (was_spent) wake_warmer();
-  if (boot_->read_ahead().note_read(library_, image_, range)) note_stray(range);
+  if (boot_->read_ahead().note_read(library_, image_, range)) note_orphan(range);
 }
 
-void Clone::note_stray(map::BlockRange range) {
+void Clone::note_orphan(map::BlockRange range) {
   if (library_.file_expected && !image_->record.memory_only() &&
-      image_->strays.size() < kMostStrays) {
-    image_->strays.push_back(range);
+      image_->orphans.size() < kMostOrphans) {
+    image_->orphans.push_back(range);
   }
 }
 
@@ -64,7 +64,7 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
   if (image_->clones > 1) library_.loan.note_miss();
   if (const std::optional<uint32_t> place = image_->wanted().place_of(range.first);
       place && !image_->whole) {
-    // One stray read says nothing of where the boot has got to.
+    // One orphan read says nothing of where the boot has got to.
     const bool in_order =
         *place - std::exchange(missed_at_, *place) + kNearRanges <= 2 * kNearRanges;
     if (in_order) image_->loading.jump_to(*place + 1);
@@ -76,7 +76,7 @@ pool::Favour Clone::note_miss(map::BlockRange range) {
     }
     return pool::Favour::kYes;
   }
-  note_stray(range);
+  note_orphan(range);
   if (image_->is_image()) boot_->read_ahead().note_miss(library_, image_);
   // While the set is being learnt, this is most likely a part of it that is yet to be reported.
   if (range.count < kLongReadBlocks ||

@@ -31,7 +31,7 @@ class Clone {
  private:
   void begin_boot();
   void wake_warmer();
-  void note_stray(map::BlockRange range);
+  void note_orphan(map::BlockRange range);
 
   Library& library_;
   std::shared_ptr<Image> image_;

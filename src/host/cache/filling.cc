@@ -290,25 +290,25 @@ Task<FetchCounts> store_some(Library& library, Image& image) {
   co_return fetch_counts;
 }
 
-Task<FetchCounts> store_strays(Library& library, Image& image) {
+Task<FetchCounts> store_orphans(Library& library, Image& image) {
   if (!library.file->has_room()) {
-    image.strays.clear();
+    image.orphans.clear();
     co_return {};
   }
   const Provenance provenance = library.provenance_of(image);
   const map::Chain chain = co_await library.chain_of(image);
   Order order(library, image);
   size_t ranges = 0;
-  for (bool fits = true; fits && ranges < std::min(kMostRangesInAStep, image.strays.size());
+  for (bool fits = true; fits && ranges < std::min(kMostRangesInAStep, image.orphans.size());
        ++ranges) {
-    for (const pool::Step& step : co_await locate(chain, image.strays[ranges])) {
+    for (const pool::Step& step : co_await locate(chain, image.orphans[ranges])) {
       if (library.pool.cache().gap(step.address, step.count).count > 0) continue;
       fits = (order.overlaps(step) || order.add(step, ranges, false)) && fits;
     }
   }
   Result<FetchCounts> fetch_counts = co_await attempt(order.carry_out(provenance, false, false));
   const size_t done = fetch_counts ? std::max<size_t>(order.done_of(ranges), 1) : ranges;
-  for (size_t i = 0; i < done && !image.strays.empty(); ++i) image.strays.pop_front();
+  for (size_t i = 0; i < done && !image.orphans.empty(); ++i) image.orphans.pop_front();
   co_return unwrap(std::move(fetch_counts));
 }
 

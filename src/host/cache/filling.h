@@ -21,6 +21,6 @@ Task<FetchCounts> load_some(Library& library, Image& image, uint64_t most, uint6
 // Both write one chunk. The first makes room for it if it may, and else sets `file_is_full`. The
 // second stores only what memory holds.
 Task<FetchCounts> store_some(Library& library, Image& image);
-Task<FetchCounts> store_strays(Library& library, Image& image);
+Task<FetchCounts> store_orphans(Library& library, Image& image);
 
 }  // namespace millpond::cache

@@ -76,9 +76,9 @@ struct Image {
   std::shared_ptr<Swarm> swarm;     // for that long
   Time lively_until = Time::min();  // its record may change at any moment, and a clone here cares
 
-  uint64_t booted_blocks = 0;          // read by the clone here that is furthest in its boot
-  bool overtaken = false;              // since the last step, a clone has missed a block of the set
-  std::deque<map::BlockRange> strays;  // read at boot, and not in the set
+  uint64_t booted_blocks = 0;  // read by the clone here that is furthest in its boot
+  bool overtaken = false;      // since the last step, a clone has missed a block of the set
+  std::deque<map::BlockRange> orphans;  // read at boot, and not in the set
 
   Allowance allowance{{.for_a_use = 112, .for_a_miss = 200}};  // for the set
   Allowance guesses{{.for_a_use = 120, .for_a_miss = 50}};     // for read ahead

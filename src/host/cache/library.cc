@@ -179,7 +179,7 @@ void Library::take_record(Image& image, pb::Image record) {
     image.start_over();
   }
   // They were noted while it was not yet an image.
-  if (record.memory_only()) image.strays.clear();
+  if (record.memory_only()) image.orphans.clear();
   image.record = std::move(record);
 }
 

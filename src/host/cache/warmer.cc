@@ -45,7 +45,7 @@ Task<> Warmer::run() {
     } else {
       const bool waiting = std::ranges::any_of(library_.images, [&](const auto& entry) {
         return library_.is_wanted(*entry.second) &&
-               (!is_finished(*entry.second) || !entry.second->strays.empty());
+               (!is_finished(*entry.second) || !entry.second->orphans.empty());
       });
       co_await library_.changed.wait_until(waiting ? env_.now() + kSampleTime : kNever);
     }
@@ -110,8 +110,8 @@ bool Warmer::should(const Image& image, Work work) const {
     case Work::kStore:
       return can_store(image) &&
              (free || trickle || (earned && !memory_has_room() && image.clones >= kClonesToStore));
-    case Work::kStoreStrays:
-      return library_.file && !image.strays.empty() && (!busy_ || trickle) &&
+    case Work::kStoreOrphans:
+      return library_.file && !image.orphans.empty() && (!busy_ || trickle) &&
              !file_failures_.is_avoided(now);
   }
   std::unreachable();
@@ -123,12 +123,12 @@ std::optional<Warmer::Job> Warmer::choose() const {
   std::tuple<bool, bool, Work, bool, int64_t> best_rank;
   for (const auto& [layer, image] : library_.images) {
     if (!library_.is_wanted(*image) || image->failures.is_avoided(env_.now())) continue;
-    for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreStrays}) {
+    for (const Work work : {Work::kLoad, Work::kStore, Work::kStoreOrphans}) {
       if (!should(*image, work)) continue;
       const bool in_use = image->clones > 0 || env_.now() < image->urged_until;
       // Blocks that go into memory first must be packed again for the file.
       const bool can_wait = work == Work::kLoad && image->clones == 0 && !busy_;
-      const std::tuple rank(!in_use || work == Work::kStoreStrays, can_wait, work,
+      const std::tuple rank(!in_use || work == Work::kStoreOrphans, can_wait, work,
                             !image->overtaken, -image->allowance.left());
       if (!best || rank < best_rank) {
         best = {image, work};
@@ -156,7 +156,7 @@ Task<> Warmer::do_job(Job job) {
       with_timeout(env_, kStepTimeout,
                    job.work == Work::kLoad    ? load_some(library_, image, most, fetched)
                    : job.work == Work::kStore ? store_some(library_, image)
-                                              : store_strays(library_, image)));
+                                              : store_orphans(library_, image)));
   storing_ = nullptr;
   const Time now = env_.now();
   if (job.work == Work::kLoad)

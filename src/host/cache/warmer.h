@@ -21,7 +21,7 @@ class Warmer {
   const std::string& file_failure() const { return file_failure_; }
 
  private:
-  enum class Work : uint8_t { kLoad, kStore, kStoreStrays };
+  enum class Work : uint8_t { kLoad, kStore, kStoreOrphans };
   struct Job {
     std::shared_ptr<Image> image;
     Work work;

@@ -12,16 +12,16 @@ Disk::Disk(Context& context, Claim claim, std::optional<Tail> tail)
     : context_(context),
       needs_recovery_(claim.needs_recovery),
       claimed_(std::move(claim.reader)),
-      turnstile_(context.env, context.links.credits(), context.room, claim.disk.record.id()),
+      admission_gate_(context.env, context.links.credits(), context.room, claim.disk.record.id()),
       ownership_(
-          context, std::move(claim.disk), [this] { turnstile_.set_limits(record().limits()); },
+          context, std::move(claim.disk), [this] { admission_gate_.set_limits(record().limits()); },
           [this] { on_end(); }),
       meter_(context.env, record(), context.reads, context.writes, &context.slow),
       stack_(context, ownership_, std::move(claim.layers)),
       tail_(tail ? std::move(*tail) : Tail(context.tails, record().destaged())),
       straight_(context, ownership_, stack_),
       destager_(context, ownership_, stack_, tail_, straight_, [this] { on_destaged(); }),
-      reading_{context, ownership_, stack_, tail_, boots_, turnstile_.weights()},
+      reading_{context, ownership_, stack_, tail_, boots_, admission_gate_.weights()},
       tasks_(context.env) {}
 
 Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch& stopwatch,
@@ -59,22 +59,22 @@ Task<> Disk::open(bool accept_loss, meta::Era era, TakeoverTimes::Stopwatch& sto
 }
 
 void Disk::begin_serving() {
-  turnstile_.set_limits(record().limits());
+  admission_gate_.set_limits(record().limits());
   appender_.emplace(
       context_.links, record().id(), *record().epochs().rbegin(), tail_.last(),
       appender::Appender::Events{.acknowledged = std::bind_front(&Disk::on_acknowledged, this),
                                  .fenced = [this] { ownership_.end_by_takeover(); },
                                  .spoiled = std::bind_front(&Ownership::end, &ownership_),
                                  .destage_wanted = [this] { destager_.on_log_asks(); }});
-  appender_->share_by(turnstile_.weights());
+  appender_->share_by(admission_gate_.weights());
   epochs_.emplace(context_, ownership_, tail_, destager_, *appender_);
   if (record().tenant() == packing::kDefaultTenant) tasks_.spawn(change_to_second_key());
 }
 
 Task<Rope> Disk::read(uint64_t offset, uint64_t length, admission::Position position) {
   Meter::Request request = meter_.begin_read();
-  if (!turnstile_.reads_are_free()) {
-    co_await turnstile_.admit_read(length, position);
+  if (!admission_gate_.reads_are_free()) {
+    co_await admission_gate_.admit_read(length, position);
     request.note_admitted();
   }
   const uint64_t renewal = appender_->ask_to_confirm();
@@ -101,8 +101,8 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   };
   // A write that is held back costs no work, and no second buffer, meanwhile.
   for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
-    if (turnstile_.writes_are_free()) continue;
-    co_await turnstile_.pass(write.header(done), position_at(done), request.began());
+    if (admission_gate_.writes_are_free()) continue;
+    co_await admission_gate_.pass(write.header(done), position_at(done), request.began());
     request.note_admitted();
   }
   const KeyUse key_use = use_key();
@@ -125,8 +125,8 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
   // Room that was taken before a wait would count as seen, though no log has the record.
   for (;; request.note_admitted()) {
     if (!can_number(record.header)) co_await await_number(request, record.header);
-    if (turnstile_.try_take_room(record.header, need)) break;
-    co_await turnstile_.await_room(need, request.began());
+    if (admission_gate_.try_take_room(record.header, need)) break;
+    co_await admission_gate_.await_room(need, request.began());
   }
   check_staying(position.before);
   co_return appender_->append(std::move(record));
@@ -192,13 +192,13 @@ void Disk::on_destaged() {
     probe("disk.detour_ended");
     ownership_.end(Error(Code::kUndecided, "disk {} has destaged its snapshots", record().name()));
   }
-  turnstile_.note_destaged(tail_.destaged(), destager_.backlog());
+  admission_gate_.note_destaged(tail_.destaged(), destager_.backlog());
   if (epochs_) epochs_->on_progress();
   progress_.notify_all();
 }
 
 void Disk::on_end() {
-  turnstile_.close();
+  admission_gate_.close();
   if (appender_) appender_->stop();
   if (epochs_) epochs_->on_progress();
   progress_.notify_all();

@@ -15,7 +15,7 @@
 #include "host/disk/takeover_times.h"
 #include "host/disk/transit.h"
 #include "protocol/meta/withdrawal.h"
-#include "storage/admission/turnstile.h"
+#include "storage/admission/admission_gate.h"
 #include "storage/cleaner/cleaner.pb.h"
 
 namespace millpond::disk {
@@ -54,7 +54,7 @@ class Disk {
   bool has_ended() const { return ownership_.has_ended(); }
   pb::DiskFigures figures() const { return meter_.figures(); }
   void set_terms(admission::TenantTerms terms) {
-    turnstile_.set_tenant(packing::customer_of(record().tenant()), terms);
+    admission_gate_.set_tenant(packing::customer_of(record().tenant()), terms);
   }
   Task<Error> ended() { return ownership_.ended(); }
 
@@ -173,7 +173,7 @@ class Disk {
   Time found_slow_to_leave_ = Time::min();
   bool paused_ = false;
   const KeyUse first_key_use_ = std::make_shared<char>();
-  admission::Turnstile turnstile_;
+  admission::AdmissionGate admission_gate_;
   Ownership ownership_;
   Meter meter_;
   Stack stack_;

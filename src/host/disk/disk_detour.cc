@@ -31,7 +31,7 @@ Task<std::unique_ptr<SnapshotReader>> Disk::open_past_detour() {
 }
 
 Task<> Disk::admit_past_detour(uint64_t length, admission::Position position) {
-  if (length > 0) co_await turnstile_.admit_read(length, position);
+  if (length > 0) co_await admission_gate_.admit_read(length, position);
   co_await appender_->wait_for_lease();
   ownership_.check();
 }

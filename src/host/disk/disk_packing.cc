@@ -50,7 +50,7 @@ packing::Effort Disk::effort() const {
 
 bool Disk::suits_a_run(uint64_t length) const {
   return length < std::min(kLeastBytesForWorkers, context_.budget.least_straight()) &&
-         turnstile_.takes_runs();
+         admission_gate_.takes_runs();
 }
 
 bool Disk::try_admit(std::span<const log::Record> run) {
@@ -58,7 +58,7 @@ bool Disk::try_admit(std::span<const log::Record> run) {
   uint64_t in_log = run.back().data.size();
   for (const log::Record& record : ahead) in_log += log::room_for(record.data.size());
   return can_number_unawaited() && appender_->is_running() && appender_->has_room(ahead) &&
-         appender_->find_log_room(in_log) && turnstile_.try_take_room(run);
+         appender_->find_log_room(in_log) && admission_gate_.try_take_room(run);
 }
 
 bool Disk::try_pack(Arrival& write) const {
@@ -79,7 +79,7 @@ Task<> Disk::pack_on_workers(Arrival& write) {
     }
     probe("disk.packed_after_goodbye");
     for (const log::Record& record : write.records(0, write.size())) {
-      if (!can_number_unawaited() || !turnstile_.try_take_room(record.header)) return;
+      if (!can_number_unawaited() || !admission_gate_.try_take_room(record.header)) return;
       appender_->append(record);
     }
   };

@@ -163,8 +163,8 @@ Task<> Disk::append_zeroing(Piece range, Meter::Request& request, admission::Pos
                             Need need) {
   const log::RecordHeader header{
       .offset = range.offset, .length = range.length, .kind = log::Kind::kZero};
-  if (!turnstile_.writes_are_free()) {
-    co_await turnstile_.pass(header, position, request.began());
+  if (!admission_gate_.writes_are_free()) {
+    co_await admission_gate_.pass(header, position, request.began());
     request.note_admitted();
   }
   const Seq seq = co_await append({.header = header}, request, position, need);

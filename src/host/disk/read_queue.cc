@@ -60,7 +60,7 @@ void ReadQueue::close() {
 bool ReadQueue::try_add(uint64_t offset, uint32_t length, nbd::Ticket ticket) {
   const Reading& reading = disk_.reading_;
   pool::Client& pool = disk_.context_.pool;
-  if (!disk_.turnstile_.reads_are_free() || !disk_.has_lease() ||
+  if (!disk_.admission_gate_.reads_are_free() || !disk_.has_lease() ||
       !reading.try_locate(offset, length)) {
     return false;
   }

@@ -22,7 +22,7 @@ bool WriteQueue::try_add(uint64_t offset, Bytes& data, nbd::Ticket ticket) {
   if (!disk_.suits_a_run(data.size())) return false;
   if (tasks_.empty()) tasks_.spawn(keep_answering());
   if (runs_.empty() || !runs_.back()->is_open ||
-      (runs_.back()->has_passed && !disk_.turnstile_.writes_are_free())) {
+      (runs_.back()->has_passed && !disk_.admission_gate_.writes_are_free())) {
     runs_.push_back(std::make_shared<Run>(disk_.ownership_.key(), disk_.effort(), disk_.use_key(),
                                           disk_.context_.env.now()));
     tasks_.spawn(carry_out(runs_.back()));
@@ -57,9 +57,9 @@ Result<log::Run> WriteQueue::pack(const log::Records& plain, const packing::Key&
 
 // It begins once the connection has handed over all that the turn has brought.
 Task<> WriteQueue::carry_out(std::shared_ptr<Run> run) {
-  if (!disk_.turnstile_.writes_are_free()) {
+  if (!disk_.admission_gate_.writes_are_free()) {
     run->is_open = false;
-    co_await disk_.turnstile_.pass(run->plain);
+    co_await disk_.admission_gate_.pass(run->plain);
     for (Writer& writer : run->writers) writer.request.note_admitted();
   }
   run->has_passed = true;

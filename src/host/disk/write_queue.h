@@ -1,9 +1,9 @@
 // One connection's short writes to a disk, taken a run at a time. Owned by the disk's thread.
 //
 // A run is the writes that one turn of the loop has brought, or a part of them. It takes the steps
-// of a long write, each once: it passes the turnstile, is packed, takes its room and is numbered. A
-// strained loop has workers pack, but runs are numbered in the order of their arrival. A write that
-// finds no room leaves its run, and waits as a task of its own.
+// of a long write, each once: it passes the admission gate, is packed, takes its room and is
+// numbered. A strained loop has workers pack, but runs are numbered in the order of their arrival.
+// A write that finds no room leaves its run, and waits as a task of its own.
 #pragma once
 
 #include <deque>
@@ -40,7 +40,7 @@ class WriteQueue {
     absl::InlinedVector<Writer, 2> writers{};
     uint64_t bytes = 0;
     bool is_open = true;      // to more writes
-    bool has_passed = false;  // the turnstile
+    bool has_passed = false;  // the admission gate
     std::optional<Result<log::Run>> packed{};
 
     bool is_full() const;

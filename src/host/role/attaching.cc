@@ -206,7 +206,7 @@ std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOr
   std::erase_if(arrivals_, [](const auto& each) { return each.expired(); });
   auto arrival = std::make_shared<Arrival>(Arrival{order.name(), order.pid_file(),
                                                    context_.env.read_pid_file(order.pid_file()),
-                                                   order.askers()});
+                                                   order.requesters()});
   arrivals_.push_back(arrival);
   return arrival;
 }
@@ -214,10 +214,11 @@ std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOr
 // libvirt starts a VM only once its hook has the answer. If one has started meanwhile, this order
 // is an earlier hook's, and could give that VM back a disk that has been taken from it since.
 void Attaching::check_in_time(const Arrival& arrival) const {
-  const auto has_exited = [this](const pb::Process& asker) {
-    return asker.boot() == context_.env.boot() && !context_.env.age_of(meta::from_record(asker));
+  const auto has_exited = [this](const pb::Process& requester) {
+    return requester.boot() == context_.env.boot() &&
+           !context_.env.age_of(meta::from_record(requester));
   };
-  if (arrival.is_released || std::ranges::any_of(arrival.askers, has_exited)) {
+  if (arrival.is_released || std::ranges::any_of(arrival.requesters, has_exited)) {
     throw Error(Code::kBusy, "this start of the VM has been given up");
   }
   const uint32_t pid = context_.env.read_pid_file(arrival.pid_file);

@@ -19,7 +19,7 @@ class Attaching {
     std::string name;
     std::string pid_file;
     uint32_t pid = 0;
-    meta::Processes askers{};
+    meta::Processes requesters{};
     bool is_released = false;
   };
   std::shared_ptr<const Arrival> note_arrival(const pb::VmOrder& order);

@@ -410,7 +410,7 @@ Task<> Clients::require_unused(pb::UnusedOrder order) {
     for (pb::Attachment& each : *record.mutable_attachments()) {
       if (each.client().host() == context_.host && meta::is_active(record, each) &&
           !is_connected(each) &&
-          (meta::is_among(each.client(), order.askers()) ||
+          (meta::is_among(each.client(), order.requesters()) ||
            (&each == source && meta::has_left(context_.env, each)))) {
         meta::make_idle(record, each, disks_.last_record(record));
       }

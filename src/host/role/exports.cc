@@ -294,7 +294,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
   Silent silent;
   if (!visits) {
     pb::UnusedOrder order;
-    if (own.client().has_process()) *order.add_askers() = own.client().process();
+    if (own.client().has_process()) *order.add_requesters() = own.client().process();
     const bool active = own.state() == pb::Attachment::ACTIVE || own.is_lost();
     silent = co_await ask_about_clients(network_, uplink_, disk,
                                         hosts_in_the_way(disk, context_.host, active), order);

@@ -113,9 +113,9 @@ Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk
     co_return Handover::kSilent;
   }
   const Promise<Handover> outcome;
-  TaskGroup askers(network.env());
-  askers.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
-  askers.spawn(watch_for_silence(network.env(), uplink, session, outcome));
+  TaskGroup requesters(network.env());
+  requesters.spawn(keep_asking(network.env(), disk.name(), host, ask, outcome));
+  requesters.spawn(watch_for_silence(network.env(), uplink, session, outcome));
   co_return co_await outcome.get();
 }
 
@@ -131,11 +131,11 @@ Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk 
     co_return Handover::kSilent;
   }
   const Promise<Handover> outcome;
-  TaskGroup askers(network.env());
-  if (wanted.migration() != 0) askers.spawn(give_up_when(asking.unwanted, outcome));
+  TaskGroup requesters(network.env());
+  if (wanted.migration() != 0) requesters.spawn(give_up_when(asking.unwanted, outcome));
   const auto ask = [&] { return order_detach(network, uplink.meta(), disk, wanted, asking); };
-  askers.spawn(keep_asking(network.env(), disk.name(), disk.owner(), ask, outcome));
-  askers.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
+  requesters.spawn(keep_asking(network.env(), disk.name(), disk.owner(), ask, outcome));
+  requesters.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();
 }
 

@@ -7,8 +7,8 @@
 #include "host/role/usage_keeper.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
-#include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/prober.h"
 #include "protocol/control/slow.h"
 #include "protocol/meta/lineage.h"
 
@@ -31,7 +31,7 @@ class Host {
         common_(std::make_shared<Common>(std::move(options), network.env().random() | 1)),
         uplink_(network, options_.managers, [this] { return heartbeat(); }),
         first_(network, uplink_, common_, 0),
-        lookout_(network, uplink_.directory(), options_.name),
+        prober_(network, uplink_.directory(), options_.name),
         loops_(network, common_, first_),
         dispatch_(network, loops_, common_),
         marks_(context_.links, context_.meta, options_.name, [this] { return collect_marks(); }),
@@ -41,8 +41,8 @@ class Host {
     router.on(control::kSlowRequests, std::bind_front(&Host::slow_requests, this));
     router.on(control::kLoadBatches, std::bind_front(&Host::load_batches, this));
     router.on(cluster::kFigures, std::bind_front(&Host::figures, this));
-    router.on(cluster::kTryLinks, std::bind_front(&cluster::Lookout::try_links, &lookout_));
-    router.on(cluster::kFindSound, std::bind_front(&cluster::Lookout::find_sound, &lookout_));
+    router.on(cluster::kTryLinks, std::bind_front(&cluster::Prober::try_links, &prober_));
+    router.on(cluster::kFindSound, std::bind_front(&cluster::Prober::find_sound, &prober_));
     router.on(images::kWarm, std::bind_front(&cache::HostCache::warm, &*first_.cache));
     router.on(images::kShare, std::bind_front(&cache::HostCache::share, &*first_.cache));
   }
@@ -153,8 +153,8 @@ class Host {
     report.set_session(context_.session);
     report.set_loops(loops_.in_use());
     context_.links.describe(report);
-    for (const auto& [node, sighting] : context_.links.directory().sightings()) {
-      *report.add_sightings() = sighting;
+    for (const auto& [node, probe_result] : context_.links.directory().probe_results()) {
+      *report.add_probe_results() = probe_result;
     }
     *report.mutable_cache() = first_.cache->report();
     report.set_clock_ns(network_.env().now().time_since_epoch().count());
@@ -223,7 +223,7 @@ class Host {
   const Remote<cache::HostCache>::Home cache_home_{common_->disks.cache, context_.env,
                                                    *first_.cache};
   const Remote<Loop>::Home loop_home_{common_->loops[0], context_.env, first_};
-  cluster::Lookout lookout_;
+  cluster::Prober prober_;
   Loops loops_;
   Dispatch dispatch_;
   appender::MarkKeeper marks_;

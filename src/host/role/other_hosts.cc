@@ -47,7 +47,7 @@ class Destinations {
   std::set<std::tuple<DiskId, uint64_t, std::string>> known_;
 };
 
-// A snapshot's id opens it, so the asker learns none that it did not know.
+// A snapshot's id opens it, so the requester learns none that it did not know.
 Task<pb::Whereabouts> find_clients_for_host(const rpc::Router& router, pb::ClientsQuery query) {
   query.clear_host();
   auto found = rpc::decode<pb::Whereabouts>(

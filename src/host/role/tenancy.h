@@ -12,7 +12,7 @@
 #include "protocol/cluster/usage.pb.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/task_group.h"
-#include "storage/admission/turnstile.h"
+#include "storage/admission/admission_gate.h"
 
 namespace millpond::host {
 

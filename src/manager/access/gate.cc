@@ -53,7 +53,7 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
   // It may look for a manager, and may keep no command alive and hold up no failover.
   router.for_hosts(admin::kHello,
                    [&router](const rpc::Connection& /*from*/, pb::HelloRequest hello) {
-                     hello.clear_asker();
+                     hello.clear_requester();
                      hello.clear_attaching();
                      return router.calls.at(admin::kHello.id)(flatten(rpc::encode(hello)));
                    });
@@ -153,12 +153,12 @@ Task<Rope> Gate::attach(const rpc::Router& router, rpc::Connection& from,
   host.require(request.host() == host.name() && request.hosts().empty() && request.needs_id() &&
                    !request.force() && !request.for_libvirt(),
                "attach a disk: give commands on a machine that has the cluster's key");
-  request.clear_askers();
+  request.clear_requesters();
   pb::Intent& intent = *request.mutable_intent();
   intent.set_revision(co_await require_given(host, intent.revision(), request.names()));
   intent.set_actor("host " + host.name());
   intent.clear_source();
-  intent.clear_asker();
+  intent.clear_requester();
   co_return co_await router.calls.at(admin::kAttach.id)(flatten(rpc::encode(request)));
 }
 

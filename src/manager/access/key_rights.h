@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "manager/access/host_caller.h"
-#include "manager/membership/follower.h"
+#include "manager/store/follower.h"
 
 namespace millpond::access {
 

@@ -1,1 +1,1 @@
-millpond_library(manager_commands manager_membership manager_repair protocol_admin protocol_log storage_cleaner)
+millpond_library(manager_commands manager_placement manager_repair protocol_admin protocol_log storage_cleaner)

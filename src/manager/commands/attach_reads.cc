@@ -1,6 +1,6 @@
 #include "manager/commands/attach_reads.h"
 
-#include "manager/membership/takeover_reads.h"
+#include "manager/placement/takeover_reads.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/attachments.h"
 #include "runtime/base/probe.h"

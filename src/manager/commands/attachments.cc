@@ -67,7 +67,7 @@ Task<bool> take_for(Context& context, const pb::AttachRequest& request, const st
   const pb::Disk& disk = present.record;
   const auto is_anothers = [&](const pb::Attachment& each) {
     const bool asks =
-        each.client().host() == host && meta::is_among(each.client(), request.askers());
+        each.client().host() == host && meta::is_among(each.client(), request.requesters());
     return meta::is_live(disk, each) && !asks;
   };
   const auto is_meant = [&, was_seen = seen_in(seen)](const pb::Attachment& each) {
@@ -127,7 +127,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
     *order.mutable_meant() = present_clients(disk);
   } else {
     pb::UnusedOrder question;
-    *question.mutable_askers() = request.askers();
+    *question.mutable_requesters() = request.requesters();
     question.set_overtaken(request.force());
     // Attaching a disk where it is in use is how a tool gets to read it.
     const bool stays = clients_host(context, disk) == host;
@@ -394,7 +394,7 @@ Task<> renew_acceptance(Context& context, std::string host, DiskId disk) {
   renewal.set_disk(disk);
   for (;;) {
     co_await context.env().sleep(1s);
-    if (!co_await attempt(context.attempt.asker->confirm())) co_return;
+    if (!co_await attempt(context.attempt.requester->confirm())) co_return;
     co_await attempt(context.hosts.order(host, control::kRenewAcceptance, renewal));
   }
 }
@@ -480,7 +480,7 @@ Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request)
     throw Error(Code::kInvalid, "disk {} has lost nothing, so there is nothing to accept",
                 seen.name());
   }
-  const bool is_watched = context.attempt.asker != nullptr && request.intent().asker() != 0;
+  const bool is_watched = context.attempt.requester != nullptr && request.intent().requester() != 0;
   co_await converge(context, [&] { return try_accept_loss(context, seen, is_watched); });
   co_return {};
 }

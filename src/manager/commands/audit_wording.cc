@@ -105,7 +105,7 @@ void keep_details(Message& message) {
     const std::string& name = field->name();
     if (field->type() == FieldDescriptor::TYPE_BYTES ||
         field->type() == FieldDescriptor::TYPE_FIXED64 || name == "intent" || name == "names" ||
-        name == "askers" || name == "now_us") {
+        name == "requesters" || name == "now_us") {
       reflection.ClearField(&message, field);
     } else if (field->type() == FieldDescriptor::TYPE_MESSAGE && !field->is_repeated()) {
       keep_details(*reflection.MutableMessage(&message, field));

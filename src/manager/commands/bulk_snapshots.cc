@@ -234,9 +234,9 @@ class BulkSnapshot {
     Context own = context_;
     own.attempt.in_doubt = false;
     const absl::Cleanup share_doubt = [&] { context_.attempt.in_doubt |= own.attempt.in_doubt; };
-    if (own.attempt.asker != nullptr) {
+    if (own.attempt.requester != nullptr) {
       own.attempt.cut_by =
-          std::max(own.attempt.cut_by, own.attempt.asker->last_heard() + admin::kCutWindow);
+          std::max(own.attempt.cut_by, own.attempt.requester->last_heard() + admin::kCutWindow);
     }
     if (job.disks.size() > 1) {
       co_return co_await with_timeout(context_.env(), kPatienceWithAHost, take_together(own, job));

@@ -34,8 +34,8 @@ pb::Checkpoint checkpoint_of(uint64_t run, const repair::CheckReport& copies,
   return record;
 }
 
-Task<> stop_once_gone(Askers& askers, uint64_t run, Promise<pb::CheckReport> report) {
-  co_await askers.until_gone(run);
+Task<> stop_once_gone(Requesters& requesters, uint64_t run, Promise<pb::CheckReport> report) {
+  co_await requesters.until_gone(run);
   report.fail(Error(Code::kFenced, "the check was paused for too long; try again"));
 }
 
@@ -84,11 +84,11 @@ Task<> Checkpoint::replace(bool keeps) {
   }
 }
 
-Task<pb::CheckReport> check_while_asked(Context& context, Askers& askers,
+Task<pb::CheckReport> check_while_asked(Context& context, Requesters& requesters,
                                         pb::CheckRequest request) {
   const Promise<pb::CheckReport> report;
   TaskGroup tasks(context.env());
-  if (request.run() != 0) tasks.spawn(stop_once_gone(askers, request.run(), report));
+  if (request.run() != 0) tasks.spawn(stop_once_gone(requesters, request.run(), report));
   tasks.spawn(relay(check(context, std::move(request)), report));
   co_return co_await report.get();
 }

@@ -31,7 +31,8 @@ class Checkpoint {
 };
 
 // Stops a check that has a `run` once its client has gone, and so leaves its checkpoint.
-Task<pb::CheckReport> check_while_asked(Context& context, Askers& askers, pb::CheckRequest request);
+Task<pb::CheckReport> check_while_asked(Context& context, Requesters& requesters,
+                                        pb::CheckRequest request);
 Task<pb::CheckReport> check_progress(Context& context, pb::CheckRequest request);
 
 }  // namespace millpond::manager

@@ -10,24 +10,24 @@
 namespace millpond::manager {
 namespace {
 
-constexpr Duration kSightingPatience = 1s;
+constexpr Duration kProbeResultPatience = 1s;
 constexpr Duration kRestartPatience = 2s;
 constexpr Duration kForgetInterval = 1min;
 constexpr size_t kParallelHosts = 64;
 
 Task<Result<pb::Whereabouts>> ask_briefly(Context& context, std::string host,
                                           pb::ClientsQuery query) {
-  co_return co_await attempt(with_timeout(context.env(), kSightingPatience,
+  co_return co_await attempt(with_timeout(context.env(), kProbeResultPatience,
                                           context.hosts.ask(host, control::kFindClients, query)));
 }
 
 Task<> ask_host(Context& context, std::string host, const pb::ClientsQuery& all,
-                std::vector<int> places, std::vector<Sighting>& sightings) {
+                std::vector<int> places, std::vector<ProbeResult>& probe_results) {
   pb::ClientsQuery query;
   for (const int place : places) *query.add_entries() = all.entries(place);
   const Result<pb::Whereabouts> found = co_await ask_briefly(context, host, query);
   if (!found || found->answers_size() != query.entries_size()) co_return;
-  for (int i = 0; i < found->answers_size(); ++i) sightings[places[i]] = found->answers(i);
+  for (int i = 0; i < found->answers_size(); ++i) probe_results[places[i]] = found->answers(i);
 }
 
 // A command that met a host out of reach can no longer say that it did nothing. So this question is
@@ -68,13 +68,13 @@ Task<> forget_once(Context& context) {
       *query.add_entries()->mutable_client() = pin.client();
     }
   }
-  const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
-  auto sighting = sightings.begin();
+  const std::vector<ProbeResult> probe_results = co_await find_clients(context, std::move(query));
+  auto probe_result = probe_results.begin();
   for (const auto& [list, revision] : lists) {
     pb::Pins left;
     left.set_name(list.name());
     for (const pb::Attachment& pin : list.attachments()) {
-      if (*sighting++ != pb::Whereabouts::GONE) *left.add_attachments() = pin;
+      if (*probe_result++ != pb::Whereabouts::GONE) *left.add_attachments() = pin;
     }
     if (left.attachments_size() == list.attachments_size()) continue;
     probe("manager.former_client_forgotten");
@@ -171,19 +171,19 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
   co_return true;
 }
 
-Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery query) {
+Task<std::vector<ProbeResult>> find_clients(Context& context, pb::ClientsQuery query) {
   std::map<std::string, std::vector<int>> places;
   for (int i = 0; i < query.entries_size(); ++i) {
     places[query.entries(i).client().host()].push_back(i);
   }
-  std::vector<Sighting> sightings(query.entries_size());
+  std::vector<ProbeResult> probe_results(query.entries_size());
   std::vector<Task<>> questions;
   questions.reserve(places.size());
   for (auto& [host, own] : places) {
-    questions.push_back(ask_host(context, host, query, std::move(own), sightings));
+    questions.push_back(ask_host(context, host, query, std::move(own), probe_results));
   }
   co_await run_all(context.env(), std::move(questions), kParallelHosts);
-  co_return sightings;
+  co_return probe_results;
 }
 
 Task<> forget_pins(Context& context, std::function<bool()> is_mine) {

@@ -38,8 +38,8 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
                       std::function<void(pb::Disk&)> edit);
 
 // For each entry, what its host says. Nothing for a host that does not answer soon.
-using Sighting = std::optional<pb::Whereabouts::Answer>;
-Task<std::vector<Sighting>> find_clients(Context& context, pb::ClientsQuery query);
+using ProbeResult = std::optional<pb::Whereabouts::Answer>;
+Task<std::vector<ProbeResult>> find_clients(Context& context, pb::ClientsQuery query);
 
 // Runs for ever. While `is_mine`, drops the pins that are in no disk's record, once their processes
 // have exited.

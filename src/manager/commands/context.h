@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "manager/commands/askers.h"
+#include "manager/commands/requesters.h"
 #include "manager/membership/hosts.h"
 #include "manager/membership/overview.h"
 #include "protocol/admin/admin.pb.h"
@@ -26,7 +26,7 @@ struct Attempt {
   Time cut_by = kNever;  // see manager/commands/orders.h
   // An order went unanswered. Nothing may be concluded until the client has ended the era.
   bool in_doubt = false;
-  const Askers::Watch* asker = nullptr;
+  const Requesters::Watch* requester = nullptr;
   AuditedStore* audit = nullptr;
 };
 

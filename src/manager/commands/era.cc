@@ -19,7 +19,7 @@ Task<pb::ReadReply> EraStore::read(pb::ReadRequest request) {
 }
 
 Task<pb::CommitReply> EraStore::commit(pb::CommitRequest request) {
-  co_await asker_.confirm();
+  co_await requester_.confirm();
   pb::Compare& compare = *request.add_compares();
   compare.set_key(key_);
   compare.set_revision(revision_);

@@ -1,7 +1,7 @@
 // Holds all that a manager does for a command to its era: see protocol/meta/era.h.
 #pragma once
 
-#include "manager/commands/askers.h"
+#include "manager/commands/requesters.h"
 #include "protocol/meta/era.h"
 
 namespace millpond::manager {
@@ -10,9 +10,9 @@ namespace millpond::manager {
 // latest revision throw kFenced. Nor is one sent unless its client is still there.
 class EraStore : public meta::ForwardingStore {
  public:
-  EraStore(meta::Store& store, Revision era, const Askers::Watch& asker)
+  EraStore(meta::Store& store, Revision era, const Requesters::Watch& requester)
       : ForwardingStore(store),
-        asker_(asker),
+        requester_(requester),
         key_(meta::era_key(meta::calendar_of(era)).text),
         revision_(meta::revision_of(era)) {}
 
@@ -20,7 +20,7 @@ class EraStore : public meta::ForwardingStore {
   Task<pb::CommitReply> commit(pb::CommitRequest request) override;
 
  private:
-  const Askers::Watch& asker_;
+  const Requesters::Watch& requester_;
   std::string key_;
   Revision revision_;
 };

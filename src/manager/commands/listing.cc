@@ -125,17 +125,17 @@ Task<> locate_clients(Context& context, std::vector<pb::DiskInfo*> disks, bool a
       *entry.mutable_client() = client.attachment().client();
     }
   }
-  std::vector<Sighting> sightings(query.entries_size());
-  if (ask) sightings = co_await find_clients(context, std::move(query));
-  auto next = sightings.begin();
+  std::vector<ProbeResult> probe_results(query.entries_size());
+  if (ask) probe_results = co_await find_clients(context, std::move(query));
+  auto next = probe_results.begin();
   for (pb::DiskInfo* disk : disks) {
     for (pb::ClientInfo client : std::exchange(*disk->mutable_clients(), {})) {
-      const Sighting sighting = *next++;
-      if (sighting == pb::Whereabouts::GONE) {
+      const ProbeResult probe_result = *next++;
+      if (probe_result == pb::Whereabouts::GONE) {
         if (client.attachment().state() == pb::Attachment::NEXT) disk->clear_migrating_to();
         continue;
       }
-      if (sighting) client.set_connected(sighting == pb::Whereabouts::CONNECTED);
+      if (probe_result) client.set_connected(probe_result == pb::Whereabouts::CONNECTED);
       *disk->add_clients() = std::move(client);
     }
   }

@@ -30,8 +30,8 @@ Task<std::optional<pb::Attachment>> find_next_in_use(Context& context, pb::Disk 
   pb::ClientsQuery::Entry& entry = *query.add_entries();
   entry.set_disk(disk.id());
   *entry.mutable_client() = next.client();
-  const std::vector<Sighting> sightings = co_await find_clients(context, std::move(query));
-  co_return sightings.front() == pb::Whereabouts::AWAY ? std::nullopt : std::optional(next);
+  const std::vector<ProbeResult> probe_results = co_await find_clients(context, std::move(query));
+  co_return probe_results.front() == pb::Whereabouts::AWAY ? std::nullopt : std::optional(next);
 }
 
 // A VM may have moved without having written. If its source has let go, even unnoticed so far, its

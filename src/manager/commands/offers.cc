@@ -104,9 +104,9 @@ Task<pb::AdminDone> offer(Context& context, pb::OfferRequest request) {
 
 Task<pb::OfferList> list_offers(Context& context, pb::ListOffersRequest request) {
   meta::Reader reader(context.meta);
-  uint32_t asker = 0;
+  uint32_t requester = 0;
   if (!request.tenant().empty()) {
-    asker = (co_await meta::find_tenant(reader, request.tenant())).record.number();
+    requester = (co_await meta::find_tenant(reader, request.tenant())).record.number();
   }
   const std::vector<pb::Tenant> tenants = co_await meta::all_tenants(reader);
   pb::OfferList list;
@@ -117,7 +117,7 @@ Task<pb::OfferList> list_offers(Context& context, pb::ListOffersRequest request)
         if (!offer.to_all() && is_offered_to(offer, tenant.number()))
           info.add_tenants(tenant.name());
       }
-    } else if (!is_offered_to(offer, asker)) {
+    } else if (!is_offered_to(offer, requester)) {
       continue;
     }
     *list.add_offers() = std::move(info);

@@ -11,7 +11,7 @@ constexpr Duration kDoubtPause = 500ms;
 }  // namespace
 
 Task<> await_order(Context& context, std::string host, Task<> order, Effect effect) {
-  if (context.attempt.asker != nullptr) co_await context.attempt.asker->confirm();
+  if (context.attempt.requester != nullptr) co_await context.attempt.requester->confirm();
   context.hosts.check_can_serve(host);
   const Result<> done = co_await attempt(std::move(order));
   if (!done && done.error().code() == Code::kUnavailable) {

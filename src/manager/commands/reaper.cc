@@ -83,7 +83,8 @@ Task<> reap_temporaries(Context& context, std::function<bool(uint64_t)> is_mine)
   for (;;) {
     co_await context.env().sleep(kLookInterval);
     const auto before = std::exchange(looks, {});
-    // A mark's first sighting may be a second old. Only etcd's own answers count towards its end.
+    // A mark's first probe result may be a second old. Only etcd's own answers count towards its
+    // end.
     meta::Reader reader(context.meta, meta::Urgency::kNormal,
                         before.empty() ? context.roster.lately() : 0);
     const auto marks = co_await attempt(reader.list(meta::temporaries()));
@@ -91,9 +92,9 @@ Task<> reap_temporaries(Context& context, std::function<bool(uint64_t)> is_mine)
     if (!marks || context.roster.records().cluster.deletion_stopped()) continue;
     std::vector<Task<>> reapings;
     for (const Mark& mark : *marks) {
-      const std::pair sighting(mark.record.intent(), mark.revision);
-      looks[sighting] = before.contains(sighting) ? before.at(sighting) + 1 : 1;
-      if (looks[sighting] > kLooksToReap && is_mine(mark.record.intent())) {
+      const std::pair probe_result(mark.record.intent(), mark.revision);
+      looks[probe_result] = before.contains(probe_result) ? before.at(probe_result) + 1 : 1;
+      if (looks[probe_result] > kLooksToReap && is_mine(mark.record.intent())) {
         reapings.push_back(reap(context, mark));
       }
     }

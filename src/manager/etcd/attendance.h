@@ -6,7 +6,7 @@
 
 #include "manager/etcd/membership.h"
 #include "protocol/meta/store.h"
-#include "runtime/io/shuttle.h"
+#include "runtime/io/single_flight.h"
 
 namespace millpond::etcd {
 
@@ -59,7 +59,7 @@ class Attendance {
   Env& env_;
   std::deque<Attendee> attendees_;
   // Questions at once would each need a connection, whose handshake takes this thread milliseconds.
-  Shuttle<std::vector<meta::Store::Member>> rounds_;
+  SingleFlight<std::vector<meta::Store::Member>> rounds_;
 };
 
 }  // namespace millpond::etcd

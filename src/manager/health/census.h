@@ -9,7 +9,7 @@
 #include <string>
 
 #include "manager/commands/context.h"
-#include "runtime/io/shuttle.h"
+#include "runtime/io/single_flight.h"
 
 namespace millpond::manager {
 
@@ -73,7 +73,7 @@ class Census {
   uint64_t readings_ = 0;                            // of all the records
   absl::flat_hash_map<std::string, Summary> disks_;  // by key
   pb::Disk record_;                                  // parsing into it again reuses its memory
-  Shuttle<> updates_;
+  SingleFlight<> updates_;
   TaskGroup tasks_;
 };
 

@@ -14,8 +14,8 @@ bool lacks_blocks(const Context& context, NodeId member, GroupId group, bool may
   const auto found = context.liveness.last_pool_reports().find(member);
   if (found == context.liveness.last_pool_reports().end()) return false;
   const pb::PoolReport& report = found->second;
-  return report.flawed_bytes().contains(group) ||
-         (may_be_lost && std::ranges::count(pool::decode_segments(report.hopeless()), group,
+  return report.damaged_bytes().contains(group) ||
+         (may_be_lost && std::ranges::count(pool::decode_segments(report.unrecoverable()), group,
                                             &pool::StoredSegment::group) > 0);
 }
 

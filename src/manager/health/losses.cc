@@ -6,8 +6,8 @@
 #include "manager/repair/loss_finding.h"
 #include "protocol/meta/keys.h"
 #include "protocol/pool/absent_keepers.h"
-#include "protocol/pool/hopeless.h"
 #include "protocol/pool/protocol.h"
+#include "protocol/pool/unrecoverable.h"
 #include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
@@ -19,7 +19,8 @@ constexpr int kRestPerLook = 20;
 constexpr Duration kLongestRest = 10min;
 
 bool may_omit_segments(const std::pair<const NodeId, pb::PoolReport>& reported) {
-  return pool::decode_segments(reported.second.hopeless()).size() >= pool::kMostHopelessReported;
+  return pool::decode_segments(reported.second.unrecoverable()).size() >=
+         pool::kMostUnrecoverableReported;
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ Losses::Losses(Context& context) : context_(context), tasks_(context.env()) {
 Losses::Segments Losses::reported() const {
   Segments segments;
   for (const auto& [node, report] : context_.liveness.last_pool_reports()) {
-    for (const pool::StoredSegment& each : pool::decode_segments(report.hopeless())) {
+    for (const pool::StoredSegment& each : pool::decode_segments(report.unrecoverable())) {
       segments.insert(each.id);
     }
   }

@@ -9,7 +9,7 @@
 #include "manager/health/unusable_room.h"
 #include "manager/membership/lapses.h"
 #include "manager/repair/assessment.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/away.h"
 #include "runtime/base/timing.h"
@@ -45,7 +45,8 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
   node.set_machine(record.machine());
   node.set_log_address(record.log_address());
   node.set_pool_address(record.pool_address());
-  if (view.up() && view.ailment() != pb::SOUND) node.set_ailment(cluster::word_for(view.ailment()));
+  if (view.up() && view.impairment() != pb::SOUND)
+    node.set_impairment(cluster::word_for(view.impairment()));
   node.set_useless(view.up() && !cluster::is_usable(view));
   node.set_slow(cluster::is_usable(view) && !cluster::is_sound(view));
   if (diagnosis.round_trip)
@@ -76,8 +77,8 @@ pb::NodeStatus& add_row(pb::ClusterStatus& status, const Liveness& liveness,
   return node;
 }
 
-std::string remedy_for(pb::Ailment ailment, const std::string& name) {
-  switch (ailment) {
+std::string remedy_for(pb::Impairment impairment, const std::string& name) {
+  switch (impairment) {
     case pb::UNREACHABLE:
       return "check the firewall and the routes between it and the hosts";
     case pb::STALLED:
@@ -96,20 +97,20 @@ std::string remedy_for(pb::Ailment ailment, const std::string& name) {
 // A node that hosts cannot use counts as one that is down, so health follows from what is left.
 void judge_running(pb::ClusterStatus& status, const pb::NodeStatus& node,
                    const Diagnosis& diagnosis) {
-  if (diagnosis.ailment != pb::SOUND) {
-    const bool full = diagnosis.ailment == pb::UNWRITABLE;
+  if (diagnosis.impairment != pb::SOUND) {
+    const bool full = diagnosis.impairment == pb::UNWRITABLE;
     using admin::ProblemCode;
     add(status, node.useless() ? ProblemCode("node-useless") : ProblemCode("node-slow"),
-        pb::Problem::WARNING, fmt::format("node {} is {}", node.name(), node.ailment()),
+        pb::Problem::WARNING, fmt::format("node {} is {}", node.name(), node.impairment()),
         (full ? "its file system is full, and " : "") + diagnosis.evidence,
-        remedy_for(diagnosis.ailment, node.name()));
+        remedy_for(diagnosis.impairment, node.name()));
   } else if (diagnosis.file_system_full) {
     add(status, "file-system-full", pb::Problem::WARNING,
         fmt::format("the file system under node {} is full", node.name()),
         "its log and its pool can use only the space that they have already",
         remedy_for(pb::UNWRITABLE, node.name()));
   }
-  if (diagnosis.ailment < pb::STALLED && !diagnosis.cut_hosts.empty()) {
+  if (diagnosis.impairment < pb::STALLED && !diagnosis.cut_hosts.empty()) {
     add(status, "link-cut", pb::Problem::DEGRADED,
         fmt::format("{} cannot reach node {}", names_text("host", diagnosis.cut_hosts),
                     node.name()),

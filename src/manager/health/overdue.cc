@@ -15,8 +15,8 @@ Task<> await_overdue_answers(const Context& context, Time asked) {
   for (const auto& [name, host] : context.roster.records().hosts) {
     const auto* heard = liveness.host(host.session());
     if (heard == nullptr || heard->last < asked) continue;
-    for (const pb::Sighting& sighting : heard->report.sightings()) {
-      if (sighting.overdue()) awaited.emplace_back(host.session(), sighting.node());
+    for (const pb::ProbeResult& probe_result : heard->report.probe_results()) {
+      if (probe_result.overdue()) awaited.emplace_back(host.session(), probe_result.node());
     }
   }
   const auto is_decided = [&](std::pair<SessionId, NodeId> each) {
@@ -24,9 +24,10 @@ Task<> await_overdue_answers(const Context& context, Time asked) {
     const auto node = std::ranges::find(nodes, each.second, &pb::Node::id);
     if (node == nodes.end() || !liveness.node_up(node->boot())) return true;
     return !liveness.host_up(each.first) ||
-           std::ranges::none_of(liveness.host(each.first)->report.sightings(),
-                                [&](const pb::Sighting& sighting) {
-                                  return sighting.node() == each.second && sighting.overdue();
+           std::ranges::none_of(liveness.host(each.first)->report.probe_results(),
+                                [&](const pb::ProbeResult& probe_result) {
+                                  return probe_result.node() == each.second &&
+                                         probe_result.overdue();
                                 });
   };
   for (const Time deadline = asked + kLongestWait; context.env().now() < deadline;

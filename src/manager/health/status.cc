@@ -22,7 +22,7 @@ namespace millpond::manager {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
-// A report mostly waits for heartbeats, and a few askers should not wait for each other's too.
+// A report mostly waits for heartbeats, and a few requesters should not wait for each other's too.
 constexpr int kReportsAtOnce = 4;
 // Several times what it takes to copy and send a report.
 constexpr Duration kAnswerTimeForEachHost = 10us;
@@ -112,7 +112,7 @@ Task<pb::ClusterStatus> Status::answer(pb::StatusRequest request) {
   const auto work = [this, request] { return compose(request); };
   const std::pair kind(request.hosts_only(), request.even_without_members());
   Env& env = context_.env();
-  const Shuttle<Shared>::Pace pace{.at_once = kReportsAtOnce};
+  const SingleFlight<Shared>::Pace pace{.at_once = kReportsAtOnce};
   const Shared status = co_await reports_.try_emplace(kind, env, work, pace).first->second.next();
   const Time turn = std::max(next_answer_, env.now());
   next_answer_ = turn + kAnswerTimeForEachHost * status->hosts_size();

@@ -7,8 +7,8 @@
 #include "manager/health/census.h"
 #include "manager/health/forecast.h"
 #include "manager/health/losses.h"
-#include "manager/membership/failover.h"
-#include "runtime/io/shuttle.h"
+#include "manager/placement/failover.h"
+#include "runtime/io/single_flight.h"
 
 namespace millpond::manager {
 
@@ -23,7 +23,8 @@ class Status {
         losses_(context),
         forecast_(context) {}
 
-  // A crowd of askers, as after an outage, shares a few reports, and takes turns to be sent them.
+  // A crowd of requesters, as after an outage, shares a few reports, and takes turns to be sent
+  // them.
   Task<pb::ClusterStatus> answer(pb::StatusRequest request);
   const Losses& losses() const { return losses_; }
   Forecast& forecast() { return forecast_; }
@@ -52,7 +53,7 @@ class Status {
   Census census_;
   Losses losses_;
   Forecast forecast_;
-  std::map<std::pair<bool, bool>, Shuttle<Shared>> reports_;  // by what is asked
+  std::map<std::pair<bool, bool>, SingleFlight<Shared>> reports_;  // by what is asked
   Time next_answer_ = Time::min();
 };
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "manager/health/unusable_room.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/meta/skipping.h"
 #include "protocol/pool/protocol.h"
 #include "runtime/base/wording.h"

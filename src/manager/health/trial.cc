@@ -1,7 +1,7 @@
 #include "manager/health/trial.h"
 
 #include "manager/health/problems.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/cluster/methods.h"
 
 namespace millpond::manager {

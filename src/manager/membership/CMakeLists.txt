@@ -1,1 +1,1 @@
-millpond_library(manager_membership protocol_cluster protocol_admin protocol_control protocol_pool storage_admission)
+millpond_library(manager_membership manager_store protocol_control protocol_pool storage_admission)

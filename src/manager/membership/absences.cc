@@ -14,9 +14,11 @@ constexpr uint32_t kMostDoublings = 8;
 constexpr Duration kAbsenceMemory = 10min;
 constexpr uint32_t kFlapsFrom = 3;
 // A slow node looks sound now and then, because hosts spare it.
-constexpr Duration kAilmentLasts = 2min;
+constexpr Duration kImpairmentLasts = 2min;
 
-bool is_absent(const pb::NodeView& node) { return !node.up() || node.ailment() == pb::UNREACHABLE; }
+bool is_absent(const pb::NodeView& node) {
+  return !node.up() || node.impairment() == pb::UNREACHABLE;
+}
 
 }  // namespace
 
@@ -44,8 +46,8 @@ void Absences::note(const pb::ClusterView& view, Time now) {
     }
     if ((was_absent || restarted) && record.count > 0) {
       record.trusted_at = now + kFirstWait * (1 << std::min(record.count - 1, kMostDoublings));
-    } else if (node.up() && node.ailment() != pb::SOUND) {
-      record.trusted_at = std::max(record.trusted_at, now + kAilmentLasts);
+    } else if (node.up() && node.impairment() != pb::SOUND) {
+      record.trusted_at = std::max(record.trusted_at, now + kImpairmentLasts);
     }
   }
   records_ = std::move(next);

@@ -37,7 +37,7 @@ using DriveTimes = std::array<Duration, kMeasures.size()>;
 // What the hosts that watch one node say.
 struct Testimony {
   uint32_t watchers = 0;
-  std::array<uint32_t, pb::Ailment_ARRAYSIZE> votes{};
+  std::array<uint32_t, pb::Impairment_ARRAYSIZE> votes{};
   std::vector<Duration> round_trips;
   uint32_t late_permille = 0;
   std::vector<uint64_t> narrow_speeds;
@@ -45,39 +45,41 @@ struct Testimony {
 
 void hear_host(const pb::HostReport& host, std::map<NodeId, Testimony>& testimonies,
                Diagnoses& diagnoses) {
-  const auto cuts = std::ranges::count(host.sightings(), pb::UNREACHABLE, &pb::Sighting::ailment);
+  const auto cuts =
+      std::ranges::count(host.probe_results(), pb::UNREACHABLE, &pb::ProbeResult::impairment);
   // One that misses most nodes has itself to blame.
-  const bool credible = 2 * cuts <= host.sightings_size();
-  for (const pb::Sighting& sighting : host.sightings()) {
-    const auto diagnosis = diagnoses.find(sighting.node());
-    if (diagnosis == diagnoses.end() || !pb::Ailment_IsValid(sighting.ailment())) continue;
-    const bool cut = sighting.ailment() == pb::UNREACHABLE;
+  const bool credible = 2 * cuts <= host.probe_results_size();
+  for (const pb::ProbeResult& probe_result : host.probe_results()) {
+    const auto diagnosis = diagnoses.find(probe_result.node());
+    if (diagnosis == diagnoses.end() || !pb::Impairment_IsValid(probe_result.impairment()))
+      continue;
+    const bool cut = probe_result.impairment() == pb::UNREACHABLE;
     if (cut) diagnosis->second.cut_hosts.push_back(host.name());
     if (!credible) continue;
-    Testimony& testimony = testimonies[sighting.node()];
+    Testimony& testimony = testimonies[probe_result.node()];
     ++testimony.watchers;
-    ++testimony.votes[sighting.ailment()];
-    if (!cut) testimony.round_trips.emplace_back(sighting.round_trip_microseconds() * 1us);
-    if (const uint64_t speed = sighting.narrow_bytes_per_second())
+    ++testimony.votes[probe_result.impairment()];
+    if (!cut) testimony.round_trips.emplace_back(probe_result.round_trip_microseconds() * 1us);
+    if (const uint64_t speed = probe_result.narrow_bytes_per_second())
       testimony.narrow_speeds.push_back(speed);
-    testimony.late_permille = std::max(testimony.late_permille, sighting.late_permille());
+    testimony.late_permille = std::max(testimony.late_permille, probe_result.late_permille());
   }
 }
 
-void find(Diagnosis& diagnosis, pb::Ailment ailment, std::string evidence) {
-  if (ailment <= diagnosis.ailment) return;
-  diagnosis.ailment = ailment;
+void find(Diagnosis& diagnosis, pb::Impairment impairment, std::string evidence) {
+  if (impairment <= diagnosis.impairment) return;
+  diagnosis.impairment = impairment;
   diagnosis.evidence = std::move(evidence);
 }
 
 void judge_link(Diagnosis& diagnosis, const Testimony& testimony) {
   if (!testimony.round_trips.empty()) diagnosis.round_trip = median(testimony.round_trips);
-  const auto seen_by = [&](pb::Ailment ailment) {
-    return fmt::format("{} of the {} hosts that watch it", testimony.votes[ailment],
+  const auto seen_by = [&](pb::Impairment impairment) {
+    return fmt::format("{} of the {} hosts that watch it", testimony.votes[impairment],
                        testimony.watchers);
   };
-  const auto most_say = [&](pb::Ailment ailment) {
-    return 2 * testimony.votes[ailment] > testimony.watchers;
+  const auto most_say = [&](pb::Impairment impairment) {
+    return 2 * testimony.votes[impairment] > testimony.watchers;
   };
   if (most_say(pb::UNREACHABLE)) {
     find(diagnosis, pb::UNREACHABLE,
@@ -190,7 +192,7 @@ Diagnoses diagnose(const Roster::Records& records, const Liveness& liveness,
       if (log != nullptr) diagnosis.evidence = log->report.failure();
       if (pool != nullptr && diagnosis.evidence.empty())
         diagnosis.evidence = pool->report.failure();
-      if (!diagnosis.evidence.empty()) diagnosis.ailment = pb::STALLED;
+      if (!diagnosis.evidence.empty()) diagnosis.impairment = pb::STALLED;
       continue;
     }
     const DriveTimes& own = times[node.id()] = {log->report.drive().write_microseconds() * 1us,

@@ -25,7 +25,7 @@ struct PoolSpeed {
 };
 
 struct Diagnosis {
-  pb::Ailment ailment = pb::SOUND;
+  pb::Impairment impairment = pb::SOUND;
   std::string evidence;                // for an operator
   std::vector<std::string> cut_hosts;  // that get no answer from it
   std::optional<Duration> round_trip;  // the median of the hosts that watch it

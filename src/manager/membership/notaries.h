@@ -8,7 +8,7 @@
 
 #include "manager/membership/liveness.h"
 #include "manager/membership/roster.h"
-#include "runtime/io/shuttle.h"
+#include "runtime/io/single_flight.h"
 #include "runtime/rpc/network.h"
 
 namespace millpond::manager {
@@ -48,7 +48,7 @@ class Notaries {
   pb::Sight noted_;        // the latest that enough nodes have
   std::set<BootId> late_;  // their last call failed, so they are not waited for
   TaskGroup calls_;
-  Shuttle<> rounds_;
+  SingleFlight<> rounds_;
 };
 
 }  // namespace millpond::manager

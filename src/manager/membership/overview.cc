@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "manager/membership/pool_limit.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/cluster/level.h"
 #include "protocol/cluster/methods.h"
 #include "runtime/base/checksum.h"
@@ -51,7 +51,7 @@ uint64_t distance(uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, 
 bool differs_notably(const pb::NodeView& a, const pb::NodeView& b) {
   const uint64_t moved = distance(a.pool_used_bytes(), b.pool_used_bytes()) +
                          distance(a.log_debt_bytes(), b.log_debt_bytes());
-  return a.up() != b.up() || a.ailment() != b.ailment() ||
+  return a.up() != b.up() || a.impairment() != b.impairment() ||
          a.pool_capacity_bytes() != b.pool_capacity_bytes() ||
          moved > a.pool_capacity_bytes() / kNotableShare;
 }
@@ -62,9 +62,9 @@ void log_changes(const cluster::Directory& before, const pb::ClusterView& after,
     const bool was_up = known != nullptr && known->up();
     if (node.up() && !was_up) spdlog::info("node {} is up", node.node().name());
     if (!node.up() && was_up && informed) spdlog::warn("node {} is down", node.node().name());
-    if (!node.up() || node.ailment() == (was_up ? known->ailment() : pb::SOUND)) continue;
-    spdlog::log(node.ailment() == pb::SOUND ? spdlog::level::info : spdlog::level::warn,
-                "node {} is {}", node.node().name(), cluster::word_for(node.ailment()));
+    if (!node.up() || node.impairment() == (was_up ? known->impairment() : pb::SOUND)) continue;
+    spdlog::log(node.impairment() == pb::SOUND ? spdlog::level::info : spdlog::level::warn,
+                "node {} is {}", node.node().name(), cluster::word_for(node.impairment()));
   }
 }
 
@@ -131,7 +131,7 @@ pb::PulseReply Overview::answer(const pb::Pulse& pulse, SessionId session) {
   if (!nodes_.add_changes(pulse.nodes_tag(), reply)) {
     cluster::add_to_view(reply, encoded_nodes_);
   }
-  if (const pb::Hand* hand = hand_in(deal_.record, pulse.host())) {
+  if (const pb::Hand* hand = hand_in(assignment_.record, pulse.host())) {
     *view.mutable_logs() = hand->logs();
     view.set_hand(hand->number());
   }
@@ -225,7 +225,7 @@ void Overview::update() {
   absences_.note(directory_.view(), env_.now());
 }
 
-// Whether the groups or the deal have changed.
+// Whether the groups or the assignment have changed.
 bool Overview::follow_records() {
   const Roster::Records& records = roster_.records();
   revision_ = records.revision;
@@ -236,8 +236,8 @@ bool Overview::follow_records() {
     const uint64_t tag = tag_of(groups_, true);
     changed = std::exchange(groups_tag_, tag) != tag;
     if (changed) note_edition();
-    if (records.deal.revision != deal_.revision) {
-      deal_ = records.deal;
+    if (records.assignment.revision != assignment_.revision) {
+      assignment_ = records.assignment;
       changed = true;
     }
   }
@@ -263,7 +263,7 @@ void Overview::publish(pb::ClusterView next) {
 }
 
 uint64_t Overview::tag_of_nodes(const pb::ClusterView& part) const {
-  return mix(deal_.revision, tag_of(part, informed_));
+  return mix(assignment_.revision, tag_of(part, informed_));
 }
 
 bool Overview::worth_sending(const pb::ClusterView& next) const {
@@ -291,7 +291,7 @@ pb::ClusterView Overview::nodes_part(const Diagnoses& diagnoses) const {
     *node.mutable_node() = record;
     node.set_up(liveness_.node_up(record.boot()));
     if (const auto found = diagnoses.find(record.id()); found != diagnoses.end()) {
-      node.set_ailment(found->second.ailment);
+      node.set_impairment(found->second.impairment);
     }
     if (const auto* log = liveness_.log(record.boot())) {
       node.set_log_used_bytes(log->report.used_bytes());

@@ -106,7 +106,7 @@ class Overview {
   std::string encoded_nodes_;
   std::string encoded_groups_;
   std::deque<Edition> editions_;  // the newest first
-  meta::Versioned<pb::Deal> deal_;
+  meta::Versioned<pb::Assignment> assignment_;
   Absences absences_;
   uint64_t nodes_tag_ = 0;
   uint64_t groups_tag_ = 0;

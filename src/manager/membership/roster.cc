@@ -36,9 +36,9 @@ std::vector<meta::Versioned<Record>> decode_all(const pb::RangeResult& result) {
 
 }  // namespace
 
-const pb::Hand* hand_in(const pb::Deal& deal, const std::string& host) {
-  const auto found = std::ranges::lower_bound(deal.hands(), host, {}, &pb::Hand::host);
-  return found == deal.hands().end() || found->host() != host ? nullptr : &*found;
+const pb::Hand* hand_in(const pb::Assignment& assignment, const std::string& host) {
+  const auto found = std::ranges::lower_bound(assignment.hands(), host, {}, &pb::Hand::host);
+  return found == assignment.hands().end() || found->host() != host ? nullptr : &*found;
 }
 
 Roster::Roster(Env& env, WatchedStore& store) : env_(env), store_(store), tasks_(env) {
@@ -127,7 +127,8 @@ Task<> Roster::read_all(meta::Reader& reader, pb::Cluster cluster) {
   for (auto& host : co_await reader.list(meta::hosts()))
     next.hosts[host.record.name()] = host.record;
   next.groups = co_await reader.list(meta::groups());
-  if (auto deal = co_await reader.get(meta::deal_key())) next.deal = std::move(*deal);
+  if (auto assignment = co_await reader.get(meta::assignment_key()))
+    next.assignment = std::move(*assignment);
   records_ = std::move(next);
 }
 
@@ -136,14 +137,14 @@ Task<bool> Roster::read_changes(meta::Reader& reader) {
   if (reader.revision() == records_.revision) co_return true;
   pb::ReadRequest request;
   for (const std::string& prefix :
-       {meta::nodes().text, meta::hosts().text, meta::groups().text, meta::deal_key().text}) {
+       {meta::nodes().text, meta::hosts().text, meta::groups().text, meta::assignment_key().text}) {
     (*request.add_ranges() = meta::prefix_range(prefix)).set_changed_after(records_.revision);
   }
   const pb::ReadReply reply = co_await reader.read(std::move(request));
   auto nodes = decode_all<pb::Node>(reply.results(0));
   auto hosts = decode_all<pb::Host>(reply.results(1));
   auto groups = decode_all<pb::Group>(reply.results(2));
-  auto deals = decode_all<pb::Deal>(reply.results(3));
+  auto assignments = decode_all<pb::Assignment>(reply.results(3));
   const auto fits = [&](int result, size_t known, ptrdiff_t added) {
     return known + added == reply.results(result).count();
   };
@@ -157,8 +158,8 @@ Task<bool> Roster::read_changes(meta::Reader& reader) {
       !fits(2, records_.groups.size(), 0)) {
     co_return false;
   }
-  if (nodes.size() + hosts.size() + groups.size() + deals.size() != 0) ++records_.edition;
-  if (!deals.empty()) records_.deal = std::move(deals.front());
+  if (nodes.size() + hosts.size() + groups.size() + assignments.size() != 0) ++records_.edition;
+  if (!assignments.empty()) records_.assignment = std::move(assignments.front());
   for (auto& node : nodes) put_in_order(records_.nodes, std::move(node.record));
   for (auto& each : hosts) records_.hosts[each.record.name()] = each.record;
   for (auto& group : groups) put_in_order(records_.groups, std::move(group));

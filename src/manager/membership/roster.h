@@ -1,19 +1,19 @@
 // A manager's copy of the records that describe the cluster itself: its nodes, hosts and groups,
-// and the deal of logs.
+// and the assignment of logs.
 #pragma once
 
 #include <map>
 #include <string>
 #include <vector>
 
-#include "manager/membership/watched_store.h"
+#include "manager/store/watched_store.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
 
 // Null if the host has been dealt none.
-const pb::Hand* hand_in(const pb::Deal& deal, const std::string& host);
+const pb::Hand* hand_in(const pb::Assignment& assignment, const std::string& host);
 
 // Their changes are read when some manager commits one, and every few seconds in case word of one
 // was lost. While etcd is down the last copy stays.
@@ -27,7 +27,7 @@ class Roster {
     std::vector<pb::Node> nodes;  // by name
     std::map<std::string, pb::Host> hosts;
     std::vector<meta::Versioned<pb::Group>> groups;
-    meta::Versioned<pb::Deal> deal;
+    meta::Versioned<pb::Assignment> assignment;
   };
 
   Roster(Env& env, WatchedStore& store);

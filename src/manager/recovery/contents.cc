@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "manager/membership/rebased_store.h"
+#include "manager/store/rebased_store.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/token_keys.h"
 

@@ -5,8 +5,8 @@
 // record. So a filling that is cut short leaves nothing in use, and another may take over at once.
 #pragma once
 
-#include "manager/membership/rebased_store.h"
 #include "manager/recovery/contents.h"
+#include "manager/store/rebased_store.h"
 
 namespace millpond::manager {
 

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 
-#include "manager/membership/leap.h"
 #include "manager/recovery/copies.h"
 #include "manager/recovery/filling.h"
+#include "manager/store/leap.h"
 #include "protocol/meta/audit.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/retry.h"

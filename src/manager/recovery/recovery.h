@@ -8,7 +8,7 @@
 #pragma once
 
 #include "manager/membership/liveness.h"
-#include "manager/membership/watched_store.h"
+#include "manager/store/watched_store.h"
 #include "protocol/admin/recovery.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"

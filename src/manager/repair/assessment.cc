@@ -82,11 +82,11 @@ std::optional<Deficit> trouble_with(const Picture& picture, const GroupState& gr
   return is_away ? Deficit{kAbsent, lost + ", and are rebuilt after the repair delay"} : rebuilding;
 }
 
-uint64_t flawed_bytes(const Reports& reports, NodeId node, const GroupState& group) {
+uint64_t damaged_bytes(const Reports& reports, NodeId node, const GroupState& group) {
   const auto report = reports.find(node);
   if (report == reports.end()) return 0;
-  const auto bytes = report->second.flawed_bytes().find(group.record.id());
-  return bytes == report->second.flawed_bytes().end() ? 0 : bytes->second;
+  const auto bytes = report->second.damaged_bytes().find(group.record.id());
+  return bytes == report->second.damaged_bytes().end() ? 0 : bytes->second;
 }
 
 // Whether guests have room now, and would have none on `staying`, even without third copies.
@@ -134,7 +134,7 @@ Assessment assess(const pb::ClusterView& view, const Reports& reports) {
       if (const auto trouble =
               trouble_with(picture, group, id, in_parts.contains(group.record.id()))) {
         bytes_by_trouble[*trouble] += group.bytes - group.copied_for(id);
-      } else if (const uint64_t bytes = flawed_bytes(reports, id, group)) {
+      } else if (const uint64_t bytes = damaged_bytes(reports, id, group)) {
         const std::string text =
             fmt::format("on {} have bad blocks, and are mended once a good copy can be read",
                         picture.node(id).name);
@@ -174,7 +174,7 @@ Holdings holdings_of(NodeId node, const pb::ClusterView& view, const Reports& re
     holdings.bytes += group.bytes - group.copied_for(node);
     holdings.sole_groups += std::ranges::none_of(members, [&](NodeId id) {
       return id != node && picture.node(id).readable && picture.is_verified(group, id) &&
-             flawed_bytes(reports, id, group) == 0;
+             damaged_bytes(reports, id, group) == 0;
     });
     if (std::ranges::count(picture.returned(group), node) > 0) {
       holdings.obstacle =

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/space.h"

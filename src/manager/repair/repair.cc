@@ -5,7 +5,7 @@
 #include "manager/repair/group_size.h"
 #include "manager/repair/plan.h"
 #include "manager/repair/resync.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/meta/away.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/pool/space.h"
@@ -25,7 +25,7 @@ constexpr Duration kRestPerGroup = 1ms;
 // Writers even out a passing imbalance by themselves.
 constexpr Duration kRebalanceAfter = 10s;
 // A slow node is the emptiest because hosts spare it, and for that reason looks sound now and then.
-constexpr Duration kAilmentLasts = 2min;
+constexpr Duration kImpairmentLasts = 2min;
 constexpr Duration kMaxRetryPause = 10s;
 // A move that has copied nothing for this long is given up, and its nodes are paired last for a
 // while.
@@ -107,7 +107,8 @@ class Maintainer {
   Task<bool> act(Picture picture) {
     std::erase_if(ailing_until_, [&](const auto& each) { return each.second < env_.now(); });
     for (const pb::NodeView& node : view().nodes()) {
-      if (node.ailment() != pb::SOUND) ailing_until_[node.node().id()] = env_.now() + kAilmentLasts;
+      if (node.impairment() != pb::SOUND)
+        ailing_until_[node.node().id()] = env_.now() + kImpairmentLasts;
     }
     const bool is_urgent = has_stranded_room(view());
     for (auto& [id, node] : picture.nodes) node.ails = !is_urgent && ailing_until_.contains(id);

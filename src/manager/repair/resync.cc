@@ -6,7 +6,7 @@
 
 #include "manager/repair/garbage.h"
 #include "manager/repair/loss_finding.h"
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/blank_member.h"
 #include "protocol/pool/unreadable.h"

@@ -16,7 +16,7 @@ Task<meta::Standing> standing_after(meta::Client meta, uint32_t leap) {
   // A host may have made the commit, through another manager.
   meta::Reader reader(meta, meta::Urgency::kUrgent);
   meta::Standing now = co_await meta::read_standing(reader);
-  // What is noted now may lack it. Its asker repeats it, under the same intent.
+  // What is noted now may lack it. Its requester repeats it, under the same intent.
   if (now.lineage.record.leap() != leap) {
     throw Error(Code::kUnavailable, "the metadata was recovered while the command ran");
   }

@@ -45,24 +45,25 @@ Task<> require_noted(meta::Client meta, History& history, uint32_t leap, Reply& 
 }
 
 template <class Request, class Reply>
-Task<Reply> carry_out(Context& shared, Askers& askers, History& history, uint16_t method,
+Task<Reply> carry_out(Context& shared, Requesters& requesters, History& history, uint16_t method,
                       Task<Reply> (*command)(Context&, Request), Request request) {
   if constexpr (requires { request.intent(); }) {
     // Clones are made all or none, and harm nothing if they come late.
-    if constexpr (std::same_as<Request, pb::CloneRequest>) request.mutable_intent()->clear_asker();
-    Askers::Watch asker(askers, request.intent());
+    if constexpr (std::same_as<Request, pb::CloneRequest>)
+      request.mutable_intent()->clear_requester();
+    Requesters::Watch requester(requesters, request.intent());
     UnhurriedStore unhurried(shared.meta.store);
     meta::Store& below = request.intent().can_wait() ? unhurried : shared.meta.store;
-    EraStore store(below, request.intent().era(), asker);
+    EraStore store(below, request.intent().era(), requester);
     AuditedStore audited(shared.env(), store, describe_command(method, request.intent(), request));
     Context context = shared.through(audited);
     context.attempt = attempt_of(shared.env(), request.intent());
-    context.attempt.asker = &asker;
+    context.attempt.requester = &requester;
     context.attempt.audit = &audited;
     const bool must_be_noted = request.intent().must_be_noted();
     const uint32_t leap = history.leap();
     Result<Reply> reply = co_await attempt(command(context, std::move(request)));
-    if (context.attempt.in_doubt) asker.outlast_attempt();
+    if (context.attempt.in_doubt) requester.outlast_attempt();
     const meta::Client meta{shared.env(), below, shared.meta.patience};
     if (reply && must_be_noted) {
       co_await require_noted(meta, history, leap, *reply);
@@ -80,12 +81,12 @@ struct CommandRouter {
   template <class Request, class Reply>
   void on(rpc::Method<Request, Reply> method, Task<Reply> (*command)(Context&, Request)) const {
     router.on(method, std::bind_front(carry_out<Request, Reply>, std::ref(context),
-                                      std::ref(askers), std::ref(history), method.id, command));
+                                      std::ref(requesters), std::ref(history), method.id, command));
   }
 
   rpc::Router& router;
   Context& context;
-  Askers& askers;
+  Requesters& requesters;
   History& history;
 };
 

@@ -16,32 +16,32 @@
 #include "manager/commands/quotas.h"
 #include "manager/commands/reaper.h"
 #include "manager/commands/trash.h"
-#include "manager/health/chronicle.h"
 #include "manager/health/former_pools.h"
+#include "manager/health/health_log.h"
 #include "manager/health/problems.h"
 #include "manager/health/status.h"
 #include "manager/health/upgrade.h"
 #include "manager/history/history.h"
-#include "manager/images/bulletin.h"
-#include "manager/images/librarian.h"
+#include "manager/images/image_registry.h"
+#include "manager/images/registry_cache.h"
 #include "manager/keys/erasure.h"
 #include "manager/keys/key_service.h"
-#include "manager/membership/checksums.h"
-#include "manager/membership/dealer.h"
 #include "manager/membership/lapses.h"
 #include "manager/membership/level_keeper.h"
 #include "manager/membership/notaries.h"
+#include "manager/membership/orphans.h"
 #include "manager/membership/outreach.h"
 #include "manager/membership/pool_limit.h"
-#include "manager/membership/rebased_store.h"
 #include "manager/membership/start_gate.h"
-#include "manager/membership/strays.h"
+#include "manager/placement/log_placement.h"
 #include "manager/recovery/recovery.h"
 #include "manager/repair/repair.h"
 #include "manager/role/routes.h"
 #include "manager/role/service.h"
 #include "manager/role/sweep.h"
 #include "manager/schedules/timetable.h"
+#include "manager/store/checksums.h"
+#include "manager/store/rebased_store.h"
 #include "protocol/admin/methods.h"
 #include "protocol/admin/tenants.h"
 #include "protocol/cluster/figures.h"
@@ -123,29 +123,29 @@ class Manager {
   Hosts hosts_;
   Outreach outreach_;
   Failover failover_;
-  Dealer dealer_;
+  LogPlacement log_placement_;
   cleaner::Cleaner cleaner_;
   Context context_;
-  Askers askers_{context_.meta};
+  Requesters requesters_{context_.meta};
   Quotas quotas_{context_.meta};
   Billing billing_{context_};
   Erasures erasures_{context_, peers_, keys_.table(),
                      std::bind_front(&cleaner::Cleaner::forget_tenant, &cleaner_)};
   Status status_;
-  Chronicle chronicle_;
+  HealthLog health_log_;
   rpc::Router router_;
-  CommandRouter commands_{router_, context_, askers_, history_};
+  CommandRouter commands_{router_, context_, requesters_, history_};
   ServiceParts service_parts_{commands_, keys_, peers_, std::bind_front(&Manager::leads, this)};
-  Librarian librarian_;
-  Bulletin bulletin_;
+  ImageRegistry image_registry_;
+  RegistryCache registry_cache_;
   access::Gate gate_{context_.network,
                      store_,
                      roster_,
                      router_,
-                     {.read = std::bind_front(&Bulletin::read, &bulletin_),
+                     {.read = std::bind_front(&RegistryCache::read, &registry_cache_),
                       .commit = std::bind_front(&Manager::commit, this),
                       .pulse = std::bind_front(&Manager::answer_pulse, this)}};
-  Timetable timetable_{context_, askers_, std::bind_front(&Manager::leads, this)};
+  Timetable timetable_{context_, requesters_, std::bind_front(&Manager::leads, this)};
   std::map<std::string, Time> told_of_full_member_;
   Time foreigner_heard_ = Time::min();
   Time next_question_ = Time::min();
@@ -173,12 +173,12 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       hosts_(network, roster_, liveness_, store_),
       outreach_(network, options.address, roster_, liveness_, hosts_),
       failover_(meta_, roster_, liveness_, hosts_, peers_),
-      dealer_(meta_, roster_, liveness_, overview_, [this] { return leads(kRepairWork); }),
+      log_placement_(meta_, roster_, liveness_, overview_, [this] { return leads(kRepairWork); }),
       cleaner_(network, overview_.directory(), copied_,
                {.is_mine = [this](LayerId layer) { return leads(layer); },
                 .open_segments =
                     options.open_segments != 0 ? options.open_segments : cleaner::kOpenSegments,
-                .images = {.list = [this] { return librarian_.layers(); },
+                .images = {.list = [this] { return image_registry_.layers(); },
                            .logged_bytes = std::bind_front(&Manager::logged_bytes, this),
                            .quiet_time = options.repair_delay},
                 .cold_after = options.cold_after,
@@ -192,9 +192,9 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       context_{network, {env_, store_, kOperatorPatience}, roster_, liveness_, overview_, hosts_,
                cleaner_},
       status_(context_, store_, peers_, failover_),
-      chronicle_(context_, peers_),
-      librarian_(context_.meta, router_, [this](LayerId layer) { return leads(layer); }),
-      bulletin_(env_, store_),
+      health_log_(context_, peers_),
+      image_registry_(context_.meta, router_, [this](LayerId layer) { return leads(layer); }),
+      registry_cache_(env_, store_),
       tasks_(env_),
       server_(network, env_.listen(options.address), router_) {
   store_.on_roster_change = [this](Revision revision) {
@@ -232,7 +232,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(sweep_trash(context_, [this](DiskId disk) { return leads(disk); }));
   tasks_.spawn(forget_pins(context_, [this] { return leads(kPinsWork); }));
   tasks_.spawn(reuse_lost_groups_unasked(context_, [this] { return leads(kRepairWork); }));
-  tasks_.spawn(gather_strays(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
+  tasks_.spawn(gather_orphans(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   const auto tends_records = [this] { return leads(kRepairWork); };
   tasks_.spawn(let_orders_lapse(meta_, roster_, liveness_, tends_records));
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
@@ -240,15 +240,16 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(checksummed_.protect_old_records(meta_, sweeps));
   tasks_.spawn(status_.forecast().keep_history(sweeps));
   tasks_.spawn(cleaner_.run());
-  tasks_.spawn(librarian_.run(std::bind_front(&WatchedStore::lately, &store_)));
+  tasks_.spawn(image_registry_.run(std::bind_front(&WatchedStore::lately, &store_)));
   for (const auto& service : options.services) tasks_.spawn(service(service_parts_));
   tasks_.spawn(repair::maintain(
       network, overview_.directory(), copied_,
       {.delay = options.repair_delay,
        .reports = [this] { return liveness_.last_pool_reports(); },
        .leads = [this] { return leads(kRepairWork); },
-       .pairs_in_use = std::bind_front(&Dealer::first_choices, &dealer_),
-       .has_images = [this] { return !librarian_.layers().value_or(std::set<LayerId>()).empty(); },
+       .pairs_in_use = std::bind_front(&LogPlacement::first_choices, &log_placement_),
+       .has_images =
+           [this] { return !image_registry_.layers().value_or(std::set<LayerId>()).empty(); },
        .spares = std::bind_front(&Outreach::spares, &outreach_),
        .promise = std::bind_front(&Overview::promise, &overview_),
        .note_overdue = std::bind_front(&Overview::note_overdue, &overview_),
@@ -298,8 +299,8 @@ std::vector<std::string> Manager::trusted_hosts() const {
 }
 
 void Manager::add_routes() {
-  context_.count_clones = std::bind_front(&Librarian::count_clones, &librarian_);
-  router_.on(cluster::kRead, std::bind_front(&Bulletin::read, &bulletin_));
+  context_.count_clones = std::bind_front(&ImageRegistry::count_clones, &image_registry_);
+  router_.on(cluster::kRead, std::bind_front(&RegistryCache::read, &registry_cache_));
   on(cluster::kCommit, &Manager::commit);
   keys_.route(router_);
   recovery_.route(router_);
@@ -318,7 +319,7 @@ void Manager::add_routes() {
   on(admin::kTrustMetadata, &Manager::trust_metadata);
   router_.on(admin::kReadAuditLog, std::bind_front(read_audit_log, context_.meta));
   router_.on(admin::kCheck,
-             std::bind_front(check_while_asked, std::ref(context_), std::ref(askers_)));
+             std::bind_front(check_while_asked, std::ref(context_), std::ref(requesters_)));
   router_.on(admin::kStatus, std::bind_front(&Status::answer, &status_));
   serve_tenants();
 }
@@ -336,7 +337,7 @@ void Manager::add_lifecycle_routes() {
 }
 
 void Manager::complete(pb::ClusterStatus& status) {
-  librarian_.describe(status, [this](LayerId layer, pb::ImageStatus& image) {
+  image_registry_.describe(status, [this](LayerId layer, pb::ImageStatus& image) {
     if (const std::optional<cleaner::ImageCopies> copies = cleaner_.copies_of_image(layer)) {
       image.set_copies(copies->fewest);
       image.set_bytes_without_third_copy(copies->bytes_under_three);
@@ -453,7 +454,7 @@ Task<pb::DiskInfo> Manager::paced_disk_info(pb::DiskInfoRequest request) {
 }
 
 Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
-  askers_.hear(request.asker(), request.clock_ns());
+  requesters_.hear(request.requester(), request.clock_ns());
   failover_.announcements.note(request.attaching(), env_.now());
   pb::HelloReply reply;
   if (request.want_revision()) {

@@ -29,15 +29,15 @@ constexpr size_t kDisksBetweenPauses = 100;
 
 // Work that takes no effect once `era` is over, and that gives way to failovers.
 struct WorkInEra {
-  WorkInEra(const Context& shared, Askers& askers, Revision era)
-      : nobody(askers, {}),
+  WorkInEra(const Context& shared, Requesters& requesters, Revision era)
+      : nobody(requesters, {}),
         unhurried(shared.meta.store),
         store(unhurried, era, nobody),
         context(shared.through(store)) {
     context.attempt = {.era = meta::CommandEra{era}, .cut_by = shared.env().now() + kLongestStep};
   }
 
-  Askers::Watch nobody;
+  Requesters::Watch nobody;
   UnhurriedStore unhurried;
   EraStore store;
   Context context;
@@ -61,11 +61,11 @@ class Run {
   Run(const Context& shared, meta::Versioned<pb::Schedule> schedule, int64_t due)
       : shared_(shared), schedule_(std::move(schedule)), due_(due) {}
 
-  Task<> carry_out(Askers& askers) {
-    WorkInEra taking(shared_, askers, co_await read_era());
+  Task<> carry_out(Requesters& requesters) {
+    WorkInEra taking(shared_, requesters, co_await read_era());
     co_await take_snapshots(taking.context);
     // That has ended its era if a host gave no answer.
-    WorkInEra rest(shared_, askers, co_await read_era());
+    WorkInEra rest(shared_, requesters, co_await read_era());
     const std::vector<ScheduledDisk> disks = co_await read_disks(rest.context);
     if (settings_.has_keep_backups()) co_await add_backup_jobs(rest.context, disks);
     const size_t removed = co_await remove_unneeded(rest.context, co_await find_expired(disks));
@@ -216,10 +216,10 @@ class Run {
 
 }  // namespace
 
-Task<> run_schedule(const Context& shared, Askers& askers, meta::Versioned<pb::Schedule> schedule,
-                    int64_t due) {
+Task<> run_schedule(const Context& shared, Requesters& requesters,
+                    meta::Versioned<pb::Schedule> schedule, int64_t due) {
   Run run(shared, std::move(schedule), due);
-  co_await run.carry_out(askers);
+  co_await run.carry_out(requesters);
 }
 
 }  // namespace millpond::manager

@@ -25,9 +25,9 @@ bool is_due(const pb::Schedule& schedule, int64_t now) {
 
 }  // namespace
 
-Timetable::Timetable(Context& context, Askers& askers, std::function<bool(uint64_t)> leads)
+Timetable::Timetable(Context& context, Requesters& requesters, std::function<bool(uint64_t)> leads)
     : context_(context),
-      askers_(askers),
+      requesters_(requesters),
       leads_(std::move(leads)),
       lags_(context.env()),
       runs_(kRunsAtOnce),
@@ -66,7 +66,7 @@ Task<> Timetable::run(meta::Versioned<pb::Schedule> schedule, Progress& progress
   const int64_t now = context_.env().unix_seconds();
   const int64_t due =
       is_due(schedule.record, now) ? meta::last_due(settings, now) : schedule.record.run().due();
-  const Result<> ran = co_await attempt(run_schedule(context_, askers_, schedule, due));
+  const Result<> ran = co_await attempt(run_schedule(context_, requesters_, schedule, due));
   const std::string trouble = ran ? "" : ran.error().what();
   if (!ran && trouble != progress.trouble) {
     spdlog::info("a run of schedule {} was cut short: {}", meta::full_name_of(settings), trouble);

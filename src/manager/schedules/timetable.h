@@ -1,8 +1,8 @@
 // Starts each schedule's runs when they are due, and tells `status` how they fare.
 #pragma once
 
-#include "manager/commands/askers.h"
 #include "manager/commands/context.h"
+#include "manager/commands/requesters.h"
 #include "manager/schedules/lags.h"
 #include "runtime/io/sync.h"
 
@@ -11,7 +11,7 @@ namespace millpond::manager {
 class Timetable {
  public:
   // It runs the schedules whose ids it `leads`.
-  Timetable(Context& context, Askers& askers, std::function<bool(uint64_t)> leads);
+  Timetable(Context& context, Requesters& requesters, std::function<bool(uint64_t)> leads);
 
   // From records that are some seconds old.
   void describe(pb::ClusterStatus& status) const;
@@ -28,7 +28,7 @@ class Timetable {
   Task<> run(meta::Versioned<pb::Schedule> schedule, Progress& progress);
 
   Context& context_;
-  Askers& askers_;
+  Requesters& requesters_;
   const std::function<bool(uint64_t)> leads_;
   Schedules schedules_;
   std::map<uint64_t, Progress> progress_;  // by id

@@ -107,7 +107,7 @@ Task<> Auditor::outlast(std::vector<Listing> records, std::map<ChunkId, Generati
     std::ranges::copy(index_.between(layout.start_of(chunk), layout.end_of(chunk)),
                       back_inserter(records));
   }
-  Time mend_at = env_.now() + Mender::kDestageFirst;
+  Time mend_at = env_.now() + Repairer::kDestageFirst;
   for (const Time deadline = env_.now() + kDestagePatience;; co_await env_.sleep(kAuditRound)) {
     std::erase_if(records, [this](const Listing& each) {
       const Entry* now = index_.find(each.disk, each.epoch, each.entry.seq);
@@ -122,8 +122,8 @@ Task<> Auditor::outlast(std::vector<Listing> records, std::map<ChunkId, Generati
     }
     for (const Listing& each : records) reclaimer_.hurry(each.disk);
     if (env_.now() < mend_at) continue;
-    co_await mender_.mend(records);
-    mend_at = env_.now() + Mender::kDestageFirst;
+    co_await repairer_.mend(records);
+    mend_at = env_.now() + Repairer::kDestageFirst;
   }
 }
 

@@ -2,29 +2,29 @@
 // thread.
 //
 // A log is not mended in place. What is bad is made needless: owners destage the records that
-// cannot be read, or else the Mender writes them again. A head with a bad table is closed, which
+// cannot be read, or else the Repairer writes them again. A head with a bad table is closed, which
 // writes all its tables again.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "node/log/mender.h"
 #include "node/log/reclaimer.h"
+#include "node/log/repairer.h"
 
 namespace millpond::logstore {
 
 class Auditor {
  public:
   Auditor(Env& env, Device& device, Space& space, Index& index, Writer& writer,
-          Reclaimer& reclaimer, Mender& mender)
+          Reclaimer& reclaimer, Repairer& repairer)
       : env_(env),
         device_(device),
         space_(space),
         index_(index),
         writer_(writer),
         reclaimer_(reclaimer),
-        mender_(mender) {}
+        repairer_(repairer) {}
 
   // Returns how many records and tables were bad, once none of them counts any more. Throws
   // kDamaged if that takes too long.
@@ -45,7 +45,7 @@ class Auditor {
   Index& index_;
   Writer& writer_;
   Reclaimer& reclaimer_;
-  Mender& mender_;
+  Repairer& repairer_;
 };
 
 }  // namespace millpond::logstore

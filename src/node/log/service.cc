@@ -14,13 +14,13 @@
 #include "node/log/suspects.h"
 #include "node/log/wiper.h"
 #include "protocol/cluster/figures.h"
-#include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/prober.h"
 #include "protocol/log/confirmation.h"
 #include "protocol/log/listing.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/base/probe.h"
-#include "storage/admission/governor.h"
+#include "storage/admission/rate_controller.h"
 #include "storage/admission/tenant_shares.h"
 
 namespace millpond::logstore {
@@ -91,7 +91,7 @@ class Service::State {
   Fences fences_;
   Sessions sessions_;
   Reservations reservations_;
-  admission::Governor governor_;
+  admission::RateController rate_controller_;
   admission::TenantShares tenants_;
   admission::LagMeter lag_{env_};
   Debt debt_;
@@ -101,7 +101,7 @@ class Service::State {
   LiveFloor live_floor_;
   Reclaimer reclaimer_;
   Compactor compactor_;
-  Mender mender_;
+  Repairer repairer_;
   Auditor auditor_;
   Suspects suspects_;
   Wiper wiper_;
@@ -118,7 +118,7 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       index_(storage_->index),
       continuity_(storage_->device.layout(), storage_->space, index_, start.unbroken_from),
       fences_(env_.now()),
-      governor_(env_.now()),
+      rate_controller_(env_.now()),
       debt_(storage_->space, index_),
       fetcher_(env_, storage_->device, index_),
       peers_(env_),
@@ -127,8 +127,8 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
       live_floor_(env_, storage_->device, storage_->space),
       reclaimer_(env_, options_.node, storage_->space, index_, writer_, live_floor_),
       compactor_(env_, storage_->device, storage_->space, index_, writer_),
-      mender_(network, options_.other_logs, storage_->space, index_, writer_),
-      auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_, mender_),
+      repairer_(network, options_.other_logs, storage_->space, index_, writer_),
+      auditor_(env_, storage_->device, storage_->space, index_, writer_, reclaimer_, repairer_),
       suspects_(env_, writer_, options_.node, options_.boot),
       wiper_(env_, storage_->device, storage_->space, writer_, compactor_),
       lending_(options_.lender, env_, storage_->lender) {
@@ -264,7 +264,7 @@ void Service::State::answer(std::span<const Append> appends, Verdict verdict) {
     peers_.acknowledge(append.from, {listing.disk, listing.epoch, listing.entry.seq, verdict});
     if (verdict == Verdict::kDurable) {
       reclaimer_.note_stored(listing.disk, append.from->connection, now);
-      governor_.note_stored(listing.disk, listing.credits());
+      rate_controller_.note_stored(listing.disk, listing.credits());
       if (is_small(listing.entry)) options_.small_records.add(listing.stored_bytes());
     }
   }
@@ -286,7 +286,7 @@ pb::Vitals Service::State::vitals() const {
 
 admission::Grant Service::State::grant(Time now) {
   if (!writer_.failure().empty()) return {};
-  if (governor_.is_due(now)) {
+  if (rate_controller_.is_due(now)) {
     const Space& space = storage_->space;
     // Credits are guests' bytes, and the log may hold them compressed.
     const double credits_per_byte = static_cast<double>(space.live_credits() + kMiB) /
@@ -301,17 +301,17 @@ admission::Grant Service::State::grant(Time now) {
     const double fill =
         (space.fill() * ordinary + static_cast<double>(writer_.distance() % chunk)) /
         (usable + static_cast<double>(chunk));
-    governor_.update(
+    rate_controller_.update(
         now, {.fill = fill,
               .room_bytes = static_cast<uint64_t>(room),
               .live_credits = space.live_credits(),
               .weight = sessions_.weight(now),
               .spare_weight = sessions_.spare_weight(now),
-              .lag = lag_.take(governor_.wants_lag()),
+              .lag = lag_.take(rate_controller_.wants_lag()),
               .queued_credits = static_cast<double>(writer_.queued_bytes()) * credits_per_byte,
               .boosts = tenants_.update(now)});
   }
-  return governor_.grant();
+  return rate_controller_.grant();
 }
 
 Task<> Service::State::time_drive() {
@@ -331,7 +331,7 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
   sessions_.note_renewal(request, now);
   const bool yields = sessions_.must_yield(request, now);
   if (request.waiting() && !yields) {
-    governor_.note_waiting(now, request.lowest());
+    rate_controller_.note_waiting(now, request.lowest());
     storage_->lender.bottleneck().note_credit_wait(now);
   }
   if (!request.marks().empty()) {
@@ -352,10 +352,11 @@ Task<pb::RenewReply> Service::State::renew(pb::RenewRequest request) {
     const Space::Room room = is_barred ? Space::Room() : writer_.room();
     reply.set_room(reservations_.renew(request.room(), room, now));
   }
-  // Requests for room alone come just after a burst, and would show the governor only the peaks.
+  // Requests for room alone come just after a burst, and would show the rate controller only the
+  // peaks.
   const bool is_for_room = request.has_room() && request.disks().empty() && request.weight() > 0;
   const admission::Grant granted =
-      is_for_room && failure().empty() ? governor_.grant() : grant(now);
+      is_for_room && failure().empty() ? rate_controller_.grant() : grant(now);
   reply.set_share(yields ? std::min<uint64_t>(granted.share, 1) : granted.share);
   reply.set_burst(granted.burst);
   if (!yields) tenants_.answer(now, request, reply);
@@ -418,7 +419,7 @@ pb::LogReport Service::State::report() {
   const Time now = env_.now();
   report.set_debt_bytes(debt_.bytes_to_report(now));
   const uint64_t share = grant(now).share;
-  report.set_share(governor_.holds_back() ? share : 0);
+  report.set_share(rate_controller_.holds_back() ? share : 0);
   sessions_.describe(report, now);
   return report;
 }
@@ -456,7 +457,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(reclaimer_.audit_stragglers(meta));
   upkeep.spawn(reclaimer_.audit_marks(meta));
   upkeep.spawn(compactor_.run());
-  upkeep.spawn(mender_.run());
+  upkeep.spawn(repairer_.run());
   upkeep.spawn(storage_->overflow.write_batches(std::bind_front(&State::answer, this)));
   upkeep.spawn(storage_->overflow.erase_released());
   upkeep.spawn(time_drive());

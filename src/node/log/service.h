@@ -7,8 +7,8 @@
 
 #include "node/drive/watched_file.h"
 #include "node/log/lender.h"
-#include "node/log/mender.h"
 #include "node/log/overflow.h"
+#include "node/log/repairer.h"
 #include "protocol/cluster/cluster.pb.h"
 #include "protocol/meta/client.h"
 #include "runtime/io/remote.h"

@@ -147,8 +147,8 @@ Task<> Borrower::find_sound_blocks(File& log, Name name, std::vector<uint64_t>& 
 
 Task<> Borrower::keep_sound_blocks() {
   std::vector<Name> incomplete;
-  for (const auto& [name, flaw] : store_.flaws()) {
-    if (flaw.is_incomplete) incomplete.push_back(name);
+  for (const auto& [name, bad_block] : store_.bad_blocks()) {
+    if (bad_block.is_incomplete) incomplete.push_back(name);
   }
   if (incomplete.empty()) co_return;
   const Result<std::unique_ptr<File>> log = co_await attempt(env_.open_to_read(log_path_));

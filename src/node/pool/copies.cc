@@ -2,10 +2,10 @@
 
 namespace millpond::poolstore {
 
-Copies::Copies(pool::Peers& peers, meta::Client meta, Store& store, Mender& mender,
+Copies::Copies(pool::Peers& peers, meta::Client meta, Store& store, Repairer& repairer,
                rpc::Router& router)
     : store_(store),
-      mender_(mender),
+      repairer_(repairer),
       client_(peers.network(), peers.directory(), meta, 0),
       copier_(client_, std::bind_front(&Copies::read_own, this)) {
   router.on(pool::kReadTags, std::bind_front(&Copies::read_tags, this));
@@ -15,7 +15,7 @@ Copies::Copies(pool::Peers& peers, meta::Client meta, Store& store, Mender& mend
 Task<pool::SealedBlocks> Copies::read_own(pool::Address first, uint32_t count) {
   std::optional<pool::SealedBlocks> blocks = co_await store_.read(first, count);
   if (blocks && is_complete(*blocks)) co_return std::move(*blocks);
-  if (blocks) mender_.suspect({first.group, first.segment});
+  if (blocks) repairer_.suspect({first.group, first.segment});
   co_return {};
 }
 

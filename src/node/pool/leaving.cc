@@ -49,7 +49,7 @@ Task<> hand_over(pool::Peers& peers, NodeId self, const pb::Group& group) {
   if (!is_taken) throw Error(Code::kUnavailable, "no member that is up is known to be whole");
 }
 
-// Restored records may not know which groups came here: see manager/membership/strays.h.
+// Restored records may not know which groups came here: see manager/membership/orphans.h.
 Task<bool> may_delete(meta::Reader& reader, NodeId self, uint32_t& leap) {
   const auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster || cluster->record.deletion_stopped()) co_return false;
@@ -95,7 +95,7 @@ Task<> read_what_is_lacking(Store& store, pool::Peers& peers, meta::Client meta,
     }
     for (const pool::StoredSegment& segment : page.segments) {
       const Name name{group, segment.id};
-      if (store.blocks_in(name) > 0 && !store.flaws().contains(name)) continue;
+      if (store.blocks_in(name) > 0 && !store.bad_blocks().contains(name)) continue;
       pool::SealedBlocks blocks(segment.blocks);
       co_await copies.ask({partner}, name.address(), blocks, pool::Purpose::kUpkeep);
       if (!is_complete(blocks)) throw Error(Code::kDamaged, "the partner lacks blocks too");

@@ -1,6 +1,6 @@
 #include "node/pool/reads.h"
 
-#include "node/pool/mender.h"
+#include "node/pool/repairer.h"
 #include "node/pool/weights.h"
 #include "protocol/pool/shard_of.h"
 #include "storage/pool/cached_reader.h"
@@ -86,10 +86,10 @@ void refuse_addressee(NodeId node) {
   throw Error(Code::kUnavailable, "node {:016x} is no longer at this address", node);
 }
 
-Reads::Reads(Env& env, Store& store, Mender& mender, BootId boot, ShardReader shards)
+Reads::Reads(Env& env, Store& store, Repairer& repairer, BootId boot, ShardReader shards)
     : env_(env),
       store_(store),
-      mender_(mender),
+      repairer_(repairer),
       boot_(std::move(boot)),
       shards_(std::move(shards)) {}
 
@@ -106,11 +106,11 @@ std::shared_ptr<const Location> Reads::locate(const Name& name) const {
 
 std::shared_ptr<const Location> Reads::relocate(const Name& name, uint64_t serial) {
   std::shared_ptr<const Location> location = store_.locate(name);
-  if (location && location->serial == serial) mender_.suspect(name);
+  if (location && location->serial == serial) repairer_.suspect(name);
   return location;
 }
 
-void Reads::count_guest_requests(uint64_t count) { mender_.count_guest_request(count); }
+void Reads::count_guest_requests(uint64_t count) { repairer_.count_guest_request(count); }
 
 Task<Rope> Reads::read(Bytes request) {
   const pool::Transfer transfer = pool::decode_transfer(request);
@@ -145,7 +145,7 @@ Task<pool::SealedRuns> Reads::scan(pool::Address address, uint32_t count) {
     const std::optional<pool::SealedBlocks> blocks =
         co_await store_.read(address + done, std::min(kScannedAtOnce, count - done));
     if (!blocks) co_return {};
-    if (!is_complete(*blocks)) mender_.suspect(name);
+    if (!is_complete(*blocks)) repairer_.suspect(name);
     runs.push_back(join_blocks(*blocks));
   }
   co_return runs;

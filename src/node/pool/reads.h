@@ -13,7 +13,7 @@
 
 namespace millpond::poolstore {
 
-class Mender;
+class Repairer;
 class Store;
 struct Location;
 struct Name;
@@ -32,7 +32,7 @@ Task<Rope> answer_steps(Env& env, ShardReader reader, pb::ReadStepsRequest reque
 class Reads {
  public:
   // With no `shards`, every read goes to the store.
-  Reads(Env& env, Store& store, Mender& mender, BootId boot, ShardReader shards);
+  Reads(Env& env, Store& store, Repairer& repairer, BootId boot, ShardReader shards);
 
   void route(rpc::Router& router);
 
@@ -50,7 +50,7 @@ class Reads {
 
   Env& env_;
   Store& store_;
-  Mender& mender_;
+  Repairer& repairer_;
   BootId boot_;
   ShardReader shards_;
   Semaphore scans_{2};

@@ -7,16 +7,16 @@
 #include "node/pool/grants.h"
 #include "node/pool/layer_listing.h"
 #include "node/pool/leaving.h"
-#include "node/pool/mender.h"
+#include "node/pool/repairer.h"
 #include "node/pool/settler.h"
 #include "node/pool/versions.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
-#include "protocol/cluster/lookout.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/cluster/prober.h"
 #include "protocol/keys/methods.h"
-#include "protocol/pool/hopeless.h"
 #include "protocol/pool/space.h"
+#include "protocol/pool/unrecoverable.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
@@ -40,11 +40,11 @@ class Handlers {
         queue_limit_(options.pace.limit == 0 ? kMaxQueuedBytes
                                              : std::min(kMaxQueuedBytes, 2 * options.pace.limit)),
         peers_(network, directory),
-        mender_(store, peers_, meta, options.audit_rest),
+        repairer_(store, peers_, meta, options.audit_rest),
         versions_(meta),
-        reads_(env_, store, mender_, boot_, options.shards),
+        reads_(env_, store, repairer_, boot_, options.shards),
         reads_home_(options.reads, env_, reads_),
-        copies_(peers_, meta, store, mender_, router_) {
+        copies_(peers_, meta, store, repairer_, router_) {
     reads_.route(router_);
     route(pool::kWrite, &Handlers::write);
     route(pool::kWriteStraight, &Handlers::write);
@@ -60,7 +60,7 @@ class Handlers {
   }
 
   rpc::Router& router() { return router_; }
-  Mender& mender() { return mender_; }
+  Repairer& repairer() { return repairer_; }
   pool::Peers& peers() { return peers_; }
 
  private:
@@ -79,7 +79,7 @@ class Handlers {
   NewSegment admit(const pool::Transfer& transfer) {
     check_addressee(transfer.node);
     if (is_backlogged()) throw Error(Code::kBusy, "too many segments are waiting to be written");
-    if (transfer.purpose != pool::Purpose::kUpkeep) mender_.count_guest_request();
+    if (transfer.purpose != pool::Purpose::kUpkeep) repairer_.count_guest_request();
     return {.name = {transfer.address.group, transfer.address.segment},
             .group_version = transfer.group_version,
             .fill_limit = overfill_limit(store_.capacity_bytes(), transfer.purpose),
@@ -155,13 +155,13 @@ class Handlers {
 
   Task<pb::PoolDone> mend(pb::MendRequest request) {
     check_addressee(request.node());
-    mender_.suspect({request.group(), pool::id_of(request.segment())});
+    repairer_.suspect({request.group(), pool::id_of(request.segment())});
     co_return pb::PoolDone();
   }
 
   Task<pb::CatchUpReply> catch_up(pb::CatchUpRequest request) {
     check_addressee(request.node());
-    pb::CatchUpReply reply = co_await mender_.catch_up(std::move(request));
+    pb::CatchUpReply reply = co_await repairer_.catch_up(std::move(request));
     reply.set_boot(boot_);
     co_return reply;
   }
@@ -172,7 +172,7 @@ class Handlers {
   BootId boot_;
   uint64_t queue_limit_;
   pool::Peers peers_;
-  Mender mender_;
+  Repairer repairer_;
   Versions versions_;
   Reads reads_;
   Remote<Reads>::Home reads_home_;
@@ -249,19 +249,19 @@ pb::PoolReport Service::report() const {
     if (group.bytes > 0) (*report.mutable_group_bytes())[id] = group.bytes;
   }
   std::vector<pool::StoredSegment> incomplete;
-  std::vector<pool::StoredSegment> hopeless;
-  for (const auto& [name, flaw] : store.flaws()) {
-    if (!flaw.is_hopeless && store.blocks_in(name) > 0) {
-      (*report.mutable_flawed_bytes())[name.group] += store.describe(name).bytes();
+  std::vector<pool::StoredSegment> unrecoverable;
+  for (const auto& [name, bad_block] : store.bad_blocks()) {
+    if (!bad_block.is_unrecoverable && store.blocks_in(name) > 0) {
+      (*report.mutable_damaged_bytes())[name.group] += store.describe(name).bytes();
     }
-    if (flaw.is_hopeless && hopeless.size() < pool::kMostHopelessReported) {
-      hopeless.push_back(store.describe(name));
+    if (bad_block.is_unrecoverable && unrecoverable.size() < pool::kMostUnrecoverableReported) {
+      unrecoverable.push_back(store.describe(name));
     }
-    if (flaw.is_incomplete && incomplete.size() < kMostIncompleteReported) {
+    if (bad_block.is_incomplete && incomplete.size() < kMostIncompleteReported) {
       incomplete.push_back(store.describe(name));
     }
   }
-  report.set_hopeless(pool::encode_segments(hopeless));
+  report.set_unrecoverable(pool::encode_segments(unrecoverable));
   report.set_incomplete(pool::encode_segments(incomplete));
   return report;
 }
@@ -282,7 +282,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   Handlers handlers(state.network, directory, meta, *state.store, borrower, state.options,
                     state.boot);
   Settler settler(meta.env, *state.store, state.options.lender,
-                  std::bind_front(&Mender::suspect, &handlers.mender()));
+                  std::bind_front(&Repairer::suspect, &handlers.repairer()));
   const Remote<Settler>::Home settler_home(state.settler, meta.env, settler);
   state.serves = true;
   state.store->drive().watch();
@@ -298,9 +298,9 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
     *figures.mutable_pool() = report();
     figures.mutable_pool()->clear_group_bytes();
     figures.mutable_pool()->clear_incomplete();
-    figures.mutable_pool()->clear_hopeless();
-    figures.mutable_pool()->clear_flawed_bytes();
-    figures.mutable_pool()->set_repaired_bytes(handlers.mender().repaired_bytes());
+    figures.mutable_pool()->clear_unrecoverable();
+    figures.mutable_pool()->clear_damaged_bytes();
+    figures.mutable_pool()->set_repaired_bytes(handlers.repairer().repaired_bytes());
     return cluster::stamped(meta.env, std::move(figures));
   });
   const rpc::Server server(state.network, std::move(listener), handlers.router());
@@ -309,7 +309,7 @@ Task<> Service::serve(std::unique_ptr<Listener> listener, cluster::Directory& di
   background.spawn(settler.run());
   background.spawn(borrower.keep_sound_blocks());
   background.spawn(wipe_once_hosts_pack(*state.store, directory));
-  background.spawn(handlers.mender().scrub(state.options.scrub_period));
+  background.spawn(handlers.repairer().scrub(state.options.scrub_period));
   co_await drop_groups_left(*state.store, handlers.peers(), meta, state.boot,
                             state.options.await_unneeded);
 }

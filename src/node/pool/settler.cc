@@ -59,9 +59,9 @@ Duration Settler::least_age() const {
 
 // Such a segment is settled at once, even with bad blocks: the log must not wait for a partner.
 bool Settler::cannot_wait(const Name& name) const {
-  const auto flaw = store_.flaws().find(name);
+  const auto bad_block = store_.bad_blocks().find(name);
   return store_.unsettled().at(name).holds_whole_log() ||
-         (flaw != store_.flaws().end() && flaw->second.is_hopeless);
+         (bad_block != store_.bad_blocks().end() && bad_block->second.is_unrecoverable);
 }
 
 std::vector<Name> Settler::due() {
@@ -71,8 +71,8 @@ std::vector<Name> Settler::due() {
   std::vector<std::pair<Time, Name>> by_age;
   for (const auto& [name, segment] : store_.unsettled()) {
     const bool is_ripe = now - segment.since >= wait;
-    // One with a flaw is the mender's, but it may be whole, and a stop cannot wait to hear.
-    const bool is_due = is_ripe && (finishing_ || !store_.flaws().contains(name));
+    // One with a bad block is the repairer's, but it may be whole, and a stop cannot wait to hear.
+    const bool is_due = is_ripe && (finishing_ || !store_.bad_blocks().contains(name));
     if ((is_due || cannot_wait(name)) && !put_off_.contains(name)) {
       by_age.emplace_back(segment.since, name);
     }
@@ -116,7 +116,7 @@ Task<> Settler::finish() {
   co_await with_timeout(env_, kStalledAfter,
                         lender_.call(env_, [](logstore::Lender& log) { log.stop_lending(); }));
   const auto can_be_settled = [this](const auto& each) {
-    return !store_.flaws().contains(each.first) || !found_bad_.contains(each.first);
+    return !store_.bad_blocks().contains(each.first) || !found_bad_.contains(each.first);
   };
   Time progressed = env_.now();
   while (store_.unsettled_bytes() > 0 && store_.failure().empty() &&

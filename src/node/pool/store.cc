@@ -223,7 +223,8 @@ Task<> Store::update_superblock(bool raises_version) {
 Task<Slots> Store::write_data(const NewSegment& segment, const Runs& runs) {
   Slots slots;
   try {
-    if (segment.has_holes() || has_lost_sectors(segment.blocks)) co_await mark_flaw(segment.name);
+    if (segment.has_holes() || has_lost_sectors(segment.blocks))
+      co_await mark_bad_block(segment.name);
     const bool is_plain = segment.has_plain_data();
     const bool is_first = superblock_.version < kPackedVersion && is_packed(segment.form());
     if (is_plain) note_plain(segment.name, {static_cast<uint16_t>(segment.counted())});
@@ -299,7 +300,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     if (taker_ && !has_holes && !is_scattered(form) && !device_.log_is_busy()) {
       taker_(segment.name.address(), segment.blocks);
     }
-    const bool is_flawed = has_holes || has_lost_sectors(segment.blocks);
+    const bool is_damaged = has_holes || has_lost_sectors(segment.blocks);
     segment.blocks.clear();
     co_await barrier();
     Taken replaced = take_from_catalog(segment.name);
@@ -311,7 +312,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
       if (replaces) remove({std::move(replaced)});
       add_to_catalog(std::move(slots), reserved, std::exchange(segment.pins, {}));
       feed_.note_added(describe(segment.name), replaces);
-      if (!is_flawed) forget_flaw(segment.name);
+      if (!is_damaged) forget_bad_block(segment.name);
     }
     done.set();
   } catch (const Error& error) {
@@ -319,7 +320,7 @@ Task<> Store::run_put(NewSegment segment, Runs runs, Promise<> done) {
     done.fail(error);
   }
   if (!catalog_.contains(segment.name)) {
-    forget_flaw(segment.name);
+    forget_bad_block(segment.name);
     forget_plain(segment.name);
   }
   if (!segment.is_upkeep) queued_bytes_ -= blocks_of(runs) * kBlockBytes;
@@ -366,7 +367,7 @@ Task<> Store::erase_now(const std::vector<Name>& names) {
   for (const Name& name : names) {
     if (!catalog_.contains(name)) continue;
     segments.push_back(take_from_catalog(name));
-    forget_flaw(name);
+    forget_bad_block(name);
     forget_plain(name);
   }
   if (!segments.empty()) co_await remove(segments).get();

@@ -8,8 +8,8 @@
 // A scattered segment counts as the size that it will have once it is settled, so there is always
 // room for that. Its pins are let go only when its entries are durably free.
 //
-// A segment that cannot be read whole stays like any other, with a flaw, until it is replaced or
-// erased. Its blocks may yet come back, with the log or once errors pass.
+// A segment that cannot be read whole stays like any other, with a bad block, until it is replaced
+// or erased. Its blocks may yet come back, with the log or once errors pass.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -49,10 +49,10 @@ class Store {
   };
 
   // What is known of a segment that has a bad block.
-  struct Flaw {
+  struct BadBlock {
     std::optional<Slot> mark = {};  // the entry by which the next start knows
     bool is_incomplete = false;     // the log did not have all its blocks at the start
-    bool is_hopeless = false;       // every copy has been read, and some block is wrong in all
+    bool is_unrecoverable = false;  // every copy has been read, and some block is wrong in all
   };
 
   // Throws as open_or_format does.
@@ -110,17 +110,18 @@ class Store {
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
 
-  const std::map<Name, Flaw>& flaws() const { return flaws_; }
-  // Gives a flaw to the segments with one of these pins, which the log lacks. Returns how many.
+  const std::map<Name, BadBlock>& bad_blocks() const { return bad_blocks_; }
+  // Gives a bad block to the segments with one of these pins, which the log lacks. Returns how
+  // many.
   size_t note_incomplete(const Pins& missing);
   bool is_incomplete(const Name& name) const;
   // Whether the next start would not find a scattered segment's pins, though its blocks may be
   // sound.
   Task<bool> has_bad_table(Name name);
   // Returns once it is durable, if the pool takes writes.
-  Task<> note_flaw(Name name);
-  void set_hopeless(const Name& name, bool is_hopeless);
-  void forget_flaw(const Name& name);
+  Task<> note_bad_block(Name name);
+  void set_unrecoverable(const Name& name, bool is_unrecoverable);
+  void forget_bad_block(const Name& name);
 
   // A pool in a sparse file keeps the room that its log's records need, and the next ones'.
   void allocate_for_log(uint64_t debt_bytes, uint64_t log_bytes);
@@ -196,7 +197,7 @@ class Store {
   bool adopt_mark(Slot slot);
   bool adopt_extent(Slot slot);
   Task<uint64_t> audit_pages(uint64_t& first);
-  Task<> mark_flaw(Name name);
+  Task<> mark_bad_block(Name name);
   Task<> load_pins(Name name);
   Task<bool> mend_in_place(NewSegment segment);
   Task<bool> write_over_bad_blocks(NewSegment segment);
@@ -259,7 +260,7 @@ class Store {
 
   std::map<Name, Unsettled> unsettled_;
   uint64_t reserved_blocks_ = 0;  // for them, and for those that are being written
-  std::map<Name, Flaw> flaws_;
+  std::map<Name, BadBlock> bad_blocks_;
   Pins spare_pins_;
   Condition pins_spared_;
 

@@ -48,7 +48,7 @@ Task<> Store::rule_out_pages() {
     const Name name = plain_.begin()->first;
     const Time began = env_.now();
     const std::optional<pool::SealedBlocks> first = co_await read(name.address(), 1);
-    if (first && !is_complete(*first)) co_await note_flaw(name);
+    if (first && !is_complete(*first)) co_await note_bad_block(name);
     if (!first || !is_complete(*first) || !plain_.contains(name)) co_return;
     plain_[name].may_be_pages = false;
     if (first->front().seal.tag() >= pool::kPageTag) forget_plain(name);

@@ -145,7 +145,7 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
   pb::Intent intent = own_identity();
   intent.set_id(env.random() | 1);
   intent.set_can_wait(can_wait && method != kAttach.id);
-  if (changes) intent.set_asker(intent.id());
+  if (changes) intent.set_requester(intent.id());
   Attempts attempts(network_, patience_);
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
@@ -273,7 +273,7 @@ Task<Client::Contact> Client::find_manager(bool want_revision, const pb::Intent&
   }
   if (poll.alive.empty()) {
     std::ranges::sort(poll.failures);
-    // One stray among managers that are down must not end the wait for those.
+    // One orphan among managers that are down must not end the wait for those.
     const Code code = 2 * poll.refusals > managers_.size() ? Code::kDenied : Code::kUnavailable;
     throw Error(code, "no manager can serve ({}); check that a manager and etcd are running",
                 fmt::join(poll.failures, "; "));
@@ -286,8 +286,8 @@ Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope 
                                      pb::Intent intent) {
   pb::HelloRequest ping;
   // A check has no intent, and its run tells the manager that it is still wanted.
-  ping.set_asker(method == kCheck.id ? rpc::decode<pb::CheckRequest>(flatten(request)).run()
-                                     : intent.asker());
+  ping.set_requester(method == kCheck.id ? rpc::decode<pb::CheckRequest>(flatten(request)).run()
+                                         : intent.requester());
   ping.set_clock_ns(intent.clock_ns());
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());

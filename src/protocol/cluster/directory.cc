@@ -12,9 +12,9 @@ const pb::GroupView* Directory::group(GroupId id) const {
   return found == groups_.end() ? nullptr : found->second;
 }
 
-const pb::Sighting* Directory::sighting(NodeId id) const {
-  const auto found = sightings_.find(id);
-  return found == sightings_.end() ? nullptr : &found->second;
+const pb::ProbeResult* Directory::probe_result(NodeId id) const {
+  const auto found = probe_results_.find(id);
+  return found == probe_results_.end() ? nullptr : &found->second;
 }
 
 bool Directory::is_ahead_of(const pb::ClusterView& view) const {
@@ -58,7 +58,7 @@ void Directory::update(pb::ClusterView view, bool informed, Groups groups) {
 }
 
 Directory::News Directory::news_since(Editions& known) {
-  News news{.confirmed_at = confirmed_at_, .sightings = sightings_};
+  News news{.confirmed_at = confirmed_at_, .probe_results = probe_results_};
   if (known.groups != groups_edition_) {
     news.view = view_;
     news.groups = Groups::kAll;
@@ -75,7 +75,7 @@ Directory::News Directory::news_since(Editions& known) {
 void Directory::follow(News news) {
   if (news.view) update(std::move(*news.view), /*informed=*/true, news.groups);
   confirmed_at_ = news.confirmed_at;
-  sightings_ = std::move(news.sightings);
+  probe_results_ = std::move(news.probe_results);
 }
 
 }  // namespace millpond::cluster

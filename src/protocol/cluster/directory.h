@@ -36,11 +36,11 @@ class Directory {
   Time confirmed_at() const { return confirmed_at_; }
   void confirm(Time asked) { confirmed_at_ = asked; }
 
-  // What this thread's Lookout finds of the nodes that it watches. Null for any other.
-  const pb::Sighting* sighting(NodeId id) const;
-  const std::map<NodeId, pb::Sighting>& sightings() const { return sightings_; }
-  void set_sightings(std::map<NodeId, pb::Sighting> all) { sightings_ = std::move(all); }
-  // Guests' requests have had to go round the node, so the Lookout is to look closer.
+  // What this thread's Prober finds of the nodes that it watches. Null for any other.
+  const pb::ProbeResult* probe_result(NodeId id) const;
+  const std::map<NodeId, pb::ProbeResult>& probe_results() const { return probe_results_; }
+  void set_probe_results(std::map<NodeId, pb::ProbeResult> all) { probe_results_ = std::move(all); }
+  // Guests' requests have had to go round the node, so the Prober is to look closer.
   void suspect(NodeId id) { suspects_.insert(id); }
   absl::flat_hash_set<NodeId> take_suspects() { return std::exchange(suspects_, {}); }
 
@@ -53,7 +53,7 @@ class Directory {
     std::optional<pb::ClusterView> view;
     Groups groups = Groups::kChanged;
     Time confirmed_at;
-    std::map<NodeId, pb::Sighting> sightings;
+    std::map<NodeId, pb::ProbeResult> probe_results;
   };
   // Brings `known` up to date.
   News news_since(Editions& known);
@@ -63,7 +63,7 @@ class Directory {
   pb::ClusterView view_;
   absl::flat_hash_map<NodeId, const pb::NodeView*> nodes_;
   absl::flat_hash_map<GroupId, pb::GroupView*> groups_;
-  std::map<NodeId, pb::Sighting> sightings_;
+  std::map<NodeId, pb::ProbeResult> probe_results_;
   absl::flat_hash_set<NodeId> suspects_;
   uint64_t edition_ = 0;
   uint64_t groups_edition_ = 0;

@@ -37,8 +37,9 @@ uint64_t gist_of(const pb::Heartbeat& heartbeat, uint32_t copies) {
   if (copies == 0) return heartbeat.has_host() ? 1 : 0;
   if (host.logs() < copies) return 0;
   uint64_t gist = mix(host.disks(), host.logs());
-  for (const pb::Sighting& sighting : host.sightings()) {
-    if (sighting.ailment() != pb::SOUND) gist = mix(gist, sighting.node() + sighting.ailment());
+  for (const pb::ProbeResult& probe_result : host.probe_results()) {
+    if (probe_result.impairment() != pb::SOUND)
+      gist = mix(gist, probe_result.node() + probe_result.impairment());
   }
   for (const NodeId node : host.own_logs()) gist = mix(gist, node);
   return gist | 1;
@@ -212,7 +213,7 @@ void Managers::note_refusal(Manager& manager, const Result<pb::PulseReply>& repl
   manager.refusal = refuses ? reply.error().what() : "";
 }
 
-// Otherwise it is the manager that is a stray, and it counts as one that is down.
+// Otherwise it is the manager that is an orphan, and it counts as one that is down.
 bool Managers::has_wrong_key() const {
   return !accepted_ && cut_off_ &&
          2 * std::ranges::count_if(managers_, &Manager::refuses) > std::ssize(managers_);

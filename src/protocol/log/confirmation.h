@@ -18,7 +18,7 @@ inline constexpr rpc::Notice<rpc::Raw> kConfirmed{0x0341};
 struct Confirmation {
   // All but `boot` is the host's own, so that it keeps nothing for an answer that may never come.
   struct Head {
-    uint64_t asker = 0;  // random, for each of a host's loops
+    uint64_t requester = 0;  // random, for each of a host's loops
     uint64_t renewal = 0;
     int64_t asked_at_ns = 0;
     NodeId node = 0;

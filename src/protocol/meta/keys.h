@@ -25,7 +25,7 @@ struct Prefix {
 };
 
 inline Key<pb::Cluster> cluster_key() { return {"cluster"}; }
-inline Key<pb::Deal> deal_key() { return {"deal"}; }
+inline Key<pb::Assignment> assignment_key() { return {"deal"}; }
 inline Key<pb::Era> era_key(uint32_t calendar) {
   return {calendar == 0 ? "era" : fmt::format("era/{:02x}", calendar)};
 }

@@ -1,6 +1,6 @@
 // A stored value: a format version, the id of the commit that wrote it, and a protobuf message.
 // In the store it also has a checksum, which managers add and take off: see
-// manager/membership/checksums.h.
+// manager/store/checksums.h.
 #pragma once
 
 #include <google/protobuf/message_lite.h>

@@ -9,7 +9,7 @@
 
 namespace millpond::meta {
 
-// `Disk.withdrawals` as the asker read it. Empty for an order that cannot be withdrawn.
+// `Disk.withdrawals` as the requester read it. Empty for an order that cannot be withdrawn.
 using Withdrawals = std::optional<uint32_t>;
 
 // Voids all requests for the disk so far. Returns false if it has been let go already.

@@ -3,7 +3,7 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 
 namespace millpond::pool {
 

@@ -18,7 +18,7 @@ constexpr size_t kLeastHandlerCost = 64 * kKiB;
 
 // Above the first, calls wait. Notices cannot, so above the second the peer is given up.
 constexpr size_t kBacklogBytes = 32 * kMiB;
-constexpr size_t kHopelessBacklogBytes = 512 * kMiB;
+constexpr size_t kUnrecoverableBacklogBytes = 512 * kMiB;
 
 // A ping tells a slow handler from a peer that has gone, which TCP would take minutes to do.
 constexpr Duration kPingAfter = 1s;
@@ -199,7 +199,7 @@ void Channel::check_silence(Time now) {
 }
 
 void Channel::notify_bytes(uint16_t notice, ByteSpan head, Rope rest) {
-  if (backlog() > kHopelessBacklogBytes) close();
+  if (backlog() > kUnrecoverableBacklogBytes) close();
   send(Kind::kNotice, notice, 0, std::move(rest), head);
 }
 

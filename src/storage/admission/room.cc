@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/log/record.h"
 #include "protocol/pool/image_groups.h"
 #include "storage/admission/cost.h"

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::admission {

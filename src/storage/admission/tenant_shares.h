@@ -3,8 +3,8 @@
 //
 // A grant is the same for every disk, so by itself it gives most to the tenant with most busy
 // disks. That tenant goes on with the plain share. Each other gets a *boost*: a factor for its busy
-// disks' share, such that together they may write as much. The governor then lowers the share until
-// all fits, so what a tenant leaves unused goes to the others.
+// disks' share, such that together they may write as much. The rate controller then lowers the
+// share until all fits, so what a tenant leaves unused goes to the others.
 #pragma once
 
 #include <map>

@@ -10,19 +10,20 @@ bool needs_weighing(const pool::StoredSegment& segment, uint32_t live) {
 }  // namespace
 
 uint64_t Account::restock(LayerId layer, std::span<const pool::StoredSegment> segments, Time now) {
-  absl::btree_map<pool::StoredSegment, Origin> stock;
+  absl::btree_map<pool::StoredSegment, Origin> segment_inventory;
   uint64_t fresh = 0;
   for (const pool::StoredSegment& segment : segments) {
-    const auto known = stock_.find(segment);
-    if (known == stock_.end()) {
+    const auto known = segment_inventory_.find(segment);
+    if (known == segment_inventory_.end()) {
       if (segment.id.layer == layer) fresh += size_of(segment, segment.blocks);
       // The last scan may have named it before any node did.
       if (needs_weighing(segment, live_in(segment))) next_weighing_ = now;
     }
-    stock.emplace_hint(stock.end(), segment,
-                       known == stock_.end() ? Origin{.time = now} : known->second);
+    segment_inventory.emplace_hint(
+        segment_inventory.end(), segment,
+        known == segment_inventory_.end() ? Origin{.time = now} : known->second);
   }
-  stock_ = std::move(stock);
+  segment_inventory_ = std::move(segment_inventory);
   return fresh;
 }
 
@@ -41,7 +42,7 @@ uint32_t Account::weight_of(const pool::StoredSegment& segment) const {
 std::optional<uint64_t> Account::drift(const Census::Layer& layer, Time now) const {
   if (scan_ && scan_->revision == layer.revision && !wants_weighing(now)) return std::nullopt;
   uint64_t believed = 0;
-  for (const auto& [segment, origin] : stock_) {
+  for (const auto& [segment, origin] : segment_inventory_) {
     if (is_final(layer.record, segment.id)) believed += live_in(segment);
   }
   const uint64_t counted = layer.record.data_blocks() + page_blocks();
@@ -62,7 +63,7 @@ uint64_t Account::overcount(const pb::Layer& layer) const {
 // A segment's live slots only get fewer, so the same number are the same ones.
 std::vector<pool::SegmentId> Account::pass_on_sizes(Tally& tally) const {
   std::vector<pool::SegmentId> unweighed;
-  for (const auto& [segment, origin] : stock_) {
+  for (const auto& [segment, origin] : segment_inventory_) {
     const auto named = tally.segments.find(segment.id);
     if (named == tally.segments.end() || !needs_weighing(segment, named->second.blocks)) continue;
     Tally::Use& use = named->second;
@@ -85,13 +86,13 @@ void Account::record_scan(const Census::Layer& layer, Tally tally, Time now) {
 
 std::vector<pool::StoredSegment> Account::take_dead() {
   std::vector<pool::StoredSegment> dead;
-  for (const auto& [segment, origin] : stock_) {
+  for (const auto& [segment, origin] : segment_inventory_) {
     if (scan_ && is_final(scan_->record, segment.id) &&
         !scan_->tally.segments.contains(segment.id)) {
       dead.push_back(segment);
     }
   }
-  for (const pool::StoredSegment& segment : dead) stock_.erase(segment);
+  for (const pool::StoredSegment& segment : dead) segment_inventory_.erase(segment);
   return dead;
 }
 
@@ -106,7 +107,7 @@ std::vector<LayerId> Account::spent_layers(const Census::Layer& layer) const {
 }
 
 bool Account::has_pending(const Census::Layer& layer, Time time) const {
-  return std::ranges::any_of(stock_, [&](const auto& entry) {
+  return std::ranges::any_of(segment_inventory_, [&](const auto& entry) {
     // No order can finalize a segment of a later term, which only a restored record could face.
     return entry.second.time < time && entry.first.id.term == layer.record.term() &&
            !is_final(layer.record, entry.first.id);
@@ -115,13 +116,13 @@ bool Account::has_pending(const Census::Layer& layer, Time time) const {
 
 bool Account::has_many_small() const {
   const auto is_small = [this](const auto& entry) { return live_in(entry.first) < kSmallBlocks; };
-  return std::ssize(stock_) >= kMergeCountWhenBusy &&
-         std::ranges::count_if(stock_, is_small) >= kMergeCountWhenBusy;
+  return std::ssize(segment_inventory_) >= kMergeCountWhenBusy &&
+         std::ranges::count_if(segment_inventory_, is_small) >= kMergeCountWhenBusy;
 }
 
 Sample Account::believed_live() const {
   Sample sample;
-  for (const auto& [segment, origin] : stock_) {
+  for (const auto& [segment, origin] : segment_inventory_) {
     const Candidate each{
         .segment = segment, .live = live_in(segment), .weight = weight_of(segment)};
     sample = {sample.slots + each.live, sample.size + each.live_size()};
@@ -136,12 +137,12 @@ bool Account::is_unconverted(const pool::StoredSegment& segment) const {
 }
 
 bool Account::has_unconverted() const {
-  return std::ranges::any_of(stock_,
+  return std::ranges::any_of(segment_inventory_,
                              [this](const auto& entry) { return is_unconverted(entry.first); });
 }
 
 bool Account::wants_search(const Census::Layer& layer, Time now) const {
-  return now >= next_search_ && std::ranges::any_of(stock_, [&](const auto& entry) {
+  return now >= next_search_ && std::ranges::any_of(segment_inventory_, [&](const auto& entry) {
            const pool::StoredSegment& segment = entry.first;
            return segment.has_plain_blocks() && is_final(layer.record, segment.id) &&
                   !(scan_ && is_final(scan_->record, segment.id));
@@ -150,7 +151,7 @@ bool Account::wants_search(const Census::Layer& layer, Time now) const {
 
 Holding Account::holding(const Census::Layer& layer, Time now) const {
   Holding holding{.layer = layer.record.id()};
-  for (const auto& [segment, origin] : stock_) {
+  for (const auto& [segment, origin] : segment_inventory_) {
     if (is_final(layer.record, segment.id) && now >= origin.spared_until) {
       holding.segments.push_back(
           {segment, live_in(segment), now - origin.time, origin.survivors, weight_of(segment)});
@@ -162,12 +163,14 @@ Holding Account::holding(const Census::Layer& layer, Time now) const {
 void Account::record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned,
                               Time now) {
   cleaned_at = now;
-  for (const Candidate& victim : victims) stock_[victim.segment].spared_until = now + 10min;
+  for (const Candidate& victim : victims)
+    segment_inventory_[victim.segment].spared_until = now + 10min;
   for (const pb::Segment& segment : cleaned.out_of_reach())
-    stock_[from_message(segment)].spared_until = now + 5s;
-  for (const pb::Segment& segment : cleaned.emptied()) stock_.erase(from_message(segment));
+    segment_inventory_[from_message(segment)].spared_until = now + 5s;
+  for (const pb::Segment& segment : cleaned.emptied())
+    segment_inventory_.erase(from_message(segment));
   for (const pb::Segment& segment : cleaned.survivors())
-    stock_[from_message(segment)] = {.time = now, .survivors = true};
+    segment_inventory_[from_message(segment)] = {.time = now, .survivors = true};
 }
 
 }  // namespace millpond::cleaner

@@ -42,7 +42,7 @@ class Account {
 
   // The final segments that can be moved. One that has not been scanned counts as all live.
   Holding holding(const Census::Layer& layer, Time now) const;
-  size_t size() const { return stock_.size(); }
+  size_t size() const { return segment_inventory_.size(); }
   uint64_t page_blocks() const { return scan_ ? scan_->tally.page_blocks : 0; }
 
   void record_cleaning(std::span<const Candidate> victims, const pb::Cleaned& cleaned, Time now);
@@ -68,7 +68,7 @@ class Account {
   uint32_t weight_of(const pool::StoredSegment& segment) const;
   uint64_t overcount(const pb::Layer& layer) const;
 
-  absl::btree_map<pool::StoredSegment, Origin> stock_;
+  absl::btree_map<pool::StoredSegment, Origin> segment_inventory_;
   std::optional<Scan> scan_;
   Time first_scanned_ = kNever;
   Time unweighed_since_ = kNever;

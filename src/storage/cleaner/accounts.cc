@@ -23,24 +23,24 @@ constexpr Duration kRestAfterDamage = 1min;
 
 uint64_t all_but(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
 
-Accounts::Totals share_with(const Stock::Totals& totals, uint64_t live) {
+Accounts::Totals share_with(const SegmentInventory::Totals& totals, uint64_t live) {
   return {.live = live, .garbage = all_but(totals.footprint, live)};
 }
 
-using Shelves = absl::InlinedVector<const Stock::Shelf*, 1>;
+using Shelves = absl::InlinedVector<const SegmentInventory::Shelf*, 1>;
 
-Shelves shelves_of(const Stock& stock, const pb::Layer& layer) {
+Shelves shelves_of(const SegmentInventory& segment_inventory, const pb::Layer& layer) {
   Shelves shelves;
   for (const LayerId id : names_of(layer)) {
-    const auto shelf = stock.shelves().find(id);
-    if (shelf != stock.shelves().end()) shelves.push_back(&shelf->second);
+    const auto shelf = segment_inventory.shelves().find(id);
+    if (shelf != segment_inventory.shelves().end()) shelves.push_back(&shelf->second);
   }
   return shelves;
 }
 
 std::vector<pool::StoredSegment> segments_on(const Shelves& shelves) {
   std::vector<pool::StoredSegment> segments;
-  for (const Stock::Shelf* shelf : shelves) {
+  for (const SegmentInventory::Shelf* shelf : shelves) {
     segments.insert(segments.end(), shelf->segments.begin(), shelf->segments.end());
   }
   return segments;
@@ -48,7 +48,7 @@ std::vector<pool::StoredSegment> segments_on(const Shelves& shelves) {
 
 }  // namespace
 
-Task<uint64_t> Accounts::restock(const Stock& stock, const Census& census) {
+Task<uint64_t> Accounts::restock(const SegmentInventory& segment_inventory, const Census& census) {
   notice_new_split(census);
   note(images_.follow(census));
   LayerSet due = touched_;
@@ -60,9 +60,10 @@ Task<uint64_t> Accounts::restock(const Stock& stock, const Census& census) {
     }
   }
   uint64_t fresh = 0;
-  for (const auto& [id, blocks] : stock.closed_inflow()) fresh += is_mine_(id) ? blocks : 0;
+  for (const auto& [id, blocks] : segment_inventory.closed_inflow())
+    fresh += is_mine_(id) ? blocks : 0;
   for (const LayerId id : due) {
-    fresh += review(stock, census, id);
+    fresh += review(segment_inventory, census, id);
     const auto account = accounts_.find(id);
     const size_t segments = account == accounts_.end() ? 0 : account->second.size();
     if (tools_.pages.tired(8 + 4 * segments)) co_await tools_.pages.rest();
@@ -70,15 +71,16 @@ Task<uint64_t> Accounts::restock(const Stock& stock, const Census& census) {
   co_return fresh;
 }
 
-std::vector<pool::StoredSegment> Accounts::orphans(const Stock& stock, const Census& census) {
+std::vector<pool::StoredSegment> Accounts::orphans(const SegmentInventory& segment_inventory,
+                                                   const Census& census) {
   std::erase_if(orphaned_, [&](LayerId id) {
-    return census.heir_of(id) != nullptr || !stock.shelves().contains(id);
+    return census.heir_of(id) != nullptr || !segment_inventory.shelves().contains(id);
   });
   std::vector<pool::StoredSegment> orphans;
   closed_orphans_.clear();
   for (const LayerId id : orphaned_) {
     if (!is_mine_(id)) continue;
-    const Stock::Shelf& shelf = stock.shelves().at(id);
+    const SegmentInventory::Shelf& shelf = segment_inventory.shelves().at(id);
     if (!shelf.is_open) closed_orphans_.insert(id);
     std::ranges::copy(shelf.segments, back_inserter(orphans));
   }
@@ -94,14 +96,15 @@ void Accounts::notice_new_split(const Census& census) {
 }
 
 // Works out again all that is kept about one layer. Returns the blocks in segments that are new.
-uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) {
+uint64_t Accounts::review(const SegmentInventory& segment_inventory, const Census& census,
+                          LayerId id) {
   drifts_.erase(id);
   pressing_.erase(id);
   unconverted_.erase(id);
   const Census::Layer* layer = census.find(id);
   const bool in_use = layer != nullptr && layer->in_use;
   const bool mine = in_use && is_mine_(id);
-  const bool is_open = in_use && stock.is_open(layer->record);
+  const bool is_open = in_use && segment_inventory.is_open(layer->record);
   const bool was_closed = closed_.erase(id) != 0;
   if (!mine || !is_open) {
     accounts_.erase(id);
@@ -117,17 +120,17 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
     return 0;
   }
 
-  const Stock::Totals totals = stock.totals_of(layer->record);
+  const SegmentInventory::Totals totals = segment_inventory.totals_of(layer->record);
   uint64_t fresh = 0;
   if (is_open) {
-    images_.count(layer->record, shelves_of(stock, layer->record), mine);
+    images_.count(layer->record, shelves_of(segment_inventory, layer->record), mine);
   } else if (images_.is_of_image(id)) {
     images_.forget(id);
   }
   if (mine && is_open) {
     // What was there while it was closed is no news, and is at least as old as its last change.
     const uint64_t added =
-        restock(stock, *layer, was_closed ? totals.changed_at : tools_.meta.env.now());
+        restock(segment_inventory, *layer, was_closed ? totals.changed_at : tools_.meta.env.now());
     fresh = was_closed ? 0 : added;
   } else if (mine) {
     closed_.insert(id);
@@ -137,7 +140,8 @@ uint64_t Accounts::review(const Stock& stock, const Census& census, LayerId id) 
   return fresh;
 }
 
-Accounts::Totals Accounts::own_share(const pb::Layer& layer, const Stock::Totals& totals) {
+Accounts::Totals Accounts::own_share(const pb::Layer& layer,
+                                     const SegmentInventory::Totals& totals) {
   const LayerId id = layer.id();
   Memory& memory = memories_[id];
   const uint64_t counted = layer.data_blocks() + memory.page_blocks;
@@ -162,11 +166,12 @@ Accounts::Totals Accounts::own_share(const pb::Layer& layer, const Stock::Totals
   return share;
 }
 
-uint64_t Accounts::restock(const Stock& stock, const Census::Layer& layer, Time seen) {
+uint64_t Accounts::restock(const SegmentInventory& segment_inventory, const Census::Layer& layer,
+                           Time seen) {
   const LayerId id = layer.record.id();
-  const Shelves shelves = shelves_of(stock, layer.record);
+  const Shelves shelves = shelves_of(segment_inventory, layer.record);
   uint64_t editions = 1;
-  for (const Stock::Shelf* shelf : shelves) editions = mix(editions, shelf->edition);
+  for (const SegmentInventory::Shelf* shelf : shelves) editions = mix(editions, shelf->edition);
   if (!accounts_.contains(id)) accounts_[id].opened_at = tools_.meta.env.now();
   Account& account = accounts_.at(id);
   uint64_t fresh = 0;
@@ -270,7 +275,7 @@ Task<> Accounts::scan(const Census::Layer& layer, Time deadline) {
 
 Task<Tally> Accounts::read_and_weigh(const Census::Layer& layer) {
   Tally tally = co_await tools_.pool.reach().unless_stuck(take_tally(tools_.pages, layer.record));
-  co_await scales_.weigh(tally, accounts_.at(layer.record.id()).pass_on_sizes(tally));
+  co_await live_bytes_query_.weigh(tally, accounts_.at(layer.record.id()).pass_on_sizes(tally));
   co_return tally;
 }
 

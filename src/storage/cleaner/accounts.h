@@ -5,8 +5,8 @@
 #include "storage/cleaner/account.h"
 #include "storage/cleaner/change_notifier.h"
 #include "storage/cleaner/image_layout.h"
-#include "storage/cleaner/scales.h"
-#include "storage/cleaner/stock.h"
+#include "storage/cleaner/live_bytes_query.h"
+#include "storage/cleaner/segment_inventory.h"
 
 namespace millpond::cleaner {
 
@@ -24,15 +24,21 @@ class Accounts {
     uint64_t doubt = 0;  // how much of `own_live` a scan may prove to be garbage
   };
 
-  Accounts(Tools tools, Scales& scales, std::function<bool(LayerId)> is_mine, ImageLayout& images)
-      : tools_(tools), scales_(scales), is_mine_(std::move(is_mine)), images_(images) {}
+  Accounts(Tools tools, LiveBytesQuery& live_bytes_query, std::function<bool(LayerId)> is_mine,
+           ImageLayout& images)
+      : tools_(tools),
+        live_bytes_query_(live_bytes_query),
+        is_mine_(std::move(is_mine)),
+        images_(images) {}
 
-  // To be told of every change to the census and the stock. Only those layers are looked at again.
+  // To be told of every change to the census and the segment inventory. Only those layers are
+  // looked at again.
   void note(const LayerSet& touched) { touched_.insert(touched.begin(), touched.end()); }
   // Returns the blocks in segments that are new.
-  Task<uint64_t> restock(const Stock& stock, const Census& census);
+  Task<uint64_t> restock(const SegmentInventory& segment_inventory, const Census& census);
   // The segments whose layer is gone.
-  std::vector<pool::StoredSegment> orphans(const Stock& stock, const Census& census);
+  std::vector<pool::StoredSegment> orphans(const SegmentInventory& segment_inventory,
+                                           const Census& census);
   // Reads the maps of the layers in which enough has died, or that may have data to convert.
   // Starts none after `slice`, and returns whether it left any.
   Task<bool> scan(const Census& census, Space space, bool converts, Duration slice);
@@ -77,15 +83,16 @@ class Accounts {
   };
 
   void notice_new_split(const Census& census);
-  uint64_t review(const Stock& stock, const Census& census, LayerId id);
-  uint64_t restock(const Stock& stock, const Census::Layer& layer, Time seen);
-  Totals own_share(const pb::Layer& layer, const Stock::Totals& totals);
+  uint64_t review(const SegmentInventory& segment_inventory, const Census& census, LayerId id);
+  uint64_t restock(const SegmentInventory& segment_inventory, const Census::Layer& layer,
+                   Time seen);
+  Totals own_share(const pb::Layer& layer, const SegmentInventory::Totals& totals);
   void set_share(LayerId id, Totals share);
   Task<> scan(const Census::Layer& layer, Time deadline);
   Task<Tally> read_and_weigh(const Census::Layer& layer);
 
   Tools tools_;
-  Scales& scales_;
+  LiveBytesQuery& live_bytes_query_;
   std::function<bool(LayerId)> is_mine_;
   ImageLayout& images_;
 

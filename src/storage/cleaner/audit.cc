@@ -290,8 +290,13 @@ void keep_worst(Harm& known, const Harm& harm) {
 
 class Audit {
  public:
-  Audit(Tools tools, Stock& stock, const Suspects& suspects, Scope scope, MapReport& report)
-      : tools_(tools), stock_(stock), suspects_(suspects), scope_(scope), report_(report) {}
+  Audit(Tools tools, SegmentInventory& segment_inventory, const Suspects& suspects, Scope scope,
+        MapReport& report)
+      : tools_(tools),
+        segment_inventory_(segment_inventory),
+        suspects_(suspects),
+        scope_(scope),
+        report_(report) {}
 
   Task<> run() {
     co_await taker_.update();
@@ -332,12 +337,12 @@ class Audit {
   LayerSet take_some() {
     LayerSet layers;
     for (uint64_t segments = 0; !left_.empty() && layers.size() < kMostLayersExamined &&
-                                segments < stock_.segments_at_once();) {
+                                segments < segment_inventory_.segments_at_once();) {
       const Census::Layer* heir = census().heir_of(left_.extract(left_.begin()).value());
       if (heir == nullptr || !heir->in_use) continue;
       for (const LayerId name : names_of(heir->record)) left_.erase(name);
       layers.insert(heir->record.id());
-      segments += std::max(stock_.totals_of(heir->record).count,
+      segments += std::max(segment_inventory_.totals_of(heir->record).count,
                            heir->record.data_blocks() / pool::kMaxSegmentBlocks);
     }
     return layers;
@@ -351,7 +356,7 @@ class Audit {
       for (const LayerId id : layers) {
         for (const LayerId name : names_of(census().find(id)->record)) names.insert(name);
       }
-      pool::Peers& peers = stock_.peers();
+      pool::Peers& peers = segment_inventory_.peers();
       inventory = co_await take_inventory(peers, nodes_up(peers.directory()), ranges_of(names));
     }
     // With a cache of its own, every page comes from the pool.
@@ -409,7 +414,7 @@ class Audit {
   }
 
   Tools tools_;
-  Stock& stock_;
+  SegmentInventory& segment_inventory_;
   const Suspects& suspects_;
   const Scope scope_;
   MapReport& report_;
@@ -421,9 +426,9 @@ class Audit {
 
 }  // namespace
 
-Task<> audit_maps(Tools tools, Stock& stock, const Suspects& suspects, Scope scope,
-                  MapReport& report) {
-  Audit audit(tools, stock, suspects, scope, report);
+Task<> audit_maps(Tools tools, SegmentInventory& segment_inventory, const Suspects& suspects,
+                  Scope scope, MapReport& report) {
+  Audit audit(tools, segment_inventory, suspects, scope, report);
   co_await audit.run();
 }
 

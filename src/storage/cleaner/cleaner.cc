@@ -71,8 +71,8 @@ struct Cleaner::State {
         pool(network, cluster, meta, 0),
         pages(env, pool, options.page_cache_bytes, pool::Purpose::kUpkeep),
         tools{pool, pages, meta},
-        stock(network, cluster, tools, options.open_segments),
-        scales(network, cluster),
+        segment_inventory(network, cluster, tools, options.open_segments),
+        live_bytes_query(network, cluster),
         taker(meta),
         images(env, cluster, options.images),
         executor(tools, network, writer,
@@ -80,8 +80,8 @@ struct Cleaner::State {
         flattener(meta, cluster, executor, options.is_mine),
         reshaper(tools, executor, options.is_mine),
         rekeyer(env, executor, options.is_mine),
-        accounts(tools, scales, options.is_mine, images),
-        rotation(env, stock, accounts, images, options.open_segments),
+        accounts(tools, live_bytes_query, options.is_mine, images),
+        rotation(env, segment_inventory, accounts, images, options.open_segments),
         relocator(tools, accounts, images, options.cold_after),
         collector(tools, executor, cluster, accounts, relocator) {
     executor.change_notifier().is_dead = options.is_silent;
@@ -100,12 +100,12 @@ struct Cleaner::State {
     // Only a listing finds a copy that the last deletions missed.
     if (env.now() > last_change + kUntilQuiet.after(survey) &&
         env.now() < last_round + kBetweenSweeps.after(survey) &&
-        !stock.would_list_first_since(last_change)) {
+        !segment_inventory.would_list_first_since(last_change)) {
       co_return false;
     }
 
     last_round = env.now();
-    co_await stock.refresh();
+    co_await segment_inventory.refresh();
     const Time stocked = env.now();
     const bool read_all = co_await taker.update();
     const Duration took = (read_all ? env.now() : stocked) - last_round + collector.ranking_time();
@@ -117,8 +117,8 @@ struct Cleaner::State {
     rekeyer.note(census, touched);
     first_key_disks = census.first_key_disks.size();
     relocator.note(census, touched);
-    stock.note_records(read_all ? LayerSet() : touched);
-    touched.merge(stock.take_touched());
+    segment_inventory.note_records(read_all ? LayerSet() : touched);
+    touched.merge(segment_inventory.take_touched());
     accounts.note(touched);
     if (std::exchange(revision, census.revision) != census.revision) flattener.wake();
     broken_link = census.broken_link;
@@ -126,7 +126,7 @@ struct Cleaner::State {
     co_await executor.change_notifier().begin_round(census, is_mine);
 
     // Reshaping changes records, after which this census would plan work that cannot be done.
-    bool collected = co_await collector.collect(stock, census, kSlice.after(survey));
+    bool collected = co_await collector.collect(segment_inventory, census, kSlice.after(survey));
     collected |= rotation.turn(census, relocator.has_work());
     const bool reshaped = co_await reshaper.reshape(census, env.now() + kSlice.after(survey));
     const bool rekeyed =
@@ -159,8 +159,8 @@ struct Cleaner::State {
   pool::Client pool;
   map::PageCache pages;
   Tools tools;
-  Stock stock;
-  Scales scales;
+  SegmentInventory segment_inventory;
+  LiveBytesQuery live_bytes_query;
   CensusTaker taker;
   Usage usage{tools};
   ImageLayout images;
@@ -234,12 +234,13 @@ std::optional<size_t> Cleaner::layers_to_rekey() const {
 Usage& Cleaner::usage() { return state_->usage; }
 
 std::optional<uint64_t> Cleaner::stored_bytes(const pb::Layer& layer) const {
-  if (!state_->stock.has_listed_all()) return std::nullopt;
-  return state_->stock.totals_of(layer).bytes;
+  if (!state_->segment_inventory.has_listed_all()) return std::nullopt;
+  return state_->segment_inventory.totals_of(layer).bytes;
 }
 
 Task<std::optional<Contents>> Cleaner::contents() const {
-  return count_contents(state_->env, state_->taker.census(), state_->stock, state_->images);
+  return count_contents(state_->env, state_->taker.census(), state_->segment_inventory,
+                        state_->images);
 }
 
 Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
@@ -250,7 +251,7 @@ Task<MapReport> Cleaner::check_maps(Suspects suspects, Scope scope) {
 
 Task<> Cleaner::check_maps(Suspects suspects, Scope scope, MapReport& report) {
   const bool is_resumed = report.sound_below != 0;
-  co_await audit_maps(state_->tools, state_->stock, suspects, scope, report);
+  co_await audit_maps(state_->tools, state_->segment_inventory, suspects, scope, report);
   if (scope != Scope::kAll) co_return;
   // The maps that it has passed over may have lost something since they were read.
   if (!is_resumed) last_victims_.clear();

@@ -86,13 +86,14 @@ struct Collector::Round {
   bool more = false;  // another round should follow soon
 };
 
-Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration slice) {
+Task<bool> Collector::collect(const SegmentInventory& segment_inventory, const Census& census,
+                              Duration slice) {
   Round round{.census = census, .slice = slice};
   const std::optional<uint64_t> room = guest_room(directory_.view());
   round.space.room = room.value_or(0);
   round.space.overdrawn =
       room && admission::pool_slack(directory_.view(), admission::Need::kHiding) < 0;
-  const uint64_t fresh = co_await accounts_.restock(stock, census);
+  const uint64_t fresh = co_await accounts_.restock(segment_inventory, census);
   round.space.live = accounts_.totals().live;
   round.space.garbage = accounts_.totals().garbage;
   round.own_garbage = accounts_.totals().own_garbage;
@@ -101,7 +102,7 @@ Task<bool> Collector::collect(const Stock& stock, const Census& census, Duration
   if (room) urgency_ = own_goal(round).urgency;
   executor_.change_notifier().set_room_needed(was_behind || is_behind() || round.space.overdrawn);
 
-  std::vector<pool::StoredSegment> orphans = accounts_.orphans(stock, census);
+  std::vector<pool::StoredSegment> orphans = accounts_.orphans(segment_inventory, census);
   if (!orphans.empty()) probe("cleaner.swept");
   co_await executor_.erase(std::move(orphans));
 

@@ -22,10 +22,11 @@ class Collector {
         accounts_(accounts),
         relocator_(relocator) {}
 
-  // One round. The stock must be older than the census: only then is a layer that the census
-  // lacks gone for good, and not yet to come. Scanning and moving each start nothing after `slice`.
-  // Returns whether more work may be waiting.
-  Task<bool> collect(const Stock& stock, const Census& census, Duration slice);
+  // One round. The segment inventory must be older than the census: only then is a layer that the
+  // census lacks gone for good, and not yet to come. Scanning and moving each start nothing after
+  // `slice`. Returns whether more work may be waiting.
+  Task<bool> collect(const SegmentInventory& segment_inventory, const Census& census,
+                     Duration slice);
   // Whether guests had used up half of their headroom by the last round.
   bool is_behind() const { return urgency_ > 0.5; }
   // How long the last round took to choose its victims.

@@ -23,13 +23,14 @@ Task<bool> walk_layers(Env& env, const Census& census, const std::map<LayerId, I
 
 }  // namespace
 
-Task<std::optional<Contents>> count_contents(Env& env, const Census& census, const Stock& stock,
+Task<std::optional<Contents>> count_contents(Env& env, const Census& census,
+                                             const SegmentInventory& segment_inventory,
                                              const ImageLayout& images) {
-  if (!stock.has_listed_all()) co_return std::nullopt;
+  if (!segment_inventory.has_listed_all()) co_return std::nullopt;
   Contents contents;
   const auto add_layer = [&](LayerId id, const Census::Layer& layer) {
     if (!layer.in_use || layer.record.data_blocks() == 0) return;
-    const Stock::Totals totals = stock.totals_of(layer.record);
+    const SegmentInventory::Totals totals = segment_inventory.totals_of(layer.record);
     const uint64_t blocks = std::min(layer.record.data_blocks(), totals.contents.slots);
     uint64_t& part = images.is_of_image(id)     ? contents.images
                      : layer.record.disk() != 0 ? contents.desktops
@@ -38,9 +39,12 @@ Task<std::optional<Contents>> count_contents(Env& env, const Census& census, con
     contents.uncompressed += blocks * kBlockBytes;
   };
   uint64_t stored = 0;
-  const auto add_shelf = [&](LayerId /*id*/, const Stock::Shelf& shelf) { stored += shelf.bytes; };
+  const auto add_shelf = [&](LayerId /*id*/, const SegmentInventory::Shelf& shelf) {
+    stored += shelf.bytes;
+  };
   if (!co_await walk_layers(env, census, census.layers, add_layer)) co_return std::nullopt;
-  if (!co_await walk_layers(env, census, stock.shelves(), add_shelf)) co_return std::nullopt;
+  if (!co_await walk_layers(env, census, segment_inventory.shelves(), add_shelf))
+    co_return std::nullopt;
   contents.garbage = stored - std::min(stored, contents.live());
   co_return contents;
 }

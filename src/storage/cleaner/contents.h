@@ -16,8 +16,9 @@ struct Contents {
   uint64_t live() const { return images + desktops + snapshots; }
 };
 
-// Nothing unless the census and the stock are whole. They may change while it counts.
-Task<std::optional<Contents>> count_contents(Env& env, const Census& census, const Stock& stock,
+// Nothing unless the census and the segment inventory are whole. They may change while it counts.
+Task<std::optional<Contents>> count_contents(Env& env, const Census& census,
+                                             const SegmentInventory& segment_inventory,
                                              const ImageLayout& images);
 
 }  // namespace millpond::cleaner

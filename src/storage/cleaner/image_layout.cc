@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/image_groups.h"
 #include "protocol/pool/protocol.h"
 
@@ -49,13 +49,13 @@ LayerSet ImageLayout::follow(const Census& census) {
   return changed;
 }
 
-void ImageLayout::count(const pb::Layer& layer, std::span<const Stock::Shelf* const> shelves,
-                        bool is_mine) {
+void ImageLayout::count(const pb::Layer& layer,
+                        std::span<const SegmentInventory::Shelf* const> shelves, bool is_mine) {
   forget(layer.id());
   const bool of_image = is_of_image(layer.id());
   if (!of_image && !is_mine) return;
   Tally tally{.unlisted = layer.data_blocks() * kBlockBytes, .is_mine = is_mine};
-  for (const Stock::Shelf* shelf : shelves) {
+  for (const SegmentInventory::Shelf* shelf : shelves) {
     for (const pool::StoredSegment& segment : shelf->segments) {
       const pb::GroupView* listed = directory_.group(segment.group);
       if (of_image || listed == nullptr || listed->group().for_images()) {

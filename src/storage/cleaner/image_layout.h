@@ -7,7 +7,7 @@
 
 #include <functional>
 
-#include "storage/cleaner/stock.h"
+#include "storage/cleaner/segment_inventory.h"
 #include "storage/cleaner/surplus.h"
 
 namespace millpond::cleaner {
@@ -36,7 +36,8 @@ class ImageLayout {
   const LayerSet& layers() const { return layers_; }
   bool is_of_image(LayerId layer) const { return layers_.contains(layer); }
   // To be told of those layers, and of every one whose segments have changed.
-  void count(const pb::Layer& layer, std::span<const Stock::Shelf* const> shelves, bool is_mine);
+  void count(const pb::Layer& layer, std::span<const SegmentInventory::Shelf* const> shelves,
+             bool is_mine);
   void forget(LayerId layer) { tallies_.erase(layer); }
 
   // This manager's layers that have segments to move, and room for them all.

@@ -21,7 +21,8 @@ constexpr uint64_t kTurnsPerFairOne = 4;
 }  // namespace
 
 bool Rotation::turn(const Census& census, bool wants_all) {
-  if (!stock_.has_closed() && stock_.open_count() <= most_open_) return false;
+  if (!segment_inventory_.has_closed() && segment_inventory_.open_count() <= most_open_)
+    return false;
   if (env_.now() < next_turn_) return has_waiting_;
   next_turn_ = env_.now() + kRestPerLayer * std::ssize(accounts_.closed());
   absl::erase_if(visits_, [&](const auto& visit) { return census.find(visit.first) == nullptr; });
@@ -33,12 +34,12 @@ bool Rotation::turn(const Census& census, bool wants_all) {
   for (const Waiting& each : chosen) needed += each.segments;
   close_down_to(census, of_images + most_open_ - std::min(most_open_, needed));
   // New layers start open, so there may never be a moment with no other.
-  if (!chosen.empty() &&
-      stock_.open_count() <= of_images + most_open_ - std::min(most_open_ / 2, needed)) {
+  if (!chosen.empty() && segment_inventory_.open_count() <=
+                             of_images + most_open_ - std::min(most_open_ / 2, needed)) {
     probe("cleaner.shelves_opened");
     ++turns_;
     for (const Waiting& each : chosen) {
-      for (const LayerId name : each.names) stock_.open(name);
+      for (const LayerId name : each.names) segment_inventory_.open(name);
     }
   }
   has_waiting_ |= !chosen.empty();
@@ -51,11 +52,11 @@ uint64_t Rotation::open_images(const Census& census) {
   for (const LayerId id : images_.layers()) {
     const Census::Layer* layer = census.find(id);
     if (layer == nullptr) continue;
-    const Stock::Totals totals = stock_.totals_of(layer->record);
+    const SegmentInventory::Totals totals = segment_inventory_.totals_of(layer->record);
     count += totals.count - std::min(totals.count, totals.closed_count);
     if (totals.closed_count == 0) continue;
     has_waiting_ = true;
-    for (const LayerId name : names_of(layer->record)) stock_.open(name);
+    for (const LayerId name : names_of(layer->record)) segment_inventory_.open(name);
   }
   return count;
 }
@@ -83,12 +84,12 @@ bool Rotation::is_due(const Census::Layer& layer, uint64_t segments, bool wants_
 std::vector<Rotation::Waiting> Rotation::choose(const Census& census, bool wants_all) {
   std::vector<Waiting> due;
   for (const LayerId id : accounts_.closed_orphans()) {
-    due.push_back({{id}, stock_.shelves().at(id).count, 2, env_.now()});
+    due.push_back({{id}, segment_inventory_.shelves().at(id).count, 2, env_.now()});
   }
   const LayerSet wanted = accounts_.take_wanted();
   for (const LayerId id : accounts_.closed()) {
     const Census::Layer& layer = *census.find(id);
-    const uint64_t segments = stock_.totals_of(layer.record).count;
+    const uint64_t segments = segment_inventory_.totals_of(layer.record).count;
     if (!wanted.contains(id) && !is_due(layer, segments, wants_all)) continue;
     const Accounts::Totals share = accounts_.share_of(id);
     const double garbage =
@@ -111,12 +112,13 @@ std::vector<Rotation::Waiting> Rotation::choose(const Census& census, bool wants
 }
 
 void Rotation::close_down_to(const Census& census, uint64_t most) {
-  if (stock_.open_count() <= most) return;
-  for (const auto& [id, shelf] : stock_.shelves()) {
+  if (segment_inventory_.open_count() <= most) return;
+  for (const auto& [id, shelf] : segment_inventory_.shelves()) {
     if (!shelf.is_open) continue;
     const Census::Layer* heir = census.heir_of(id);
     const LayerId owner = heir == nullptr ? id : heir->record.id();
-    if (!images_.is_of_image(owner) && !accounts_.all().contains(owner)) stock_.close(id);
+    if (!images_.is_of_image(owner) && !accounts_.all().contains(owner))
+      segment_inventory_.close(id);
   }
   std::vector<std::pair<Time, LayerId>> idle;
   const Time now = env_.now();
@@ -127,11 +129,11 @@ void Rotation::close_down_to(const Census& census, uint64_t most) {
   }
   std::ranges::sort(idle);
   for (const auto& [time, id] : idle) {
-    if (stock_.open_count() <= most) break;
+    if (segment_inventory_.open_count() <= most) break;
     const Census::Layer& layer = *census.find(id);
-    if (stock_.totals_of(layer.record).count == 0) continue;
+    if (segment_inventory_.totals_of(layer.record).count == 0) continue;
     note_visit(layer, accounts_.at(id));
-    for (const LayerId name : names_of(layer.record)) stock_.close(name);
+    for (const LayerId name : names_of(layer.record)) segment_inventory_.close(name);
   }
 }
 

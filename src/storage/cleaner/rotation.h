@@ -11,9 +11,13 @@ namespace millpond::cleaner {
 
 class Rotation {
  public:
-  Rotation(Env& env, Stock& stock, Accounts& accounts, const ImageLayout& images,
-           uint64_t most_open)
-      : env_(env), stock_(stock), accounts_(accounts), images_(images), most_open_(most_open) {}
+  Rotation(Env& env, SegmentInventory& segment_inventory, Accounts& accounts,
+           const ImageLayout& images, uint64_t most_open)
+      : env_(env),
+        segment_inventory_(segment_inventory),
+        accounts_(accounts),
+        images_(images),
+        most_open_(most_open) {}
 
   // After a round. With `wants_all`, there is work that totals do not show. Returns whether the
   // next round has new layers to look at.
@@ -44,7 +48,7 @@ class Rotation {
   void note_visit(const Census::Layer& layer, const Account& account);
 
   Env& env_;
-  Stock& stock_;
+  SegmentInventory& segment_inventory_;
   Accounts& accounts_;
   const ImageLayout& images_;
   const uint64_t most_open_;

@@ -50,7 +50,7 @@ void CachedReader::Load::hand_out(const SealedRun& run) {
   }
 }
 
-bool CachedReader::Sightings::is_first(Address address) {
+bool CachedReader::ProbeResults::is_first(Address address) {
   fingerprints_.resize(count_);
   const uint64_t hash = hash_of(address);
   const auto fingerprint = static_cast<uint32_t>(hash);

@@ -75,9 +75,9 @@ class CachedReader {
 
  private:
   // Fingerprints of the latest reads that were not cached.
-  class Sightings {
+  class ProbeResults {
    public:
-    explicit Sightings(size_t count) : count_(count) {}
+    explicit ProbeResults(size_t count) : count_(count) {}
     bool is_first(Address address);
 
    private:
@@ -98,8 +98,8 @@ class CachedReader {
   ExtentCache* cache_ = &own_cache_;
   Loader loader_;
   std::vector<Load*> loads_;  // by first block; they never overlap
-  Sightings long_reads_;      // about a cacheful
-  Sightings short_reads_;
+  ProbeResults long_reads_;   // about a cacheful
+  ProbeResults short_reads_;
 };
 
 }  // namespace millpond::pool

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/absent_keepers.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"

@@ -108,7 +108,7 @@ Task<bool> is_backlogged(Peers& peers, NodeId node) {
 // same, and sending them elsewhere too would fill the next link.
 bool is_slow_itself(Peers& peers, NodeId id) {
   const pb::NodeView* node = peers.directory().node(id);
-  return node == nullptr || !node->up() || node->ailment() > pb::SLOW_LINK;
+  return node == nullptr || !node->up() || node->impairment() > pb::SLOW_LINK;
 }
 
 // Grants count for one connection, so nothing may run between them and the call.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/passed_over.h"
 
 namespace millpond::pool {

@@ -1,6 +1,6 @@
 #include "storage/pool/peers.h"
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/shard_of.h"
 
 namespace millpond::pool {
@@ -17,7 +17,7 @@ bool Peers::is_sound(NodeId node) const {
 
 bool Peers::takes_segments_well(NodeId node) const {
   const pb::NodeView* view = directory_.node(node);
-  return view != nullptr && view->up() && view->ailment() <= pb::LOSSY;
+  return view != nullptr && view->up() && view->impairment() <= pb::LOSSY;
 }
 
 rpc::Caller& Peers::caller(NodeId node, Lane lane) {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "protocol/cluster/ailment.h"
+#include "protocol/cluster/impairment.h"
 #include "protocol/pool/image_groups.h"
 #include "protocol/pool/passed_over.h"
 #include "protocol/pool/space.h"
@@ -53,7 +53,7 @@ Fitness fitness_of(Peers& peers, const pb::Group& group, uint64_t bytes, Purpose
       return Fitness::kOutOfReach;
     }
     Health& health = peers.health(id);
-    if (node->ailment() == pb::SLOW_DRIVE) health.on_trial_until = now + kTrialLasts;
+    if (node->impairment() == pb::SLOW_DRIVE) health.on_trial_until = now + kTrialLasts;
     if (node->pool_used_bytes() + bytes > overfill_limit(node->pool_capacity_bytes(), purpose) ||
         now < health.full_until) {
       worst = std::min(worst, Fitness::kFull);

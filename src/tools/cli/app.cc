@@ -48,7 +48,6 @@ void define(CLI::App& app, Context& context) {
   add_key_commands(app, context);
   add_manual_commands(app, context);
   add_dev_commands(app, context);
-  add_bench_commands(app, context);
 }
 
 // Names the mistake, and shows how the command that was reached is used.
@@ -88,7 +87,7 @@ void parse_and_run(CLI::App& app, std::vector<std::string> arguments) {
 
 }  // namespace
 
-int run(std::vector<std::string> arguments) {
+int run(std::vector<std::string> arguments, void (*add_more)(CLI::App&, Context&)) {
   process::reset_inheritance();
   log_to_stderr();
   introduce_user();
@@ -96,6 +95,7 @@ int run(std::vector<std::string> arguments) {
   CLI::App app("Millpond: a shared, log-structured pool of virtual disks, served over NBD.",
                "millpond");
   define(app, context);
+  add_more(app, context);
   try {
     parse_and_run(app, std::move(arguments));
     flush_output();

@@ -26,7 +26,6 @@ void add_start_without_command(CLI::App& app, Context& context);
 void add_key_commands(CLI::App& app, Context& context);
 void add_manual_commands(CLI::App& app, Context& context);
 void add_dev_commands(CLI::App& app, Context& context);
-void add_bench_commands(CLI::App& app, Context& context);
 
 // Names this process's user and machine for the audit log.
 void introduce_user();

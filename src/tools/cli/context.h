@@ -42,9 +42,9 @@ class Context {
   template <class Request, class Reply>
   Reply call(rpc::Method<Request, Reply> method, Request request,
              const std::string& activity = "Waiting for the cluster") {
-    if constexpr (requires { request.add_askers(); }) {
+    if constexpr (requires { request.add_requesters(); }) {
       for (const ProcessName& process : os::lineage())
-        *request.add_askers() = meta::to_record(process);
+        *request.add_requesters() = meta::to_record(process);
     }
     OnSignal on_signal = OnSignal::kExit;
     if constexpr (requires { request.mutable_intent(); }) {

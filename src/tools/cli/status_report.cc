@@ -37,7 +37,7 @@ bool knows_disks(const pb::ClusterStatus& status) { return status.has_exposed_di
 
 std::string node_state(const pb::ClusterStatus& status, const pb::NodeStatus& node) {
   std::string state = node.up() ? "up" : "down";
-  if (!node.ailment().empty()) state += ", " + node.ailment();
+  if (!node.impairment().empty()) state += ", " + node.impairment();
   if (node.away_until() != 0) state += ", away";
   if (!node.draining()) return state;
   return node.groups() == 0 && knows_disks(status) && node.log_disks() == 0
@@ -48,7 +48,7 @@ std::string node_state(const pb::ClusterStatus& status, const pb::NodeStatus& no
 Json node_json(const pb::ClusterStatus& status, const pb::NodeStatus& node) {
   return {{"name", node.name()},
           {"up", node.up()},
-          {"ailment", node.ailment().empty() ? Json() : Json(node.ailment())},
+          {"ailment", node.impairment().empty() ? Json() : Json(node.impairment())},
           {"away_until", node.away_until() == 0 ? Json() : Json(node.away_until())},
           {"domain", node.domain()},
           {"drive", node.drive()},

@@ -17,7 +17,7 @@ constexpr const char* kBoot = "boot";
 constexpr const char* kRestore = "restore";
 constexpr const char* kMigrate = "migrate";
 
-// How long the end of a save, and a restore, wait for the host to have the save's voucher.
+// How long the end of a save, and a restore, wait for the host to have the save's save token.
 constexpr Duration kSavePatience = 5s;
 constexpr Duration kRestorePatience = 20s;
 
@@ -125,7 +125,7 @@ Verdict attach_for_restore(const config::Config& config, const VmDisks& disks,
                 "this save has no stamp to check against its disks: it was made under an earlier "
                 "release, or while millpond-libvirt was not running");
   }
-  await_vouchers(*domain.stamp, kRestorePatience);
+  await_save_tokens(*domain.stamp, kRestorePatience);
   Stamp stamp = *domain.stamp;
   stamp.process = file;
   if (disks.are_all_snapshots()) stamp = check_was_saved_here(disks, domain, file);
@@ -230,7 +230,7 @@ void note_saved(const VmDisks& disks, Domain domain, const Status& last) {
   describe_save(last, domain.stamp->process);
   domain.stamp->drives = disks.drives();
   if (disks.are_all_snapshots()) return keep_stamp_of_save(domain);
-  if (last.serial()) Voucher{Voucher::Kind::kRequested, domain}.store();
+  if (last.serial()) SaveToken{SaveToken::Kind::kRequested, domain}.store();
 }
 
 void note_stopped(const VmDisks& disks, const Domain& domain) {
@@ -244,7 +244,7 @@ void note_stopped(const VmDisks& disks, const Domain& domain) {
     show_number(meta::stay_file(pid_file_of(domain.name)), domain.stamp->process.pid());
   }
   if (last->job == Job::kNone && !last->may_leave()) disks.end(domain.stamp->process);
-  if (is_service_running()) await_vouchers(*domain.stamp, kSavePatience);
+  if (is_service_running()) await_save_tokens(*domain.stamp, kSavePatience);
 }
 
 void start_without_orders(const config::Config& config, const VmDisks& disks,
@@ -266,7 +266,7 @@ void start_without_orders(const config::Config& config, const VmDisks& disks,
   throw Error(Code::kExists, "{}", with_advice(error.what(), "Or start the VM afresh", domain));
 }
 
-// For a VM that has only snapshots' printed names, and so nothing to keep a voucher in.
+// For a VM that has only snapshots' printed names, and so nothing to keep a save token in.
 void run_without_orders(const config::Config& config, const std::string& operation,
                         const VmDisks& disks, const Domain& domain) {
   if (operation == kRestore || operation == kMigrate) {

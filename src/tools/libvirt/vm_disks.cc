@@ -77,7 +77,7 @@ Task<> trust_one(rpc::Network& network, const host::Options& host) {
 }
 
 // This process and its parent, which for a hook is libvirt.
-meta::Processes askers() {
+meta::Processes requesters() {
   meta::Processes processes;
   for (const ProcessName& each : os::lineage() | std::views::take(2))
     *processes.Add() = meta::to_record(each);
@@ -362,7 +362,7 @@ Attached VmDisks::attach(const Memory& memory) const {
   Attached attached;
   for_each([&](rpc::Network& network, Disk disk) {
     disk.order.set_boots(memory.boots);
-    *disk.order.mutable_askers() = askers();
+    *disk.order.mutable_requesters() = requesters();
     for (const Disk& other : disks_) {
       if (other.order.name() != disk.order.name() && other.order.id().empty() &&
           !other.order.read_only()) {
@@ -373,7 +373,7 @@ Attached VmDisks::attach(const Memory& memory) const {
     if (stamp_ && (memory.migrating || !disk.is_remote))
       *disk.order.mutable_stamp() = stamp_->process;
     if (memory.resumes && !disk.is_remote) *disk.order.mutable_resumes() = memory.resumes->process;
-    // A save's stamp may have been a moment behind a change of medium. Its voucher was not.
+    // A save's stamp may have been a moment behind a change of medium. Its save token was not.
     if (disk.order.has_resumes() && stamp_ && !find_moved_drive(stamp_->drives).empty()) {
       disk.order.mutable_resumes()->set_drives(summary_of(drives_, 0).checksum());
     }
@@ -387,7 +387,7 @@ Attached VmDisks::attach(const Memory& memory) const {
 void VmDisks::attach_to_running(const pb::Process& process, bool is_plugged) const {
   for_each([&](rpc::Network& network, Disk disk) {
     *disk.order.mutable_running() = process;
-    *disk.order.add_askers() = askers().at(0);
+    *disk.order.add_requesters() = requesters().at(0);
     if (is_plugged) (*disk.order.mutable_resumes() = process).set_serial(meta::kNoSerial);
     return without_reply(send_patiently(network, *disk.host, control::kAttachVm, disk.order));
   });
@@ -439,11 +439,11 @@ void VmDisks::end(const pb::Process& process) const {
   });
 }
 
-void VmDisks::vouch(const Voucher& voucher) const {
+void VmDisks::vouch(const SaveToken& save_token) const {
   Stamp stamp = stamp_.value_or(Stamp());
   stamp.process.set_drives(summary_of(stamp.drives, 0).checksum());
   for_each([&](rpc::Network& network, Disk disk) {
-    const bool is_saved = voucher.kind == Voucher::Kind::kSaved;
+    const bool is_saved = save_token.kind == SaveToken::Kind::kSaved;
     *(is_saved ? disk.order.mutable_stamp() : disk.order.mutable_running()) = stamp.process;
     return without_reply(send_patiently(network, *disk.host, control::kVouchForVm, disk.order));
   });

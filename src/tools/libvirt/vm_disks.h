@@ -9,7 +9,7 @@
 #include "protocol/control/host.pb.h"
 #include "runtime/rpc/network.h"
 #include "tools/config/config.h"
-#include "tools/libvirt/vouchers.h"
+#include "tools/libvirt/save_tokens.h"
 
 namespace millpond::libvirt {
 
@@ -60,7 +60,7 @@ class VmDisks {
   // Calls off the migrations that it has not followed. Throws kStale if it begins another.
   void keep(const pb::Process& process) const;
   void note_drives(const Stamp& fresh) const;
-  void vouch(const Voucher& voucher) const;
+  void vouch(const SaveToken& save_token) const;
   void unplug(const pb::Process& process) const;
   // As keep, for a VM that has stopped. False if its host is away.
   bool keep_stopped(const pb::Process& process) const;

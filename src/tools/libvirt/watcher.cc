@@ -13,11 +13,11 @@
 #include "tools/libvirt/freezer.h"
 #include "tools/libvirt/notes.h"
 #include "tools/libvirt/resumer.h"
+#include "tools/libvirt/save_tokens.h"
 #include "tools/libvirt/saves.h"
 #include "tools/libvirt/statuses.h"
 #include "tools/libvirt/virsh.h"
 #include "tools/libvirt/vm_disks.h"
-#include "tools/libvirt/vouchers.h"
 
 namespace millpond::libvirt {
 namespace {
@@ -146,14 +146,14 @@ class Watcher {
       for (const auto& [run, known] : runs_) {
         if (due_.contains(run.first) && has_ended(run)) ended.push_back(run);
       }
-      const std::vector<Voucher> requests = Voucher::list(Voucher::Kind::kRequested);
+      const std::vector<SaveToken> requests = SaveToken::list(SaveToken::Kind::kRequested);
       statuses_.read_history(std::bind_front(&Watcher::note, this), [this] { runs_.clear(); });
-      for (const Voucher& request : requests) judge(request);
+      for (const SaveToken& request : requests) judge(request);
       for (const RunName& run : ended) runs_.erase(run);
       for (const std::string& name : due_) {
         if (!attend(name)) to_retry_.insert(name);
       }
-      deliver_vouchers();
+      deliver_save_tokens();
     }
   }
 
@@ -161,7 +161,7 @@ class Watcher {
   using RunName = std::pair<std::string, uint32_t>;  // with QEMU's pid
   struct Run {
     Copies copies;
-    bool has_inherited = false;            // a stamp, for which it has no voucher
+    bool has_inherited = false;            // a stamp, for which it has no save token
     std::map<std::string, NbdDisk> disks;  // all that it has had, by name
     int daemon = 0;                        // the pid of its libvirtd
   };
@@ -185,8 +185,10 @@ class Watcher {
     return !status || status->process.pid() != run.second;
   }
 
-  static void store(const Voucher& voucher) try { voucher.store(); } catch (const Error& error) {
-    spdlog::warn("cannot vouch for the VM {}: {}", voucher.domain.name, error.what());
+  static void store(const SaveToken& save_token) try {
+    save_token.store();
+  } catch (const Error& error) {
+    spdlog::warn("cannot vouch for the VM {}: {}", save_token.domain.name, error.what());
   }
 
   void note(const Status& status, bool after_gap) {
@@ -200,15 +202,15 @@ class Watcher {
     if (!status.serial()) {
       run.has_inherited = run.has_inherited || (status.domain.stamp && status.job == Job::kStart);
     } else if (std::exchange(run.has_inherited, false) && run.copies.are_just(std::nullopt, {})) {
-      store({Voucher::Kind::kRestamped, status.domain});
+      store({SaveToken::Kind::kRestamped, status.domain});
     }
   }
 
-  void judge(const Voucher& request) const {
+  void judge(const SaveToken& request) const {
     const pb::Process stamp = request.domain.stamp.value_or(Stamp()).process;
     const auto run = runs_.find({request.domain.name, stamp.pid()});
     if (run != runs_.end() && run->second.copies.are_just(stamp.serial(), {Job::kSave})) {
-      store({Voucher::Kind::kSaved, request.domain});
+      store({SaveToken::Kind::kSaved, request.domain});
     } else {
       spdlog::warn("the save of the VM {} will be refused: earlier memory may have its stamp too",
                    request.domain.name);
@@ -216,14 +218,15 @@ class Watcher {
     request.remove();
   }
 
-  void deliver_vouchers() {
+  void deliver_save_tokens() {
     std::erase_if(deliveries_, [](const auto& each) { return each.second.is_done_for("host"); });
-    for (const auto kind : {Voucher::Kind::kSaved, Voucher::Kind::kRestamped}) {
-      for (const Voucher& voucher : Voucher::list(kind)) {
-        deliveries_[voucher.path()].start("vouch for", voucher.domain.name, "host", [=, this] {
-          VmDisks(config_, voucher.domain).vouch(voucher);
-          voucher.remove();
-        });
+    for (const auto kind : {SaveToken::Kind::kSaved, SaveToken::Kind::kRestamped}) {
+      for (const SaveToken& save_token : SaveToken::list(kind)) {
+        deliveries_[save_token.path()].start(
+            "vouch for", save_token.domain.name, "host", [=, this] {
+              VmDisks(config_, save_token.domain).vouch(save_token);
+              save_token.remove();
+            });
       }
     }
   }
@@ -332,7 +335,7 @@ class Watcher {
   }
 
   const config::Config& config_;
-  Statuses statuses_{kVouchersDirectory};
+  Statuses statuses_{kSaveTokensDirectory};
   std::map<RunName, Run> runs_;
   std::map<std::string, Duties> duties_;  // by the VM's name
   std::map<std::filesystem::path, Duty> deliveries_;
@@ -353,7 +356,7 @@ class Watcher {
 
 void watch_vms(const config::Config& config) {
   const os::Descriptor lock = take_service_lock();
-  os::create_private_directories(kVouchersDirectory);
+  os::create_private_directories(kSaveTokensDirectory);
   Watcher watcher(config);
   std::vector<std::string> sockets;
   sockets.reserve(config.hosts.size());

@@ -2,7 +2,7 @@
 // anew after each copy of its memory, so that it can vouch for a save. It tells the host when a
 // migration has arrived, when its source has stopped, and when that goes on after all.
 //
-// All follows from libvirt's files. A restart costs only a save that is under way its voucher.
+// All follows from libvirt's files. A restart costs only a save that is under way its save token.
 #pragma once
 
 #include "tools/config/config.h"

@@ -165,7 +165,7 @@ Activity compare(const pb::ClusterStatus& status, const Sample& before, const Sa
     const Interval log(before, after, node.log_address());
     const Interval pool(before, after, node.pool_address());
     std::string state_if_up = node.draining() ? "draining" : "up";
-    if (!node.ailment().empty()) state_if_up = node.ailment();
+    if (!node.impairment().empty()) state_if_up = node.impairment();
     activity.nodes.push_back(
         {.name = node.name(),
          .state = node.up() ? state_if_up : "down",

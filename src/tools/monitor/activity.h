@@ -32,7 +32,7 @@ struct Fill {
 
 struct NodeActivity {
   std::string name;
-  std::string state;  // up, draining, down, or its ailment
+  std::string state;  // up, draining, down, or its impairment
   Fill log;
   Fill pool;
   double repaired_bytes = 0;

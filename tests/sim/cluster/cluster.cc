@@ -5,8 +5,8 @@
 #include <bit>
 
 #include "host/role/host.h"
-#include "manager/membership/rebased_store.h"
 #include "manager/role/manager.h"
+#include "manager/store/rebased_store.h"
 #include "node/role/node.h"
 #include "protocol/keys/keystore.h"
 #include "protocol/keys/names.h"

@@ -12,7 +12,7 @@ namespace {
 constexpr const char* kCustomer = "acme";
 constexpr uint64_t kQuotaBytes = 64 * kMiB;
 constexpr uint64_t kQuotaDisks = 40;
-constexpr int kAskers = 4;
+constexpr int kRequesters = 4;
 
 bool has_customer(Stage& stage) { return !stage.cluster.store().records(meta::tenants()).empty(); }
 
@@ -94,11 +94,11 @@ Task<> race_for_quota(Stage& stage) {
     co_await stage.idle(50ms);
   }
   const std::vector<std::string> managers = stage.cluster.manager_addresses();
-  std::vector<Task<>> askers;
-  askers.reserve(kAskers);
-  for (int i = 0; i < kAskers; ++i)
-    askers.push_back(keep_asking(stage, managers[i % managers.size()]));
-  co_await run_all(stage.env, std::move(askers));
+  std::vector<Task<>> requesters;
+  requesters.reserve(kRequesters);
+  for (int i = 0; i < kRequesters; ++i)
+    requesters.push_back(keep_asking(stage, managers[i % managers.size()]));
+  co_await run_all(stage.env, std::move(requesters));
 }
 
 Task<> dismiss_customer(Stage& stage) {

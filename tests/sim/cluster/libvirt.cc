@@ -118,12 +118,12 @@ Task<> Libvirt::confirm(Domain& domain, Time at) {
 Task<> Libvirt::release(size_t host, pb::VmOrder order, std::optional<size_t> saved) {
   bool released = true;
   if (saved) {
-    pb::VmOrder voucher;
-    voucher.set_name(order.name());
-    *voucher.mutable_stamp() = stamps_.at(*saved);
-    released = (co_await call_hook(control::kVouchForVm, host, voucher)).has_value();
-    voucher.set_allocated_running(voucher.release_stamp());
-    if (!co_await call_hook(control::kVouchForVm, host, voucher)) released = false;
+    pb::VmOrder save_token;
+    save_token.set_name(order.name());
+    *save_token.mutable_stamp() = stamps_.at(*saved);
+    released = (co_await call_hook(control::kVouchForVm, host, save_token)).has_value();
+    save_token.set_allocated_running(save_token.release_stamp());
+    if (!co_await call_hook(control::kVouchForVm, host, save_token)) released = false;
   }
   if (!co_await call_hook(control::kReleaseVm, host, order)) released = false;
   pid_files_.erase(order.pid_file());

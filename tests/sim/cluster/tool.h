@@ -8,15 +8,15 @@
 
 namespace millpond::sim {
 
-// What `disk attach --multi-conn` prints for a disk or a snapshot, if `asker` runs it.
+// What `disk attach --multi-conn` prints for a disk or a snapshot, if `requester` runs it.
 inline Task<std::string> name_for_tool(Stage& stage, std::string path, std::string host,
-                                       ProcessName asker = kOldProgram, bool force = false) {
+                                       ProcessName requester = kOldProgram, bool force = false) {
   pb::AttachRequest request;
   request.add_names(std::move(path));
   request.set_host(std::move(host));
   request.set_force(force);
   request.set_many_connections(true);
-  *request.add_askers() = meta::to_record(asker);
+  *request.add_requesters() = meta::to_record(requester);
   const pb::Outcomes outcomes = co_await stage.admin.call(admin::kAttach, std::move(request));
   admin::require_success(outcomes);
   co_return outcomes.outcomes(0).export_name();

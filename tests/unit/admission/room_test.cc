@@ -48,8 +48,8 @@ TEST_F(RoomTest, ADrainingNodeCountsWhileWritesNeedItAndAGroupHasIt) {
 
 TEST_F(RoomTest, NodesOutOfReachHaveNoneAndAreAwaitedUntilTheyAreGivenUp) {
   for (int i = 0; i < 3; ++i) add(kGiB);
-  add(0).set_ailment(pb::UNREACHABLE);
-  add(0).set_ailment(pb::STALLED);
+  add(0).set_impairment(pb::UNREACHABLE);
+  add(0).set_impairment(pb::STALLED);
   EXPECT_LT(pool_slack(view), 0);
   EXPECT_FALSE(is_full(view));
   view.mutable_nodes(3)->set_pool_used_bytes(kGiB);
@@ -70,7 +70,7 @@ TEST_F(RoomTest, AnAbsentNodeOfUnknownSizeIsAwaitedToo) {
 TEST_F(RoomTest, ARunningNodeWhoseFileSystemGivesItNothingIsNotAwaited) {
   add(kGiB);
   add(kGiB);
-  add(0, 0).set_ailment(pb::UNWRITABLE);
+  add(0, 0).set_impairment(pb::UNWRITABLE);
   EXPECT_TRUE(is_full(view));
 }
 

@@ -4,10 +4,10 @@
 
 #include "host/nbd/protocol.h"
 #include "host/nbd/server.h"
-#include "tools/storm/nbd_link.h"
-#include "tools/storm/storm.h"
-#include "tools/storm/transmission.h"
-#include "tools/storm/uri_site.h"
+#include "storm/nbd_link.h"
+#include "storm/storm.h"
+#include "storm/transmission.h"
+#include "storm/uri_site.h"
 #include "unit/nbd/memory_exports.h"
 #include "unit/os/fixture.h"
 
@@ -138,7 +138,7 @@ std::string text_of(T value) {
   return std::string(Bytes::copy(bytes_of(value)).text());
 }
 
-LOOP_TEST(Transmission, AssemblesChunksAndPassesNoShortOrStrayReply) {
+LOOP_TEST(Transmission, AssemblesChunksAndPassesNoShortOrOrphanReply) {
   const std::string sector(kSectorBytes, 'x');
   const auto data = [&](uint64_t at) { return Chunk{1, text_of(nbd::Big64(at)) + sector}; };
   const Chunk hole{2, text_of(nbd::Big64(kBlockBytes)) + text_of(nbd::Big32(kSectorBytes))};

@@ -1,12 +1,12 @@
-#include "tools/storm/recording.h"
+#include "storm/recording.h"
 
 #include <gmock/gmock.h>
 #include <lz4.h>
 
 #include <set>
 
-#include "tools/storm/ledger.h"
-#include "tools/storm/plan.h"
+#include "storm/ledger.h"
+#include "storm/plan.h"
 
 namespace millpond::bench {
 namespace {

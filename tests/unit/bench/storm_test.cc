@@ -1,5 +1,5 @@
 // Whole storms, against storage in memory that can be told to lie.
-#include "tools/storm/storm.h"
+#include "storm/storm.h"
 
 #include <gmock/gmock.h>
 

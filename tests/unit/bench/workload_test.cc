@@ -1,11 +1,11 @@
-#include "tools/storm/workload.h"
+#include "storm/workload.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "tools/storm/histogram.h"
-#include "tools/storm/plan.h"
+#include "storm/histogram.h"
+#include "storm/plan.h"
 
 namespace millpond::bench {
 namespace {

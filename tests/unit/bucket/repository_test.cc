@@ -453,15 +453,15 @@ TEST_F(BucketTest, NoPointIsWrittenOnOneThatLacksAnObject) {
   }
 }
 
-Bytes with_a_flaw(const Bytes& content) {
-  Bytes flawed = Bytes::copy(content);
-  flawed.mutable_data()[content.size() / 2] ^= 1;
-  return flawed;
+Bytes with_a_bad_block(const Bytes& content) {
+  Bytes damaged = Bytes::copy(content);
+  damaged.mutable_data()[content.size() / 2] ^= 1;
+  return damaged;
 }
 
 void rot(Objects::Object& object) {
   object.etag = etag_of(object.content);
-  object.content = with_a_flaw(object.content);
+  object.content = with_a_bad_block(object.content);
 }
 
 TEST_F(BucketTest, NoPointIsWrittenOnAnObjectThatHasChangedOrWasFoundDamaged) {

@@ -1,13 +1,13 @@
 // A pool whose segments do not all fit in a manager's memory.
 #include "site.h"
 #include "storage/cleaner/audit.h"
-#include "storage/cleaner/stock.h"
+#include "storage/cleaner/segment_inventory.h"
 #include "unit/probe_count.h"
 
 namespace millpond::cleaner {
 namespace {
 
-// Twenty disks of ten segments each, and a stock that holds thirty.
+// Twenty disks of ten segments each, and a segment inventory that holds thirty.
 class LargePool : public testing::Test {
  protected:
   static constexpr uint64_t kMostOpen = 30;
@@ -23,27 +23,27 @@ class LargePool : public testing::Test {
 
   static std::string name_of(int disk) { return fmt::format("d{}", disk); }
   void refresh(const LayerSet& changed_records = {}) {
-    site.run(stock.refresh());
-    stock.note_records(changed_records);
+    site.run(segment_inventory.refresh());
+    segment_inventory.note_records(changed_records);
   }
   void expect_true_totals() {
     std::map<LayerId, uint64_t> stored;
     std::map<LayerId, uint64_t> counted;
     for (const pool::StoredSegment& segment : site.segments())
       stored[segment.id.layer] += segment.bytes();
-    for (const auto& [id, shelf] : stock.shelves()) {
+    for (const auto& [id, shelf] : segment_inventory.shelves()) {
       if (shelf.bytes > 0) counted[id] = shelf.bytes;
     }
     EXPECT_EQ(counted, stored);
   }
 
   Site site;
-  Stock stock{site.network, site.directory, site.tools, kMostOpen};
+  SegmentInventory segment_inventory{site.network, site.directory, site.tools, kMostOpen};
 };
 
 TEST_F(LargePool, TotalsCountEachSegmentOnceThoughFewAreKept) {
   refresh();
-  EXPECT_LE(stock.open_count(), kMostOpen);
+  EXPECT_LE(segment_inventory.open_count(), kMostOpen);
   expect_true_totals();
   for (int disk = 0; disk < 20; ++disk) site.write(name_of(disk), {100, 101});
   // One of them has come and gone between two refreshes.
@@ -84,10 +84,10 @@ TEST_F(LargePool, ANodesReturnListsOnlyWhatItMissed) {
   site.world.run_for(3s);
   const ProbeCount sweeps("cleaner.listed_all");
   refresh();
-  stock.take_touched();
+  segment_inventory.take_touched();
   refresh();
   EXPECT_EQ(sweeps(), 0);
-  EXPECT_EQ(stock.take_touched(), LayerSet{missed.id.layer});
+  EXPECT_EQ(segment_inventory.take_touched(), LayerSet{missed.id.layer});
   expect_true_totals();
 }
 
@@ -106,14 +106,14 @@ TEST_F(LargePool, ACheckTakesAFewLayersAtATimeAndGoesOnFromTheLastSoundOnes) {
   site.run(site.client.erase({lost}));
   refresh();
   MapReport first;
-  site.run(audit_maps(site.tools, stock, {}, Scope::kAll, first));
+  site.run(audit_maps(site.tools, segment_inventory, {}, Scope::kAll, first));
   EXPECT_EQ(first.layers, 20);
   ASSERT_EQ(first.problems.size(), 1);
   EXPECT_GE(first.sound_layers, 10);
 
   site.run(site.client.erase({site.segments().front()}));
   MapReport rest{.sound_below = first.sound_below, .sound_layers = first.sound_layers};
-  site.run(audit_maps(site.tools, stock, {}, Scope::kAll, rest));
+  site.run(audit_maps(site.tools, segment_inventory, {}, Scope::kAll, rest));
   EXPECT_EQ(rest.layers, 20);
   EXPECT_EQ(rest.problems, first.problems);
 }

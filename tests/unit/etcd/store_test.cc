@@ -152,10 +152,11 @@ LOOP_TEST(Store, AsksWhoIsUpOverOneConnectionHoweverManyAsk) {
   };
   co_await store->members();
   const ptrdiff_t before = descriptors();
-  std::vector<Task<std::vector<meta::Store::Member>>> askers;
-  askers.reserve(100);
-  for (int i = 0; i < 100; ++i) askers.push_back(store->members());
-  for (const auto& members : co_await gather(env, std::move(askers))) EXPECT_TRUE(members.at(0).up);
+  std::vector<Task<std::vector<meta::Store::Member>>> requesters;
+  requesters.reserve(100);
+  for (int i = 0; i < 100; ++i) requesters.push_back(store->members());
+  for (const auto& members : co_await gather(env, std::move(requesters)))
+    EXPECT_TRUE(members.at(0).up);
   EXPECT_EQ(descriptors(), before);
 }
 

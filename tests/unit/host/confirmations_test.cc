@@ -154,7 +154,7 @@ TEST_P(Confirming, ALogThatHasRestartedConfirmsNothing) {
 }
 
 TEST_P(Confirming, AnAnswerToAnotherLoopConfirmsNothing) {
-  expect_no_read_by([](Confirmation& answer) { ++answer.head.asker; });
+  expect_no_read_by([](Confirmation& answer) { ++answer.head.requester; });
 }
 
 TEST_P(Confirming, AnAnswerForAnotherTermConfirmsNothing) {

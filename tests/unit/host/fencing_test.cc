@@ -304,7 +304,7 @@ TEST_P(FormerClients, NorAfterARenameThatItNeverHeardOf) {
   client.reset();
   pb::UnusedOrder excuse;
   excuse.set_disk(record().id());
-  *excuse.add_askers() = meta::to_record(sim::kOldProgram);
+  *excuse.add_requesters() = meta::to_record(sim::kOldProgram);
   rpc::Caller& owner = stage.network.peer(host(0).name() + ":1");
   world.run(stage.process, owner.call(control::kRequireUnused, excuse, kPatience));
   ASSERT_EQ(record().attachments(0).state(), pb::Attachment::IDLE);

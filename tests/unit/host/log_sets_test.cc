@@ -35,8 +35,9 @@ class LogSets : public Site {
     return ids;
   }
   std::vector<NodeId> dealt() {
-    const pb::Deal deal = cluster.store().records(meta::Prefix<pb::Deal>{"deal"}).at(0);
-    return {deal.hands(0).logs().begin(), deal.hands(0).logs().end()};
+    const pb::Assignment assignment =
+        cluster.store().records(meta::Prefix<pb::Assignment>{"deal"}).at(0);
+    return {assignment.hands(0).logs().begin(), assignment.hands(0).logs().end()};
   }
   // One for each epoch that the host has replaced, by its metrics.
   std::vector<std::string> reasons() {
@@ -124,7 +125,7 @@ TEST_P(LogSets, AHostThatAloneMissesAMemberChoosesAnotherAndKeepsIt) {
   EXPECT_EQ(members(), dealt());
 }
 
-TEST_P(LogSets, AHostWithTooFewMembersWaitsForNoDeal) {
+TEST_P(LogSets, AHostWithTooFewMembersWaitsForNoAssignment) {
   wires.cut(host(0), first->process);
   wires.cut(host(0), second->process);
   EXPECT_TRUE(client->succeeds(client->send_write(0, 1), 1500ms));

@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "manager/membership/rebased_store.h"
+#include "manager/store/rebased_store.h"
 #include "protocol/admin/credentials.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/going_back.h"

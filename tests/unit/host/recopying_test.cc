@@ -190,7 +190,7 @@ class FullStuckLogs : public Site {
       attachment.add_names(name(i));
       attachment.set_host(host(0).name());
       attachment.set_force(true);
-      *attachment.add_askers() = meta::to_record(sim::kOldProgram);
+      *attachment.add_requesters() = meta::to_record(sim::kOldProgram);
       const std::string token = command(admin::kAttach, attachment).outcomes(0).export_name();
       const std::unique_ptr<Client> reader = open(0, token.empty() ? name(i) : token);
       for (uint64_t at = 0; at < written[i]; at += kWriteBlocks)

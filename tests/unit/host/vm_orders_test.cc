@@ -174,7 +174,7 @@ TEST_P(VmOrders, NorDoesOneWhoseVmWasGivenUpBeforeTheNextHadAProcess) {
 TEST_P(VmOrders, NorDoesOneThatComesAfterItsHookHasExitedUndoForce) {
   pb::VmOrder late = order_for(1);
   Process hook = start();
-  *late.add_askers() = meta::to_record(hook->name());
+  *late.add_requesters() = meta::to_record(hook->name());
   ASSERT_TRUE(tell(1, control::kAttachVm, late)) << refusal;
   hook.reset();
   ASSERT_TRUE(tell(1, control::kAttachVm, order_for(1))) << refusal;
@@ -896,9 +896,10 @@ class OnStop : public VmOrders {
     return order;
   }
   void vouch_for_save(const pb::Process& stamp) {
-    pb::VmOrder voucher = order_for(0, "c");
-    *voucher.mutable_stamp() = stamp;
-    ASSERT_TRUE(tell(record("c").owner() == host(1).name() ? 1 : 0, control::kVouchForVm, voucher));
+    pb::VmOrder save_token = order_for(0, "c");
+    *save_token.mutable_stamp() = stamp;
+    ASSERT_TRUE(
+        tell(record("c").owner() == host(1).name() ? 1 : 0, control::kVouchForVm, save_token));
   }
   pb::VmOrder word_of_stop(size_t index) const {
     pb::VmOrder word = order_for(index, "c");

@@ -24,8 +24,8 @@ class Diagnosing : public testing::Test {
     }
   }
 
-  // Gives the ailment of the first of three pools.
-  pb::Ailment run(int seconds, Pool first, Pool others) {
+  // Gives the impairment of the first of three pools.
+  pb::Impairment run(int seconds, Pool first, Pool others) {
     for (int second = 0; second < seconds; ++second) {
       world_.run_for(1s);
       for (pb::Heartbeat& beat : beats_) {
@@ -37,7 +37,7 @@ class Diagnosing : public testing::Test {
       }
       diagnoses_ = diagnose(records_, liveness_, diagnoses_, env_.now());
     }
-    return diagnoses_.at(1).ailment;
+    return diagnoses_.at(1).impairment;
   }
   void run(int seconds, Pool all) { run(seconds, all, all); }
 

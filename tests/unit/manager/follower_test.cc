@@ -1,5 +1,5 @@
 // What a manager answers from memory is what the store would have answered.
-#include "manager/membership/follower.h"
+#include "manager/store/follower.h"
 
 #include <gmock/gmock.h>
 

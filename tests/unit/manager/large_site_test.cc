@@ -100,7 +100,7 @@ TEST_F(Outage, DoesNotUseUpThePatienceThatACommandNeedsAfterIt) {
 
 using Crowd = Site;
 
-TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
+TEST_F(Crowd, OfRequestersSharesAFewReportsThatBeginAfterTheirQuestions) {
   start(1, 3, 3);
   const ProbeCount composed("manager.status_composed");
   Env& env = process("operator").env();
@@ -109,24 +109,24 @@ TEST_F(Crowd, OfAskersSharesAFewReportsThatBeginAfterTheirQuestions) {
     co_await clock.sleep(delay);
     co_return co_await std::move(question);
   };
-  std::vector<Task<pb::ClusterStatus>> askers;
-  askers.reserve(900);
-  for (int i = 0; i < 900; ++i) askers.push_back(after(env, i * 1ms, call(admin::kStatus, {})));
+  std::vector<Task<pb::ClusterStatus>> requesters;
+  requesters.reserve(900);
+  for (int i = 0; i < 900; ++i) requesters.push_back(after(env, i * 1ms, call(admin::kStatus, {})));
   world.after(880ms, [&] { process("n0").kill(); });
-  const auto reports = world.run(process("operator"), gather(env, std::move(askers)));
+  const auto reports = world.run(process("operator"), gather(env, std::move(requesters)));
   EXPECT_EQ(reports.front().health(), "ok");
   EXPECT_EQ(reports.back().health(), "degraded");
   EXPECT_LT(composed(), 50);
 }
 
 TEST_F(LargeSite, ACrowdTakesTurnsForItsReports) {
-  std::vector<Task<pb::ClusterStatus>> askers;
-  askers.reserve(500);
+  std::vector<Task<pb::ClusterStatus>> requesters;
+  requesters.reserve(500);
   pb::StatusRequest request;
   request.set_hosts_only(true);
-  for (int i = 0; i < 500; ++i) askers.push_back(call(admin::kStatus, request));
+  for (int i = 0; i < 500; ++i) requesters.push_back(call(admin::kStatus, request));
   const Duration start = world.now();
-  world.run(process("operator"), gather(process("operator").env(), std::move(askers)));
+  world.run(process("operator"), gather(process("operator").env(), std::move(requesters)));
   EXPECT_GT(world.now() - start, 1400ms);
 }
 
@@ -151,12 +151,12 @@ TEST_F(Crowd, OfHostsIsSentBootSetsAtALimitedRate) {
   request.set_revision(ask(admin::kHello, hello).revision());
   for (int i = 0; i < 20; ++i) request.add_ranges()->set_begin(images::part_key(1, 1, i).text);
 
-  std::vector<Task<Result<pb::ReadReply>>> askers;
-  askers.reserve(200);
-  for (int i = 0; i < 200; ++i) askers.push_back(attempt(call(cluster::kRead, request)));
+  std::vector<Task<Result<pb::ReadReply>>> requesters;
+  requesters.reserve(200);
+  for (int i = 0; i < 200; ++i) requesters.push_back(attempt(call(cluster::kRead, request)));
   const Duration began = world.now();
   double bytes = 0;
-  for (const auto& reply : world.run(process("operator"), gather(env, std::move(askers)))) {
+  for (const auto& reply : world.run(process("operator"), gather(env, std::move(requesters)))) {
     EXPECT_TRUE(reply || reply.error().code() == Code::kBusy);
     if (reply) bytes += static_cast<double>(reply->ByteSizeLong());
   }

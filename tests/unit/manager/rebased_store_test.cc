@@ -1,9 +1,9 @@
-#include "manager/membership/rebased_store.h"
+#include "manager/store/rebased_store.h"
 
 #include <gtest/gtest.h>
 
-#include "manager/membership/checksums.h"
 #include "manager/recovery/filling.h"
+#include "manager/store/checksums.h"
 #include "sim/world/memory_store.h"
 
 namespace millpond::manager {

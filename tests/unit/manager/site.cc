@@ -111,7 +111,7 @@ Task<> Site::run_node(Node& node, std::string name) {
     heartbeat.mutable_pool()->set_boot(record.boot());
     heartbeat.mutable_pool()->set_capacity_bytes(kTiB);
     heartbeat.mutable_pool()->set_used_bytes(node.used_bytes);
-    heartbeat.mutable_pool()->set_hopeless(node.hopeless);
+    heartbeat.mutable_pool()->set_unrecoverable(node.unrecoverable);
     heartbeat.mutable_pool()->mutable_sight()->set_cluster(node.cluster);
     return heartbeat;
   };

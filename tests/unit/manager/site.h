@@ -23,7 +23,7 @@ class Site : public testing::Test {
     uint64_t cluster = 0;  // that its drive remembers
     std::string failure;
     uint64_t used_bytes = 0;
-    std::string hopeless;
+    std::string unrecoverable;
     std::map<SessionId, Time> renewals;
     std::optional<Error> refusal;
   };

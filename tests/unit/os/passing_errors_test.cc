@@ -267,11 +267,11 @@ TEST(LookUps, HoldUpNoExit) {
 // No thread can have a stack of this size.
 LOOP_TEST(Offloading, GoesOnWhenNoThreadCanStart) {
   pthread_attr_t usual;
-  pthread_attr_t hopeless;
+  pthread_attr_t unrecoverable;
   pthread_getattr_default_np(&usual);
-  pthread_attr_init(&hopeless);
-  pthread_attr_setstacksize(&hopeless, size_t{1} << 60);
-  pthread_setattr_default_np(&hopeless);
+  pthread_attr_init(&unrecoverable);
+  pthread_attr_setstacksize(&unrecoverable, size_t{1} << 60);
+  pthread_setattr_default_np(&unrecoverable);
   const absl::Cleanup restore = [&] { pthread_setattr_default_np(&usual); };
   bool ran = false;
   co_await env.offload([&] { ran = true; });

@@ -51,7 +51,7 @@ TEST_F(Parting, NoNodeStopsWhoseRoomGuestsNeed) {
 TEST_F(Parting, APartnerWithBadBlocksIsNoWholeCopy) {
   view.mutable_nodes(0)->set_up(false);
   EXPECT_EQ(holdings_of(1, view, reports).sole_groups, 0U);
-  (*reports[2].mutable_flawed_bytes())[1] = kBlockBytes;
+  (*reports[2].mutable_damaged_bytes())[1] = kBlockBytes;
   EXPECT_EQ(holdings_of(1, view, reports).sole_groups, 1U);
 }
 

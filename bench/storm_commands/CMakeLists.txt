@@ -1,0 +1,1 @@
+millpond_library(bench_storm_commands bench_storm tools_cli)

@@ -1,0 +1,1 @@
+millpond_library(manager_placement manager_membership protocol_admin)

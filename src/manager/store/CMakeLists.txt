@@ -1,0 +1,1 @@
+millpond_library(manager_store protocol_cluster)
