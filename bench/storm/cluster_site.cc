@@ -20,6 +20,8 @@ namespace {
 
 constexpr int kMostSweeps = 10;
 constexpr Duration kFiguresPatience = 10s;
+// A platform takes about this long to restart a dead host's VMs elsewhere.
+constexpr Duration kPlatformDelay = 900ms;
 
 struct Setting {
   Setting(config::Config loaded, Site::Names named, uint32_t index, uint32_t count)
@@ -86,12 +88,8 @@ class ClusterSite final : public Site, public DiskMaker {
   }
 
   Task<Names> attach(Names names, std::string host) override {
-    auto request = naming<pb::AttachRequest>(names);
+    pb::AttachRequest request = attaching(names);
     request.set_host(host);
-    request.set_needs_id(true);
-    // Every desktop is this process, which must be let back to a host that lost its disk.
-    for (const ProcessName& process : lineage_)
-      *request.add_requesters() = meta::to_record(process);
     const pb::Outcomes outcomes = co_await admin_.call(admin::kAttach, request);
     admin::require_success(outcomes);
     Names uris;
@@ -103,9 +101,21 @@ class ClusterSite final : public Site, public DiskMaker {
     return connect_nbd_lightly(network_.env(), std::move(address));
   }
 
-  // Only looks until the cluster has moved the disk by itself, which is what is being timed.
+  // Only looks until the cluster has moved the disk by itself, which is what is being timed. But
+  // where it might go to another machine, a dead host's disks are placed as by a platform.
   Task<std::string> locate(std::string name, std::string last) override {
     if (name.contains('@')) co_return last;
+    if (!co_await listens(admin::parse_nbd_uri(last).socket)) {
+      Env& env = network_.env();
+      if (env.now() > placing_at_) placing_at_ = env.now() + kPlatformDelay;
+      const Time placing_at = placing_at_;
+      if (sockets_.empty()) co_await hosts();
+      if (std::ranges::any_of(sockets_, [](auto& host) { return host.second.empty(); })) {
+        co_await env.sleep(placing_at - env.now());
+        lost_.push_back(name);
+        co_return (co_await placings_.next()).at(name);
+      }
+    }
     pb::DiskInfoRequest request = about(name);
     request.set_brief(true);  // every desktop of a lost host asks ten times a second
     const pb::DiskInfo info = co_await admin_.call(admin::kDiskInfo, request);
@@ -118,10 +128,7 @@ class ClusterSite final : public Site, public DiskMaker {
       return attachment.state() != pb::Attachment::ENDED &&
              last == admin::nbd_uri(meta::with_id(name, attachment.client().id()), socket);
     };
-    // A host of 0.6.0 gives no id.
-    if (last == admin::nbd_uri(name, socket) || std::ranges::any_of(info.clients(), is_last)) {
-      co_return last;
-    }
+    if (std::ranges::any_of(info.clients(), is_last)) co_return last;
     std::string host = owner;
     if (socket.empty()) {
       // A socket on another machine is out of reach, so the disk has to come back to this one.
@@ -240,6 +247,38 @@ class ClusterSite final : public Site, public DiskMaker {
   }
 
  private:
+  using Uris = std::map<std::string, std::string>;  // by disk
+
+  pb::AttachRequest attaching(const Names& names) const {
+    auto request = naming<pb::AttachRequest>(names);
+    request.set_needs_id(true);
+    // Every desktop is this process, which must be let back to a host that lost its disk.
+    for (const ProcessName& process : lineage_)
+      *request.add_requesters() = meta::to_record(process);
+    return request;
+  }
+
+  Task<bool> listens(std::string socket) {
+    co_return (co_await attempt(network_.env().connect(std::move(socket)))).has_value();
+  }
+
+  // One call spreads them over the hosts that still run here.
+  Task<Uris> place_lost_disks() {
+    pb::AttachRequest request = attaching(std::exchange(lost_, {}));
+    Names running;
+    for (const auto& [host, socket] : Uris(sockets_)) {
+      if (!socket.empty() && co_await listens(socket)) running.push_back(host);
+    }
+    if (running.empty()) throw Error(Code::kUnavailable, "no host runs on this machine");
+    for (int i = 0; i < request.names_size(); ++i) request.add_hosts(running[i % running.size()]);
+    const pb::Outcomes outcomes = co_await admin_.call(admin::kAttach, request);
+    admin::require_success(outcomes);
+    Uris uris;
+    for (int i = 0; i < request.names_size(); ++i)
+      uris[request.names(i)] = outcomes.outcomes(i).uri();
+    co_return uris;
+  }
+
   Task<> remove_listed(const pb::DiskList& list) {
     Names disks;
     Names attached;
@@ -287,6 +326,10 @@ class ClusterSite final : public Site, public DiskMaker {
   admin::Client admin_;
   const std::vector<ProcessName> lineage_ = os::lineage();
   std::map<std::string, std::string> sockets_;  // by host; empty if out of reach
+  Time placing_at_ = Time::min();
+  Names lost_;
+  SingleFlight<Uris> placings_{
+      network_.env(), [this] { return place_lost_disks(); }, {.at_once = 8}};
   SingleFlight<Names> listings_{network_.env(), [this] { return list_hosts(); }};
 };
 

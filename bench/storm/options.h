@@ -54,6 +54,8 @@ struct Options {
   std::optional<uint32_t> clones;
   std::optional<uint32_t> snapshots;
 
+  std::string tenant_prefix;  // of the full names of its disks
+
   uint32_t shard = 0;
   uint32_t shards = 1;
   std::optional<int64_t> start_at;  // in seconds since 1970

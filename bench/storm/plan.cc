@@ -53,7 +53,8 @@ Plan::Plan(const Options& chosen, uint64_t storm_seed, Site::Names reachable, si
 }
 
 std::string Plan::prefix_of(uint32_t shard) const {
-  return fmt::format("storm-{:08x}-{}-", static_cast<uint32_t>(derive(seed, 0)), shard);
+  return fmt::format("{}storm-{:08x}-{}-", options.tenant_prefix,
+                     static_cast<uint32_t>(derive(seed, 0)), shard);
 }
 
 std::string Plan::image_name(uint32_t image) const {

@@ -34,7 +34,7 @@ void add_storm(CLI::App& family, Context& context) {
       ->excludes(hosts);
   add_json(command, context);
   command.callback([&] {
-    if (!context.scope.tenant.empty()) throw CLI::ExcludesError("bench storm", "--tenant");
+    given.options.tenant_prefix = context.scope.full("");
     const bench::Options& options = given.options;
     const bench::SiteFactory sites =
         given.uris.empty()

@@ -114,6 +114,18 @@ def test_desktops_follow_their_disks_when_a_host_and_a_node_fail(
     assert undisturbed["writes"]["count"] < everyone["writes"]["count"]
 
 
+def test_a_tenants_lost_desktops_are_placed_on_hosts_within_reach(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(hosts=4)
+    cluster.cli("tenant", "create", "acme")
+    flags = ["--desktops", 16, "--seconds", 4, "--snapshots", 0, "--clones", 0, "--keep"]
+    storm = start_storm(cluster, *flags, "--tenant", "acme", "--host", "host0", "--host", "host1")
+    await_boot(storm)
+    cluster.kill("host0")
+    assert report_of(storm)["tally"]["reconnections"] >= 16
+    assert cluster.json("disk", "ls") == []
+    assert sum("desk" in each["name"] for each in cluster.json("disk", "ls", "acme:")) == 16
+
+
 def test_a_desktop_gets_back_in_where_its_attachment_has_ended(cluster: Cluster) -> None:
     flags = ["--desktops", 1, "--seconds", 3, "--snapshots", 0, "--clones", 0, "--host", "host0"]
     storm = start_storm(cluster, *flags)
