@@ -114,7 +114,7 @@ def test_desktops_follow_their_disks_when_a_host_and_a_node_fail(
     assert undisturbed["writes"]["count"] < everyone["writes"]["count"]
 
 
-def test_a_tenants_lost_desktops_are_placed_on_hosts_within_reach(make_cluster: MakeCluster) -> None:
+def test_a_tenants_lost_desktops_go_to_hosts_within_reach(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(hosts=4)
     cluster.cli("tenant", "create", "acme")
     flags = ["--desktops", 16, "--seconds", 4, "--snapshots", 0, "--clones", 0, "--keep"]
