@@ -20,8 +20,8 @@ namespace {
 
 constexpr int kMostSweeps = 10;
 constexpr Duration kFiguresPatience = 10s;
-// A platform takes about this long to restart a dead host's VMs elsewhere.
-constexpr Duration kPlatformDelay = 900ms;
+// With the time that a killed host takes to close its sockets, the platform acts in about a second.
+constexpr Duration kPlatformDelay = 400ms;
 
 struct Setting {
   Setting(config::Config loaded, Site::Names named, uint32_t index, uint32_t count)
@@ -98,7 +98,8 @@ class ClusterSite final : public Site, public DiskMaker {
   }
 
   Task<std::unique_ptr<Link>> connect(std::string address) override {
-    return connect_nbd_lightly(network_.env(), std::move(address));
+    if (sockets_.empty()) co_await attempt(hosts());  // while the managers are at ease
+    co_return co_await connect_nbd_lightly(network_.env(), std::move(address));
   }
 
   // Only looks until the cluster has moved the disk by itself, which is what is being timed. But
@@ -108,10 +109,8 @@ class ClusterSite final : public Site, public DiskMaker {
     if (!co_await listens(admin::parse_nbd_uri(last).socket)) {
       Env& env = network_.env();
       if (env.now() > placing_at_) placing_at_ = env.now() + kPlatformDelay;
-      const Time placing_at = placing_at_;
-      if (sockets_.empty()) co_await hosts();
       if (std::ranges::any_of(sockets_, [](auto& host) { return host.second.empty(); })) {
-        co_await env.sleep(placing_at - env.now());
+        co_await env.sleep_until(placing_at_);
         lost_.push_back(name);
         co_return (co_await placings_.next()).at(name);
       }
