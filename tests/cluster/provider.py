@@ -34,7 +34,6 @@ class Site:
     def __init__(self, cluster: Cluster, seconds: float) -> None:
         self.cluster, self.end = cluster, time.monotonic() + seconds
         self.operator = Api.operator(cluster)
-        self.sockets = {host: cluster.socket(host) for host in HOSTS}
         self.counts = collections.Counter[str]()
         self.violations: list[str] = []
         # By subject and operation, how many changes have been acknowledged.
@@ -83,14 +82,16 @@ class Portal:
             time.sleep(0.1)
         raise AssertionError(f"no answer to {method} {path}")
 
-    def change(self, operation: str, disk: str, method: str, path: str, /, **fields: Any) -> Any:
+    def change(self, operation: str, disk: str, method: str, path: str, /, **fields: Any) -> None:
+        self.when_free(method, path, **fields)
+        self.site.changes[f"{self.tenant}:{disk}", operation] += 1
+
+    def when_free(self, method: str, path: str, /, **fields: Any) -> Any:
         """Waits while the disk's host has yet to let it go."""
         deadline = time.monotonic() + PATIENCE / 2
         while True:
             try:
-                answer = self.call(method, path, **fields)
-                self.site.changes[f"{self.tenant}:{disk}", operation] += 1
-                return answer
+                return self.call(method, path, **fields)
             except Refused as refusal:
                 if refusal.code != "busy" or time.monotonic() > deadline:
                     raise
@@ -105,34 +106,39 @@ class Portal:
 
 
 class Guest:
-    """Reconnects, to any host that lets it, and sends its request again."""
+    """Is attached on any host. After a break it reconnects, and sends its request again."""
 
-    def __init__(self, site: Site, export: str) -> None:
-        self.site, self.export = site, export
+    def __init__(self, site: Site, name: str) -> None:
+        self.site, self.name = site, name
+        self.portal = Portal(site, site.operator.token)
+        self.uri = ""
         self.client: nbd.NBD | None = None
+
+    def attach(self) -> str:
+        tenant, _, name = self.name.partition(":")
+        path = f"/v1/tenants/{tenant}/disks/{name.replace('@', '/snapshots/')}/attach"
+        answer = self.portal.when_free("POST", path, host=random.choice(HOSTS), kind="tool")
+        return str(answer["uri"])
 
     def do(self, request: Callable[[nbd.NBD], Any]) -> Any:
         deadline = time.monotonic() + PATIENCE
+        self.uri = self.uri or self.attach()
         while True:
             try:
                 if not self.client:
                     client = nbd.NBD()
-                    client.set_export_name(self.export)
-                    client.connect_unix(self.site.sockets[host := random.choice(HOSTS)])
+                    client.connect_uri(self.uri)
                     self.client = client
-                    self.site.note(self.export, "opened on", host)
+                    self.site.note(self.name, "opened as", self.uri)
                 return request(self.client)
             except nbd.Error as error:
-                self.site.note(self.export, error)
-                assert error.errno != "EIO" and time.monotonic() < deadline, self.export
+                self.site.note(self.name, error)
+                assert error.errno not in ("EIO", "EPERM"), self.name
+                assert time.monotonic() < deadline, self.name
                 if error.errno == "ENOSPC":
                     self.site.counts["ENOSPC"] += 1
                 else:
                     self.client = None
-                # A process that has lost a disk cannot open it by name until it attaches it again.
-                if "policy" in str(error) and deadline - time.monotonic() < PATIENCE - 15:
-                    attach = ("disk", "attach", self.export, "--host", host)
-                    self.site.note(self.site.cluster.cli(*attach, status=None))
                 time.sleep(0.3)
 
     def write(self, data: bytes, offset: int) -> None:
@@ -144,14 +150,14 @@ class Guest:
 
     def expect(self, data: bytes | bytearray) -> None:
         size = self.do(lambda client: client.get_size())
-        assert_same(b"".join(self.read(MIB, at) for at in range(0, size, MIB)), data, self.export)
+        assert_same(b"".join(self.read(MIB, at) for at in range(0, size, MIB)), data, self.name)
         self.site.counts["MiB compared"] += size // MIB
         self.close()
 
     def close(self) -> None:
         if self.client:
             self.do(lambda client: client.shutdown())
-        self.client = None
+        self.uri, self.client = "", None
 
 
 def some_bytes(rng: random.Random, length: int) -> bytes:
