@@ -219,10 +219,15 @@ only that the file system was full and that no further node might stop. The test
 Read, and not run, by a model that did not make that change to `test_health.py`: its assertions are the same, and the sparse copy gives the node the state in which it used to start, with nothing allocated.
 So it is as strict. It does not show that a node is called `full` once it has used up what it had allocated.
 
-## Not checked by a second person
+# The last changes before d1e6129e
 
-- `drill_rack-0.4` now requires its target, where it expected a miss.
-- `LightDisksOnFullLinks` is the expected failure that it was at 1ef32688, and `LightDisksWithShortQueues` requires its 20 ms.
-- The test of a warmed host [boots again after a late file](bugs/warming-ended-before-its-last-chunk-was-written.md).
-- The test of huge pages runs in a fresh process, and the judge of presence reads problems whose cause is null.
-- `test_a_device_dies_and_is_replaced` failed once, with the drive taking writes for two minutes after it was to die. A write between truncating the file and resizing its device grows the file again. The test now repeats both until the device has no size.
+Read, and not broken, by a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `drill_rack-0.4` requires its target | Stricter: the same drill and bound, where a miss was expected. CI runs one seed, and one of four still missed, so that known issue now has no test |
+| `LightDisksOnFullLinks` is an expected failure again | The workload and bounds of 0.8.4's test. It passed only while short queues were the default. `LightDisksWithShortQueues` requires the same 20 ms of the same workload |
+| The test of a warmed host [boots again after a late file](bugs/warming-ended-before-its-last-chunk-was-written.md) | The same assertions. **Looser in one case**, in which the old test was wrong: a boot is dropped if the host itself counted its file as late. A host that always did so would still fail. A dropped boot can fetch what warming left out, so only a prompt first boot shows that bug, which has no staged test |
+| The test of huge pages runs in a fresh process | As strict: the same allocation and assertion, on a heap like a starting host's |
+| The judge of presence reads problems whose cause is null | As strict. It looks for the same words, and the excuse still needs an outage |
+| `test_a_device_dies_and_is_replaced` repeats the truncation until the device has no size | As strict. It now asserts the fault that it used to assume, and all that follows is unchanged |
