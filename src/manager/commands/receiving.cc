@@ -177,6 +177,8 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   if (disk.first_id() != request.first_id() && meta::first_id_of(disk) != request.first_id()) {
     refuse_replaced(disk);
   }
+  // Each later point takes the place of the one before.
+  if (disk.standby().snapshot().empty()) co_await check_snapshot_quota(reader, disk);
   const std::string tenant(meta::tenant_of(disk.name()));
   meta::Transaction transaction(context.meta);
   co_await expect_following(reader, transaction, request.follows());

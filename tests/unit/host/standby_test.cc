@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/admin/receiving.h"
+#include "protocol/admin/tenants.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -92,6 +93,22 @@ TEST_P(StandbyDisks, TakeNoGuestAndNoChange) {
     EXPECT_NE(command(admin::kRemoveSnapshots, removal).outcomes(0).code(), 0U);
   }
   EXPECT_EQ(open(2, "s@p1")->read(0), 1);
+}
+
+TEST_P(StandbyDisks, AreRefusedToATenantThatMayHaveNoSnapshot) {
+  pb::TenantRequest limit;
+  limit.set_name("default");
+  limit.mutable_quota()->set_snapshots_per_disk(0);
+  command(admin::kSetTenant, limit);
+  const auto begun = try_command(admin::kBeginReceiving, beginning("s", 1));
+  ASSERT_FALSE(begun);
+  EXPECT_EQ(begun.error().code(), Code::kOverQuota);
+  EXPECT_EQ(record("s").id(), 0U);
+
+  limit.mutable_quota()->set_snapshots_per_disk(1);
+  command(admin::kSetTenant, limit);
+  receive_first();
+  EXPECT_TRUE(finish("s", begin(beginning("s", 2)), "p2"));
 }
 
 TEST_P(StandbyDisks, ArePromotedAtTheirLastWholePoint) {
