@@ -8,5 +8,4 @@ A kill then lost that chunk. It cost a fetch, and no wrong byte. A host now answ
 Two guesses were wrong: that the file had been late, and that the killed process's last report still counted. Sixteen copies of the test beside a writer that syncs showed the same two sizes again and again, which pointed to a chunk.
 That load also showed the test's limit on nodes' bytes to depend on the drive's speed, since a host rightly leaves a late file alone. The test now boots again if the host has counted `cache.file_slow`, and its assertions are unchanged.
 
-Under that load the test failed 6 times in 44 before the fix, and 4 in 51 after. Those four are another bug, which is open: the host that had learnt the boot set calls its 64 MiB file full with 16 MiB to store.
-The guess is that slow boots leave many small chunks. It has been seen only with the drive saturated.
+Under that load the test failed 6 times in 44 before the fix, and 4 in 51 after. Those four were [another bug](slow-boots-filled-the-cache-file.md).

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMostRangesInAStep = 256;
 // A chunk that is sure of room for fewer blocks than this is full.
 constexpr uint32_t kShortestRound = 16;
+// A full one has at least this many, even if each is a run of its own.
+constexpr uint32_t kBlocksOfFullChunk = 128;
 constexpr size_t kFileReadsAtOnce = 4;
 constexpr Duration kSafeFor = 24h;
 
@@ -26,10 +28,8 @@ class Visits {
   }
 
   bool is_current() const { return image_.starts == starts_; }
-  bool has_next() const {
-    return is_current() && !pass_.is_through(image_.wanted()) &&
-           ranges_.size() < kMostRangesInAStep;
-  }
+  bool has_more() const { return is_current() && !pass_.is_through(image_.wanted()); }
+  bool has_next() const { return has_more() && ranges_.size() < kMostRangesInAStep; }
   map::BlockRange next() {
     pass_.visit(image_.wanted(), ranges_.emplace_back(pass_.next(image_.wanted())));
     return image_.wanted().ranges()[ranges_.back()];
@@ -207,6 +207,27 @@ bool drop_outdated(CacheFile& file, const pb::Image& image) {
   return file.losses() != before;
 }
 
+// A set that grows slowly is stored a few blocks at a time, and each chunk takes a whole place.
+// Stored again, all but the last are full. False if no image has two that are not.
+bool drop_sparse(Library& library) {
+  const auto is_sparse = [](const ChunkHeader& chunk) {
+    return chunk.blocks() < kBlocksOfFullChunk;
+  };
+  std::map<uint64_t, int> counts;
+  library.file->keep_only([&](const ChunkHeader& chunk) {
+    if (is_sparse(chunk)) ++counts[chunk.provenance.image];
+    return true;
+  });
+  std::erase_if(counts, [](const auto& each) { return each.second < 2; });
+  library.file->keep_only([&](const ChunkHeader& chunk) {
+    return !is_sparse(chunk) || !counts.contains(chunk.provenance.image);
+  });
+  if (counts.empty()) return false;
+  // Images share blocks.
+  for (const auto& [layer, image] : library.images) image->start_over();
+  return true;
+}
+
 // One boot set gives way to another only if it is not in use. Sets that are too many for the file
 // would otherwise push each other out every morning.
 bool give_way_to(Library& library, const Image& image) {
@@ -215,6 +236,7 @@ bool give_way_to(Library& library, const Image& image) {
   if (library.file->give_up_one([](const ChunkHeader& chunk) { return !chunk.favoured; })) {
     return true;
   }
+  if (drop_sparse(library)) return true;
   const Time now = library.env.now();
   const bool urged = now < image.urged_until;
   if (!urged && image.clones == 0) return false;
@@ -273,10 +295,12 @@ Task<FetchCounts> store_some(Library& library, Image& image) {
   const map::Chain chain = co_await library.chain_of(image);
   Order order(library, image);
   bool fits = true;
-  while (fits && visits.has_next()) {
+  // A chunk that has been begun is filled, however thinly the missing blocks are spread.
+  while (fits && (order.empty() ? visits.has_next() : visits.has_more())) {
     for (const pool::Step& step : co_await locate(chain, visits.next())) {
       fits = order.add(step, visits.count() - 1, !image.whole) && fits;
     }
+    if (visits.count() % kMostRangesInAStep == 0) co_await library.env.sleep(0ns);
   }
   FetchCounts fetch_counts;
   if (!order.empty()) {

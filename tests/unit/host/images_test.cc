@@ -290,6 +290,20 @@ TEST_F(Images, AfterARestartBootsComeFromTheFile) {
   EXPECT_LT(fetched(0), kSetBytes / 20);
 }
 
+// The host is quiet between these reads, so it stores them a few at a time.
+TEST_F(Images, SlowBootsDoNotFillTheFileWithChunksThatAreNearlyEmpty) {
+  for (const char* disk : {"golden-0001", "golden-0002"}) {
+    sim::NbdClient client = open(0, disk);
+    for (const uint64_t block : boot_reads()) {
+      request(client, nbd::kCmdRead, block, kReadBlocks);
+      world.run_for(20ms);
+    }
+  }
+  world.run_for(10s);
+  warm(0, "golden@v1");
+  EXPECT_GE(blocks_on_disk(0, 1), kSetBytes / kBlockBytes);
+}
+
 TEST_F(Images, WhatWasFetchedForABootReachesTheFileWithNoSecondFetch) {
   learn();
   boot(0, "golden-0003", boot_reads());
