@@ -1,5 +1,6 @@
 #include <absl/strings/ascii.h>
 
+#include "protocol/admin/receiving.h"
 #include "runtime/io/task_group.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/disk_report.h"
@@ -117,20 +118,45 @@ struct AttachArguments {
   bool libvirt = false;
   std::string vm;
   bool is_new_drive = false;
+  bool is_tuned = false;
 };
 
-// How to reach each disk.
+// By disks' full names. A disk keeps its first id through renames and resets, and at other sites.
+using Serials = std::map<std::string, std::string>;
+
+std::optional<Serials> serials_if(bool is_tuned, Context& context, const Names& names) {
+  if (!is_tuned) return std::nullopt;
+  pb::HeldDisksRequest request;
+  for (const std::string& name : names) {
+    if (!name.contains('@')) request.add_names(name);
+  }
+  const pb::HeldDisks held = context.call(admin::kHeldDisks, request);
+  Serials serials;
+  for (const pb::HeldDisk& disk : held.disks()) {
+    serials[context.scope.full(disk.name())] = fmt::format("{:016x}", disk.first_id());
+  }
+  return serials;
+}
+
+CLI::Option* add_tuned(CLI::App& command, bool& is_tuned) {
+  return command.add_flag("--tuned", is_tuned,
+                          "For a new VM, and for all its life: show it 4 KiB blocks and a serial");
+}
+
+// How to reach each disk. Only tuned devices have `serials`.
 void print_directions(const Context& context, const pb::Outcomes& outcomes, bool qemu, bool libvirt,
-                      Start start) {
+                      Start start, std::optional<Serials> serials) {
   Json json = Json::array();
   size_t index = 0;
   // QEMU would start with the others, since `$(...)` loses the status.
   if (qemu && !context.json && std::ranges::any_of(outcomes.outcomes(), &pb::Outcome::code)) return;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     if (outcome.code() != 0 || outcome.uri().empty()) continue;
-    const Attachment disk{.name = outcome.export_name().empty() ? context.scope.full(outcome.name())
-                                                                : outcome.export_name(),
-                          .socket = outcome.socket()};
+    const std::string name = context.scope.full(outcome.name());
+    const Attachment disk{.name = outcome.export_name().empty() ? name : outcome.export_name(),
+                          .socket = outcome.socket(),
+                          .is_tuned = serials.has_value(),
+                          .serial = serials ? (*serials)[name] : ""};
     Json& entry = json.emplace_back(Json{{"name", outcome.name()},
                                          {"export", disk.name},
                                          {"host", outcome.host()},
@@ -153,6 +179,10 @@ void attach(Context& context, AttachArguments& arguments) {
     request.set_host(config.machine);
     request.set_any_host(true);
   }
+  if (arguments.is_tuned && !arguments.qemu && !arguments.libvirt) {
+    throw CLI::RequiresError("--tuned", "--qemu or --libvirt");
+  }
+  const auto serials = serials_if(arguments.is_tuned, context, arguments.names);
   if (!arguments.vm.empty()) libvirt::require_running(arguments.vm);
   if (arguments.qemu || arguments.libvirt) request.set_kind(pb::Attachment::VM);
   request.set_for_libvirt(arguments.libvirt);
@@ -165,7 +195,7 @@ void attach(Context& context, AttachArguments& arguments) {
                                 .socket = outcome.socket(),
                                 .outlasts_restart = arguments.is_new_drive || libvirt_can_wait()});
   }
-  print_directions(context, outcomes, arguments.qemu, arguments.libvirt, Start::kNew);
+  print_directions(context, outcomes, arguments.qemu, arguments.libvirt, Start::kNew, serials);
 }
 
 void add_attach(CLI::App& family, Context& context) {
@@ -202,6 +232,7 @@ void add_attach(CLI::App& family, Context& context) {
           ->excludes(token);
   command.add_flag("--new-drive", arguments.is_new_drive, "It is not for `virsh blockcopy`")
       ->needs(vm);
+  add_tuned(command, arguments.is_tuned);
   add_json(command, context);
   command.callback([&] { attach(context, arguments); });
 }
@@ -225,14 +256,18 @@ void add_migrate(CLI::App& family, Context& context) {
           "For a destination that is remote or behind a proxy; the default if the source is")
       ->needs(to);
   auto& qemu = context.make<bool>();
-  command.add_flag("--qemu", qemu, "Print QEMU's arguments, not the NBD URI")->needs(to);
+  CLI::Option* for_qemu =
+      command.add_flag("--qemu", qemu, "Print QEMU's arguments, not the NBD URI")->needs(to);
+  auto& is_tuned = context.make<bool>();
+  add_tuned(command, is_tuned)->needs(for_qemu);
   add_json(command, context);
   command.callback([&] {
     if (request.host().empty() && !cancel) throw CLI::RequiredError("--to or --cancel");
+    const auto serials = serials_if(is_tuned, context, names);
     const pb::Outcomes outcomes =
         call_for_each(context, admin::kMigrate, request, names, "Waiting for the cluster");
     if (cancel) return print_outcomes(outcomes, context.json);
-    print_directions(context, outcomes, qemu, false, Start::kIncoming);
+    print_directions(context, outcomes, qemu, false, Start::kIncoming, serials);
   });
 }
 

@@ -24,19 +24,31 @@ std::string drive_letters(size_t index) {
   return (index < 26 ? "" : drive_letters(index / 26 - 1)) + static_cast<char>('a' + index % 26);
 }
 
-}  // namespace
-
-bool libvirt_can_wait() {
+// Zeros if this machine has none.
+std::pair<int, int> libvirt_version() {
   std::istringstream text;
   try {
     text.str(process::output_of({"virsh", "--version"}));
   } catch (const Error&) {
-    return false;
+    return {};
   }
   std::pair<int, int> version;
   char dot = 0;
-  return text >> version.first >> dot >> version.second && version >= std::pair(9, 2);
+  return text >> version.first >> dot >> version.second ? version : std::pair(0, 0);
 }
+
+std::string tuning_xml(const Attachment& disk) {
+  static const bool has_granularity = libvirt_version() >= std::pair(9, 7);
+  return fmt::format(
+      "\n  <blockio logical_block_size='512' physical_block_size='4096'{}/>{}"
+      "\n  <!-- the domain needs <iothreads>1</iothreads> -->",
+      has_granularity ? " discard_granularity='4096'" : "",
+      disk.serial.empty() ? "" : fmt::format("\n  <serial>{}</serial>", disk.serial));
+}
+
+}  // namespace
+
+bool libvirt_can_wait() { return libvirt_version() >= std::pair(9, 2); }
 
 std::string qemu_arguments(const Attachment& disk, size_t index, Start start) {
   const std::string node = fmt::format("millpond{}", index);
@@ -44,23 +56,29 @@ std::string qemu_arguments(const Attachment& disk, size_t index, Start start) {
       "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},{}",
       node, absl::StrReplaceAll(disk.socket, {{",", ",,"}}), disk.name, kReconnectSeconds,
       disk.name.contains('@') ? "read-only=on" : "discard=unmap");
-  return fmt::format("-blockdev {0} -device virtio-blk-pci,drive={1},id={1}-device{2}",
-                     shell_word(blockdev), node, start == Start::kNew ? ",write-cache=off" : "");
+  std::string device = fmt::format("drive={0},id={0}-device,iothread={0}-thread", node);
+  if (start == Start::kNew) device += ",write-cache=off";
+  if (disk.is_tuned) device += ",physical_block_size=4096,discard_granularity=4096";
+  if (!disk.serial.empty()) device += ",serial=" + disk.serial;
+  return fmt::format("-object iothread,id={}-thread -blockdev {} -device virtio-blk-pci,{}", node,
+                     shell_word(blockdev), device);
 }
 
 std::string libvirt_xml(const Attachment& disk, size_t index) {
   static const bool waits = libvirt_can_wait();
   return fmt::format(R"(<disk type='network' device='disk'>
-  <driver name='qemu' type='raw' cache='directsync' discard='unmap'{}/>
+  <driver name='qemu' type='raw' cache='directsync' discard='unmap'{}{}/>
   <source protocol='nbd' name='{}'>
     <host transport='unix' socket='{}'/>{}
   </source>
-  <target dev='vd{}' bus='virtio'/>{}
+  <target dev='vd{}' bus='virtio'/>{}{}
 </disk>)",
-                     waits ? "" : " error_policy='stop' rerror_policy='stop'", xml_text(disk.name),
+                     waits ? "" : " error_policy='stop' rerror_policy='stop'",
+                     disk.is_tuned ? " iothread='1'" : "", xml_text(disk.name),
                      xml_text(disk.socket),
                      waits ? fmt::format("\n    <reconnect delay='{}'/>", kReconnectSeconds) : "",
-                     drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "");
+                     drive_letters(index), disk.name.contains('@') ? "\n  <readonly/>" : "",
+                     disk.is_tuned ? tuning_xml(disk) : "");
 }
 
 }  // namespace millpond::cli

@@ -10,6 +10,10 @@ namespace millpond::cli {
 struct Attachment {
   std::string name;  // of the export
   std::string socket;
+  // Its guest is told of 4 KiB blocks, and of the serial if there is one. A guest that has known
+  // the disk without must not be, so only its operator can choose this.
+  bool is_tuned = false;
+  std::string serial{};
 };
 
 // Every write is durable already, so a new device has no write cache, and its guest sends no
