@@ -8,6 +8,7 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/credential_commands.h"
 #include "tools/cli/disk_report.h"
+#include "tools/cli/replace_drive_command.h"
 #include "tools/cli/status_report.h"
 #include "tools/monitor/observer.h"
 
@@ -193,6 +194,7 @@ void add_node_commands(CLI::App& app, Context& context) {
   });
 
   add_away_command(family, context);
+  add_replace_drive(family, context);
 
   CLI::App& replace = add_command(family, "replace",
                                   "Let a node format a blank log or pool in place of its own, once",

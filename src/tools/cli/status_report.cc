@@ -40,7 +40,7 @@ std::string node_state(const pb::ClusterStatus& status, const pb::NodeStatus& no
   if (!node.impairment().empty()) state += ", " + node.impairment();
   if (node.away_until() != 0) state += ", away";
   if (!node.draining()) return state;
-  return node.groups() == 0 && knows_disks(status) && node.log_disks() == 0
+  return is_drained(status, node)
              ? state + ", drained"
              : fmt::format("{}, draining {}", state, count_text(node.groups(), "group"));
 }
@@ -228,6 +228,10 @@ void add_summary(Table& table, const pb::ClusterStatus& status) {
 }
 
 }  // namespace
+
+bool is_drained(const pb::ClusterStatus& status, const pb::NodeStatus& node) {
+  return node.draining() && node.groups() == 0 && knows_disks(status) && node.log_disks() == 0;
+}
 
 void print_status(const pb::ClusterStatus& status) {
   Table table({"", ""});

@@ -8,6 +8,9 @@
 
 namespace millpond::cli {
 
+// Whether it is draining, and nothing needs it any more.
+bool is_drained(const pb::ClusterStatus& status, const pb::NodeStatus& node);
+
 void print_status(const pb::ClusterStatus& status);
 void print_problems(std::FILE* to, const pb::ClusterStatus& status);
 void print_nodes(const pb::ClusterStatus& status);

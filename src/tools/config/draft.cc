@@ -1,10 +1,11 @@
 #include "tools/config/draft.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
-#include <set>
 #include <sstream>
 
 #include "runtime/os/files.h"
@@ -62,6 +63,36 @@ void Draft::remove_all(const std::string& role) {
   const toml::table root = toml::parse(text());
   std::set<size_t, std::greater<>> doomed;
   if (const toml::table* tables = find(root, role, "")) collect_lines(*tables, doomed);
+  remove_lines(doomed);
+}
+
+void Draft::remove_drive(const node::Options& node, const std::string& name) {
+  if (std::ranges::count(node.drives, name, &node::DriveOptions::name) == 0) return;
+  const bool is_first = name == node.name;
+  if (is_first && !has("node", name, "address")) set("node", name, {"address", node.address});
+  const toml::table root = toml::parse(text());
+  const toml::node_view own = root["node"][node.name];
+  const toml::table* table =
+      (is_first ? own : own["drive"][name.substr(node.name.size() + 1)]).as_table();
+  // Otherwise its lines may hold other settings too.
+  if (table == nullptr || table->is_inline() ||
+      !absl::StartsWith(absl::StripLeadingAsciiWhitespace(lines_[table->source().begin.line - 1]),
+                        "[")) {
+    throw Error(Code::kInvalid, "{} has no table for drive {}: edit it by hand", file_.string(),
+                name);
+  }
+  std::set<size_t, std::greater<>> doomed;
+  if (is_first) {
+    for (const char* key : {"log", "pool", "log_address", "pool_address"}) {
+      if (const toml::node* setting = table->get(key)) collect_lines(*setting, doomed);
+    }
+  } else {
+    collect_lines(*table, doomed);
+  }
+  remove_lines(doomed);
+}
+
+void Draft::remove_lines(const std::set<size_t, std::greater<>>& doomed) {
   for (const size_t line : doomed) {
     const auto after = lines_.erase(lines_.begin() + static_cast<ptrdiff_t>(line) - 1);
     if (after != lines_.begin() && after[-1].empty() && !doomed.contains(line - 1))
@@ -98,8 +129,8 @@ void Draft::set(const std::string& role, const std::string& name, const Setting&
   }
 }
 
-void Draft::save() const {
-  parse();
+void Draft::save(const Examined& examined) const {
+  config::parse(text(), file_, examined);
   if (fs::exists(file_) && os::read_file(file_) == text()) return;
   const fs::path next = file_.string() + ".new";
   fs::remove(next);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -29,6 +30,8 @@ class Draft {
   // Adds [node.NODE.drive.NAME].
   void add_drive(const std::string& node, const std::string& name,
                  const std::vector<Setting>& settings);
+  // `name` is a drive's full name. Does nothing if the node has no such drive.
+  void remove_drive(const node::Options& node, const std::string& name);
   void remove_all(const std::string& role);
 
   const std::filesystem::path& file() const { return file_; }
@@ -36,9 +39,11 @@ class Draft {
   // Both throw kInvalid if the draft has a mistake.
   Config parse() const { return config::parse(text(), file_); }
   // Replaces the file in one step, unless it is the same.
-  void save() const;
+  void save(const Examined& examined = {}) const;
 
  private:
+  void remove_lines(const std::set<size_t, std::greater<>>& doomed);
+
   std::filesystem::path file_;
   std::vector<std::string> lines_;
 };

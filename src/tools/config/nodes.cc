@@ -100,7 +100,8 @@ void read_drives(const Section& section, node::Options& node, const std::string&
   for (const Section& drive : section.named_tables("drive"))
     add(drive, named_drive(section, drive, examines(drive_name(section, drive))));
   const bool has_default = !pool_address.empty() && !section.has("address");
-  node.address = has_default ? usual_address(pool_address) : section.address("address");
+  node.address = has_default ? usual_address(pool_address) : section.text("address");
+  if (!has_default && node.address != "127.0.0.1:0") node.address = section.address("address");
 }
 
 void share_cores(Config& config, uint32_t cores) {

@@ -135,6 +135,12 @@ std::vector<Setting> host_settings(const Place& place, const Machine& machine) {
   return settings;
 }
 
+void require_fit_store(const fs::path& store, const fs::path& file) {
+  config::require_no_missing_device(store);
+  os::require_small_sectors(store);
+  config::require_lasting(store, file);
+}
+
 void require_fit_places(const fs::path& file, const Machine& machine, bool runs_etcd) {
   for (const fs::path& path : {machine.data, machine.log, machine.pool, machine.socket}) {
     config::require_path(path.native());
@@ -145,9 +151,7 @@ void require_fit_places(const fs::path& file, const Machine& machine, bool runs_
   if (!machine.runs_node) return;
   for (const fs::path& store :
        machine.drives.empty() ? std::vector{machine.log, machine.pool} : machine.drives) {
-    config::require_no_missing_device(store);
-    os::require_small_sectors(store.empty() ? machine.data : store);
-    config::require_lasting(store.empty() ? machine.data : store, file);
+    require_fit_store(store.empty() ? machine.data : store, file);
   }
 }
 
@@ -207,6 +211,16 @@ void describe_machine(config::Draft& draft, const std::string& name, const Place
     draft.set("etcd", name, {"dir", fs::absolute(machine.data / "etcd").string()});
   if (machine.runs_node) add_node(draft, name, place, machine);
   if (machine.runs_host) draft.add("host", name, host_settings(place, machine));
+}
+
+void add_drive(config::Draft& draft, const std::string& node, const std::string& name,
+               const fs::path& path, Machine machine, std::string remark) {
+  config::require_path(path.native());
+  require_fit_store(path, draft.file());
+  machine.drives = {path};
+  std::vector<Setting> settings = drive_settings(path, machine);
+  settings.front().comment = std::move(remark);
+  draft.add_drive(node, name, settings);
 }
 
 }  // namespace millpond::setup

@@ -52,4 +52,9 @@ struct Machine {
 void describe_machine(config::Draft& draft, const std::string& name, const Place& place,
                       const Machine& machine);
 
+// Adds the table of one more drive, with `remark` beside its path. Only the sizes of `machine`
+// count.
+void add_drive(config::Draft& draft, const std::string& node, const std::string& name,
+               const std::filesystem::path& path, Machine machine, std::string remark);
+
 }  // namespace millpond::setup

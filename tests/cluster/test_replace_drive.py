@@ -1,0 +1,118 @@
+"""`node replace-drive`: one command adds a drive, and empties and removes another."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from cluster import MIB, Cluster, assert_same, run, wait_until
+from guest import finish, start_guests
+from test_drives import device_with_4k_sectors, name_drive, problems
+
+SIZES = ("--log-size", "8M", "--pool-size", "256M")
+DATA = os.urandom(16 * MIB)
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    made = make_cluster(log_size="8M", pool_size="256M", drives=2)
+    made.create("cold", len(DATA))
+    made.write("cold", 0, DATA)
+    made.cli("disk", "detach", "cold")
+    return made
+
+
+def folder(cluster: Cluster, name: str) -> Path:
+    (cluster.dir / name).mkdir()
+    return cluster.dir / name
+
+
+def drives_of_node0(cluster: Cluster) -> dict[str, bool]:
+    """Whether each is draining."""
+    nodes = cluster.json("node", "ls")
+    return {each["name"]: each["draining"] for each in nodes if each["name"].startswith("node0")}
+
+
+def assert_whole(cluster: Cluster) -> None:
+    cluster.wait_for_health("ok")
+    assert cluster.json("check")["faults"] == []
+    cluster.kill("node1")
+    assert_same(cluster.read("cold"), DATA)
+
+
+def test_sound_drives_are_replaced_under_load(cluster: Cluster) -> None:
+    guests = start_guests(cluster, 2)
+    before = cluster.processes()
+    for old, new in (("node0.1", "node0.2"), ("node0", "node0.3")):
+        said = cluster.cli("node", "replace-drive", old, folder(cluster, new), *SIZES).stderr
+        assert f"{new} has replaced {old}" in said
+    assert drives_of_node0(cluster) == {"node0.2": False, "node0.3": False}
+    assert cluster.processes() == before
+    finish(guests)
+
+    cluster.kill("node0")
+    cluster.wipe("node0")
+    cluster.start("node0")
+    assert list(drives_of_node0(cluster)) == ["node0.2", "node0.3"]
+    assert_whole(cluster)
+
+
+def test_a_failed_device_is_replaced_by_another(cluster: Cluster, tmp_path: Path) -> None:
+    with (device_with_4k_sectors(tmp_path / "old") as old,
+          device_with_4k_sectors(tmp_path / "new") as new):
+        name_drive(cluster, "node0", "2", old)
+        cluster.wait_for_member("node0.2", up=True)
+        guests = start_guests(cluster, 2)
+        run("blockdev", "--setro", old)
+        try:
+            wait_until(lambda: "node node0.2 is" in problems(cluster), "status naming the drive")
+            cluster.cli("node", "replace-drive", "node0.2", new)
+        finally:
+            run("blockdev", "--setrw", old)
+        assert list(drives_of_node0(cluster)) == ["node0", "node0.1", "node0.3"]
+        finish(guests)
+        assert_whole(cluster)
+        cluster.down()
+
+
+def test_the_old_drive_stays_while_it_is_needed_and_the_command_can_be_repeated(
+    cluster: Cluster
+) -> None:
+    words = ["node", "replace-drive", "node0.1", str(folder(cluster, "new")), *SIZES]
+    cluster.kill("node1", "node2")
+    with subprocess.Popen(
+        [cluster.program, *words], env=cluster.env, stderr=subprocess.PIPE, text=True
+    ) as command:
+        assert command.stderr and any("Emptying node0.1" in line for line in command.stderr)
+        command.send_signal(signal.SIGKILL)
+    assert list(cluster.settings()["node"]["node0"]["drive"]) == ["1", "2"]
+    cluster.start("node1", "node2")
+    for _ in range(2):
+        cluster.cli(*words)
+        assert drives_of_node0(cluster) == {"node0": False, "node0.2": False}
+    assert_whole(cluster)
+
+
+def test_a_wrong_name_or_path_changes_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    text = cluster.config.read_text()
+    own = cluster.dir / "node0" / "drive1"
+    for name, path, cause in (
+        ("node0.7", folder(cluster, "new"), "no drive node0.7"),
+        ("node0.1", cluster.dir / "absent", "nor an empty directory"),
+        ("node0.1", cluster.dir / "logs", "nor an empty directory"),
+        ("node0.1", own, "just reload the node"),
+        ("node0", own, "is the path of drive node0.1"),
+    ):
+        assert cause in cluster.refused("node", "replace-drive", name, path, *SIZES)
+        assert cluster.config.read_text() == text
+
+    with device_with_4k_sectors(tmp_path / "theirs") as device:
+        with open(device, "wb") as theirs:
+            theirs.write(b"theirs" * MIB)
+        assert "so node0.1 stays" in cluster.refused("node", "replace-drive", "node0.1", device)
+        assert Path(device).read_bytes().startswith(b"theirs" * MIB)
+    assert cluster.config.read_text() == text
+    assert drives_of_node0(cluster) == {"node0": False, "node0.1": False}
