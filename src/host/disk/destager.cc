@@ -182,7 +182,8 @@ bool Destager::is_pressing_unasked() const {
   const bool migrating = !ownership_.record().migration().to().empty();
   if (migrating && tail_.written_bytes() >= kMostMigratingBytes) return true;
   return !ownership_.record().cuts().empty() || tail_.size() >= kBatchRecords ||
-         tail_.written_bytes() >= context_.budget.batch ||
+         tail_.written_bytes() >=
+             std::min(context_.budget.batch, context_.room.long_tail_bytes()) ||
          (tail_.size() > 0 && tail_.crowds_memory());
 }
 

@@ -102,7 +102,7 @@ Task<> Disk::carry_out(Arrival write, admission::Position position) {
   // A write that is held back costs no work, and no second buffer, meanwhile.
   for (uint64_t done = 0; done < write.size(); done += log::kMaxRecordBytes) {
     if (admission_gate_.writes_are_free()) continue;
-    co_await admission_gate_.pass(write.header(done), position_at(done), request.began());
+    co_await admission_gate_.pass(write.header(done), position_at(done));
     request.note_admitted();
   }
   const KeyUse key_use = use_key();
@@ -126,7 +126,9 @@ Task<Seq> Disk::append(log::Record record, Meter::Request& request, admission::P
   for (;; request.note_admitted()) {
     if (!can_number(record.header)) co_await await_number(request, record.header);
     if (admission_gate_.try_take_room(record.header, need)) break;
-    co_await admission_gate_.await_room(need, request.began());
+    // What the tail has overwritten is no garbage until it is destaged.
+    if (context_.room.long_tail_bytes() < context_.budget.batch) destager_.hurry();
+    co_await admission_gate_.await_room(need);
   }
   check_staying(position.before);
   co_return appender_->append(std::move(record));
@@ -150,7 +152,7 @@ Task<> Disk::await_number(Meter::Request& request, log::RecordHeader header) {
   const TimedWait timed(context_.env, {.queue = Queue::kTail, .disk = record().id()});
   const log::Kind kind = header.kind;
   while (!can_number(header)) {
-    if (kind != log::Kind::kZero && context_.room.refuses(request.began())) {
+    if (kind != log::Kind::kZero && context_.room.refuses()) {
       probe("admission.no_space");
       throw admission::pool_is_full();
     }

@@ -164,7 +164,7 @@ Task<> Disk::append_zeroing(Piece range, Meter::Request& request, admission::Pos
   const log::RecordHeader header{
       .offset = range.offset, .length = range.length, .kind = log::Kind::kZero};
   if (!admission_gate_.writes_are_free()) {
-    co_await admission_gate_.pass(header, position, request.began());
+    co_await admission_gate_.pass(header, position);
     request.note_admitted();
   }
   const Seq seq = co_await append({.header = header}, request, position, need);

@@ -40,7 +40,6 @@ class Meter {
           finished_(std::exchange(other.finished_, true)) {}
     ~Request() { traffic_.failed += finished_ ? 0 : 1; }
 
-    Time began() const { return began_; }
     // It has passed something that may have made it wait.
     void note_admitted();
     void finish(uint64_t bytes) { finish(bytes, meter_.clock_.now()); }

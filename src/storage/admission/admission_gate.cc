@@ -70,28 +70,28 @@ Task<> AdmissionGate::admit_read(uint64_t bytes, Position position) {
   co_await limiter_.pass(Limiter::kRead, position.before == 0 ? 1 : 0, bytes);
 }
 
-Task<> AdmissionGate::pass(log::RecordHeader header, Position position, Time since) {
+Task<> AdmissionGate::pass(log::RecordHeader header, Position position) {
   {
     const TimedWait wait = timed(Queue::kLimit);
     co_await limiter_.pass(Limiter::kWrite, position.before == 0 ? 1 : 0, header.unpacked_bytes());
   }
   const uint64_t bytes = std::min(header.unpacked_bytes() + position.after, kPaidAtOnce);
   co_await pace_and_pay(1, position.before % kPaidAtOnce == 0 ? credits_for(bytes) : 0,
-                        header.kind == log::Kind::kZero, since);
+                        header.kind == log::Kind::kZero);
 }
 
 Task<> AdmissionGate::pass(std::span<const log::Record> run) {
-  return pace_and_pay(run.size(), credits_for_run(run), /*is_zero=*/false, env_.now());
+  return pace_and_pay(run.size(), credits_for_run(run), /*is_zero=*/false);
 }
 
-Task<> AdmissionGate::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero, Time since) {
+Task<> AdmissionGate::pace_and_pay(uint64_t records, uint64_t credits, bool is_zero) {
   {
     const TimedWait wait = timed(Queue::kPace);
     co_await pacer_.pass(records);
   }
   // Logs that the pool cannot empty grant next to nothing, and it takes trims to make room.
-  const auto gives_up = [this, is_zero, since] {
-    return is_zero ? room_.is_closed() || credits_.is_lowest(Credits::kRoom) : is_refused(since);
+  const auto gives_up = [this, is_zero] {
+    return is_zero ? room_.is_closed() || credits_.is_lowest(Credits::kRoom) : room_.refuses();
   };
   if (credits > 0 && !gives_up()) {
     const TimedWait wait =
@@ -102,19 +102,11 @@ Task<> AdmissionGate::pace_and_pay(uint64_t records, uint64_t credits, bool is_z
   }
 }
 
-// The writes that come just after an overdue one have waited as long, unseen, in their socket.
-bool AdmissionGate::is_refused(Time since) {
-  if (since < overdue_at_ + kQuietAfter) return room_.refuses(Time::min());
-  if (!room_.refuses(since)) return false;
-  overdue_at_ = env_.now();
-  return true;
-}
-
-Task<> AdmissionGate::await_room(Need need, Time since) {
+Task<> AdmissionGate::await_room(Need need) {
   const TimedWait wait = timed(Queue::kRoom);
   quiet_from_ = kNever;
   const absl::Cleanup over = [this] { quiet_from_ = env_.now() + kQuietAfter; };
-  co_await room_.await_room(need, is_refused(since) ? Time::min() : since);
+  co_await room_.await_room(need);
 }
 
 }  // namespace millpond::admission

@@ -44,11 +44,11 @@ class AdmissionGate {
   Task<> admit_read(uint64_t bytes, Position position = {});
 
   // Each record of a write passes first, unless writes are free. A request counts as one operation,
-  // with its first record. It has been waiting `since`.
+  // with its first record.
   bool writes_are_free() const {
     return limiter_.is_free() && pacer_.is_free() && account_.is_free();
   }
-  Task<> pass(log::RecordHeader header, Position position, Time since);
+  Task<> pass(log::RecordHeader header, Position position);
   // Short writes may pass together, unless there are limits, which must let them through evenly.
   bool takes_runs() const { return limiter_.is_free(); }
   Task<> pass(std::span<const log::Record> run);
@@ -57,12 +57,11 @@ class AdmissionGate {
   // For all the records of a run, or for none.
   bool try_take_room(std::span<const log::Record> run);
   // May throw kNoSpace.
-  Task<> await_room(Need need, Time since);
+  Task<> await_room(Need need);
 
  private:
   void apply_limits();
-  Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero, Time since);
-  bool is_refused(Time since);
+  Task<> pace_and_pay(uint64_t records, uint64_t credits, bool is_zero);
   TimedWait timed(Queue queue) { return {env_, {.queue = queue, .disk = disk_}}; }
 
   Env& env_;
@@ -72,7 +71,6 @@ class AdmissionGate {
   Credits& credits_;
   Account account_{credits_};
   RoomLedger& room_;
-  Time overdue_at_ = Time::min();  // when a write last waited too long
   Time quiet_from_ = Time::min();  // a while after it has last waited for credits or room
   pb::Limits limits_;
   TenantTerms terms_;

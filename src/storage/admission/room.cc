@@ -212,8 +212,8 @@ int64_t Room::slack(Need need) const {
   return static_cast<int64_t>(free) - static_cast<int64_t>(debt + margin + kept);
 }
 
-bool Room::is_spent(Need need, uint64_t sliver) const {
-  const int64_t left = slack(need) - static_cast<int64_t>(sliver);
+bool Room::is_spent(Need need) const {
+  const int64_t left = slack(need);
   return left <= 0 && (debt <= capacity / kDoubtfulDebt || std::cmp_less_equal(debt, -left));
 }
 
@@ -232,9 +232,9 @@ bool is_awaited(const pb::NodeView& node) {
   return node.pool_used_bytes() < node.pool_capacity_bytes();
 }
 
-bool is_full(const pb::ClusterView& view, Need need, uint64_t sliver) {
+bool is_full(const pb::ClusterView& view, Need need) {
   const std::optional<Room> room = Room::of(view);
-  return room && room->is_spent(need, sliver) && std::ranges::none_of(view.nodes(), is_awaited) &&
+  return room && room->is_spent(need) && std::ranges::none_of(view.nodes(), is_awaited) &&
          std::ranges::none_of(view.groups(), pool::has_third_copy, &pb::GroupView::group);
 }
 

@@ -39,8 +39,8 @@ struct Room {
 
   // How many more may be admitted; zero or less once none may.
   int64_t slack(Need need = Need::kData) const;
-  // Whether there is no slack beyond a `sliver`, and not merely for the logs' debt.
-  bool is_spent(Need need = Need::kData, uint64_t sliver = 0) const;
+  // Whether there is no slack, and not merely for the logs' debt.
+  bool is_spent(Need need = Need::kData) const;
   // Whether the logs' debt takes most of what is left, so that disks should destage soon.
   bool wants_destage() const;
   // With less slack than this the pool is nearly full.
@@ -67,7 +67,7 @@ std::optional<int64_t> pool_slack(const pb::ClusterView& view, Need need = Need:
 // report: that has missed the deletions since, and the garbage in its groups waits for it too.
 bool is_awaited(const pb::NodeView& node);
 // Whether the room is spent, no node is awaited, and no third copy is left to give up.
-bool is_full(const pb::ClusterView& view, Need need = Need::kData, uint64_t sliver = 0);
+bool is_full(const pb::ClusterView& view, Need need = Need::kData);
 // Whether a node is absent, and the slack is no more than its margins, which have gone with it.
 bool is_full_but_for_margins(const pb::ClusterView& view);
 

@@ -18,8 +18,12 @@ constexpr Duration kGraceAfterReturn = 15s;
 // Longer than a quiet disk keeps its records in the log, where the cleaner cannot see what they
 // free.
 constexpr Duration kCleaningGrace = 3min;
-// A waiting write looks up whenever the share is steered, and so is answered within kRefuseAfter.
-constexpr Duration kOverdueAfter = kRefuseAfter - 2 * kLookEvery;
+// Room that comes back shows that the cleaner has garbage to free.
+constexpr int64_t kLeastGain = 64 * kKiB;
+// So many long tails make the allowance, or the pool. The second bounds the commits that they cost.
+constexpr uint64_t kLongTails = 16;
+constexpr uint64_t kMostLongTails = 2048;
+constexpr uint64_t kLeastLongTail = 64 * kKiB;
 
 // The allowance is to last a little longer than a view is late. At the line it lasts longer, so
 // that the slack stays well above what the cleaner borrows from one moment to the next.
@@ -70,15 +74,25 @@ void RoomLedger::read_view() {
   const uint32_t hosts = std::max(view.hosts(), 1U);
   for (const Need need : {Need::kData, Need::kHiding, Need::kPatching}) {
     const int64_t slack = std::min(room->slack(need), polled_.value_or(*room).slack(need));
-    Time& since = line(need).full_since;
-    since = slack <= 0 && is_full(view, need) ? std::min(since, now) : kNever;
-    line(need).allowance = slack > 0 ? ceil_div(slack, hosts) : 0;
+    Line& each = line(need);
+    // The cleaner's copies count twice for a moment, so it can be at work within the margin.
+    const bool is_coming = slack >= each.most_slack + kLeastGain &&
+                           std::cmp_less(-slack, room->margin) &&
+                           each.full_since > now - kRefuseAfter;
+    if (slack > 0 || !is_full(view, need)) {
+      each.full_since = kNever;
+    } else if (each.full_since == kNever || is_coming) {
+      each.full_since = now;
+      each.most_slack = slack;
+    }
+    each.allowance = slack > 0 ? ceil_div(slack, hosts) : 0;
   }
-  const auto sliver =
-      std::min(room->reserve / 2, static_cast<uint64_t>(kLeastPace * kLastsSeconds) * hosts);
-  const bool hovers =
-      std::cmp_less_equal(room->slack(), sliver) && is_full(view, Need::kData, sliver);
-  hovers_since_ = hovers ? std::min(hovers_since_, now) : kNever;
+  // While a node is absent the cleaner can free little, however much it sees.
+  long_tail_bytes_ = UINT64_MAX;
+  if (scarcity_ > 0 && awaited_.empty()) {
+    long_tail_bytes_ = std::max({line(Need::kData).allowance / kLongTails,
+                                 room->capacity / kMostLongTails, kLeastLongTail});
+  }
 
   const std::lock_guard lock(books_.mutex_);
   if (room->slack(Need::kHiding) > 0) {
@@ -86,16 +100,16 @@ void RoomLedger::read_view() {
   } else if (!books_.overdraft_) {
     books_.overdraft_ = room->margin / 2 / hosts;
   }
-  // What the cleaner has copied counts twice until it deletes the victims, and that can take the
-  // allowance for a moment. Busy disks then wait, and quiet ones draw on the margin.
-  if (books_.unseen_ < line(Need::kData).allowance) books_.advance_ = room->margin / 8 / hosts;
-  may_advance_ = is_granting_ && directory_.confirmed_at() > now - kRefuseAfter &&
-                 std::cmp_less(-room->slack(Need::kPatching), room->margin / 2);
   const Time informed_at = std::max(directory_.confirmed_at(), polled_at_);
   while (!books_.entries_.empty() && books_.entries_.front().until + kSeenAfter <= informed_at) {
     books_.unseen_ -= books_.entries_.front().bytes;
     books_.entries_.pop_front();
   }
+  // What the cleaner has copied counts twice until it deletes the victims, and that can take the
+  // allowance for a moment. Busy disks then wait, and quiet ones draw on the margin.
+  if (books_.unseen_ < line(Need::kData).allowance) books_.advance_ = room->margin / 8 / hosts;
+  may_advance_ = is_granting_ && directory_.confirmed_at() > now - kRefuseAfter &&
+                 std::cmp_less(-room->slack(Need::kPatching), room->margin / 2);
 }
 
 // The demand is the room that the host's disks take for each credit of the share. Dividing the
@@ -139,8 +153,9 @@ void RoomLedger::steer() {
     books.waited_at_ = std::max(books.waited_at_, now - kLookEvery);
   const bool is_needed = now < books.waited_at_ + kLiftedAfter;
   const double share = books.share_ = is_needed ? speed * books.offered_ / books.taken_ : 0;
-  // The demand also tells of the disks on other loops.
-  const double parts = is_needed ? std::max(weight, speed / share) : weight;
+  const uint64_t counted = is_needed ? credits_.weight() : 0;
+  books.weight_ += counted - std::exchange(counted_weight_, counted);
+  const double parts = std::max(weight, static_cast<double>(books.weight_));
   lock.unlock();
 
   credits_.set_grant(Credits::kRoom,
@@ -172,12 +187,10 @@ bool RoomLedger::is_closed() {
   return line(Need::kData).allowance == 0;
 }
 
-bool RoomLedger::refuses(Time since, Need need) {
+bool RoomLedger::refuses(Need need) {
   look();
   const Time now = env_.now();
   if (now < returned_at_ + kGraceAfterReturn) return false;
-  if (need == Need::kData && hovers_since_ <= now - kRefuseAfter && since <= now - kOverdueAfter)
-    return true;
   return line(need).full_since <= now - (need == Need::kPatching ? kCleaningGrace : kRefuseAfter);
 }
 
@@ -232,9 +245,9 @@ void RoomLedger::redeem(uint64_t pool_bytes) {
   enter(pool_bytes, Need::kData);
 }
 
-Task<> RoomLedger::await_room(Need need, Time since) {
+Task<> RoomLedger::await_room(Need need) {
   while (!has_room(need)) {
-    if (refuses(since, need)) {
+    if (refuses(need)) {
       probe("admission.no_space");
       throw pool_is_full();
     }

@@ -40,7 +40,8 @@ class RoomBooks {
   std::optional<uint64_t> overdraft_;  // left for map entries, while the line for kHiding is passed
   uint64_t advance_ = 0;               // left for quiet disks, beyond the allowance
 
-  double share_ = 0;  // zero while none is needed
+  double share_ = 0;     // zero while none is needed
+  uint64_t weight_ = 0;  // of the disks on all the loops that grant it
   Time steered_at_ = Time::min();
   Time waited_at_ = Time::min();  // for that share, by any disk
   uint64_t fresh_ = 0;            // taken for data since it was steered
@@ -61,18 +62,20 @@ class RoomLedger {
   bool has_room(Need need);
   bool try_take(uint64_t pool_bytes, Need need, bool is_quiet = false);
   // Until there is some. Throws kNoSpace if it `refuses`.
-  Task<> await_room(Need need, Time since);
+  Task<> await_room(Need need);
   // Takes all of this for data, or none, and keeps it counted until it is redeemed.
   bool try_pledge(uint64_t pool_bytes);
   void redeem(uint64_t pool_bytes);
 
   // Whether no write would be let through.
   bool is_closed();
-  // Whether a request that has waited `since` is to wait no longer. That takes a pool that has been
-  // at its limit for a few seconds, or for a few minutes if the cleaner owes the request its room.
-  bool refuses(Time since, Need need = Need::kData);
+  // Whether a request is to wait no longer. That takes a pool at its limit in which nothing has
+  // been freed for a few seconds, or for a few minutes if the cleaner owes the request its room.
+  bool refuses(Need need = Need::kData);
   // Whether the logs' debt takes most of the room that is left, so that disks should destage soon.
   bool wants_destage();
+  // A tail this long keeps too much garbage from the cleaner, and is to be destaged at once.
+  uint64_t long_tail_bytes() const { return long_tail_bytes_; }
   // The directory's view, with the figures that the nodes gave when they were `asked`.
   void note_poll(const pb::ClusterView& view, Time asked);
 
@@ -80,6 +83,7 @@ class RoomLedger {
   struct Line {
     uint64_t allowance = 0;  // for what the view may not show yet
     Time full_since = kNever;
+    int64_t most_slack = 0;  // since then
   };
 
   Line& line(Need need) { return lines_.at(std::to_underlying(need)); }
@@ -98,11 +102,12 @@ class RoomLedger {
   Time polled_at_ = Time::min();
   std::set<NodeId> awaited_;
   Time returned_at_ = Time::min();  // the last of those
-  Time hovers_since_ = kNever;      // with no more than a sliver of room
   Time waited_at_line_ = Time::min();
   bool wants_destage_ = false;
-  double scarcity_ = 0;  // from 0, with an eighth of the pool left, to 1 with none
-  uint64_t budget_ = 0;  // of fresh bytes, past which the share is steered at once
+  uint64_t long_tail_bytes_ = UINT64_MAX;
+  double scarcity_ = 0;          // from 0, with an eighth of the pool left, to 1 with none
+  uint64_t budget_ = 0;          // of fresh bytes, past which the share is steered at once
+  uint64_t counted_weight_ = 0;  // in the books
   bool is_granting_ = false;
   bool may_advance_ = false;
   std::array<Line, std::to_underlying(Need::kNone)> lines_;

@@ -144,7 +144,8 @@ struct Cleaner::State {
     const uint64_t room = guest_room(directory.view()).value_or(0);
     co_await env.sleep(
         (working && collector.is_behind() ? kWhenBehind : kWhileWorking).after(survey));
-    const Time end = start + kWhileWatching.after(survey);
+    const Time end =
+        start + (collector.are_guests_paced() ? kWhileWorking : kWhileWatching).after(survey);
     while (!working && guest_room(directory.view()).value_or(room) >= room - room / 8) {
       if (!co_await directory.changed().wait_until(end)) break;
     }

@@ -124,6 +124,7 @@ void Collector::watch_inflow(uint64_t fresh_blocks, Round& round) {
   inflow_ += (rate - inflow_) * std::min(1.0, elapsed / 4);
   round.space.inflow = static_cast<uint64_t>(inflow_ * kReactionSeconds);
   round.space.idle = now >= busy_until_;
+  are_guests_paced_ = !round.space.idle && round.space.paces_guests();
 }
 
 Goal Collector::own_goal(const Round& round) const {

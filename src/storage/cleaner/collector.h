@@ -29,6 +29,8 @@ class Collector {
                      Duration slice);
   // Whether guests had used up half of their headroom by the last round.
   bool is_behind() const { return urgency_ > 0.5; }
+  // Whether they were writing so fast that hosts slow them for room.
+  bool are_guests_paced() const { return are_guests_paced_; }
   // How long the last round took to choose its victims.
   Duration ranking_time() const { return ranking_time_; }
 
@@ -56,6 +58,7 @@ class Collector {
   std::optional<Time> last_round_;
   Time busy_until_{};
   double urgency_ = 0;
+  bool are_guests_paced_ = false;
   double inflow_ = 0;  // blocks a second, smoothed
 };
 

@@ -95,7 +95,7 @@ Goal set_goal(const Space& space) {
             .idle = space.idle};
   goal.urgency = static_cast<double>(goal.blocks) / static_cast<double>(spare - allowed + 1);
   // Guests are being paced, so a small shortfall says only that they have slowed down to match.
-  if (goal.blocks > 0 && space.room < std::min(space.inflow, (space.live + spare) / 8)) {
+  if (goal.blocks > 0 && space.paces_guests()) {
     goal.urgency = std::max(goal.urgency, kUrgencyWhenPaced);
   }
   if (space.room < space.live / 100) {

@@ -67,6 +67,8 @@ struct Space {
   uint64_t budget = 0;  // see Budget
   bool idle = false;
   bool overdrawn = false;  // zeroings are on the last of their reserve
+
+  bool paces_guests() const { return room < std::min(inflow, (live + room + garbage) / 8); }
 };
 
 struct Goal {

@@ -45,10 +45,8 @@ class AdmissionGateTest : public testing::Test {
   }
 
   Task<> admit(log::RecordHeader header, Need need = Need::kData) {
-    const Time since = env.now();
-    if (!admission_gate.writes_are_free()) co_await admission_gate.pass(header, {}, since);
-    while (!admission_gate.try_take_room(header, need))
-      co_await admission_gate.await_room(need, since);
+    if (!admission_gate.writes_are_free()) co_await admission_gate.pass(header, {});
+    while (!admission_gate.try_take_room(header, need)) co_await admission_gate.await_room(need);
   }
   Task<> keep_writing(uint64_t bytes) {
     while (co_await attempt(admit({.length = bytes}))) {
@@ -193,7 +191,7 @@ TEST_F(AdmissionGateTest, ADiskDoesNotWaitForRoomBehindAnothersWholeQueue) {
   start_writers(256);
   world.run_for(500ms);
   AdmissionGate light(env, credits, pool, 2);
-  EXPECT_LT(time_of(light.pass({.length = kBlockBytes}, {}, env.now())), 5ms);
+  EXPECT_LT(time_of(light.pass({.length = kBlockBytes}, {})), 5ms);
   EXPECT_TRUE(light.try_take_room({.length = kBlockBytes}));
 }
 
@@ -214,11 +212,10 @@ class CleanedPool : public AdmissionGateTest {
     const log::RecordHeader header{.length = bytes};
     for (;; co_await env.sleep(pause)) {
       const Time since = env.now();
-      if (!guest.admission_gate.writes_are_free())
-        co_await guest.admission_gate.pass(header, {}, since);
+      if (!guest.admission_gate.writes_are_free()) co_await guest.admission_gate.pass(header, {});
       Result<> room;
       while (room && !guest.admission_gate.try_take_room(header))
-        room = co_await attempt(guest.admission_gate.await_room(Need::kData, since));
+        room = co_await attempt(guest.admission_gate.await_room(Need::kData));
       guest.longest = std::max(guest.longest, env.now() - since);
       guest.refused += room ? 0 : 1;
       guest.written += room ? bytes : 0;
@@ -282,13 +279,34 @@ TEST_F(CleanedPool, ADeepQueueIsNotRefusedWhileThereIsRoomToSpare) {
   EXPECT_EQ(busy.refused, 0);
 }
 
-TEST_F(CleanedPool, SliversOfRoomKeepNoWriteWaitingForOver3Seconds) {
+TEST_F(CleanedPool, NorWhileTheCleanerFreesOnlySlivers) {
+  const Guest& quiet = start(1, kBlockBytes, 50ms);
   const Guest& busy = start(32, 256 * kKiB, 10ms);
   run_for(2min, kMiB / 2);
   run_for(1min, kMiB / 2);
-  EXPECT_LE(busy.longest, kRefuseAfter);
-  EXPECT_GT(busy.refused, 0);
-  EXPECT_GT(busy.written, 25 * kMiB);
+  EXPECT_EQ(busy.refused + quiet.refused, 0);
+  EXPECT_GT(busy.written + quiet.written, 25 * kMiB);
+  EXPECT_LT(quiet.longest, 20ms);
+}
+
+TEST_F(CleanedPool, NorWhileItWorksOffWhatItHasBorrowed) {
+  const Guest& busy = start(8, 64 * kKiB);
+  run_for(1min, kMiB);
+  slack -= 10 * kMiB;
+  run_for(6s, kMiB);
+  ASSERT_LT(slack, 0);
+  run_for(20s, kMiB);
+  EXPECT_EQ(busy.refused, 0);
+  EXPECT_GT(busy.written, 10 * kMiB);
+}
+
+TEST_F(CleanedPool, ItsWritesAreAllRefusedOnceNothingHasBeenFreedFor3Seconds) {
+  const Guest& busy = start(256, 256 * kKiB, 1s);
+  run_for(1min, kMiB);
+  while (slack > 0) run_for(200ms, 0);
+  EXPECT_EQ(busy.refused, 0);
+  run_for(kRefuseAfter + 200ms, 0);
+  EXPECT_GE(busy.refused, 250);
 }
 
 TEST_F(CleanedPool, DisksOnLoopsOfTheirOwnAreSlowedAsEvenly) {
@@ -310,28 +328,21 @@ TEST_F(CleanedPool, DisksOnLoopsOfTheirOwnAreSlowedAsEvenly) {
   guests.clear();
 }
 
-TEST_F(CleanedPool, WritesThatQueueBehindAnOverdueOneAreNotKeptWaitingAgain) {
-  Guest& busy = start(32, 256 * kKiB, 10ms);
-  while (busy.refused == 0) run_for(200ms, kMiB / 2);
-  const log::RecordHeader next{.length = 256 * kKiB};
-  EXPECT_LT(time_of(busy.admission_gate.pass(next, {}, env.now())), 1ms);
-}
-
-// It frees a few segments at a time, so the slack is never a sliver for long.
-TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpKeepsNoWriteWaitingForOver3Seconds) {
+// It frees a few segments at a time.
+TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpSlowsOnlyTheBusyAndRefusesNobody) {
   slack = 8 * kMiB;
   show_slack(slack, Need::kData);
+  const Guest& quiet = start(1, kBlockBytes, 50ms);
   const Guest& busy = start(256, 256 * kKiB, 10ms);
-  Duration longest{};
   uint64_t written = 0;
   for (int round = 0; round < 60; ++round) {
     slack += 5 * kMiB;
     run_for(3s, 0);
-    longest = std::max(longest, busy.longest);
-    written += busy.written;
+    EXPECT_LT(quiet.longest, 20ms) << round;
+    written += busy.written + quiet.written;
   }
   EXPECT_GT(written, 270 * kMiB);
-  expect_to_fail("it is answered in time", longest <= kRefuseAfter);
+  EXPECT_EQ(busy.refused + quiet.refused, 0);
 }
 
 TEST_F(CleanedPool, TenantsShareWhatIsFreedHoweverManyDisksEachHas) {

@@ -77,6 +77,22 @@ class ReservedRoom : public Site {
     EXPECT_GT(refused(), 0);
   }
 
+  void overwrite_beside_a_quiet_disk() {
+    for (const Duration began = world.now(); world.now() < began + 20s && !HasFailure();) {
+      std::vector<Client::Ticket> queue;
+      for (int i = 0; i < 32; ++i) {
+        const uint64_t run = stage.env.random() % guests[0].values.size();
+        queue.push_back(guests[0].client->send_write(run * kRun, 1, kRun));
+      }
+      do {
+        EXPECT_TRUE(client->succeeds(client->send_write(0, 1), 20ms)) << world.now() - began;
+        EXPECT_EQ(refused(), 0);
+      } while (!HasFailure() && !guests[0].client->succeeds(queue.back(), 100ms));
+    }
+    EXPECT_GT(shared(), 0);
+    EXPECT_TRUE(was_kept);
+  }
+
   // Whether a disk opens that is reset to a snapshot which was taken in the full pool.
   bool opens_after_a_reset() {
     snapshot("g0@full");
@@ -110,27 +126,19 @@ class ReservedRoom : public Site {
   uint8_t version = 0;
   bool was_kept = true;
   const ProbeCount refused{"admission.no_space"};
+  const ProbeCount shared{"admission.room_shared"};
   TaskGroup checker{stage.env};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ReservedRoom, testing::Values(1, 2));
 
 TEST_P(ReservedRoom, AQuietDiskDoesNotWaitAndNobodyIsRefusedWhileThereIsRoomToSpare) {
-  const ProbeCount shared("admission.room_shared");
   fill(status().writable_bytes() * 3 / 4);
-  const Duration began = world.now();
-  while (world.now() < began + 20s) {
-    std::vector<Client::Ticket> queue;
-    for (int i = 0; i < 32; ++i) {
-      const uint64_t run = stage.env.random() % guests[0].values.size();
-      queue.push_back(guests[0].client->send_write(run * kRun, 1, kRun));
-    }
-    do {
-      ASSERT_TRUE(client->succeeds(client->send_write(0, 1), 20ms)) << world.now() - began;
-      ASSERT_EQ(refused(), 0);
-    } while (!guests[0].client->succeeds(queue.back(), 100ms));
-  }
-  EXPECT_GT(shared(), 0);
-  EXPECT_TRUE(was_kept);
+  overwrite_beside_a_quiet_disk();
+}
+
+TEST_P(ReservedRoom, NorInAPoolThatIsAlmostFull) {
+  fill(status().writable_bytes() * 15 / 16);
+  overwrite_beside_a_quiet_disk();
 }
 
 TEST_P(ReservedRoom, OutlastsFileSystemsThatFillAtAStroke) {
