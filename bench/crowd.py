@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from subprocess import PIPE
-from typing import Any, Callable, Iterator
+from typing import Any, Callable, Iterator, NamedTuple
 
 import procfs
 from scratch_cluster import BUILD, MIB, Cluster, scratch_cluster, wait_until
@@ -46,6 +46,11 @@ def costs(cluster: Cluster, step: Callable[[], Any]) -> dict[str, Any]:
         role: [[cores[pid] for pid in pids[role]], memory[role] // MIB] for role in pids}
 
 
+class Counts(NamedTuple):
+    destages: int
+    disks_taken: int
+
+
 class Crowd:
     """The stand-ins' processes: one of nodes, one of the first rack's hosts, and the others'."""
 
@@ -69,14 +74,13 @@ class Crowd:
             self.stack.callback(process.kill)
             self.processes.append(process)
 
-    def tell(self, order: str, number: int) -> int:
-        """Returns how many destages have been committed."""
-        commits = 0
+    def tell(self, order: str, number: int = 0) -> Counts:
+        answers = []
         for process in self.processes:
             assert process.stdin and process.stderr
             process.stdin.write(f"{order} {number}\n".encode())
-            commits += int(process.stderr.readline())
-        return commits
+            answers.append(map(int, process.stderr.readline().split()))
+        return Counts(*map(sum, zip(*answers)))
 
     def wait(self, done: Callable[[Any], bool], what: str) -> None:
         def probe() -> bool:
@@ -88,11 +92,6 @@ class Crowd:
     def all_serve(self, status: Any) -> bool:
         hosts, nodes = ([e for e in status.get(kind, []) if e["up"]] for kind in ("hosts", "nodes"))
         return bool(len(hosts) == self.options.hosts and len(nodes) > self.options.nodes)
-
-    def serves_without_stand_ins(self) -> bool:
-        names = [f"crowd{number}" for number in range(self.options.nodes + 1)]
-        self.cluster.cli("start-without", *names, status=None)
-        return self.cluster.cli("host", "ls", status=None).returncode == 0
 
     def lose_rack(self) -> None:
         """Waits until etcd names no host of it as an owner."""
@@ -108,23 +107,21 @@ class Crowd:
         self.tell("dead", rack)
         wait_until(moved, "failover", self.options.patience)
 
-    def cut_power(self, disks: int) -> dict[str, float]:
+    def cut_power(self, disks: int) -> float:
         """Times from the start of etcd. The first rack is back, and has no disks."""
         for process in self.processes:
             process.kill()
         running = [name for name, each in self.cluster.processes().items() if each["pid"]]
         self.cluster.kill_all()
         began = time.monotonic()
-        with ThreadPoolExecutor(len(running)) as starts:
+        with ThreadPoolExecutor(len(running)) as pool:
             self.start()
-            list(starts.map(self.cluster.start, running))
-        # The stand-ins have no drives, so none can confirm the metadata.
-        wait_until(self.serves_without_stand_ins, "the metadata", self.options.patience)
-        self.wait(self.all_serve, "all to be up again")
-        up = time.monotonic()
-        self.wait(lambda s: bool(sum(h["disks"] for h in s["hosts"]) >= disks), "the disks")
-        served = time.monotonic()
-        return {"all_up_s": round(up - began, 1), "all_served_s": round(served - began, 1)}
+            starts = pool.map(self.cluster.start, running)
+            wait_until(lambda: self.tell("count").disks_taken >= disks, "the disks",
+                       self.options.patience)
+            took = time.monotonic() - began
+            list(starts)
+        return round(took, 1)
 
 
 def attach_disks(cluster: Cluster, count: int) -> None:
@@ -154,14 +151,14 @@ def measure(crowd: Crowd, options: argparse.Namespace) -> Iterator[tuple[str, An
 
     crowd.tell("destage", DESTAGE_SECONDS)
     time.sleep(options.seconds / 2)
-    began, before = time.monotonic(), crowd.tell("destage", DESTAGE_SECONDS)
+    began, before = time.monotonic(), crowd.tell("count").destages
     yield "storm", costs(cluster, lambda: time.sleep(options.seconds))
-    commits = crowd.tell("destage", DESTAGE_SECONDS) - before
+    commits = crowd.tell("count").destages - before
     yield "commits_per_s", round(commits / (time.monotonic() - began))
     yield "status_s", [seconds(cluster.status) for _ in range(3)]
     yield "clone_2000_s", seconds(lambda: cluster.cli("clone", "golden0@v1", "x", "--count=2000"))
     yield "rack_failover", costs(cluster, crowd.lose_rack)
-    yield "power_cut", crowd.cut_power(options.disks)
+    yield "power_cut_s", crowd.cut_power(options.disks)
 
 
 def main() -> None:

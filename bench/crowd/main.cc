@@ -9,13 +9,16 @@
 //   dead N      that many hosts, from the first, have died
 //   destage S   each disk commits as a destage does every S seconds, or never if that is zero
 //
-// It answers each, on standard error, with the number of such commits so far.
+//   count 0     nothing
+//
+// It answers each, on standard error, with the numbers of such commits and of disks taken so far.
 #include <google/protobuf/unknown_field_set.h>
 #include <poll.h>
 #include <unistd.h>
 
 #include <cstdlib>
 #include <deque>
+#include <fstream>
 #include <iostream>
 
 #include "protocol/cluster/level.h"
@@ -47,7 +50,11 @@ struct Crowd {
   Duration destage_interval{};
   Condition destage_ordered{};
   uint64_t commits = 0;
+  uint64_t disks = 0;
+  uint64_t cluster = 0;  // that an earlier run's nodes were of
 
+  // It stands in for their drives.
+  std::string cluster_file() const { return fmt::format("{}.crowd", std::string(config.file)); }
   SessionId session_of(uint64_t host) const { return run * hosts + host + 1; }
 };
 
@@ -58,6 +65,7 @@ struct Held {
 };
 
 struct Host {
+  Crowd& crowd;
   pb::HostReport& report;
   cluster::Uplink& uplink;
   std::deque<Held> disks;
@@ -115,6 +123,7 @@ Task<pb::Attached> take_disk(Host& host, DiskId id, pb::Excerpt records = {}) {
   }
   host.disks.push_back(std::move(held));
   host.report.set_disks(host.disks.size());
+  ++host.crowd.disks;
   co_return {};
 }
 
@@ -129,13 +138,13 @@ Task<> take_back(Host& host) {
 
 // The cleaner could read no real map here, so a field that it does not know gives the record a
 // root's weight.
-Task<> destage(Crowd& crowd, Host& host, Held& held) {
+Task<> destage(Host& host, Held& held) {
   held.disk.record.set_destaged(held.disk.record.destaged() + 1);
   google::protobuf::UnknownFieldSet& extra =
       *pb::Layer::GetReflection()->MutableUnknownFields(&held.layer.record);
   if (extra.empty()) extra.AddLengthDelimited(1000, std::string(kMapRootBytes, 'x'));
   meta::Transaction transaction(host.uplink.meta());
-  if ((co_await attempt(commit_both(transaction, held))).value_or(false)) ++crowd.commits;
+  if ((co_await attempt(commit_both(transaction, held))).value_or(false)) ++host.crowd.commits;
 }
 
 Task<> keep_destaging(Crowd& crowd, Host& host) {
@@ -145,7 +154,7 @@ Task<> keep_destaging(Crowd& crowd, Host& host) {
       co_await crowd.destage_ordered.wait();
     const Duration gap = crowd.destage_interval / std::ssize(host.disks);
     co_await crowd.env.sleep(turn == 0 ? Duration(crowd.env.random() % gap.count()) : gap);
-    destages.spawn(destage(crowd, host, host.disks[turn % host.disks.size()]));
+    destages.spawn(destage(host, host.disks[turn % host.disks.size()]));
   }
 }
 
@@ -163,7 +172,7 @@ Task<> be_host(Crowd& crowd, uint64_t number) {
   }
   cluster::Uplink uplink(network, crowd.config.manager_addresses, [&] { return heartbeat; });
   rpc::Router router;
-  Host host{report, uplink, {}};
+  Host host{crowd, report, uplink, {}};
   router.on(control::kAttach, [&](const pb::AttachOrder& order) {
     return take_disk(host, order.disk(), order.records());
   });
@@ -201,6 +210,7 @@ pb::Heartbeat heartbeat_of(const Crowd& crowd, const pb::Node& node) {
   pb::PoolReport& pool = *heartbeat.mutable_pool();
   pool.set_node(node.id());
   pool.set_boot(node.boot());
+  pool.mutable_sight()->set_copy_cluster(crowd.cluster);
   pool.set_capacity_bytes(16 * kTiB);
   pool.set_used_bytes(kTiB + crowd.env.now().time_since_epoch() / 1ms);
   return heartbeat;
@@ -241,12 +251,14 @@ Task<> be_node(Crowd& crowd, uint64_t number) {
   router.on(pool::kListLayers, no_segments);
   const rpc::Server server(network, std::move(listener), router);
   co_await uplink.register_node(record);
+  if (number == 0) std::ofstream(crowd.cluster_file()) << uplink.directory().view().cluster();
   co_await crowd.env.sleep_until(kNever);
 }
 
 Task<> run(Env& env, const config::Config& config, bool hosts, std::array<uint64_t, 5> numbers) {
   const auto [first, count, all_hosts, all_nodes, run] = numbers;
   Crowd crowd{env, config, config::handshake(config), all_hosts, all_nodes, run};
+  std::ifstream(crowd.cluster_file()) >> crowd.cluster;
   TaskGroup members(env);
   for (uint64_t number = first; number < first + count; ++number) {
     members.spawn(hosts ? be_host(crowd, number) : be_node(crowd, number));
@@ -264,7 +276,7 @@ Task<> run(Env& env, const config::Config& config, bool hosts, std::array<uint64
       crowd.destage_interval = number * 1s;
       crowd.destage_ordered.notify_all();
     }
-    fmt::print(stderr, "{}\n", crowd.commits);
+    fmt::print(stderr, "{} {}\n", crowd.commits, crowd.disks);
   }
 }
 
