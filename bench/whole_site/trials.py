@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 import random
+import re
 import signal
 import statistics
 import time
@@ -21,6 +22,7 @@ RATE_THAT_KEEPS_A_TAIL = 2  # a long one is destaged after 5 s with no write
 # Hosts make their idle connections one by one.
 SECONDS_TO_CONNECT_TO_A_NODE = 0.45
 PATIENCE = 45
+FIRST_CHOICES = re.compile(r"its disks move to the logs of \W+(\w+)\W+(\w+)")
 
 
 def now() -> float:
@@ -92,6 +94,25 @@ def rebuild(site: Site, desktops: Desktops) -> Rows:
     yield "A node dies: longest wait, ms", f"{longest * 1000:.0f}"
     yield f"  epochs through its rebuild, over the first {needed}", f"{replaced / needed:.2f}"
     site.start([node])
+
+
+def comeback(site: Site, _: Desktops) -> Rows:
+    """A rack's nodes die, and start again once their hosts have left them."""
+    hosts, nodes = site.all("host"), [each for each in site.rack(0) if each.role == "node"]
+    names, chosen = {node.name for node in nodes}, {}
+    kill(nodes)
+    time.sleep(7)
+    began = now()
+    site.start(nodes)
+    share, changed = 0.0, began
+    while now() < changed + PATIENCE:
+        time.sleep(1)
+        chosen.update({host: set(logs) for host in hosts
+                       for logs in FIRST_CHOICES.findall(host.news())})
+        before, share = share, sum(len(logs & names) for logs in chosen.values()) / len(hosts) / 2
+        changed = changed if share == before else now()
+    yield "A rack's nodes return: their part of hosts' first choices", f"{share:.2f}"
+    yield "  the last host has moved, s", f"{changed - began:.0f}"
 
 
 def uneven(site: Site, desktops: Desktops) -> Rows:
@@ -250,6 +271,6 @@ def power_cut(site: Site, desktops: Desktops) -> Rows:
     yield "  disks taken from running hosts", str(moved + len(desktops.taken_over()))
 
 
-TRIALS = {"status": status, "join": join, "rebuild": rebuild, "uneven": uneven,
-          "power-cut": power_cut, "rack-unpowered": rack_unpowered, "rack-killed": rack_killed,
-          "rack-cut-off": rack_cut_off, "rack-frozen": rack_frozen}
+TRIALS = {"status": status, "join": join, "rebuild": rebuild, "comeback": comeback,
+          "uneven": uneven, "power-cut": power_cut, "rack-unpowered": rack_unpowered,
+          "rack-killed": rack_killed, "rack-cut-off": rack_cut_off, "rack-frozen": rack_frozen}
