@@ -26,6 +26,9 @@ constexpr Duration kDatabasePartTimeout = 30s;
 // By when a leader that has lost its quorum has stepped down, and so forgotten how far this
 // member's log went, and a member that has just started has replayed its list of voters.
 constexpr Duration kSettlingTime = 2500ms;
+// etcd answers nothing while it reads its database. The others must hear this member before that,
+// or they would read theirs only afterwards. They ask five times a second.
+constexpr Duration kLastAnswers = 300ms;
 
 bool is_entry_of(const nlohmann::json& entry, const MemberAddress& member) {
   return entry.is_object() && entry.value("peerURLs", nlohmann::json()) ==
@@ -288,6 +291,8 @@ Task<RollCall::Turn> RollCall::require_turn() {
   const std::vector<Other> others = co_await ask_all();
   const Turn turn = co_await find_turn(others);
   co_await mend_database(others);
+  if (std::ranges::count(others, Standing::kRunning, &Other::standing) == 0)
+    co_await network_.env().sleep(kLastAnswers);
   co_return turn;
 }
 

@@ -343,6 +343,29 @@ Task<> lose_a_machine_in_a_power_cut(Env& env) {
 }
 TEST(Members, StartWithoutOneThatTheOperatorExcuses) { os::run(lose_a_machine_in_a_power_cut); }
 
+Task<> take_turn(std::optional<RollCall>& call) {
+  co_await call->require_turn();
+  call.reset();
+}
+
+// No etcd starts, which is how one looks while it reads a large database.
+Task<> ask_just_after_the_first(Env& env) {
+  TestCluster cluster(env, 3);
+  std::array<MemberOptions, 3> options;
+  std::array<std::optional<RollCall>, 3> calls;
+  for (size_t i = 0; i < 3; ++i) {
+    options[i] = cluster.member(i);
+    calls[i].emplace(cluster.network(), options[i], Log{.cluster = 1, .last = {1, 9 - i}});
+  }
+  EXPECT_FALSE(co_await attempt(calls[2]->require_turn()));
+  TaskGroup first(env);
+  first.spawn(take_turn(calls[0]));
+  co_await env.sleep(50ms);
+  EXPECT_TRUE(co_await attempt(calls[1]->require_turn()));
+  co_await first.join();
+}
+TEST(Members, TheSecondNeedNotWaitUntilTheFirstRuns) { os::run(ask_just_after_the_first); }
+
 Task<> read_a_real_log(Env& env) {
   namespace fs = std::filesystem;
   TestCluster cluster(env, 1);
