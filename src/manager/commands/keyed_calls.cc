@@ -30,6 +30,11 @@ Task<pb::CommitReply> store_call(Context& context, const pb::KeyedCallRequest& r
   return context.meta.store.commit(std::move(commit));
 }
 
+meta::Reader reader_for(Context& context, const pb::KeyedCallRequest& request) {
+  return meta::Reader(context.meta,
+                      request.urgent() ? meta::Urgency::kUrgent : meta::Urgency::kNormal);
+}
+
 bool has_succeeded(const pb::KeyedCall& call) { return call.status() / 100 == 2; }
 
 }  // namespace
@@ -38,7 +43,7 @@ Task<pb::KeyedCallReply> begin_keyed_call(Context& context, pb::KeyedCallRequest
   for (;;) {
     const pb::CommitReply commit = co_await store_call(context, request, 0);
     if (commit.applied()) co_return stored_call(request.call(), commit.revision());
-    meta::Reader reader(context.meta);
+    meta::Reader reader = reader_for(context, request);
     const auto present = co_await reader.get(key_of_call(request));
     if (present) co_return stored_call(present->record, present->revision);
   }
@@ -47,8 +52,7 @@ Task<pb::KeyedCallReply> begin_keyed_call(Context& context, pb::KeyedCallRequest
 Task<pb::KeyedCallReply> end_keyed_call(Context& context, pb::KeyedCallRequest request) {
   const pb::KeyedCall& own = request.call();
   for (;;) {
-    meta::Reader reader(context.meta,
-                        request.urgent() ? meta::Urgency::kUrgent : meta::Urgency::kNormal);
+    meta::Reader reader = reader_for(context, request);
     const auto present = co_await reader.get(key_of_call(request));
     if (!present || present->record.intent() != own.intent()) co_return stored_call(own, 0);
     const pb::KeyedCall& other = present->record;

@@ -28,6 +28,19 @@ TEST_F(ApiCalls, AreNotUrgentWhereCommandsAre) {
   EXPECT_THAT(urgent, testing::ElementsAre(true, false));
 }
 
+TEST_F(ApiCalls, HaveTheirTokenLookedUpAheadOfOrdinaryCommits) {
+  sim::Process& survivor = world.process("survivor");
+  store.time_for_a_commit = 3s;
+  const Promise<pb::CommitReply> ordinary;
+  survivor.spawn(relay(store.commit({}), ordinary));
+  world.run_for(3ms);
+  store.time_for_a_commit = 1ms;
+  pb::TokenQuery query;
+  query.set_name("platform");
+  ask(admin::kListTokens, query);
+  EXPECT_FALSE(ordinary.is_ready());
+}
+
 TEST_F(ApiCalls, KeepTheirFirstAnswerUnlessARefusalIsOvertakenByASuccess) {
   pb::KeyedCallRequest request;
   request.set_key("k");
