@@ -39,6 +39,9 @@ constexpr Duration kRushLasts = 150ms;
 constexpr Duration kSpacingInARush = 250ms;
 // Reads wait only for the takeovers. The clients that then ask for their disks keep a rush going.
 constexpr Duration kReadsYieldFor = 1s;
+// For so long the other commits only trickle. A lost rack leaves its survivors several times as
+// many to make as its own disks need.
+constexpr Duration kCommitsTrickleFor = 3s;
 constexpr Duration kBetweenRushes = 2s;
 
 constexpr Duration kUrgentTimeout = 2s;
@@ -194,7 +197,15 @@ class Lane {
     return std::max(spaced, std::min(calm, last_batch_ + kSpacingInARush));
   }
 
+  bool trickles() const {
+    const Time now = shared_.env.now();
+    return std::same_as<Batch, CommitBatch> && !urgent_ &&
+           (shared_.rushing > 0 || now < shared_.rush_until) &&
+           now < shared_.rush_began + kCommitsTrickleFor;
+  }
+
   Calls fill(Batch& batch) {
+    const size_t most = trickles() ? kEnoughCompany : batch_size_;
     Calls calls;
     int passed_over = 0;
     for (auto at = queue_.begin(); at != queue_.end() && passed_over < kLookAhead;) {
@@ -204,7 +215,7 @@ class Lane {
       } else if ((!call.alone || calls.empty()) && batch.try_add(call.request)) {
         calls.push_back(*at);
         at = queue_.erase(at);
-        if (call.alone || calls.size() == batch_size_) break;
+        if (call.alone || calls.size() == most) break;
       } else {
         ++at;
         ++passed_over;

@@ -407,6 +407,25 @@ Task<> read_in_a_long_rush(Env& env) {
 }
 TEST(Store, HoldsReadsBackOnlyAtTheStartOfARush) { os::run(read_in_a_long_rush); }
 
+Task<> commit_in_a_long_rush(Env& env) {
+  constexpr int kCommits = 1024;
+  TestCluster cluster(env, 1);
+  co_await cluster.start_all();
+  const auto store = open_store(env, cluster.options());
+  co_await read_patiently(env, *store, "a");
+  const Time began = env.now();
+  TaskGroup rush(env);
+  for (int i = 0; i < 2; ++i) rush.spawn(keep_rushing(env, *store));
+  int ordinary = 0;
+  TaskGroup others(env);
+  others.spawn(commit_many(env, *store, kCommits, 0, /*urgent=*/false, ordinary));
+  co_await env.sleep_until(began + 2500ms);
+  EXPECT_LE(ordinary, (3 * 128) + (11 * 16));  // the first three batches may be ahead of the rush
+  rush.cancel();
+  co_await others.join();
+}
+TEST(Store, LetsOtherCommitsOnlyTrickleAtTheStartOfARush) { os::run(commit_in_a_long_rush); }
+
 // Returns a tracer, which ends with the process.
 pid_t delay_syncs(pid_t process, Duration delay = 500ms) {
   const std::string pid = std::to_string(process);
