@@ -65,7 +65,8 @@ Task<> Nemesis::run() {
   std::vector<Task<>> streams;
   streams.reserve(stage_.plan.fault_streams);
   for (int i = 0; i < stage_.plan.fault_streams; ++i) streams.push_back(strike_repeatedly(enabled));
-  co_await run_all(stage_.env, std::move(streams));
+  Task<> faults = run_all(stage_.env, std::move(streams));
+  co_await (overflows_logs ? overflow_logs(std::move(faults)) : std::move(faults));
 }
 
 // Conditions that last for the whole run.

@@ -33,6 +33,10 @@ class Nemesis {
 
   // Until the stage is calm, and every fault has been undone.
   Task<> run();
+  // Gives a plan the guests and the time that it takes to overflow the logs.
+  static void plan_overflow(Plan& plan);
+
+  bool overflows_logs = false;  // before any other fault
 
  private:
   using Fault = Task<> (Nemesis::*)();
@@ -80,6 +84,9 @@ class Nemesis {
   Task<> drain_node();
   Task<> replace_drive();
   Task<> add_drive();
+
+  Task<> overflow_logs(Task<> other_faults);
+  Task<> end_overflow(Member& node);
 
   Task<> stop_rack();
   Task<> cut_off_rack();

@@ -11,6 +11,7 @@
 #include "sim/cluster/drill.h"
 #include "sim/cluster/key_replacement.h"
 #include "sim/cluster/nemesis.h"
+#include "sim/cluster/room_watch.h"
 #include "sim/cluster/strangers.h"
 #include "sim/cluster/transfers.h"
 
@@ -89,7 +90,11 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
     co_await stage.env.sleep(70s);
     co_await read_everything(stage, people);
   }
-  if (stage.random.chance(0.2)) {
+  if (stage.plan.pool_may_fill) {
+    begin("destage");
+    co_await destage_everything(stage);
+  }
+  if (stage.random.chance(0.2) || nemesis.overflows_logs) {
     begin("deletion");
     co_await delete_everything(stage);
   }
@@ -104,11 +109,16 @@ Verdict run_scenario(uint64_t seed) {
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
   plan.has_customer = seed % 5 == 2;
   plan.loses_etcd = seed % 5 == 3;
+  if (seed % 19 == 5 && !plan.drill) plan_full_pools(plan);
+  const bool overflows_logs = seed % 19 == 11 && !plan.drill && !plan.pool_may_fill;
+  if (overflows_logs) Nemesis::plan_overflow(plan);
   spdlog::warn("seed {}: {}", seed, plan.describe());
   Stage stage(world, plan);
   stage.cluster.durable_writes();
   Operator people(stage);
   Nemesis nemesis(stage);
+  nemesis.overflows_logs = overflows_logs;
+  const RoomWatch room(stage);
 
   Verdict verdict;
   std::string phase;
@@ -122,6 +132,7 @@ Verdict run_scenario(uint64_t seed) {
   if (probe_counts()["rpc.host_forbidden"] != forbidden) {
     verdict.failure = "a host was refused as if it had been stolen: look for 'may not' in the log";
   }
+  if (!room.violation().empty()) verdict.failure = room.violation();
   // A wrong answer matters more than whatever else went wrong after it.
   if (const std::vector<Violation> violations = check(stage.history); !violations.empty()) {
     verdict.failure = fmt::format("promise {} is broken {}",
