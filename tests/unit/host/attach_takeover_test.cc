@@ -46,7 +46,8 @@ struct DoomedRack {
   static constexpr std::array<size_t, 2> kHomes{1, 5};
   static constexpr std::array<size_t, 6> kOthers{0, 2, 3, 4, 6, 7};
 
-  DoomedRack(int seed, size_t desktops) : world(seed), count(desktops) {
+  DoomedRack(int seed, size_t desktops, uint64_t pool_bytes = 4 * kGiB)
+      : world(seed), plan(make_plan(pool_bytes)), count(desktops) {
     world.run_for(8s);
     pb::CreateDiskRequest image;
     image.set_name("gold");
@@ -71,14 +72,14 @@ struct DoomedRack {
     world.run_for(3s);
   }
 
-  static sim::Plan make_plan() {
+  static sim::Plan make_plan(uint64_t pool_bytes) {
     sim::Plan made{};
     made.copies = 2;
     made.nodes = made.racks = 4;
     made.hosts = 8;
     made.managers = 3;
     made.log_bytes = sim::kRoomyLog;
-    made.pool_bytes = 4 * kGiB;
+    made.pool_bytes = pool_bytes;
     made.cache_bytes = kMiB;
     made.host_bytes = 64 * kMiB;
     made.repair_delay = 75s;
@@ -168,7 +169,7 @@ struct DoomedRack {
   }
 
   sim::World world;
-  const sim::Plan plan = make_plan();
+  const sim::Plan plan;
   sim::Stage stage{world, plan};
   sim::MemoryStore& store = stage.cluster.store();
   const size_t count;
@@ -279,6 +280,56 @@ TEST_P(AttachAfterALoss, EndsTheOldEpochsThoughNoClientComes) {
   rack.world.run_for(2200ms);
   EXPECT_TRUE(std::ranges::all_of(rack.disks(), has_own_epoch));
   for (const auto& client : rack.start(attached)) EXPECT_EQ(client->read(0), 1);
+}
+
+TEST_P(AttachAfterALoss, EndsTheOldEpochInTheCommitThatLetsItsClientIn) {
+  DoomedRack rack(GetParam(), 1);
+  const uint64_t old_term = rack.disks().front().term();
+  int commits = 0;
+  const auto usual = rack.store.on_commit;
+  const absl::Cleanup restore = [&] { rack.store.on_commit = usual; };
+  rack.store.on_commit = [&](const pb::CommitRequest& commit) {
+    usual(commit);
+    const pb::Disk disk = rack.disks().front();
+    if (disk.term() == old_term || !has_own_epoch(disk) || commits++ > 0) return;
+    EXPECT_TRUE(disk.epochs(0).has_end());
+  };
+  rack.cut_power(0s);
+  rack.start(rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers)));
+  EXPECT_GT(commits, 0);
+}
+
+TEST_P(AttachAfterALoss, KeepsNoSnapshotInTheLogWaitingForTheClient) {
+  DoomedRack rack(GetParam(), 1);
+  rack.old_clients[0]->write(1, 2);
+  for (sim::Member* node : rack.stage.cluster.members(sim::Role::kNode)) {
+    node->pool().write_latency = {10s, 10s};
+    node->pool().prompt_from = 0;
+  }
+  pb::SnapshotRequest snapshot;
+  snapshot.set_snapshot("desk0@now");
+  rack.command(admin::kCreateSnapshot, snapshot);
+  rack.cut_power(0s);
+  admin::require_success(rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers)));
+  ASSERT_EQ(rack.disks().front().cuts_size(), 1);
+  EXPECT_TRUE(has_own_epoch(rack.disks().front()));
+}
+
+TEST_P(AttachAfterALoss, FailsIfTheLogsHaveLostAWrite) {
+  DoomedRack rack(GetParam(), 1, 64 * kMiB);
+  sim::Cluster& cluster = rack.stage.cluster;
+  std::map<sim::Member*, sim::Drive::Image> old_logs;
+  for (sim::Member* node : cluster.members(sim::Role::kNode)) old_logs[node] = node->log().save();
+  rack.old_clients[0]->write(1, 2);
+  rack.world.run_for(1s);
+  cluster.members(sim::Role::kHost)[DoomedRack::kHomes[0]]->process.kill();
+  for (sim::Member* node : cluster.members(sim::Role::kNode)) {
+    node->process.kill();
+    node->log().restore(old_logs[node]);
+    cluster.start(*node);
+  }
+  const pb::Outcomes attached = rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers));
+  EXPECT_THAT(attached.outcomes(0).error(), HasSubstr("accept-loss"));
 }
 
 TEST_P(AttachAfterALoss, KeepsNoCommandWaitingForTheClient) {
@@ -476,6 +527,19 @@ TEST_P(AVerdictInAnOrder, TakesNoDiskIfItLapsesOnTheWayToTheClaim) {
     EXPECT_FALSE(give_attach_order(stage, 1, order_by_verdict(cluster, record(), 1, lasts)));
     ASSERT_EQ(record().owner(), host(0).name()) << lasts / 1ms;
   }
+}
+
+// A manager answers later reads from its memory, so only a slow network stretches their time.
+TEST_P(AVerdictInAnOrder, TakesNoDiskIfItLapsesAfterTheFirstRead) {
+  host(1).network_delay = 50ms;
+  int too_late = 0;
+  for (Duration lasts = 0ms; record().owner() == host(0).name(); lasts += 20ms) {
+    ASSERT_LT(lasts, 3s);
+    const auto attached =
+        give_attach_order(stage, 1, order_by_verdict(cluster, record(), 1, lasts));
+    too_late += !attached && std::string_view(attached.error().what()).contains("too late");
+  }
+  EXPECT_GT(too_late, 0);
 }
 
 // Its first commit loses to a change of the record.

@@ -222,6 +222,24 @@ TEST_P(FormerClients, KeepsARestartedHostsClientFromAnImportedBackup) {
   EXPECT_EQ(open(0)->read(0), 2);
 }
 
+TEST_P(FormerClients, HaveNoIdleAttachmentLeftAfterAnImport) {
+  snapshot("d@base");
+  make_clone("d@base", "staged");
+  open(1, "staged")->write(0, 2);
+  client.reset();
+  world.run_for(1s);
+  ASSERT_TRUE(try_reconnect(0));
+  world.run_for(1s);
+  pb::AdoptRequest adopt;
+  adopt.set_snapshot("d@imported");
+  adopt.set_staged("staged");
+  adopt.set_base("d@base");
+  adopt.set_base_identity(
+      meta::identity_of(cluster.store().records(meta::snapshots(record().id())).at(0)));
+  command(admin::kAdopt, adopt);
+  EXPECT_FALSE(try_reconnect(0));
+}
+
 TEST_P(FormerClients, RefusesAnOpenThatEndsAfterAMigration) {
   cluster.store().latency = {20ms, 20ms};
   int refused = 0;

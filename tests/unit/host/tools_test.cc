@@ -51,6 +51,8 @@ TEST_P(Tools, OfAToolAndAVmThatBeginToWriteAtOnceOnlyOneWins) {
   cluster.store().latency = {20ms, 20ms};
   for (Duration lead = 0ms; lead < 100ms; lead += 10ms) {
     stop_vm();
+    // Beside an idle attachment, the tool's first write would wait for a commit anyway.
+    detach(/*force=*/true);
     world.run_for(1s);
     const auto tool = open(0, name_for(pb::Attachment::TOOL, 0), newcomer());
     vm = start();
