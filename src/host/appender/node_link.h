@@ -26,7 +26,7 @@ namespace millpond::appender {
 std::string log_address(const cluster::Directory& directory, NodeId node);
 
 // For the mean time of reads that miss the cache: see FairQueue::steer.
-inline constexpr Duration kTolerableRead = 10ms;
+inline constexpr Duration kTolerableRead = 7ms;
 
 class NodeLink {
  public:

@@ -36,6 +36,11 @@ Duration Window::tolerable_wait() const {
   return std::max(unqueued_, kLeastUnqueued) + kTolerableQueue;
 }
 
+// An engaged fair queue has stopped the rush, and must be able to test a longer queue.
+Duration Window::longest_wait() const {
+  return tolerable_wait() * (queue_ != nullptr && queue_->is_engaged() ? 12 : 4) / 3;
+}
+
 void Window::note_time(Time now, Duration queued, bool is_jittery) {
   is_jittery_ = is_jittery;
   queued_ = queued;
@@ -74,7 +79,7 @@ bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
   if ((has_shrunk_ || queue_->is_engaged()) && quickest > tolerable_wait()) {
     is_link_full_ |= keeps_queues_short_ && now >= link_rests_until_ &&
                      std::ranges::min(renewals_queued_) > quickest / 2;
-    if (is_link_full_ || has_tenants) queue_->engage();
+    if (is_link_full_ || has_tenants) queue_->engage(/*presumes_proof=*/is_link_full_);
   }
   if (!queue_->is_engaged()) return false;
   // Destage is taking what guests leave of the link, or the drives need more to be in flight.
@@ -86,8 +91,11 @@ bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
   // Renewals are too few to steer by, but show how much of the wait can be the link's.
   const Duration on_link = std::min(mean, 3 * std::ranges::max(renewals_queued_));
   const Duration in_all = mean - std::max(unqueued_ - kTenantsTarget, 0ns);
-  queue_->steer(std::max(is_link_full_ ? in_seconds(on_link) / in_seconds(kLinkTarget) : 0,
-                         has_tenants ? in_seconds(in_all) / in_seconds(kTenantsTarget) : 0));
+  if (has_tenants) {
+    queue_->steer(in_all, kTenantsTarget);
+  } else {
+    queue_->steer(is_link_full_ ? on_link : 0s, kLinkTarget);
+  }
   return is_link_full_ || has_tenants;
 }
 

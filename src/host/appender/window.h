@@ -33,7 +33,7 @@ class Window {
   uint64_t bytes() const { return bytes_; }
   // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
   // before the window could.
-  Duration longest_wait() const { return tolerable_wait() * 4 / 3; }
+  Duration longest_wait() const;
   // Whether most first copies have queued in the last few seconds. Neither one slow node nor
   // jitter can cause this.
   bool is_crowded() const { return crowded_since_ != kNever; }

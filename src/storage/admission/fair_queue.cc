@@ -19,17 +19,13 @@ constexpr Duration kTick = 50ms;
 constexpr int kTicksInAMeasure = 4;
 constexpr Duration kOpensAfter = 3s;
 
-// Of the distance to the strain that it tolerates, a window goes this part in each round.
+// Of the distance to the delay that it tolerates, a window goes this part in each round.
 constexpr double kWindowGain = 0.3;
 
-// A queue of one's own making shrinks with the window at no cost in speed. Any other delay stays,
-// and the speed falls.
-constexpr double kLeastOfBestSpeed = 0.4;
 constexpr double kLostSpeedBelow = 0.75;
+constexpr double kLeastOfBestSpeed = 0.5;
 constexpr double kSpeedSeconds = 1.5;
 constexpr double kBestSpeedRememberedSeconds = 10;
-constexpr double kExcusedBeyond = 2;
-constexpr double kExcuseRememberedSeconds = 10;
 
 }  // namespace
 
@@ -72,7 +68,7 @@ Task<FairQueue::Place> FairQueue::Flow::enter(uint64_t bytes) {
   co_return std::move(request.place);
 }
 
-void FairQueue::engage() {
+void FairQueue::engage(bool presumes_proof) {
   if (std::exchange(is_engaged_, true)) return;
   probe("admission.fair_queue_engaged");
   virtual_at_engaging_ = virtual_at_measuring_ = virtual_now_;
@@ -80,7 +76,7 @@ void FairQueue::engage() {
   window_ = kNoWindow;
   most_in_flight_ = 0;
   passed_ = speed_ = best_speed_ = 0;
-  excused_ = 1;
+  patience_.begin(presumes_proof);
   task_.spawn(run());
 }
 
@@ -93,8 +89,9 @@ double FairQueue::boost_of(uint32_t tenant) const {
 
 // A window of a few requests is rounded at random, or unlike windows would carry the same.
 bool FairQueue::has_room(uint64_t bytes) {
-  return counted_ < kLeastPlaces ||
-         static_cast<double>(in_flight_) + chance() * static_cast<double>(bytes) < window_;
+  const uint32_t times = patience_.widening();
+  return counted_ < times * kLeastPlaces ||
+         static_cast<double>(in_flight_) + chance() * static_cast<double>(bytes) < times * window_;
 }
 
 FairQueue::Place FairQueue::admit(Request& request) {
@@ -108,6 +105,7 @@ FairQueue::Place FairQueue::admit(Request& request) {
 
 void FairQueue::release(std::list<Flight>::iterator flight) {
   stop_counting(*flight);
+  patience_.note_answer(flight->began);
   flights_.erase(flight);
   admit_waiting();
 }
@@ -122,6 +120,7 @@ void FairQueue::stop_counting(Flight& flight) {
 }
 
 void FairQueue::admit_waiting() {
+  patience_.update(waited_at_, !waiting_.empty() && last_speed_ < kLeastOfBestSpeed * best_speed_);
   while (!waiting_.empty() && has_room(waiting_.begin()->second->bytes)) {
     Request& request = *waiting_.extract(waiting_.begin()).mapped();
     request.place = admit(request);
@@ -133,26 +132,23 @@ bool FairQueue::has_lost_speed() const {
   return !waiting_.empty() && speed_ < kLostSpeedBelow * best_speed_;
 }
 
-void FairQueue::steer(double strain) {
-  const Time now = env_.now();
-  const double seconds = in_seconds(now - std::exchange(steered_at_, now));
+void FairQueue::steer(Duration delay, Duration target) {
+  steered_at_ = env_.now();
   const auto used = static_cast<double>(std::exchange(most_in_flight_, in_flight_));
-  if (strain <= 0) {
+  if (delay <= 0s) {
     window_ = kNoWindow;
     return admit_waiting();
   }
   if (used == 0) return;
-  excused_ = std::max(excused_ * std::exp(-seconds / kExcuseRememberedSeconds), 1.0);
-  if (strain > excused_ && speed_ < kLeastOfBestSpeed * best_speed_) {
-    probe("admission.delay_excused");
-    excused_ = kExcusedBeyond * strain;
-  }
-  // Loops that share a queue meet the same strain, and so come to the same window for their weight.
-  const double tolerated =
-      excused_ * (1 + std::sqrt(weight_ * kBlockBytes / std::min(window_, used)));
-  const double factor = std::clamp(std::pow(tolerated / strain, kWindowGain), 0.5, 1.25);
+  // Loops that share a queue meet the same delay, and so come to the same window for their weight.
+  const double tolerated = std::max(
+      in_seconds(target) * (1 + std::sqrt(weight_ * kBlockBytes / std::min(window_, used))),
+      in_seconds(patience_.delay()));
+  if (patience_.is_disturbed(delay) && in_seconds(delay) < 4 * tolerated) return;
+  const double factor = std::clamp(std::pow(tolerated / in_seconds(delay), kWindowGain), 0.5, 1.25);
   if (factor < 1) {
-    window_ = factor * std::min(window_, used);
+    // Past that, a test must tell whether the link idles or others have taken their share.
+    if (last_speed_ >= kLeastOfBestSpeed * best_speed_) window_ = factor * std::min(window_, used);
   } else if (2 * used > window_) {
     window_ *= factor;
   }
@@ -165,12 +161,11 @@ Task<> FairQueue::run() {
     co_await env_.sleep(kTick);
     const Time now = env_.now();
     for (Flight& flight : flights_) {
-      if (now < flight.began + kPlaceCountsFor) break;
+      if (now < flight.began + std::max(kPlaceCountsFor, 2 * patience_.delay())) break;
       stop_counting(flight);
     }
     if (target_ > 0s && released_ > 0 && now >= steered_at_ + held_ / released_) {
-      steer(in_seconds(std::exchange(held_, 0s) / std::exchange(released_, 0)) /
-            in_seconds(target_));
+      steer(std::exchange(held_, 0s) / std::exchange(released_, 0), target_);
     }
     admit_waiting();
     if (ticks % kTicksInAMeasure == 0) measure(in_seconds(now - std::exchange(measured_at, now)));
@@ -183,7 +178,8 @@ Task<> FairQueue::run() {
 
 // A disk counts for the part of its share that it uses: without its tenant's boost, and with it.
 void FairQueue::measure(double seconds) {
-  speed_ -= (std::exchange(passed_, 0) / seconds - speed_) * std::expm1(-seconds / kSpeedSeconds);
+  last_speed_ = std::exchange(passed_, 0) / seconds;
+  speed_ -= (last_speed_ - speed_) * std::expm1(-seconds / kSpeedSeconds);
   best_speed_ = std::max(speed_, best_speed_ * std::exp(-seconds / kBestSpeedRememberedSeconds));
   const double share = virtual_now_ - std::exchange(virtual_at_measuring_, virtual_now_);
   loads_.clear();

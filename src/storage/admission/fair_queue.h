@@ -18,6 +18,7 @@
 #include "protocol/log/log.pb.h"
 #include "runtime/io/env.h"
 #include "runtime/io/task_group.h"
+#include "storage/admission/patience.h"
 
 namespace millpond::admission {
 
@@ -37,14 +38,16 @@ class FairQueue {
 
   // With a `target`, it steers by the mean time for which places are held.
   FairQueue(Env& env, pb::TenantLoad::Resource resource, Duration target = {})
-      : env_(env), resource_(resource), target_(target), task_(env) {}
+      : env_(env), resource_(resource), target_(target), patience_(env), task_(env) {}
 
   // It opens again once nothing has waited for some seconds.
-  void engage();
+  // See Patience::begin.
+  void engage(bool presumes_proof = false);
   bool is_engaged() const { return is_engaged_; }
-  // Once for each round trip: what requests have taken, as a multiple of what they may with the
-  // widest window. A narrower one may take longer.
-  void steer(double strain);
+  // Once for each round trip: what requests have taken, and what they may with the widest window.
+  // A narrower one may take longer, and so may any until holding back has proved to help.
+  // With no delay, it holds nothing back.
+  void steer(Duration delay, Duration target);
   // Whether requests wait, though far less passes than lately did.
   bool has_lost_speed() const;
   // How long requests have lately waited here.
@@ -93,9 +96,10 @@ class FairQueue {
   Time steered_at_;
 
   double passed_ = 0;  // bytes, since the last measuring
-  double speed_ = 0;
+  double last_speed_ = 0;
+  double speed_ = 0;       // of about a second
   double best_speed_ = 0;  // of late
-  double excused_ = 1;     // the strain that holding back does not cure
+  Patience patience_;
 
   Link busy_;          // the flows that have come since the last measuring, or wait
   double weight_ = 1;  // of those, by the parts of their shares that they used

@@ -7,8 +7,12 @@
 namespace millpond::admission {
 
 void TenantShares::answer(Time now, const pb::RenewRequest& request, pb::RenewReply& reply) {
-  reply.set_has_tenants(!boosts_.empty() && boosts_.rbegin()->first.first != 0);
-  if (request.tenants().empty()) return;
+  reply.set_has_tenants(has_rivals_);
+  if (request.tenants().empty()) {
+    if (!request.disks().empty() && !reports_.contains(request.session()))
+      plain_disks_until_ = now + log::kLease;
+    return;
+  }
   reports_[request.session()] = {now, {request.tenants().begin(), request.tenants().end()}};
   for (const pb::TenantLoad& load : request.tenants()) {
     const auto boost = boosts_.find({load.tenant(), load.resource()});
@@ -32,6 +36,8 @@ double TenantShares::update(Time now) {
       sum.boosted += load.boosted_shares();
     }
   }
+  const uint32_t lowest = sums.empty() || now < plain_disks_until_ ? 0 : sums.begin()->first.first;
+  has_rivals_ = !sums.empty() && sums.rbegin()->first.first != lowest;
   // The shares that go with a tenant's weight of 1.
   std::map<pb::TenantLoad::Resource, double> levels;
   for (const auto& [key, sum] : sums)

@@ -33,6 +33,8 @@ class TenantShares {
 
   std::map<SessionId, Report> reports_;
   std::map<Key, double> boosts_;
+  Time plain_disks_until_ = Time::min();  // of no tenant, whose host reports nothing until asked
+  bool has_rivals_ = false;               // its disks are not all one tenant's
 };
 
 }  // namespace millpond::admission

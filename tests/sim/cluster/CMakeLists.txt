@@ -14,10 +14,11 @@ else()
                 wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
                 slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 rack-0.4 tenants-on-links
                 tenants-on-deep-links tenants-apart tenants-reading tenants-reading-at-hosts
-                tenants-on-slow-logs jitter)
+                tenants-on-slow-logs jitter foreign-tenants)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # See the last of the missing features in docs/known-issues.md.
   add_test(NAME drill_tenants-apart-shallow
            COMMAND millpond_sim drill tenants-apart-shallow --misses "a tenant's 3 hogs")
+  add_test(NAME drill_foreign-partly COMMAND millpond_sim drill foreign-partly --misses reads)
 endif()

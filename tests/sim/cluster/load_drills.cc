@@ -133,7 +133,8 @@ class Trial {
       fmt::print(" | {} {:5} p99 {:7.1f}", habit.name, wrote.latencies.size(),
                  in_ms(wrote.percentile(0.99)));
       if (habit.reads == 0) continue;
-      fmt::print(" reads {:5.1f}", in_ms(reads(habit.name, now() - 1s, now()).percentile(0.99)));
+      const Tally read = reads(habit.name, now() - 1s, now());
+      fmt::print(" reads {:5} p99 {:5.1f}", read.latencies.size(), in_ms(read.percentile(0.99)));
     }
     fmt::print("\n");
   }
@@ -395,7 +396,7 @@ void drill_shallow_links(Score& score) {
 }
 
 // There are more nodes than one log set, and their links carry `1 / load` of what two copies need.
-void drill_narrow_nodes(Score& score, double load, bool one_dies) {
+void drill_narrow_nodes(Score& score, double load, bool one_dies, bool short_queues = false) {
   constexpr int kNodes = 8;
   constexpr size_t kDisks = 96;
   constexpr size_t kLight = 16;
@@ -406,6 +407,7 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies) {
   const double carried = double{kLinkSpeed} * (kNodes - int{one_dies}) / kTwoCopies;
   Plan plan = busy_plan(kNodes, 2 * kNodes, kLogBytes);
   plan.repair_delay = 1h;
+  plan.short_queues = short_queues;
   Trial trial(score, plan, {{"desktop", kDisks, load * carried / kDisks}, {"light", kLight, 1, 2}});
   for (size_t i = 0; i < kNodes; ++i) trial.node(i).process.downlink.speed = kLinkSpeed;
   const double moves_before = moves();
@@ -423,7 +425,7 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies) {
   score.at_most("disks that changed their logs or their host", moves() - moves_before,
                 one_dies ? (kDisks + kLight) / 2 : 0);
   score.at_most("p99 of light disks' writes in ms",
-                in_ms(trial.writes("light", kFrom, kTo).percentile(0.99)), 500);
+                in_ms(trial.writes("light", kFrom, kTo).percentile(0.99)), short_queues ? 20 : 500);
   score.at_most("p99 of their reads in ms",
                 in_ms(trial.reads("light", kFrom, kTo).percentile(0.99)), 500);
 }
@@ -724,6 +726,79 @@ void drill_jitter(Score& score) {
   judge("then, ", 19s);
 }
 
+// Its reads fill a host's link, but that queue is only a part of their delay.
+void drill_partly_foreign_delay(Score& score) {
+  const auto served = [&](bool has_tenants) {
+    Plan plan = busy_plan(3, 1, kLogBytes);
+    plan.host_bytes = 32 * kMiB;  // so that most reads miss the cache
+    plan.repair_delay = 1h;
+    std::vector<Habit> habits{{"hog", 4, 0, 200}, {has_tenants ? "other:hog" : "other", 4, 0, 200}};
+    habits[1].tenant_weight = has_tenants ? 1 : 0;
+    Trial trial(score, plan, habits);
+    Process& host = trial.stage.cluster.members(Role::kHost).front()->process;
+    host.downlink.speed = 2 * kMiB;
+    host.network_delay = 10ms;
+    trial.run_until(64s);
+    return static_cast<double>(trial.reads(habits[0].name, 0s, 64s).latencies.size() +
+                               trial.reads(habits[1].name, 0s, 64s).latencies.size());
+  };
+  score.at_least("reads, against those with no fair queue", served(true) / served(false), 0.95);
+}
+
+// Each host meets another kind of delay that is not of its making, and that holding back cannot
+// shorten. So fair queues must leave its desktops as they would be without.
+void drill_foreign_delays(Score& score, bool has_tenants) {
+  constexpr int kNodes = 4;
+  constexpr double kRate = 130;
+  constexpr Duration kTo = 20s;
+  constexpr std::array kTroubles{"stalls", "standing", "traffic", "cores", "far"};
+  const auto outcome = [&](bool has_queues) {
+    Plan plan = busy_plan(kNodes, kTroubles.size(), kLogBytes);
+    plan.host_bytes = 64 * kMiB;  // so that most reads miss the cache
+    plan.repair_delay = 1h;
+    plan.short_queues = has_queues && !has_tenants;
+    std::vector<Habit> habits;
+    for (size_t i = 0; i < kTroubles.size(); ++i) {
+      habits.push_back({.name = kTroubles[i], .disks = 4, .writes = kRate, .reads = kRate});
+      habits[i].hosts = {i};
+      if (!has_queues || !has_tenants) continue;
+      habits[i].name += ":desktop";
+      habits[i].tenant_weight = 1;
+    }
+    Trial trial(score, plan, habits);
+    for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
+    Jitter jitter(trial.stage, score.options.seed);
+    const std::vector<Member*> hosts = trial.stage.cluster.members(Role::kHost);
+    jitter.stalls_of(*hosts[2]) = {0.85, 3ms};
+    Random random(score.options.seed);
+    for (Duration at = 1s; at < kTo; at += 20ms) {
+      trial.run_until(at);
+      const Duration spell = at % 7s >= 1s && at % 7s < 2500ms ? 45ms : 0ms;
+      hosts[0]->process.network_delay = 2ms + spell;
+      hosts[1]->process.network_delay = std::max<Duration>(20ms, spell);
+      hosts[2]->process.network_delay = hosts[3]->process.network_delay = 6ms + spell;
+      random.chance(0.5) ? hosts[3]->process.pause() : hosts[3]->process.resume();
+      hosts[4]->process.network_delay = 30ms + spell / 3;
+    }
+    std::vector<std::array<Tally, 2>> tallies;
+    tallies.reserve(habits.size());
+    for (const Habit& habit : habits)
+      tallies.push_back({trial.writes(habit.name, 0s, kTo), trial.reads(habit.name, 0s, kTo)});
+    return tallies;
+  };
+  const auto without = outcome(false);
+  const auto with = outcome(true);
+  for (size_t i = 0; i < kTroubles.size(); ++i) {
+    for (const auto& [kind, name] : {std::pair(0, "writes"), {1, "reads"}}) {
+      const auto count = [&](const auto& of) { return std::ssize(of[i][kind].latencies); };
+      score.at_least(fmt::format("{}: {}, against those with no fair queue", kTroubles[i], name),
+                     static_cast<double>(count(with)), 0.95 * static_cast<double>(count(without)));
+      score.at_most("their p99 in ms, likewise", in_ms(with[i][kind].percentile(0.99)),
+                    in_ms(2 * without[i][kind].percentile(0.99)));
+    }
+  }
+}
+
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
 
 Drills all_drills() {
@@ -754,9 +829,14 @@ Drills all_drills() {
       {"narrow-nodes-0.8", [](Score& score) { drill_narrow_nodes(score, 0.8, false); }},
       {"narrow-nodes-1.5", [](Score& score) { drill_narrow_nodes(score, 1.5, false); }},
       {"narrow-nodes-3", [](Score& score) { drill_narrow_nodes(score, 3, false); }},
+      {"narrow-nodes-short-queues",
+       [](Score& score) { drill_narrow_nodes(score, 3, false, true); }},
       {"narrow-nodes-killed", [](Score& score) { drill_narrow_nodes(score, 0.8, true); }},
       {"shallow-links", drill_shallow_links},
       {"jitter", drill_jitter},
+      {"foreign-tenants", [](Score& score) { drill_foreign_delays(score, true); }},
+      {"foreign-partly", drill_partly_foreign_delay},
+      {"foreign-short-queues", [](Score& score) { drill_foreign_delays(score, false); }},
       {"wrap", [](Score& score) { drill_wrapping(score, {100, 100}, 2.3, 1.5); }},
       {"wrap-narrow-links", [](Score& score) { drill_wrapping(score, {1.4, 100}, 2.3, 500); }},
       {"wrap-slow-drives",

@@ -14,6 +14,7 @@ namespace {
 class QueueBeforeALink : public testing::Test {
  protected:
   static constexpr double kBlocksASecond = 1024;
+  static constexpr Duration kUntilProven = 9s;  // that the queue is its own
 
   struct Disk {
     Disk(FairQueue& queue, uint32_t weight) : weights{.disk = weight}, flow(queue, weights) {}
@@ -68,10 +69,10 @@ class QueueBeforeALink : public testing::Test {
 };
 
 TEST_F(QueueBeforeALink, SharesItByWeightWhateverTheDepth) {
-  const Disk& deep = add(64);
+  const Disk& deep = add(192);
   const Disk& shallow = add(8);
   const Disk& heavy = add(16, 3);
-  run_for(3s);
+  run_for(kUntilProven);
   EXPECT_GT(run_for(5s), 0.98 * kBlocksASecond);
   EXPECT_NEAR(shallow.served / deep.served, 1, 0.02);
   EXPECT_NEAR(heavy.served / deep.served, 3, 0.06);
@@ -80,7 +81,7 @@ TEST_F(QueueBeforeALink, SharesItByWeightWhateverTheDepth) {
 TEST_F(QueueBeforeALink, LetsALightDiskPass) {
   for (int i = 0; i < 20; ++i) add(16);
   const Disk& light = add(1, 1, 100ms);
-  run_for(3s);
+  run_for(kUntilProven);
   run_for(5s);
   EXPECT_GT(light.served, 40);
   EXPECT_LT(light.longest, 15ms);
@@ -100,6 +101,12 @@ TEST_F(QueueBeforeALink, IsNotStarvedByADelayThatIsNoQueue) {
   delay = 60ms;
   run_for(2s);
   EXPECT_GT(run_for(60s), 0.6 * kBlocksASecond);
+}
+
+TEST_F(QueueBeforeALink, CostsNothingIfTheDelayWasNeverItsOwn) {
+  delay = 40ms;
+  add(16);
+  EXPECT_GT(run_for(20s), 0.95 * 16 / in_seconds(delay + 1ms));
 }
 
 TEST_F(QueueBeforeALink, OpensOnceNothingWaits) {

@@ -42,16 +42,20 @@ class SharedLog : public testing::Test {
     return run_for(5s);
   }
 
+  bool has_rivals = false;
+
  private:
   Task<> keep_renewing(Credits& credits, SessionId session) {
     co_await env.sleep(static_cast<int>(session) * 50ms);
     for (pb::RenewReply reply;; co_await env.sleep(200ms)) {
       pb::RenewRequest request;
       request.set_session(session);
+      request.add_disks();
       credits.add_loads(request, reply.has_tenants());
       log.update(env.now());
       reply.Clear();
       log.answer(env.now(), request, reply);
+      has_rivals = reply.has_tenants();
       credits.set_grant(1, {.share = kShare, .burst = kShare / 2});
       credits.set_boosts(1, request, reply);
     }
@@ -76,6 +80,21 @@ TEST_F(SharedLog, OneTenantGetsNoBoost) {
   add(7, 10, 3);
   add(7, 50, 0.2);
   EXPECT_NEAR(converged()[7], 20, 1);
+}
+
+TEST_F(SharedLog, AsksForFairQueuesOnlyOnceThereAreTwoTenants) {
+  add(7, 4, 3);
+  converged();
+  EXPECT_FALSE(has_rivals);
+  add(0, 1, 3);
+  converged();
+  EXPECT_TRUE(has_rivals);
+}
+
+TEST_F(SharedLog, CountsAHostThatReportsNoTenantAsAnother) {
+  add(7, 1, 3);
+  converged();
+  EXPECT_TRUE(has_rivals);
 }
 
 TEST_F(SharedLog, TenantsWriteByTheirWeightsWhateverTheirDisks) {
