@@ -227,6 +227,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--qemu", action="store_true", help=f"a disk has {QEMU_DEPTH} requests in flight at most")
     add_conditions(parser)
     add("--dev", default="", metavar="FLAGS", help="more flags of `dev up`, with their values")
+    add("--osds", type=int, default=6, help="of Vitastor (6)")
+    add("--io-threads", type=int, default=0, metavar="N", help="of each client of Vitastor (0)")
     return parser.parse_args()
 
 
@@ -236,7 +238,8 @@ def trial_in(folder: Path, arguments: argparse.Namespace) -> Trial:
     layout += arguments.dev.split()
     store: Store = OneHost(Path(arguments.program).resolve(), folder, 0, layout)
     if arguments.program == "vitastor":
-        store = Vitastor(folder, 0)
+        store = Vitastor(folder, 0, arguments.osds)
+        store.settings["client_iothread_count"] = arguments.io_threads
     marked = dict(MARKED)
     if arguments.compressible:
         (folder / "pattern").write_bytes(like_real_files(MIB))

@@ -74,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--ceph", type=Path, metavar="SCRIPT", help="storm its cluster; --program is rbd-storm")
     add("--ceph-order", type=int, default=14, help="objects have 2^N bytes (14)")
     add("--vitastor", action="store_true", help="storm that; --program is vitastor-storm")
+    add("--osds", type=int, default=6, help="of Ceph or Vitastor (6)")
     add("--scratch", type=Path, default=os.environ.get("TMPDIR", "/var/tmp"), help="for all files")
     add("--out", type=Path, help="a file for the whole reports, one to a line")
     arguments = parser.parse_args()
@@ -175,9 +176,9 @@ def measure(arguments: argparse.Namespace, scratch: Path) -> Iterator[list[str]]
     written, layout = arguments.written_mib * MIB, arguments.dev_up.split()
     store: Store = Millpond(program, scratch, written, layout, arguments.client)
     if arguments.ceph:
-        store = Ceph(arguments.ceph, program, scratch, 6, arguments.ceph_order)
+        store = Ceph(arguments.ceph, program, scratch, arguments.osds, arguments.ceph_order)
     if arguments.vitastor:
-        store = Vitastor(scratch, written, program)
+        store = Vitastor(scratch, written, arguments.osds, program)
     conditions = Conditions(arguments, store)
     for storm in arguments.storms:
         try:

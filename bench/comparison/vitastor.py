@@ -1,8 +1,11 @@
-"""Vitastor, wherever it is installed: three OSDs, two copies, and every write durable."""
+"""Vitastor, wherever it is installed: two copies, and every write durable."""
 
 from __future__ import annotations
 
+import ctypes
+import fcntl
 import json
+import os
 import resource
 import shutil
 import socket
@@ -14,15 +17,16 @@ from pathlib import Path
 from typing import Iterator, Sequence
 
 from .stores import FioTarget, Store
-from .tools import GIB, Failure, run, write_zeros
+from .tools import GIB, MIB, Failure, run, write_zeros
 
-OSDS = 3
+NODES = 3  # of the Millpond beside it
 OSD_BYTES = 64 * GIB  # sparse. A clone's first write to an object takes all 128 KiB of it.
 # The month's 4 KiB writes each take an object: up to 2 GiB for a desktop, in both copies.
 OSD_BYTES_FOR_AN_OLD_DESKTOP = GIB
 GROUPS = 96
 PATIENCE_SECONDS = 60
-# See journal/beside-vitastor.md.
+PIDFD_GETFD = 438  # the system call's number, on every architecture
+# See journal/beside-vitastor.md and journal/vitastor-set-up.md.
 SETTINGS = {
     "osd_network": "127.0.0.1/32",
     "use_rdma": False,
@@ -49,10 +53,29 @@ def free_url() -> str:
         return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
+def transfer_inline(pid: int, file: Path) -> None:
+    """Marks a process's file as one that never waits, so that io_uring uses no worker thread.
+
+    A drive's transfers need none, and Millpond does without them for files in memory.
+    """
+    links = Path(f"/proc/{pid}/fd").iterdir()
+    number = next(int(link.name) for link in links if link.resolve() == file.resolve())
+    with ExitStack() as stack:
+        stack.callback(os.close, process := os.pidfd_open(pid))
+        if (copy := ctypes.CDLL(None).syscall(PIDFD_GETFD, process, number, 0)) < 0:
+            raise Failure(f"the descriptor of {file} is out of reach: run this as root")
+        stack.callback(os.close, copy)
+        fcntl.fcntl(copy, fcntl.F_SETFL, fcntl.fcntl(copy, fcntl.F_GETFL) | os.O_NONBLOCK)
+
+
 class Vitastor(Store):
-    def __init__(self, scratch: Path, written_bytes: int, driver: Path | None = None) -> None:
+    def __init__(
+        self, scratch: Path, written_bytes: int, osds: int, driver: Path | None = None
+    ) -> None:
+        self.osds = osds
+        self.settings = dict(SETTINGS)
         self.driver = driver  # of storms
-        self.written_bytes = written_bytes  # of each OSD's file, before the cluster starts
+        self.written_bytes = written_bytes  # for each of Millpond's nodes, before the start
         self.dir = scratch / "vitastor"
         self.config = self.dir / "vitastor.conf"
         self.env = {}
@@ -75,12 +98,15 @@ class Vitastor(Store):
             stack.callback(self.stop)
             url = free_url()
             tls = self.make_certificates() if self.tls else {}
-            self.config.write_text(json.dumps({"etcd_address": url, **SETTINGS, **tls}))
+            self.config.write_text(json.dumps({"etcd_address": url, **self.settings, **tls}))
             self.start_etcd(url)
             with ThreadPoolExecutor() as threads:
-                list(threads.map(self.start_osd, range(1, OSDS + 1), [size] * OSDS))
+                list(threads.map(self.start_osd, range(1, self.osds + 1), [size] * self.osds))
             self.start("monitor", "node", monitor, "--config_path", self.config)
             self.create_pool()
+            if run("stat", "--file-system", "--format=%T", self.dir).strip() == "tmpfs":
+                for file in self.dir.glob("osd*[0-9]"):
+                    transfer_inline(self.children[file.name].pid, file)
             yield
 
     def make_certificates(self) -> dict[str, object]:
@@ -115,12 +141,13 @@ class Vitastor(Store):
         run("truncate", "--size", size, file)
         layout = run("vitastor-disk", "simple-offsets", file, "--format", "options", *CHECKSUMS)
         words = layout.split()
-        write_zeros(file, 0, int(words[words.index("--data_offset") + 1]) + self.written_bytes)
+        data_bytes = round(self.written_bytes * NODES / self.osds / MIB) * MIB
+        write_zeros(file, 0, int(words[words.index("--data_offset") + 1]) + data_bytes)
         identity = ["--osd_num", number, "--config_path", self.config]
         self.start(f"osd{number}", "vitastor-osd", *identity, *words, *CHECKSUMS, *DURABLE)
 
     def create_pool(self) -> None:
-        self.wait_for("osd_up", OSDS)
+        self.wait_for("osd_up", self.osds)
         self.cli("create-pool", "pool", "-s", 2, "-n", GROUPS, "--failure_domain", "osd")
         self.wait_for("pg_states", {"active": GROUPS})
 

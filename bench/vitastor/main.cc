@@ -1,7 +1,6 @@
 // The boot storm on Vitastor.
-#include <thread>
-
 #include "peer_storm.h"
+#include "runtime/os/cores.h"
 #include "vitastor_site.h"
 
 int main(int argc, char** argv) try {
@@ -10,7 +9,7 @@ int main(int argc, char** argv) try {
   std::string config;
   app.add_option("--config", config, "Its vitastor.conf")->required()->check(CLI::ExistingFile);
   // Its clients work on the storm's threads, and in QEMU each has a thread to itself.
-  const bench::Options defaults{.threads = std::thread::hardware_concurrency()};
+  const bench::Options defaults{.threads = os::usable_cores()};
   return bench::storm_peer(
       app, argc, argv, [&](Env& env) { return bench::vitastor_site(env, config); }, defaults);
 } catch (const std::exception& error) {

@@ -12,13 +12,17 @@
 namespace millpond::bench {
 namespace {
 
+constexpr uint64_t kObjectBytes = 128 * kKiB;
+constexpr uint64_t kObjectsProbed = 32;
+
 using Client = std::unique_ptr<vitastor_c, decltype(&vitastor_c_destroy)>;
 
+// It costs less than the client on io_uring. See journal/vitastor-set-up.md.
 Client make_client(const std::string& config) {
   std::array<const char*, 4> settings{"config_path", config.c_str(), "client_writeback_allowed",
                                       "0"};
-  Client client(vitastor_c_create_uring_json(settings.data(), settings.size()), vitastor_c_destroy);
-  if (!client) throw Error(Code::kIo, "Vitastor's client could not make an io_uring");
+  Client client(vitastor_c_create_epoll_json(settings.data(), settings.size()), vitastor_c_destroy);
+  if (!client) throw Error(Code::kIo, "Vitastor's client could not start");
   return client;
 }
 
@@ -31,9 +35,7 @@ Range whole_blocks(Range range) {
 class VitastorLink final : public PeerLink {
  public:
   VitastorLink(Env& env, const std::string& config) : PeerLink(env), client_(make_client(config)) {
-    const int signal = vitastor_c_uring_register_eventfd(client_.get());
-    require(signal, "an eventfd");
-    start(signal);
+    start(vitastor_c_epoll_get_fd(client_.get()));
   }
 
   ~VitastorLink() override { stop(); }
@@ -43,6 +45,11 @@ class VitastorLink final : public PeerLink {
         {}, [&](void* tag) { vitastor_c_watch_inode(client_.get(), name.data(), finish, tag); });
     image_ = std::bit_cast<void*>(handle);
     if (inode() == 0) require(-ENOENT, "opening " + name);
+    // The client connects to an OSD when it first needs it, which should not be in the storm.
+    for (uint64_t at = 0; at < std::min(size(), kObjectsProbed * kObjectBytes);
+         at += kObjectBytes) {
+      co_await read({at, kBlockBytes});
+    }
   }
 
   uint64_t size() const override { return vitastor_c_inode_get_size(image_); }
@@ -73,7 +80,7 @@ class VitastorLink final : public PeerLink {
   // It changes with each snapshot.
   uint64_t inode() const { return vitastor_c_inode_get_num(image_); }
 
-  void reap() override { vitastor_c_uring_handle_events(client_.get()); }
+  void reap() override { vitastor_c_epoll_handle_events(client_.get(), 0); }
 
   Task<> read_into(Bytes blocks, uint64_t offset) {
     iovec place{blocks.mutable_data(), blocks.size()};

@@ -1,4 +1,4 @@
-// A Vitastor image with a client, a ring and connections of its own, as it has in QEMU.
+// A Vitastor image with a client and connections of its own, as it has in QEMU.
 #pragma once
 
 #include "storm/site.h"
