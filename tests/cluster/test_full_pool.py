@@ -2,6 +2,7 @@
 
 import os
 import random
+from pathlib import Path
 from typing import Callable
 
 import nbd
@@ -79,3 +80,14 @@ def test_a_full_pool_refuses_writes_and_keeps_working(
         expected[offset:offset + len(data)] = data
     client.shutdown()
     assert_same(cluster.read("full", host="host1"), expected)
+
+
+def test_an_import_of_a_backup_says_that_the_pool_is_full(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(log_size="64M", pool_size="64M")
+    cluster.create("d", SIZE)
+    fill(cluster, "d", 256 * KIB, 256 * KIB)
+    cluster.cli("snapshot", "create", "d@s")
+    cluster.cli("disk", "export-diff", "d@s", tmp_path / "backup")
+    assert "the pool is full" in cluster.refused("disk", "import-diff", "copy", tmp_path / "backup")

@@ -6,6 +6,7 @@
 
 #include "protocol/admin/uri.h"
 #include "runtime/process/interrupts.h"
+#include "storage/admission/room_ledger.h"
 
 namespace millpond::backup {
 namespace {
@@ -20,7 +21,10 @@ void pause_before_reconnecting() {
   process::throw_if_interrupted();
 }
 
-Error last_error() { return {Code::kIo, "{}", nbd_get_error()}; }
+Error last_error() {
+  if (nbd_get_errno() == ENOSPC) return admission::pool_is_full();
+  return {Code::kIo, "{}", nbd_get_error()};
+}
 
 template <class T>
 T checked(T result) {
