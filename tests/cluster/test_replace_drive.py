@@ -89,6 +89,7 @@ def test_the_old_drive_stays_while_it_is_needed_and_the_command_can_be_repeated(
         assert command.stderr and any("Emptying node0.1" in line for line in command.stderr)
         command.send_signal(signal.SIGKILL)
     assert list(cluster.settings()["node"]["node0"]["drive"]) == ["1", "2"]
+    assert "is the path of" in cluster.refused(*words[:3], cluster.dir / "node0" / "drive1")
     cluster.start("node1", "node2")
     for _ in range(2):
         cluster.cli(*words)

@@ -1,6 +1,7 @@
 #include "tools/cli/replace_drive_command.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <thread>
 
@@ -65,6 +66,14 @@ class DriveReplacement {
     return config::load(file_, {.drives = false, .caches = false});
   }
   std::string remark() const { return "replaces " + old_; }
+  // Whether this very command has added the path before.
+  bool has_remark(const std::string& text) const {
+    const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+    return std::ranges::any_of(lines, [&](const std::string& line) {
+      return line.ends_with("# " + remark()) &&
+             (line.contains(path_.string() + '"') || line.contains((path_ / "").string() + '"'));
+    });
+  }
   pb::MemberRequest about_old() const {
     pb::MemberRequest request;
     request.set_name(old_);
@@ -92,7 +101,7 @@ class DriveReplacement {
         if (drive.name == old_) own = &node;
         if (drive.pool_path != path_ / "pool") continue;
         node_ = node.name;
-        if (config.text.contains(fmt::format("# {}\n", remark()))) return drive.name;
+        if (has_remark(config.text)) return drive.name;
         throw Error(
             Code::kExists, "{} is the path of drive {}{}", path_.string(), drive.name,
             drive.name == old_ ? ". If a blank one is there now, just reload the node" : "");
