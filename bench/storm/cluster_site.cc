@@ -168,12 +168,7 @@ class ClusterSite final : public Site, public DiskMaker {
 
   Task<Space> space() override {
     const pb::ClusterStatus status = co_await admin_.call(admin::kStatus, {});
-    Space space{.copies = status.copies()};
-    for (const pb::NodeStatus& node : status.nodes()) {
-      space.capacity_bytes += node.pool().capacity_bytes();
-      space.used_bytes += node.pool().used_bytes();
-    }
-    co_return space;
+    co_return Space{status.pool().capacity_bytes(), status.pool().used_bytes(), status.copies()};
   }
 
   Task<uint64_t> unsettled_bytes() override {

@@ -65,6 +65,9 @@ def test_an_old_morning_follows_a_month_and_a_restart(make_cluster: MakeCluster)
     assert output, progress
     report = json.loads(output)
     assert report["right"] and report["warm_hosts"] == 0 and report["pool_percent"] >= 25
+    # Room that is kept back for a rebuild is not there to be filled.
+    pool = cluster.json("status")["pool"]
+    assert 100 * int(pool["used_bytes"]) / int(pool["capacity_bytes"]) < report["pool_percent"] + 5
     disks = {disk["name"].split("-")[3]: disk["name"] for disk in cluster.json("disk", "ls")[::-1]}
     assert len(cluster.json("snapshot", "ls", disks["desk0"])) == 7
 
