@@ -231,3 +231,16 @@ Read, and not broken, by a model that wrote none of them.
 | The test of huge pages runs in a fresh process | As strict: the same allocation and assertion, on a heap like a starting host's |
 | The judge of presence reads problems whose cause is null | As strict. It looks for the same words, and the excuse still needs an outage |
 | `test_a_device_dies_and_is_replaced` repeats the truncation until the device has no size | As strict. It now asserts the fault that it used to assume, and all that follows is unchanged |
+
+# The changes after d1e6129e
+
+Read, and not broken, by a model that wrote none of them. Tests that were only added are not listed.
+
+| Change | Verdict |
+|---|---|
+| The test of a warmed host repeats `image warm` (f967b764) | As strict. It repeats only until both hosts want the whole set, and that first answer must meet the old assertion |
+| `CleanedPool` no longer demands an answer within 3 s (771fa2e9) | Stricter on refusals and on quiet disks. **Looser for a busy disk**, whose writes now wait where they were refused, as promise 5 allows |
+| The simulator's full pools and overflowing logs (bfd6cefc) | Stricter: a new judge and a new phase. Two seeds in 19 are other runs than before |
+| `OfAToolAndAVmThatBeginToWriteAtOnce…` detaches first (03dff1a2) | The same assertions, and it now reaches the race that it names. It no longer runs beside an idle attachment |
+| Two tests of `QueueBeforeALink` (97d592ba) | **Looser, on purpose.** Fairness is judged after 9 s and not 3, and one queue is 216 ms long and not 88. The queue now holds back only after a proof. No promise of 0.8.4 rests on it |
+| The guests of `provider.py` attach (404320cd) | As strict, says another model than the one that changed it. EPERM now fails too. No guest had got in since opening by name was deleted, and CI does not run it |

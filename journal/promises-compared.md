@@ -66,3 +66,23 @@ Three fixes had written their price into guarantees.md. Each row has its old wor
 | Progress | A starting manager needs the nodes of all but one failure domain | A known issue, with two tests that are expected to fail |
 | 3c | A client loses its disk when the metadata goes back or a loss is accepted | Both lie outside the assumptions, and are told there and among the known issues |
 | Lost storage | Wiped nodes may wait for `node replace-log` | 0.8.0 said so of a blank log already, under "Your data" |
+
+## 0.9.0 against 0.8.4
+
+Read row by row against `e4c7977c`, by a model that wrote neither. No row had to be restored: each that says less was decided before the work began, or names only a new feature.
+
+| Row | In 0.9.0 | Why it may |
+|---|---|---|
+| 3c | `disk accept-loss` and a forced recovery also take a disk | Decided. Both lie outside the assumptions, and did so before |
+| 4 | The snapshots of `create-each` do not share an instant | The command is new |
+| 7a | A host detaches a disk that has had no client for a minute | Decided, so that an orderly stop leaves no disk waiting for a dead node. No client notices |
+| 8a | Needs an empty trash | The trash is new, and off by default |
+| Restored metadata | Is now a forced recovery, with the same promise and two more | `metadata restore` was deleted |
+| Who gets in; "Trust" | Also holders of a host's credential or a token | Both are new, and may do less than the key |
+| Bounded garbage | An idle pool under half full follows a budget | Decided. The upgrade steps say so |
+| "Room" | Assumes room for a whole failure domain | It is now kept back by default. More is rebuilt, and guests get less |
+| "Progress" | Opening a disk needs pools that can be written in two domains | Decided, as the price of the nodes' copy of the metadata |
+| "Progress" | After a power cut, managers wait for nodes, and disks in use for their logs | Two known issues of 0.8.4 that were kept on purpose. The second [has no sound cure](ended-epochs.md#disks-that-were-being-written-have-no-sound-cure) |
+| 3d, 4d; the loss of all of etcd; quotas, erasure, the audit log, credentials, restore points, schedules, mapped devices | Stronger or new | |
+| "The bucket", "Erasure" | New assumptions | They limit only new promises |
+| All others | The same words | |
