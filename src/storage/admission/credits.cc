@@ -49,7 +49,6 @@ void Credits::set_grant(NodeId node, Grant grant) {
   earned_at_ = now;
   if (lowest_.share == 0) ++shortage_;
   lowest_ = lowest;
-  if (is_lowest(kRoom)) set_boosts(kRoom, {}, {});
   changed_.notify_all();
 }
 
@@ -60,7 +59,9 @@ double Credits::boost_of(uint32_t tenant) const {
 
 void Credits::set_boosts(NodeId node, const pb::RenewRequest& request,
                          const pb::RenewReply& reply) {
-  if (!is_lowest(node) || (boosts_.empty() && reply.boosts().empty())) return;
+  // A ledger knows only its own disks, and any log can tell how the tenants compare.
+  if (!is_lowest(node) && !is_lowest(kRoom)) return;
+  if (boosts_.empty() && reply.boosts().empty()) return;
   boosts_.clear();
   for (int i = 0; i < std::min(request.tenants_size(), reply.boosts_size()); ++i) {
     const pb::TenantLoad& load = request.tenants(i);

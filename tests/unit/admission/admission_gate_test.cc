@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/world/world.h"
-#include "unit/known_bug.h"
+#include "storage/admission/tenant_shares.h"
 #include "unit/probe_count.h"
 
 namespace millpond::admission {
@@ -227,6 +227,16 @@ class CleanedPool : public AdmissionGateTest {
     for (int i = 0; i < depth; ++i) writers.spawn(write_on(*guests.back(), bytes, pause));
     return *guests.back();
   }
+  Task<> renew_at_a_roomy_log() {
+    for (TenantShares log;; co_await env.sleep(200ms)) {
+      pb::RenewRequest request;
+      pb::RenewReply reply;
+      credits.add_loads(request, /*log_has_tenants=*/true);
+      log.update(env.now());
+      log.answer(env.now(), request, reply);
+      credits.set_boosts(1, request, reply);
+    }
+  }
   // The cleaner borrows so much during every other second.
   void run_for(Duration duration, int64_t freed_per_second, int64_t borrowed = 0) {
     for (const auto& guest : guests) guest->written = 0, guest->longest = {};
@@ -287,6 +297,7 @@ TEST_F(CleanedPool, NorWhileTheCleanerFreesOnlySlivers) {
   EXPECT_EQ(busy.refused + quiet.refused, 0);
   EXPECT_GT(busy.written + quiet.written, 25 * kMiB);
   EXPECT_LT(quiet.longest, 20ms);
+  EXPECT_LT(busy.longest, 24s) << "its queue is freed in 16 s";
 }
 
 TEST_F(CleanedPool, NorWhileItWorksOffWhatItHasBorrowed) {
@@ -339,6 +350,7 @@ TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpSlowsOnlyTheBusyAndRefusesNobody) {
     slack += 5 * kMiB;
     run_for(3s, 0);
     EXPECT_LT(quiet.longest, 20ms) << round;
+    EXPECT_LT(busy.longest, 57s) << "its queue is freed in 38 s";
     written += busy.written + quiet.written;
   }
   EXPECT_GT(written, 270 * kMiB);
@@ -350,10 +362,10 @@ TEST_F(CleanedPool, TenantsShareWhatIsFreedHoweverManyDisksEachHas) {
   lone.admission_gate.set_tenant(1, {.weight = 1});
   for (int disk = 0; disk < 3; ++disk)
     start(8, 64 * kKiB).admission_gate.set_tenant(2, {.weight = 1});
+  writers.spawn(renew_at_a_roomy_log());
   run_for(30s, 8 * kMiB);
   run_for(30s, 8 * kMiB);
-  EXPECT_GT(lone.written, 54 * kMiB);
-  expect_to_fail("it gets its tenant's half", lone.written > 108 * kMiB);
+  EXPECT_NEAR(lone.written, 120 * kMiB, 12 * kMiB);
 }
 
 TEST_F(CleanedPool, TheShareIsLiftedOnceTheRushIsOver) {
