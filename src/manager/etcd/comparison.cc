@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "manager/etcd/kv.pb.h"
+#include "protocol/meta/pages.h"
 #include "protocol/meta/value.h"
 #include "runtime/base/wording.h"
 
@@ -17,8 +18,6 @@ namespace {
 constexpr Duration kRollCallTimeout = 5s;
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kImageTimeout = 1min;
-// It may be mostly other programs', and is held in memory twice over.
-constexpr int kComparedAtOnce = 4000;
 constexpr int kMostForeignKeys = 100;
 
 // Each joins the first side with whose first member it agrees.
@@ -176,21 +175,15 @@ Task<std::optional<std::string>> Comparison::find_outside_prefix(Member member) 
 
 // Each page has a revision of its own, so that no compaction outruns a long comparison.
 Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members members) {
-  for (std::string begin; true;) {
+  for (meta::Pages all("");;) {
     const Time began = env_.now();
-    pb::ReadRequest request;
-    pb::KeyRange& range = *request.add_ranges();
-    range.set_begin(begin);
-    range.set_end("\xff");
-    range.set_limit(kComparedAtOnce);
+    pb::ReadRequest request = all.request();
     std::vector<pb::ReadReply> pages;
     pages.push_back(co_await read(members.front(), request, options_.prefix));
     pb::RangeResult& first = *pages.front().mutable_results(0);
-    const bool more = first.more() && !first.entries().empty();
-    if (more) {
-      // etcd walks its index to the end of the range, whatever the limit.
-      begin = first.entries().rbegin()->key() + '\0';
-      range.set_end(begin);
+    all.turn(first);
+    if (first.more() && !first.entries().empty()) {
+      request.mutable_ranges(0)->set_end(first.entries().rbegin()->key() + '\0');
       first.set_more(false);
       first.set_count(first.entries_size());
     }
@@ -211,7 +204,7 @@ Task<std::optional<Comparison::Split>> Comparison::split_by_contents(Members mem
         co_return Split{{members}, record_named(entry.key())};
       }
     }
-    if (!more) break;
+    if (all.is_over()) break;
     if (members.size() > 1) co_await env_.sleep(rest_ * page_time_.after(env_.now() - began));
   }
   const auto key = co_await find_outside_prefix(members.front());

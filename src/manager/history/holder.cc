@@ -2,6 +2,7 @@
 
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/meta/pages.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/usual_time.h"
 
@@ -16,8 +17,6 @@ constexpr Duration kFailingHolderPause = 200ms;
 // Whoever has waited for a slow write mostly commits again at once. Without this pause that would
 // just miss the next write, and wait for two.
 constexpr Duration kGathering = 400ms;
-// To count a range's keys, etcd goes through all that follow.
-constexpr uint32_t kKeysReadAtOnce = 4000;
 
 }  // namespace
 
@@ -157,16 +156,11 @@ Task<> Holder::fill() {
   co_await send_page(fill, {}, /*more=*/true);
   meta::Reader reader({env_, source_.etcd.store, kHolderTimeout}, meta::Urgency::kAtLeisure,
                       fill.sight().revision());
-  pb::ReadRequest request;
-  pb::KeyRange& range = *request.add_ranges() = meta::prefix_range("");
-  range.set_begin(std::string(1, '\0'));
-  range.set_limit(kKeysReadAtOnce);
   pb::HistoryPage page;
   size_t bytes = 0;
-  for (bool more = true; more;) {
-    pb::ReadReply reply = co_await reader.read(request);
-    more = reply.results(0).more();
-    if (more) range.set_begin(reply.results(0).entries().rbegin()->key() + '\0');
+  for (meta::Pages pages; !pages.is_over();) {
+    pb::ReadReply reply = co_await reader.read(pages.request());
+    pages.turn(reply.results(0));
     for (pb::Entry& entry : *reply.mutable_results(0)->mutable_entries()) {
       bytes += entry.ByteSizeLong();
       *page.add_entries() = std::move(entry);

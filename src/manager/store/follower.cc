@@ -1,13 +1,12 @@
 #include "manager/store/follower.h"
 
+#include "protocol/meta/pages.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/usual_time.h"
 
 namespace millpond::manager {
 namespace {
 
-// To count a range's keys, etcd goes through all that follow.
-constexpr uint32_t kKeysLoadedAtOnce = 4000;
 constexpr Duration kLoadPatience = 10s;
 constexpr Duration kBeforeLoadingAgain = 100ms;
 constexpr int kRestPerFailedLoad = 10;
@@ -82,16 +81,11 @@ Task<> Follower::run(Revision revision) {
 
 Task<> Follower::load(Revision revision) {
   meta::Reader reader({env_, store_, kLoadPatience}, meta::Urgency::kNormal, revision);
-  pb::ReadRequest request;
-  pb::KeyRange& range = *request.add_ranges() = meta::prefix_range("");
-  range.set_begin(std::string(1, '\0'));
-  range.set_limit(kKeysLoadedAtOnce);
   std::unique_ptr<Versions> versions;
-  for (bool more = true; more;) {
-    pb::ReadReply reply = co_await reader.read(request);
+  for (meta::Pages pages; !pages.is_over();) {
+    pb::ReadReply reply = co_await reader.read(pages.request());
     if (!versions) versions = std::make_unique<Versions>(reader.revision());
-    more = reply.results(0).more();
-    if (more) range.set_begin(reply.results(0).entries().rbegin()->key() + '\0');
+    pages.turn(reply.results(0));
     for (pb::Entry& entry : *reply.mutable_results(0)->mutable_entries()) {
       if (entry.revision() > marked_ && marks_history(entry))
         note_mark(entry.key(), entry.revision());
@@ -111,6 +105,7 @@ Task<> Follower::follow() {
     if (!fetched && fetched.error().code() != Code::kUnavailable) unwrap(fetched);
     if (!fetched) wanted_ = 0;
     progressed_ = env_.now();
+    if (fetched) fetched_ = progressed_;
     changed_.notify_all();
   }
 }
@@ -184,12 +179,14 @@ void Follower::want(Revision revision) {
   wanted_more_.notify_all();
 }
 
-// A watch that is stuck delays only those who come first.
+// A watch that is stuck delays only those who come first. One that brings changes is late because
+// etcd is busy, and to ask etcd would only add to that.
 Task<bool> Follower::reach(Revision revision, Duration patience) {
   const Time began = env_.now();
   if (versions_ && versions_->revision() < revision) want(revision);
   while (versions_ && versions_->revision() < revision && wanted_ >= revision) {
-    const Time deadline = std::min(began, progressed_) + patience;
+    const Time deadline = std::max(std::min(began, progressed_) + patience,
+                                   std::min(began, fetched_) + kOrdinaryWait);
     if (env_.now() >= deadline || !co_await changed_.wait_until(deadline)) break;
   }
   co_return versions_ && versions_->revision() >= revision;

@@ -58,6 +58,7 @@ class Follower {
   std::optional<uint64_t> session_;      // in which the store last continued the records
   Revision wanted_ = 0;
   Time progressed_;  // or began to wait
+  Time fetched_ = Time::min();
   Condition wanted_more_;
   Condition changed_;
   TaskGroup task_;

@@ -183,6 +183,16 @@ TEST_F(FollowerTest, AStuckWatchDelaysOnlyTheFirstWhoAsk) {
   EXPECT_LT(world.now() - before, 1ms);
 }
 
+TEST_F(FollowerTest, AnUrgentReadWaitsForAWatchThatIsOnlyBusy) {
+  store.latency = {20ms, 20ms};
+  put("b");
+  EXPECT_TRUE(answers());
+  put("c");
+  pb::ReadRequest request = everything_at(store.revision());
+  request.set_urgent(true);
+  EXPECT_TRUE(world.run(process, follower.read(request)));
+}
+
 TEST_F(FollowerTest, ItsVersionsAreTheStoresAtEveryRevisionThatTheyKeep) {
   store.wipe();
   Versions versions(store.revision(), {.former_bytes = 4000, .changed_keys = 100});
