@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kShortPatience = 1s;
 constexpr Duration kLongPatience = 10s;
 // Of the loop's last commit for an attachment. A later opening reads first, so that an outage of
-// the metadata leaves no commit of it waiting.
+// the metadata leaves no commit of it waiting. A takeover that pauses commits in any case.
 constexpr Duration kOpeningFollowsWithin = 3s;
 // For the client before, which may have hung up unnoticed.
 constexpr Duration kTurnPatience = 2s;
@@ -166,7 +166,7 @@ std::optional<Exports::Found> Exports::recall_disk_for(const Caller& caller) con
   std::shared_ptr<OwnedDisk> here = disks_.find(caller.name.path.disk);
   if (!here) here = disks_.find_paused(caller.name.path.disk);
   if (!here || !here->was_attached ||
-      context_.env.now() > disks_.attended_at + kOpeningFollowsWithin) {
+      (!here->is_paused && context_.env.now() > disks_.attended_at + kOpeningFollowsWithin)) {
     return std::nullopt;
   }
   Found found{

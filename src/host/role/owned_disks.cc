@@ -28,6 +28,8 @@ constexpr Duration kSourcePatience = 10s;
 constexpr Duration kBetweenLooksAtAnImage = 5s;
 constexpr Backoff kBetweenLooksAtALoss(2s, 20s);
 constexpr Duration kClientComesWithin = 2s;
+// This host's disks may be the first of thousands that one command attaches.
+constexpr Duration kLaterForEachName = 1ms;
 // Meanwhile nothing restores a tail's lost copies, which may then take 5/6 of the repair delay.
 constexpr Duration kLongestPause = 4s;
 constexpr int kPausesInARepairDelay = 6;
@@ -548,21 +550,23 @@ Task<> OwnedDisks::open(OwnedDisk& owned, pb::AttachOrder order, Wish wish) {
   owned.disk = std::make_unique<disk::Disk>(context_, co_await acquire(order, wish));
   owned.tenancy.emplace(tenancies_, *owned.disk);
   disk::Pause pause;
-  if (wish.aim == Wish::kAttach) pause = [&] { return await_client(owned, wish.edit, stopwatch); };
+  if (wish.aim == Wish::kAttach)
+    pause = [&] { return await_client(owned, wish.edit, order.names(), stopwatch); };
   co_await owned.disk->open(order.accept_loss(), meta::era_of(order), stopwatch, std::move(pause));
   owned.enter(OwnedDisk::State::kServing);
   owned.opened.set();
 }
 
 // The old owner is fenced, and nobody can read or write before the commit that follows.
-Task<OwnedDisks::Edit> OwnedDisks::await_client(OwnedDisk& owned, Edit attach,
+Task<OwnedDisks::Edit> OwnedDisks::await_client(OwnedDisk& owned, Edit attach, uint32_t names,
                                                 disk::TakeoverTimes::Stopwatch& stopwatch) {
   if (owned.wanted.is_ready() || !is_done(attach, owned.disk->record())) co_return {};
   Env& env = context_.env;
   const Duration repair_delay =
       1ms * static_cast<int64_t>(context_.directory.view().repair_delay_ms());
   const Time latest = env.now() + std::min(kLongestPause, repair_delay / kPausesInARepairDelay);
-  const auto deadline = [&] { return std::min(latest, attended_at + kClientComesWithin); };
+  const Duration patience = kClientComesWithin + kLaterForEachName * names;
+  const auto deadline = [&] { return std::min(latest, attended_at + patience); };
   attended_at = env.now();
   owned.is_paused = true;
   owned.opened.set();

@@ -131,7 +131,8 @@ class OwnedDisks {
   Task<> follow_abandoned(pb::Disk before);
   void spawn_for(DiskId disk, Task<> work);
   Task<> open(OwnedDisk& owned, pb::AttachOrder order, Wish wish);
-  Task<Edit> await_client(OwnedDisk& owned, Edit attach, disk::TakeoverTimes::Stopwatch& stopwatch);
+  Task<Edit> await_client(OwnedDisk& owned, Edit attach, uint32_t names,
+                          disk::TakeoverTimes::Stopwatch& stopwatch);
   Task<> keep(std::shared_ptr<OwnedDisk> owned, DiskId disk, std::optional<Task<>> opening);
   Task<disk::Claim> acquire(pb::AttachOrder order, Wish wish);
   Task<std::optional<disk::Claim>> try_to_acquire(const pb::AttachOrder& order, Asking& asking,

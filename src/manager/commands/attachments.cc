@@ -141,6 +141,7 @@ Task<std::optional<pb::Attached>> try_bring(Context& context, const pb::AttachRe
     *order.mutable_verdict() = verdict_for(context, host, disk, silent, judged);
   }
   *order.mutable_records() = std::move(records);
+  order.set_names(request.names_size());
   order.set_forced(request.force());
   order.set_seen_term(seen.term());
   if (const auto attachment = attachment_for(request)) {

@@ -332,6 +332,21 @@ TEST_P(AttachAfterALoss, FailsIfTheLogsHaveLostAWrite) {
   EXPECT_THAT(attached.outcomes(0).error(), HasSubstr("accept-loss"));
 }
 
+TEST_P(AttachAfterALoss, WaitsLongerForTheClientOfOneAmongThousands) {
+  DoomedRack rack(GetParam(), 1);
+  pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  for (size_t i = 1; i < 3000; ++i) {
+    request.add_names(DoomedRack::name_of(i));
+    request.add_hosts(request.hosts(0));
+  }
+  rack.cut_power(0s);
+  EXPECT_EQ(rack.command(admin::kAttach, request).outcomes(0).error(), "");
+  rack.world.run_for(3500ms);
+  EXPECT_FALSE(has_own_epoch(rack.disks().front()));
+  rack.world.run_for(700ms);
+  EXPECT_TRUE(has_own_epoch(rack.disks().front()));
+}
+
 TEST_P(AttachAfterALoss, KeepsNoCommandWaitingForTheClient) {
   DoomedRack rack(GetParam(), 2);
   rack.cut_power(0s);
