@@ -18,13 +18,6 @@ constexpr Duration kComparisonPause = 1s;
 constexpr Duration kLongestComparisonPause = 1min;
 constexpr int kRestPerPage = 3;
 
-bool has_put(const CommitBatch& batch, const Answer<pb::CommitReply>& answer) {
-  for (size_t i = 0; i < answer.replies.size(); ++i) {
-    if (answer.replies[i].applied() && !batch.requests()[i].puts().empty()) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 CrossCheck::CrossCheck(Env& env, Options options, Gateway& gateway)
@@ -60,8 +53,6 @@ Task<CrossCheck::Read> CrossCheck::confirm(Hearing& hearing, size_t place) {
   while (!hearing.first) co_await hearing.news.wait();
   std::optional<Read> again;
   const Revision revision = std::max(hearing.first->revision, second.revision);
-  if (hearing.batch->reads_latest() && hearing.first->revision != second.revision)
-    probe("etcd.asked_again");
   if (hearing.batch->reads_latest() && second.revision < revision) {
     second = co_await ask(hearing, members_[place], revision);
   } else if (hearing.batch->reads_latest() && hearing.first->revision < revision) {
@@ -236,11 +227,8 @@ Task<> CrossCheck::confirm_commit(std::shared_ptr<const CommitBatch> batch,
   const bool fell = answer.revision < floor;
   if (!fell && answer.term <= compared_in_[answer.place]) co_return;
   if (fell) suspect();
-  // Members that have a put at the same revision have lost no commit before it. At the latest, a
-  // burst of commits would have one of them asked twice for each batch.
-  const Revision made = !fell && has_put(*batch, answer) ? answer.revision : 0;
-  const ReadBatch effects = batch->effects().at(made);
-  const Result<Read> seen = co_await attempt(read(std::make_shared<ReadBatch>(effects), timeout));
+  const Result<Read> seen =
+      co_await attempt(read(std::make_shared<ReadBatch>(batch->effects()), timeout));
   if (seen && seen->place == answer.place && fell == (seen->revision < floor)) co_return;
   throw Error(Code::kUnavailable, "no second member of etcd confirms a commit{}{}",
               seen ? "" : ": ", seen ? "" : seen.error().what());

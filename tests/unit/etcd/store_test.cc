@@ -390,24 +390,6 @@ Task<> commit_in_bursts(Env& env) {
 }
 TEST(Store, ChecksFailuresTogetherAndLetsUrgentBurstsPass) { os::run(commit_in_bursts); }
 
-// While a member is silent, the others' copies take seconds to compare.
-Task<> commit_before_a_comparison(Env& env) {
-  TestCluster cluster(env, 3);
-  co_await cluster.start_all();
-  Options options = cluster.options();
-  const size_t follower = (co_await find_leader(env, options) + 1) % 3;
-  std::swap(options.endpoints[follower], options.endpoints.back());
-  cluster.signal(follower, SIGSTOP);
-  const auto store = open_store(env, options);
-  co_await read_patiently(env, *store, "a");
-  const ProbeCount repeats("etcd.asked_again");
-  int answered = 0;
-  co_await commit_many(env, *store, 64 * 128, 0, /*urgent=*/true, answered);
-  EXPECT_GT(answered, 0);
-  EXPECT_EQ(repeats(), 0);
-}
-TEST(Store, ConfirmsABurstOfCommitsWithOneReadOfTwoMembers) { os::run(commit_before_a_comparison); }
-
 Task<> keep_rushing(Env& env, meta::Store& store) {
   for (int answered = 0;;) co_await commit_many(env, store, 64, 0, /*urgent=*/true, answered);
 }
