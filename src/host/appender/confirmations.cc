@@ -15,7 +15,6 @@ constexpr int kRoundsInFlight = 6;  // at most, since they take the link from wr
 // Rounds also overlap if even a log's quickest answer takes twice this. That time is distance,
 // which more rounds do not lengthen, as they would a queue.
 constexpr Duration kBetweenRounds = 250us;
-const bool kEager = getenv("EAGER") != nullptr;
 
 }  // namespace
 
@@ -49,7 +48,6 @@ Task<> Confirmations::run() {
       if (waiting_.empty()) return kNever;
       if (rounds_.empty()) return now;
       if (at_once_ == 1) return kNever;
-      if (kEager) return std::ssize(rounds_) < at_once_ ? now : kNever;
       return rounds_.back().began + std::max(usual / at_once_, kBetweenRounds);
     };
     if (next_round_at() <= now) begin_round(now, std::exchange(was_late, false));
@@ -84,8 +82,6 @@ void Confirmations::begin_round(Time now, bool of_all) {
     log.next.disks.erase(log.next.disks.begin(), log.next.disks.end());
   }
   at_once_ = std::clamp<int64_t>(distance / kBetweenRounds, 1, kRoundsInFlight);
-  static const int least = atoi(getenv("OVERLAP") ?: "1");
-  at_once_ = std::max<int64_t>(at_once_, least);
   if (!round.unconfirmed.empty()) rounds_.push_back(std::move(round));
 }
 

@@ -29,9 +29,9 @@ constexpr int kLookAhead = 256;
 
 // A transaction costs etcd a sync and about a millisecond of CPU, however little it carries. No
 // guest waits for an ordinary commit, so a few of those wait this long for company.
-const Duration kCommitSpacing = 1ms * atoi(getenv("TC") ?: "20");
-const Duration kLeisurelySpacing = 1ms * atoi(getenv("TL") ?: "40");
-const size_t kEnoughCompany = atoi(getenv("TE") ?: "16");
+constexpr Duration kCommitSpacing = 20ms;
+constexpr Duration kLeisurelySpacing = 40ms;
+constexpr size_t kEnoughCompany = 16;
 constexpr int kUnspacedBatches = 4;  // after a quiet time, so that one command never waits
 // While urgent requests fill batches, as when a rack's disks are taken over, the others leave most
 // of etcd's time to them.
@@ -153,19 +153,6 @@ class Lane {
       Calls calls;
       while (shared_.env.now() < due() || (calls = fill(*batch)).empty()) {
         co_await arrived_.wait_until(queue_.empty() ? kNever : due());
-      }
-      if (getenv("TRIAL_LOG")) {
-        std::string t;
-        for (auto& r : batch->requests()) {
-          t += " |";
-          if constexpr (std::same_as<Batch, ReadBatch>) {
-            for (auto& g : r.ranges()) t += " " + g.begin().substr(0, g.begin().find('/')) + (g.end().empty() ? "" : "*");
-            if (r.revision()) t += " @";
-          } else {
-            for (auto& g : r.puts()) t += " " + g.key().substr(0, g.key().find('/'));
-          }
-        }
-        spdlog::info("LANE {}{}{} {:?}", std::same_as<Batch, ReadBatch> ? "R" : "C", urgent_ ? "u" : "", spacing_ / 1ms, t);
       }
       last_batch_ = shared_.env.now();
       const int rushes = urgent_ && calls.size() >= kEnoughCompany ? 1 : 0;

@@ -112,18 +112,7 @@ uint8_t* Ring::buffer(uint16_t id) const { return memory_.get() + kListBytes + i
 
 void Ring::enter(std::optional<Duration> timeout) {
   io_uring_cqe* completion = nullptr;
-  static const bool trial = getenv("NOIOWAIT") != nullptr;
-  if (trial && (!timeout || *timeout > 0ns)) {
-    __kernel_timespec limit{};
-    io_uring_getevents_arg arg{};
-    if (timeout) {
-      limit = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
-      arg.ts = reinterpret_cast<uintptr_t>(&limit);
-    }
-    ring_.sq.sqe_head = ring_.sq.sqe_tail;
-    io_uring_smp_store_release(ring_.sq.ktail, ring_.sq.sqe_tail);
-    check_entered(io_uring_enter2(ring_.enter_ring_fd, io_uring_sq_ready(&ring_), 1, IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG | 128 | (ring_.int_flags & 1 ? IORING_ENTER_REGISTERED_RING : 0), reinterpret_cast<sigset_t*>(&arg), sizeof arg));
-  } else if (!timeout) {
+  if (!timeout) {
     check_entered(io_uring_submit_and_wait(&ring_, 1));
   } else if (*timeout <= 0ns) {
     check_entered(io_uring_submit_and_get_events(&ring_));

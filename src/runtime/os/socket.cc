@@ -181,14 +181,10 @@ void Socket::on_sent(ssize_t result) {
 void Socket::Agenda::serve() {
   // Serving one socket may reuse memory that was lent to another, or schedule it again.
   Link due;
-  Link longer;
-  static const size_t least = atol(getenv("SMALLFIRST") ?: "1000000000000");
   while (!empty()) {
-    auto& socket = static_cast<Socket&>(sockets_.front());
-    socket.inbox_.keep();
-    (socket.outbox_.size() < least ? due : longer).push_back(socket);
+    static_cast<Socket&>(sockets_.front()).inbox_.keep();
+    due.push_back(sockets_.front());
   }
-  while (!longer.alone()) due.push_back(longer.front());
   while (!due.alone()) {
     auto& socket = static_cast<Socket&>(due.front());
     socket.unlink();

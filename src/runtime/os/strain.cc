@@ -32,7 +32,7 @@ void Strain::watch(Time now, Duration polled) {
     term_ = share > kStrained ? std::clamp(2 * term_, kShortestTerm, kLongestTerm) : 0ns;
     helped_until_ = now + term_;
     if (term_ > 0ns) least_helped_ = kLeastHelpedBytes;
-  } else if (share < kRelaxed || (share < kStrained && now >= helped_until_ && !getenv("KEEPHELP"))) {
+  } else if (share < kRelaxed || (share < kStrained && now >= helped_until_)) {
     least_helped_ = SIZE_MAX;
   }
   since_ = now;

@@ -35,8 +35,6 @@ struct Workers::Shared {
   Jobs queued{};
   Jobs finished{};
   size_t idle = 0;
-  bool is_spinning = false;
-  std::atomic<uint64_t> submitted = 0;
   size_t ended = 0;
   bool stopping = false;
 };
@@ -89,10 +87,8 @@ bool Workers::submit(std::shared_ptr<Job> job) {
   std::unique_lock lock(shared_->mutex);
   shared_->queued.push_back(std::move(job));
   const bool short_handed = shared_->queued.size() > shared_->idle;
-  const bool is_awaited = shared_->is_spinning && shared_->queued.size() == 1;
-  ++shared_->submitted;
   lock.unlock();
-  if (!is_awaited) shared_->wanted.notify_one();
+  shared_->wanted.notify_one();
   if (!short_handed || threads_.size() == limit_) return true;
   try {
     threads_.emplace_back(&Shared::work, shared_.get());
@@ -118,15 +114,6 @@ void Workers::Shared::work() {
   std::unique_lock lock(mutex);
   ++idle;
   while (true) {
-    static const int spin = atoi(getenv("SPIN") ?: "0");
-    if (spin > 0 && name[0] == 'h' && queued.empty() && !std::exchange(is_spinning, true)) {
-      const uint64_t seen = submitted;
-      lock.unlock();
-      const auto until = std::chrono::steady_clock::now() + spin * 1us;
-      while (submitted == seen && std::chrono::steady_clock::now() < until) sched_yield();
-      lock.lock();
-      is_spinning = false;
-    }
     wanted.wait(lock, [this] { return stopping || !queued.empty(); });
     if (stopping) break;
     --idle;

@@ -6,7 +6,7 @@ namespace {
 // The hash table's entry, a reference count, and the allocator's headers.
 constexpr uint64_t kSlotOverheadBytes = 96;
 // About a tenth of a millisecond.
-const size_t kRowsBetweenRests = 2048 / atoi(getenv("SLICE") ?: "1");
+constexpr size_t kRowsBetweenRests = 2048;
 
 }  // namespace
 
