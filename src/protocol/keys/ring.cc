@@ -2,6 +2,7 @@
 
 #include "protocol/keys/names.h"
 #include "protocol/meta/retry.h"
+#include "runtime/base/probe.h"
 
 namespace millpond::keys {
 namespace {
@@ -32,11 +33,21 @@ bool Ring::want(packing::KeyName name) {
 }
 
 Task<packing::Keys> Ring::get(std::vector<packing::KeyName> names) {
-  std::vector<Promise<>> awaited;
-  for (const packing::KeyName name : names) {
-    if (!is_erased(name.tenant) && !want(name)) awaited.push_back(wanted_.at(name));
+  // A call that is under way may have been sent before this caller earned its right to a key.
+  const auto is_wanted = [this](packing::KeyName name) { return wanted_.contains(name); };
+  for (bool may_be_early = std::ranges::any_of(names, is_wanted);; may_be_early = false) {
+    std::vector<Promise<>> awaited;
+    for (const packing::KeyName name : names) {
+      if (!is_erased(name.tenant) && !want(name)) awaited.push_back(wanted_.at(name));
+    }
+    try {
+      for (const Promise<>& arrival : awaited) co_await arrival.get();
+      break;
+    } catch (const Error& error) {
+      if (!may_be_early || error.code() != Code::kNoKey) throw;
+    }
+    probe("keys.asked_again");
   }
-  for (const Promise<>& arrival : awaited) co_await arrival.get();
   packing::Keys keys;
   for (const packing::KeyName name : names) {
     if (is_erased(name.tenant)) throw tenant_was_erased(name);

@@ -69,6 +69,36 @@ TEST_F(RingTest, AMissingKeyIsNamedAndHoldsUpNoOther) {
   EXPECT_TRUE(outcomes[1]);
 }
 
+// It judges a call as it is sent.
+struct StoreWithRights final : meta::Store {
+  explicit StoreWithRights(meta::Store& inner) : store(inner) {}
+  Task<pb::ReadReply> read(pb::ReadRequest request) override { return store.read(request); }
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override { return store.commit(request); }
+  Task<pb::DerivedKeys> derive_keys(pb::KeyNames names) override {
+    const bool is_refused = !has_right;
+    pb::DerivedKeys reply = co_await store.derive_keys(std::move(names));
+    if (is_refused) reply.mutable_keys(0)->clear_secret();
+    co_return reply;
+  }
+
+  meta::Store& store;
+  bool has_right = false;
+};
+
+// A host fetches ahead for an image that it was not given, and is then given one of its clones.
+TEST_F(RingTest, ARefusalFromBeforeAnAskDoesNotAnswerIt) {
+  StoreWithRights manager(store);
+  store.latency = {10ms, 10ms};
+  Ring hosts{{process.env(), manager}};
+  const auto want = [](Ring& any) -> Task<bool> { co_return any.want({.owner = 1}); };
+  ASSERT_FALSE(world.run(process, want(hosts)));
+  world.run_for(1ms);
+  ASSERT_EQ(store.key_calls, 1);
+  manager.has_right = true;
+  world.run(process, hosts.get({{.owner = 1}}));
+  EXPECT_NE(hosts.find({.owner = 1}), nullptr);
+}
+
 TEST_F(RingTest, AnErasedTenantsKeyIsWrittenOverAndNotFetchedAgain) {
   const packing::KeyName name{.owner = 1, .tenant = 8};
   const Secret secret = unwrap(get_side_by_side({name})[0]).find(name)->secret;
