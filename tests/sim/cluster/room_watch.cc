@@ -10,12 +10,18 @@ namespace millpond::sim {
 void plan_full_pools(Plan& plan) {
   plan.pool_may_fill = true;
   plan.pool_bytes = 8 * kMiB;
-  plan.more_drives = 0;
-  plan.max_disks = 4;
-  plan.window_bytes = 2 * kMiB;
+  plan.log_bytes = 8 * kMiB;
+  plan.nodes = plan.copies + 1;
+  plan.racks = plan.more_drives = 0;
+  plan.host_bytes = 16 * kMiB;
+  plan.keeps_rebuild_room = plan.confirm_reads;
+  plan.max_disks = 5;
+  plan.longest_life = 20s;
+  plan.chaos += 5s;
+  plan.window_bytes = 4 * kMiB;
   plan.command_gap = 200ms;
-  plan.burst_gap = 150ms;
-  plan.write_budget = 48 * kMiB;
+  plan.burst_gap = 50ms;
+  plan.write_budget = 64 * kMiB;
   plan.large_share = 0.5;
 }
 

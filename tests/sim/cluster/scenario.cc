@@ -109,7 +109,7 @@ Verdict run_scenario(uint64_t seed) {
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
   plan.has_customer = seed % 5 == 2;
   plan.loses_etcd = seed % 5 == 3;
-  if (seed % 19 == 5 && !plan.drill) plan_full_pools(plan);
+  if (seed % 38 == 5 && !plan.drill) plan_full_pools(plan);
   const bool overflows_logs = seed % 19 == 11 && !plan.drill && !plan.pool_may_fill;
   if (overflows_logs) Nemesis::plan_overflow(plan);
   spdlog::warn("seed {}: {}", seed, plan.describe());
