@@ -9,3 +9,6 @@ Written before the runs. One machine has no foreign traffic, no real syncs, and 
 3. Whether recovery fills real links and drives, with logs that hold two minutes and recorded boots among the load.
 
 The whole site runs for ten minutes only if this quarter meets the targets.
+
+A last question, written before the last run: neither of the first runs that placed disks in one call was made to lose etcd's leader, and none reached the rebuild.
+What does an election add on real machines, and does the rebuild fill links or drives beside the storm?
