@@ -22,6 +22,16 @@ std::vector<uint32_t> victims_of(std::vector<Candidate> segments, const Goal& go
   return counters;
 }
 
+// A large pool's reserve for zeroings is under 2% of it.
+TEST(Policy, TakesTheLastHundredthOfGarbageOnlyOnceZeroingsAreOnTheirLastReserve) {
+  const auto victims = [](bool overdrawn) {
+    const Space space{.live = 99'000, .garbage = 1000, .room = 0, .overdrawn = overdrawn};
+    return victims_of({segment(1, 990, 1h)}, set_goal(space));
+  };
+  EXPECT_THAT(victims(false), IsEmpty());
+  EXPECT_THAT(victims(true), ElementsAre(1));
+}
+
 TEST(Policy, WorksHarderAsThePoolFills) {
   const auto goal = [](uint64_t garbage) {
     return set_goal({.live = 8000, .garbage = garbage, .room = 2000 - garbage});

@@ -313,6 +313,23 @@ TEST_P(TrueRoom, APoolsIndexWaitsForAFileSystemThatCopiesOnWrite) {
   EXPECT_LT(status().pool().used_bytes(), kMiB);
 }
 
+// Slow logs keep writes waiting for longer than a host remembers the room that it has handed out.
+TEST_P(TrueRoom, WritesThatWaitForTheirNumbersDoNotOverrunThePool) {
+  for (sim::Member* node : nodes()) leave_room(*node, 24 * kMiB);
+  while (status().writable_bytes() > 6 * kMiB) fill(filled + 256);
+  world.run_for(10s);
+  const uint64_t room = status().writable_bytes();
+  std::vector<Client::Ticket> writes;
+  for (sim::Member* node : nodes()) delay_writes(node->log(), 900ms);
+  for (uint64_t i = 0; i < 96; ++i) writes.push_back(big->send_write(filled + i * kStep, 1, kStep));
+  uint64_t acknowledged = 0;
+  for (const Client::Ticket write : writes) {
+    acknowledged += big->succeeds(write, 5min) ? kStep * kBlockBytes : 0;
+  }
+  // A host may exceed its allowance by one record.
+  EXPECT_LE(acknowledged, room + kStep * kBlockBytes);
+}
+
 // A limit makes each write wait for longer than a host remembers the room that it has handed out.
 TEST_P(TrueRoom, SlowLargeWritesDoNotOverrunThePool) {
   for (sim::Member* node : nodes()) leave_room(*node, 24 * kMiB);
