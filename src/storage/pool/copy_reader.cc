@@ -201,8 +201,12 @@ void CopyReader::rank(Nodes& nodes, Address address) {
         std::ranges::min_element(rest, nodes.end(), {}, std::bind_front(&CopyReader::doubt, this));
     std::rotate(rest, best, best + 1);
   }
+  // The managers may call a full link slow. Its node still relieves one that is slower just now.
+  const auto may_relieve = [&](NodeId other, NodeId node) {
+    return doubt(other) == doubt(node) || (doubt(other) == 1 && peers_.is_up(other));
+  };
   if (nodes.size() > 1 && should_relieve(peers_, nodes[0], nodes[1]) &&
-      doubt(nodes[0]) == doubt(nodes[1])) {
+      may_relieve(nodes[1], nodes[0])) {
     std::swap(nodes[0], nodes[1]);
   }
 }
