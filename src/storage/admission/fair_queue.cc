@@ -14,6 +14,7 @@ constexpr double kSavedBytes = 32 * kKiB;
 // One is served while the answer to the other returns.
 constexpr size_t kLeastPlaces = 2;
 constexpr Duration kPlaceCountsFor = 250ms;
+constexpr Duration kMostDelay = 500ms;
 constexpr double kNoWindow = std::numeric_limits<double>::infinity();
 constexpr Duration kTick = 50ms;
 constexpr int kTicksInAMeasure = 4;
@@ -75,6 +76,7 @@ void FairQueue::engage(bool presumes_proof) {
   waited_at_ = steered_at_ = env_.now();
   window_ = kNoWindow;
   most_in_flight_ = 0;
+  delay_ = kMostDelay;
   passed_ = speed_ = best_speed_ = 0;
   patience_.begin(presumes_proof);
   task_.spawn(run());
@@ -134,6 +136,7 @@ bool FairQueue::has_lost_speed() const {
 
 void FairQueue::steer(Duration delay, Duration target) {
   steered_at_ = env_.now();
+  delay_ = std::min(delay, kMostDelay);
   const auto used = static_cast<double>(std::exchange(most_in_flight_, in_flight_));
   if (delay <= 0s) {
     window_ = kNoWindow;
@@ -161,7 +164,7 @@ Task<> FairQueue::run() {
     co_await env_.sleep(kTick);
     const Time now = env_.now();
     for (Flight& flight : flights_) {
-      if (now < flight.began + std::max(kPlaceCountsFor, 2 * patience_.delay())) break;
+      if (now < flight.began + std::max(kPlaceCountsFor, 2 * delay_)) break;
       stop_counting(flight);
     }
     if (target_ > 0s && released_ > 0 && now >= steered_at_ + held_ / released_) {

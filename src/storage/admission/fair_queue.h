@@ -94,6 +94,7 @@ class FairQueue {
   Duration held_{};
   int64_t released_ = 0;
   Time steered_at_;
+  Duration delay_{};  // as of then
 
   double passed_ = 0;  // bytes, since the last measuring
   double last_speed_ = 0;

@@ -19,7 +19,7 @@ constexpr int64_t kProofTestedEverySeconds = 8;
 // About where a disk's own window begins to hold back: see appender::Window.
 constexpr Duration kWithoutProof = 100ms;
 // A longer delay is excused after this many tests.
-constexpr int kFailuresToExcuse = 4;
+constexpr int kFailuresToExcuse = 6;
 // Excuses and doubts end with a period, and so on all hosts together.
 constexpr int64_t kPeriodSeconds = 32;
 constexpr Duration kMostExcused = 400ms;  // well under a lease
