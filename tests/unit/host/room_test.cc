@@ -319,9 +319,10 @@ TEST_P(TrueRoom, WritesThatWaitForTheirNumbersDoNotOverrunThePool) {
   while (status().writable_bytes() > 6 * kMiB) fill(filled + 256);
   world.run_for(10s);
   const uint64_t room = status().writable_bytes();
-  std::vector<Client::Ticket> writes;
   for (sim::Member* node : nodes()) delay_writes(node->log(), 900ms);
-  for (uint64_t i = 0; i < 96; ++i) writes.push_back(big->send_write(filled + i * kStep, 1, kStep));
+  std::array<Client::Ticket, 96> writes{};
+  for (size_t i = 0; i < writes.size(); ++i)
+    writes.at(i) = big->send_write(filled + i * kStep, 1, kStep);
   uint64_t acknowledged = 0;
   for (const Client::Ticket write : writes) {
     acknowledged += big->succeeds(write, 5min) ? kStep * kBlockBytes : 0;
