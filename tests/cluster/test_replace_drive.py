@@ -8,7 +8,7 @@ from typing import Callable
 
 import pytest
 
-from cluster import MIB, Cluster, assert_same, run, wait_until
+from cluster import MIB, PATIENCE, Cluster, assert_same, run, wait_until
 from guest import finish, start_guests
 from test_drives import device_with_4k_sectors, name_drive, problems
 
@@ -91,6 +91,7 @@ def test_the_old_drive_stays_while_it_is_needed_and_the_command_can_be_repeated(
     assert list(cluster.settings()["node"]["node0"]["drive"]) == ["1", "2"]
     assert "is the path of" in cluster.refused(*words[:3], cluster.dir / "node0" / "drive1")
     cluster.start("node1", "node2")
+    cluster.config.write_text(cluster.config.read_text(), newline="\r\n")
     for _ in range(2):
         cluster.cli(*words)
         assert drives_of_node0(cluster) == {"node0": False, "node0.2": False}
@@ -117,3 +118,35 @@ def test_a_wrong_name_or_path_changes_nothing(cluster: Cluster, tmp_path: Path) 
         assert Path(device).read_bytes().startswith(b"theirs" * MIB)
     assert cluster.config.read_text() == text
     assert drives_of_node0(cluster) == {"node0": False, "node0.1": False}
+
+
+def test_a_refused_directory_is_left_empty(cluster: Cluster) -> None:
+    words = ["node", "replace-drive", "node0.1", folder(cluster, "new")]
+    assert "too small" in cluster.refused(*words, "--pool-size", "1M")
+    assert os.listdir(cluster.dir / "new") == []
+    cluster.cli(*words, *SIZES)
+
+
+def test_another_machine_may_have_a_failed_drive_at_the_same_path(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    text = cluster.config.read_text()
+    with device_with_4k_sectors(tmp_path / "new") as device:
+        theirs = f'path = "{device}"\nlog_size = "1G"\n'
+        cluster.config.write_text(f"{text}[node.node1.drive.7]\n{theirs}")
+        cluster.signal(signal.SIGHUP, "node1")
+        wait_until(lambda: "node1.7 cannot be used" in problems(cluster), "that drive failing")
+        cluster.freeze("node0")
+        far = '[node.far]\naddress = "192.0.2.1:7420"\n[node.far.drive.1]\n'
+        cluster.config.write_text(text + far + theirs)
+        with subprocess.Popen(
+            [cluster.program, "node", "replace-drive", "node0.1", device],
+            env=cluster.env, stderr=subprocess.PIPE, text=True,
+        ) as command:
+            try:
+                assert command.stderr and "to start" in command.stderr.readline()
+                cluster.thaw("node0")
+                assert command.wait(PATIENCE) == 0
+            finally:
+                command.kill()
+                cluster.down()

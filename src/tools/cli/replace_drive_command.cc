@@ -27,9 +27,17 @@ const pb::NodeStatus* listed_node(const pb::ClusterStatus& status, const std::st
   return found == status.nodes().end() ? nullptr : &*found;
 }
 
-const pb::Problem* failure_at(const pb::ClusterStatus& status, const std::string& pool) {
-  const auto found = std::ranges::find(status.problems(), pool, &pb::Problem::drive);
+// Other machines may have a drive at the same path.
+const pb::Problem* failure_of(const pb::ClusterStatus& status, const std::string& name,
+                              const std::string& pool) {
+  const auto found = std::ranges::find_if(status.problems(), [&](const pb::Problem& problem) {
+    return problem.drive() == pool && problem.what().contains(fmt::format(" {} ", name));
+  });
   return found == status.problems().end() ? nullptr : &*found;
+}
+
+bool is_here(const node::Options& node) {
+  return setup::Place::parse(bracketed(host_of(node.address))).is_this_machine();
 }
 
 bool is_blank_folder(const fs::path& path) {
@@ -68,7 +76,7 @@ class DriveReplacement {
   std::string remark() const { return "replaces " + old_; }
   // Whether this very command has added the path before.
   bool has_remark(const std::string& text) const {
-    const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+    const std::vector<std::string> lines = absl::StrSplit(text, absl::ByAnyChar("\r\n"));
     return std::ranges::any_of(lines, [&](const std::string& line) {
       return line.ends_with("# " + remark()) &&
              (line.contains(path_.string() + '"') || line.contains((path_ / "").string() + '"'));
@@ -99,7 +107,7 @@ class DriveReplacement {
     for (const node::Options& node : config.nodes) {
       for (const node::DriveOptions& drive : node.drives) {
         if (drive.name == old_) own = &node;
-        if (drive.pool_path != path_ / "pool") continue;
+        if (drive.pool_path != path_ / "pool" || !is_here(node)) continue;
         node_ = node.name;
         if (has_remark(config.text)) return drive.name;
         throw Error(
@@ -107,14 +115,14 @@ class DriveReplacement {
             drive.name == old_ ? ". If a blank one is there now, just reload the node" : "");
       }
     }
-    if (own == nullptr ||
-        !setup::Place::parse(bracketed(host_of(own->address))).is_this_machine()) {
+    if (own == nullptr || !is_here(*own)) {
       throw Error(Code::kNotFound,
                   "this machine has no drive {}. Run this on the drive's machine, with the name "
                   "that `millpond node ls` shows",
                   old_);
     }
-    if (!fs::is_block_file(path_) && !is_blank_folder(path_)) {
+    was_blank_folder_ = is_blank_folder(path_);
+    if (!fs::is_block_file(path_) && !was_blank_folder_) {
       throw Error(Code::kInvalid, "{} is neither a block device nor an empty directory",
                   path_.string());
     }
@@ -159,13 +167,16 @@ class DriveReplacement {
     const std::string pool = fs::is_directory(path_) ? path_ / "pool" : path_;
     reload();
     await(fmt::format("Waiting for {} to start", name),
-          [&] { return is_up(name) || failure_at(status_, pool) != nullptr; });
+          [&] { return is_up(name) || failure_of(status_, name, pool) != nullptr; });
     if (is_up(name)) return;
     const Error failure(Code::kInvalid, "the new drive cannot be used, so {} stays: {}", old_,
-                        failure_at(status_, pool)->why());
+                        failure_of(status_, name, pool)->why());
     if (listed_node(status_, name) != nullptr) throw Error(failure);  // it may have data
     take_out(name);
-    await("Undoing", [&] { return failure_at(status_, pool) == nullptr; });
+    await("Undoing", [&] { return failure_of(status_, name, pool) == nullptr; });
+    if (was_blank_folder_ && listed_node(status_, name) == nullptr) {
+      for (const char* file : {"log", "pool", "pool.mounts"}) fs::remove(path_ / file);
+    }
     throw Error(failure);
   }
 
@@ -203,6 +214,7 @@ class DriveReplacement {
   const fs::path path_;
   const setup::Machine sizes_;
   std::string node_;
+  bool was_blank_folder_ = false;  // when this very run began
   pb::ClusterStatus status_;
 };
 
