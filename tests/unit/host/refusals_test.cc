@@ -148,6 +148,10 @@ TEST_P(Refusals, OfAnAttachThatDidNothingButClaimTheDiskAreLeftOpen) {
   const uint32_t term = record().term();
   EXPECT_THAT(refusal_of(begin_attach(2, /*force=*/true)), is_open_refusal("stays down"));
   EXPECT_GT(record().term(), term);
+  // With no force the manager changes nothing, so only the host knows.
+  const uint32_t next_term = record().term();
+  EXPECT_THAT(refusal_of(begin_attach(2, /*force=*/false)), is_open_refusal("stays down"));
+  EXPECT_GT(record().term(), next_term);
 }
 
 TEST_P(Refusals, OfARepeatedCommandAreLeftOpen) {
