@@ -767,9 +767,11 @@ void drill_foreign_delays(Score& score, bool has_tenants) {
     }
     Trial trial(score, plan, habits);
     for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
-    Jitter jitter(trial.stage, score.options.seed);
     const std::vector<Member*> hosts = trial.stage.cluster.members(Role::kHost);
-    jitter.stalls_of(*hosts[2]) = {0.85, 3ms};
+    // A host that finds jitter keeps no queue short, so that would test nothing.
+    std::optional<Jitter> jitter;
+    if (has_tenants)
+      jitter.emplace(trial.stage, score.options.seed).stalls_of(*hosts[2]) = {0.85, 3ms};
     Random random(score.options.seed);
     for (Duration at = 1s; at < kTo; at += 20ms) {
       trial.run_until(at);
@@ -780,23 +782,28 @@ void drill_foreign_delays(Score& score, bool has_tenants) {
       random.chance(0.5) ? hosts[3]->process.pause() : hosts[3]->process.resume();
       hosts[4]->process.network_delay = 30ms + spell / 3;
     }
-    std::vector<std::array<Tally, 2>> tallies;
-    tallies.reserve(habits.size());
-    for (const Habit& habit : habits)
-      tallies.push_back({trial.writes(habit.name, 0s, kTo), trial.reads(habit.name, 0s, kTo)});
+    std::vector<Tally> tallies;
+    for (const Habit& habit : habits) {
+      tallies.push_back(trial.writes(habit.name, 0s, kTo));
+      tallies.push_back(trial.reads(habit.name, 0s, kTo));
+    }
     return tallies;
   };
   const auto without = outcome(false);
   const auto with = outcome(true);
-  for (size_t i = 0; i < kTroubles.size(); ++i) {
-    for (const auto& [kind, name] : {std::pair(0, "writes"), {1, "reads"}}) {
-      const auto count = [&](const auto& of) { return std::ssize(of[i][kind].latencies); };
-      score.at_least(fmt::format("{}: {}, against those with no fair queue", kTroubles[i], name),
-                     static_cast<double>(count(with)), 0.95 * static_cast<double>(count(without)));
-      score.at_most("their p99 in ms, likewise", in_ms(with[i][kind].percentile(0.99)),
-                    in_ms(2 * without[i][kind].percentile(0.99)));
-    }
+  score.at_least("times that a fair queue was engaged",
+                 static_cast<double>(probe_counts()["admission.fair_queue_engaged"]), 1);
+  double least_served = 1;
+  double worst_p99 = 0;
+  for (size_t i = 0; i < with.size(); ++i) {
+    const Tally& tally = with[i];
+    const Tally& plain = without[i];
+    least_served = std::min(least_served, static_cast<double>(tally.latencies.size()) /
+                                              static_cast<double>(plain.latencies.size()));
+    worst_p99 = std::max(worst_p99, in_ms(tally.percentile(0.99)) / in_ms(plain.percentile(0.99)));
   }
+  score.at_least("a host's writes or reads, against those with no queue", least_served, 0.95);
+  score.at_most("their p99, likewise", worst_p99, 2);
 }
 
 using Drills = std::vector<std::pair<std::string, std::function<void(Score&)>>>;
