@@ -122,7 +122,8 @@ void FairQueue::stop_counting(Flight& flight) {
 }
 
 void FairQueue::admit_waiting() {
-  patience_.update(waited_at_, !waiting_.empty() && last_speed_ < kLeastOfBestSpeed * best_speed_);
+  const bool is_starved = !waiting_.empty() && last_speed_ < kLeastOfBestSpeed * best_speed_;
+  if (patience_.update(waited_at_, is_starved)) best_speed_ = speed_;
   while (!waiting_.empty() && has_room(waiting_.begin()->second->bytes)) {
     Request& request = *waiting_.extract(waiting_.begin()).mapped();
     request.place = admit(request);
