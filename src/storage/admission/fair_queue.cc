@@ -122,8 +122,7 @@ void FairQueue::stop_counting(Flight& flight) {
 }
 
 void FairQueue::admit_waiting() {
-  const bool is_starved = !waiting_.empty() && last_speed_ < kLeastOfBestSpeed * best_speed_;
-  if (patience_.update(waited_at_, is_starved)) best_speed_ = speed_;
+  patience_.update(waited_at_, !waiting_.empty() && last_speed_ < kLeastOfBestSpeed * best_speed_);
   while (!waiting_.empty() && has_room(waiting_.begin()->second->bytes)) {
     Request& request = *waiting_.extract(waiting_.begin()).mapped();
     request.place = admit(request);

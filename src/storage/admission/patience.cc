@@ -13,8 +13,6 @@ constexpr Duration kTestLasts = 250ms;
 constexpr Duration kJudgedAfter = 700ms;
 
 constexpr double kGrowthOfOwnQueue = 1.4;
-// Hosts come to their shares meanwhile, and one that loses speed must not be left to test alone.
-constexpr int kTestsAfterProof = 4;
 // A test also lengthens the wait of light disks.
 constexpr int64_t kProofTestedEverySeconds = 8;
 
@@ -39,18 +37,17 @@ void Patience::begin(bool presumes) {
   grown_ = tests_ = failures_ = 0;
 }
 
-bool Patience::update(Time waited_at, bool has_lost_speed) {
+void Patience::update(Time waited_at, bool has_lost_speed) {
   const Time now = env_.now();
   if (const int64_t second = env_.unix_seconds(); std::exchange(second_, second) != second) {
     second_began_ = now;
-    has_test_ = !is_proven_ || tests_ < kTestsAfterProof || has_lost_speed ||
+    has_test_ = !is_proven_ || tests_ < 3 || has_lost_speed ||
                 second % (presumes_ ? kPeriodSeconds : kProofTestedEverySeconds) == 0;
   }
-  if (second_began_ < judged_at_ || now - kJudgedAfter < second_began_) return false;
+  if (second_began_ < judged_at_ || now - kJudgedAfter < second_began_) return;
   const bool has_held_back = waited_at > std::exchange(judged_at_, now);
-  const bool is_confirmed = has_test_ && judge(has_held_back) && is_proven_;
+  if (has_test_) judge(has_held_back);
   answers_ = {};
-  return is_confirmed;
 }
 
 void Patience::note_answer(Time sent) {
@@ -63,9 +60,9 @@ void Patience::note_answer(Time sent) {
   ++answers.count;
 }
 
-bool Patience::judge(bool has_held_back) {
+void Patience::judge(bool has_held_back) {
   const auto& [before, during] = answers_;
-  if (before.count == 0 || during.count == 0) return false;
+  if (before.count == 0 || during.count == 0) return;
   const Duration usual = before.sum / before.count;
   const bool has_grown = during.sum / during.count > kGrowthOfOwnQueue * usual;
   // Stalls often pass one test by chance. And hosts that disagree starve each other, so they come
@@ -82,14 +79,12 @@ bool Patience::judge(bool has_held_back) {
              std::popcount(grown_ & 0b1111) >= 3) {
     probe("admission.own_queue_proven");
     is_proven_ = true;
-    tests_ = 0;
   }
   failures_ = has_held_back && !has_grown ? failures_ + 1 : 0;
-  if (failures_ < kFailuresToExcuse) return has_grown;
+  if (failures_ < kFailuresToExcuse) return;
   probe("admission.delay_excused");
   excused_ = std::min(2 * usual, kMostExcused);
   excused_until_ = period_ends;
-  return false;
 }
 
 uint32_t Patience::widening() const {

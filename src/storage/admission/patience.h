@@ -19,9 +19,8 @@ class Patience {
 
   // When its queue is engaged. If it `presumes` a proof, it holds back at once, and tests seldom.
   void begin(bool presumes);
-  // Call it many times a second, with when a request last waited in the queue. True if a test
-  // has just confirmed the proof, so that any speed which was lost has gone to other hosts.
-  bool update(Time waited_at, bool has_lost_speed);
+  // Call it many times a second, with when a request last waited in the queue.
+  void update(Time waited_at, bool has_lost_speed);
   // From when a request was sent, as it is answered.
   void note_answer(Time sent);
 
@@ -38,7 +37,7 @@ class Patience {
     int64_t count = 0;
   };
 
-  bool judge(bool has_held_back);
+  void judge(bool has_held_back);
 
   Env& env_;
   int64_t second_ = 0;  // of Unix time
@@ -48,7 +47,7 @@ class Patience {
   std::array<Answers, 2> answers_;  // since then, to requests of before the test and of the test
   bool presumes_ = false;
   bool is_proven_ = false;
-  int tests_ = 0;  // since it began, or since the proof
+  int tests_ = 0;
   uint32_t grown_ = 0;  // a bit for each test, the latest lowest
   int failures_ = 0;    // tests in a row that it held back for nothing
   Duration excused_{};
