@@ -71,13 +71,10 @@ void Patience::judge(bool has_held_back) {
   grown_ = 2 * grown_ + (has_grown ? 1 : 0);
   const int64_t period_ends = (second_ / kPeriodSeconds + 1) * kPeriodSeconds;
   if (is_proven_ && tests_ >= 3 && (grown_ & 0b111) == 0) {
-    // The first time, others may have been late with their proofs. After that, only a part of the
-    // delay is likely to be its own, and to prove that again at once would starve it again.
+    // Only a part of the delay was its own. To prove that again at once would starve it again.
     probe("admission.proof_withdrawn");
     is_proven_ = false;
-    if (presumes_ || second_ < withdrawn_in_ + 4 * kPeriodSeconds)
-      doubted_until_ = period_ends + kPeriodSeconds;
-    withdrawn_in_ = second_;
+    doubted_until_ = period_ends + kPeriodSeconds;
   } else if (!is_proven_ && second_ >= doubted_until_ && second_ % 2 == 0 &&
              std::popcount(grown_ & 0b1111) >= 3) {
     probe("admission.own_queue_proven");

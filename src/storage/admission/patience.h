@@ -51,9 +51,8 @@ class Patience {
   uint32_t grown_ = 0;  // a bit for each test, the latest lowest
   int failures_ = 0;    // tests in a row that it held back for nothing
   Duration excused_{};
-  int64_t excused_until_ = 0;  // all three in Unix time
+  int64_t excused_until_ = 0;  // both in Unix time
   int64_t doubted_until_ = 0;
-  int64_t withdrawn_in_ = 0;
 };
 
 }  // namespace millpond::admission
