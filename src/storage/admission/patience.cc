@@ -33,7 +33,7 @@ void Patience::begin(bool presumes) {
   answers_ = {};
   has_test_ = false;
   presumes_ = presumes;
-  is_proven_ = false;
+  is_proven_ = presumes && second_ >= doubted_until_;
   grown_ = tests_ = failures_ = 0;
 }
 
