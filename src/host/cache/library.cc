@@ -84,9 +84,7 @@ Task<> Library::follow_records() {
     if (needed && !co_await attempt(look())) probe("cache.look_failed");
     changed.notify_all();
 
-    // Hosts that looked in step would all fetch a new part of a boot in the same instant.
-    const Duration gap = std::max(kLivelyInterval, kIntervalPerHost * directory.view().hosts());
-    co_await env.sleep(gap / 2 + Duration(env.random() % gap.count()));
+    co_await env.sleep(std::max(kLivelyInterval, kIntervalPerHost * directory.view().hosts()));
     const bool lively = std::ranges::any_of(
         images, [&](const auto& entry) { return env.now() < entry.second->lively_until; });
     if (!lively && !look_wanted_) co_await look_asked_.wait_until(env.now() + kUsualInterval);
