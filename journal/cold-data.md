@@ -57,4 +57,4 @@ A restart only delays the saving by two days.
 | And the map writer's cache drops deleted pages | 56 | 81 | 90 |
 
 So that cache was a wrong guess. What still adds about 0.15 MiB a day was not found, and the soak's limit of a tenth is missed.
-All runs also had one step of about 30 MiB, ten minutes after the start. That is when etcd's members are first compared, which I did not prove to be the cause.
+All runs also had one step of about 30 MiB, ten minutes after the start. That is when etcd's members are first compared, which I did not prove to be the cause. [Both were found later](overwrites-at-the-limit.md#the-managers-memory-in-the-soak).

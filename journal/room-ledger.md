@@ -14,7 +14,7 @@ And an acknowledged write could lose its room in three ways: to another file on 
 | **A pool has allocated the room that its log's records need** | `Store::allocate_for_log` | `ReservedRoom.OutlastsFileSystemsThatFillAtAStroke` |
 | **The cleaner does not shift data into that room** | `Headroom::allows` | `HeadroomTest.SurvivorsThatKeepGoingOneWay...` |
 | **Busy disks share the room by their weights, and a quiet one does not wait** | `RoomLedger::steer` | `CleanedPool`, `ReservedRoom.AQuietDisk...` |
-| **While only a sliver remains a write is answered or refused within 3 s, and with room to spare it is never refused** | `RoomLedger::refuses` | `CleanedPool.Slivers...`, `CleanedPool.ADeepQueue...` |
+| **No write is refused while room is being freed.** It [replaced](overwrites-at-the-limit.md) the rule about slivers below | `RoomLedger::refuses` | `CleanedPool.NorWhile...`, `CleanedPool.ADeepQueue...` |
 
 Repair already left the logs' debt free, and imports write as guests do. `ReservedRoom` checks throughout that no destage lacks room for 5 s.
 
@@ -32,7 +32,7 @@ compression, with no list of disks. There is no grant until disks exceed the spe
 | An advance for any disk, with the share near zero | A sequential writer slipped in and took some of the zeroings' reserve. Two tests of full pools failed |
 | **An advance of an eighth of the margin**, for disks that have not waited for a second | Kept. It is renewed only once there is real room again |
 | Let a write that has waited for seconds skip the share | Not built. Deep queues would then set the speed, reach the line, and get ENOSPC with room to spare |
-| **Refuse such a write only if the slack has been a sliver for 3 s** | Kept. A sliver is too little for the least pace, and at most half the zeroings' reserve |
+| **Refuse such a write only if the slack has been a sliver for 3 s** | Kept at first. A sliver is too little for the least pace, and at most half the zeroings' reserve |
 
 ## Measured
 
