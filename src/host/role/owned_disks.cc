@@ -713,7 +713,8 @@ Task<std::optional<disk::Claim>> OwnedDisks::try_to_acquire(const pb::AttachOrde
   if (disk.owner() == context_.host) {
     const auto registered = co_await reader.get(meta::hosts() / context_.host);
     if (registered && registered->record.session() != context_.session) {
-      throw Error(Code::kBusy, "another process has started as {}", context_.host);
+      // Or recovered metadata names an earlier run. The host soon registers again, or stops.
+      throw Error(Code::kUnavailable, "another process is registered as {}", context_.host);
     }
   } else if (!disk.owner().empty() && order.take_from() == 0 && !by_verdict) {
     if (co_await ask_for(network_, uplink_, disk, order, asking) == Handover::kReleased)

@@ -574,6 +574,34 @@ TEST_P(AVerdictInAnOrder, EndsNoAttachmentIfItLapsesOnTheWayToTheCommit) {
 }
 
 // The records change behind the owner's back, as a manager's commit does whose notice is lost.
+class AHostThatMustRegisterAgain : public ClientsSite {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AHostThatMustRegisterAgain, kSeeds);
+
+// As after a recovery of the metadata that lacks the host's last start.
+TEST_P(AHostThatMustRegisterAgain, DoesNotCallItsOwnDisksBusy) {
+  create("e");
+  pb::Host earlier = registration_of(cluster, 1);
+  earlier.set_session(7);
+  pb::Disk disk = record("e");
+  disk.set_owner(earlier.name());
+  disk.set_owner_session(earlier.session());
+  plant(disk);
+  pb::CommitRequest commit;
+  pb::Entry& put = *commit.add_puts();
+  put.set_key((meta::hosts() / earlier.name()).text);
+  put.set_value(meta::encode_value(0, earlier));
+  cluster.store().commit_now(commit);
+
+  pb::AttachOrder order;
+  order.set_disk(disk.id());
+  order.set_term(disk.term());
+  const Result<pb::Attached> early = give_attach_order(stage, 1, order);
+  ASSERT_FALSE(early);
+  EXPECT_EQ(early.error().code(), Code::kUnavailable) << early.error().what();
+  ASSERT_TRUE(eventually([&] { return registration_of(cluster, 1).session() != 7; }));
+  EXPECT_TRUE(give_attach_order(stage, 1, order));
+}
+
 class ARecordInMemory : public ClientsSite {
  protected:
   // The VM has gone, and the disk has a new attachment.
