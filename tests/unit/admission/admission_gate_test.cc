@@ -4,6 +4,7 @@
 
 #include "sim/world/world.h"
 #include "storage/admission/tenant_shares.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::admission {
@@ -355,6 +356,19 @@ TEST_F(CleanedPool, ACleanerThatBarelyKeepsUpSlowsOnlyTheBusyAndRefusesNobody) {
   }
   EXPECT_GT(written, 270 * kMiB);
   EXPECT_EQ(busy.refused + quiet.refused, 0);
+}
+
+TEST_F(CleanedPool, ADeepQueueAtTheLimitShouldBeAnsweredWithin3Seconds) {
+  slack = 8 * kMiB;
+  show_slack(slack, Need::kData);
+  const Guest& busy = start(256, 256 * kKiB, 10ms);
+  Duration longest{};
+  for (int round = 0; round < 20; ++round) {
+    slack += 5 * kMiB;
+    run_for(3s, 0);
+    longest = std::max(longest, busy.longest);
+  }
+  expect_to_fail("it is answered in time", longest <= kRefuseAfter);
 }
 
 TEST_F(CleanedPool, TenantsShareWhatIsFreedHoweverManyDisksEachHas) {
