@@ -3,7 +3,7 @@
 Storms on many machines had broken both promises, and two had collapsed: a manager fell behind and called live hosts down, and congestion fed itself.
 Those machines were not to be had again. `bench/overload/failures` puts 12 nodes and 16 hosts on one, each node behind a narrow link.
 
-Release 0.3.0 and commit 7028fd5 ran in turn, three times each. [scale.md](../docs/scale.md#failures-on-one-machine) has the latter's figures. For 0.3.0:
+Release 0.3.0 and commit 7028fd5 ran in turn, three times each. [scale.md](#the-figures) has the latter's figures. For 0.3.0:
 
 | Fault | Longest wait, ms |
 |---|---|
@@ -21,3 +21,17 @@ read of 163 ms when the longest write took 36. The cause was not found: the run 
 longest read took 59. Printing `millpond slow` after each run was no help, and was taken out: the storm's read-back fills the narrow links, and its reads of 1 MiB head the list.
 
 **What it cannot show.** The site's 9,000 desktops on 32 nodes, links that are nearly full, or delay on a link, which this kernel could not add.
+
+## The figures
+
+`bench/overload/failures node-killed node-frozen rack-killed` boots 480 desktops on 16 hosts against 12 nodes, each on a link of 60 MiB/s, with three managers.
+The fault comes 7 s into 15. These are three runs of commit 7028fd5 on an idle 32-core virtual machine. No byte was wrong, and no sound host or node was called down.
+
+| Fault | Longest wait, ms | Promised |
+|---|---|---|
+| A node is killed | 74, 47, **163** | 100 |
+| A node freezes | 53, 35, 60 | 100 |
+| A node and three hosts are killed: desktops of the other hosts | 52, 55, **105** | 100 |
+| The same: desktops of those hosts | 2,373, 2,203, 2,095 | 3,000 |
+
+In 16 more runs with a node killed, of version 0.5.0, the longest wait was 22 to 74 ms.

@@ -21,7 +21,7 @@ With 120 hosts on one machine they never failed to. That run was stopped in its 
 | A quarter | 648e3e18 | It kept its rate, but for two of 25 host machines. The probe's p99 was 49 ms, and writes' 143. One of the two lost over 3 of 6 cores to the hypervisor, and had not read back when the machines were given up. The other 24 found no wrong byte. It showed [loops dividing for nothing](host-loops.md#light-disks-stay-together) |
 | The whole | 55a983ed | It kept its rate for ten minutes. The lost hosts' disks were taken within 4 s, but their desktops waited 10 to 40 s. Then, as 9,000 disks moved to be read back, the managers stopped answering for good. No shard gave a report |
 | The whole | e433f9a0 | The managers gave out in the storm's first second. Destage stopped, the logs filled, and after a minute requests waited 35 s. Stopped |
-| The whole | a6906d5c | It ran to its end. [The manual](../docs/scale.md#what-was-measured) has the figures |
+| The whole | a6906d5c | It ran to its end. [The manual](#the-ten-minute-run-as-the-manual-gave-it) has the figures |
 
 Of 104 to 108 host machines, those that did worst in a test of 15 s were left out each time. In the first whole run a profiler that had hung kept one core of one host machine busy.
 
@@ -394,3 +394,43 @@ morning. It is one run of draft A, on machines of 4 cores for a node and 6 for 1
 | MB/s out of a node in the first 20 s: least, mean, most | 171, 283, 471 | 1 at most |
 
 So every node shares the first morning's reads, but the busiest sends 1.7 times the mean. [Warm a new image](../docs/desktops.md#boot-caches) beforehand.
+
+## The ten-minute run, as the manual gave it
+
+This is one run of commit a6906d5c, with [`bench/site/drive`](../docs/scale.md#running-a-storm-on-many-machines): 30 new images, encryption, TLS, logs of 2 GiB, and hosts with 2 GiB, no cache file and the cluster's key.
+Each of 48 drives, each four hosts and each manager had a virtual machine of 6 cores. The hypervisor took half a core from the average one, and their network is a tunnel that runs on those cores.
+The *probe* is a bare TCP round trip through it, during the storm.
+
+2,000 clones and 200 snapshots are made meanwhile. After five minutes 12 storage machines and the machine of a manager and of etcd's leader lose power, and 40 hosts are killed.
+The rebuild starts 75 s later.
+
+| Latency, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| The probe | 4.0 | 26 | 68 |
+| A bare durable write on a storage machine | 0.4 | 4.2 | 11 |
+| Writes of the desktops that kept their host, among 351,000 a second | 5.9 | 42 | 23,000 |
+| Their reads, among 540,000 a second | 3.4 | 39 | 23,000 |
+
+| | Target | Measured |
+|---|---|---|
+| Bytes | All right | All right: 2.8 TiB read in the storm, and 1.6 TiB read back. No request failed |
+| Write p99 | Within 5 ms of the probe's | **16 ms over.** On the 70 machines that lost no host it was within in 27 of the 30 stretches of 10 s before the loss, and in 4 after |
+| Write p99.9 in each 10 s | Within 100 ms of the probe's | **In 52 of 60** on those machines |
+| Longest wait of a desktop that kept its host | 1 s | Under it on 88 machines of 100, **up to 3.1 s on 11, and 99 s on one** that lost up to 3.7 cores to the hypervisor. That one makes the p99.9 above |
+| The lost hosts' 1,200 disks are taken over | 3 s | **2.4 to 4.4 s** |
+| Their desktops run again, once the benchmark has moved each back to its own machine | | **Within 21 s**, but for that machine's |
+| 69 GiB of copies are rebuilt | | 194 s |
+| 2,000 clones | | 0.9 s |
+
+The logs wrapped nine times. The pools ended three quarters full, and the cleaner found next to nothing to copy.
+**Not measured:** an old pool. [The journal](scale-runs.md) has the evidence, and two runs that failed.
+
+This was its load in the last 400 s. A rack was down for 300 of them. Data that does not compress takes about three times the bytes.
+
+| | Mean | Most |
+|---|---|---|
+| Into one drive's node; out of it, with hosts' caches too small for the images, MB/s | 42; 91 | 46; 153 |
+| Written to the drive; read from it, with a log that wraps, MB/s | 76; 92 | 88; 112 |
+| Cores busy in its node, without the network's own | 1.1 | |
+| For 30 desktops on a host: cores; MB/s out; in | 0.4; 5; 11 | |
+| Cores busy in a manager; in a member of etcd | 0.4; 0.6 | 0.5; 0.7 |
