@@ -32,3 +32,4 @@ The earlier trial had it better in 36 of 40 pairs, and 1.5 times in that third r
 
 The fear was that QEMU 7.2 would hang as it moves a reconnecting client between threads. With 32 writes queued, three VMs each went through 11 kills of their host and four migrations, and a `stop` and a reset while it was down.
 No request failed, and the monitor answered the same commands as without the thread.
+Two more did the same under Debian 13's QEMU 10.0, where `test_devices.py` also passes with libvirt 11.3.
