@@ -49,7 +49,7 @@ That was the default for every cluster with a tenant. 97d592ba holds requests ba
 These links were never full, so the runs show that the queues do no harm, and not that they share well.
 
 **2. One call takes lost desktops from 9 s to 2 or 3.** At full size, polling and moving twice, [the median machine waited 9 s](where-the-time-goes.md#again-after-the-changes). That is not like with like, but B still moved twice, and took 3.5.
-I first had the platform act 0.9 s after a connection broke, and ask for the hosts only then. The failover came first. My reading is that a killed process frees 2 GiB before it closes its sockets. With 0.4 s, and the hosts known beforehand, it lost 9 disks of 2,250 to the failover.
+I first had the platform act 0.9 s after a connection broke, and ask for the hosts only then. The failover came first. My reading is that a killed process frees 2 GiB before it closes its sockets. With 0.4 s, and the hosts known beforehand, it lost 9 disks to the failover, of 2,250 in three runs.
 The election cost 0.3 s of takeover and about 0.7 s of the longest wait, across different machines. Managers missed etcd for 1.1 s. A bare sync took 0.6 ms, so syncs add little.
 After its takeover a desktop has two or three seconds of requests to catch up on, 16 at a time, and the longest wait includes that.
 

@@ -3,7 +3,7 @@
 Storms on many machines had broken both promises, and two had collapsed: a manager fell behind and called live hosts down, and congestion fed itself.
 Those machines were not to be had again. `bench/overload/failures` puts 12 nodes and 16 hosts on one, each node behind a narrow link.
 
-Release 0.3.0 and commit 7028fd5 ran in turn, three times each. [scale.md](#the-figures) has the latter's figures. For 0.3.0:
+Release 0.3.0 and commit 7028fd5 ran in turn, three times each. [The end of this entry](#the-figures) has the latter's figures. For 0.3.0:
 
 | Fault | Longest wait, ms |
 |---|---|
