@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/meta/keys.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::sim {
@@ -26,14 +27,22 @@ Task<> follow_goodbye(Stage& stage, size_t client, const Member& host, int death
              other.life.end > record.leaving;
     });
   };
+  // A recovery brings back the attachments of an etcd that is empty now, and takes its own time.
+  const auto is_empty = [&] {
+    pb::ReadRequest request;
+    request.add_ranges()->set_begin(meta::cluster_key().text);
+    return stage.cluster.store().read_now(request).results(0).entries().empty();
+  };
+  bool was_empty = false;
   record.let_go = true;
   record.lingered.start = record.lingered.end = stage.tick();
-  while (is_in_use()) {
+  while (is_in_use() || is_empty()) {
+    was_empty |= is_empty();
     if (host.process.deaths() != deaths || host.stop.is_ready() || is_reused()) {
       record.let_go = false;
       co_return;
     }
-    record.lingered.end = stage.tick();
+    if (!was_empty) record.lingered.end = stage.tick();
     co_await stage.env.sleep(50ms);
   }
   probe("sim.tunnelled_guest_let_go");
