@@ -9,6 +9,7 @@
 #include "manager/recovery/copies.h"
 #include "manager/recovery/filling.h"
 #include "manager/store/leap.h"
+#include "protocol/cluster/history.h"
 #include "protocol/meta/audit.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/retry.h"
@@ -73,6 +74,16 @@ Error too_few(const Copies::Unheard& unheard) {
                fmt::join(nodes, "; "));
 }
 
+// Unless there is one with that key.
+void add_entry(Entries& entries, std::string key, std::string value, Revision revision) {
+  const auto at = std::ranges::lower_bound(entries, key, {}, &pb::Entry::key);
+  if (at != entries.end() && at->key() == key) return;
+  pb::Entry& entry = *entries.emplace(at);
+  entry.set_key(std::move(key));
+  entry.set_value(std::move(value));
+  entry.set_revision(revision);
+}
+
 void add_audit_entry(Env& env, Entries& entries, const pb::RecoverRequest& request,
                      Revision revision) {
   pb::AuditEntry record;
@@ -83,11 +94,8 @@ void add_audit_entry(Env& env, Entries& entries, const pb::RecoverRequest& reque
   record.set_operation("metadata recover");
   record.add_subjects()->set_name(meta::cluster_key().text);
   if (request.force()) record.set_details("force: true");
-  pb::Entry entry;
-  entry.set_key((meta::new_audit_entries() / env.random()).text);
-  entry.set_value(meta::encode_value(0, record));
-  entry.set_revision(revision);
-  entries.insert(std::ranges::lower_bound(entries, entry.key(), {}, &pb::Entry::key), entry);
+  add_entry(entries, (meta::new_audit_entries() / env.random()).text, meta::encode_value(0, record),
+            revision);
 }
 
 }  // namespace
@@ -236,6 +244,9 @@ Task<> Recovery::refill(Run& run) {
     report.set_forced(true);
   } else {
     report.set_source(run.copies.source());
+    // The first copy is made before the record of it, without which managers would await notes.
+    add_entry(contents.entries, cluster::history_key().text, meta::encode_value(0, pb::Ticket()),
+              meta::base_of_leap(leap));
   }
   spdlog::info("recovering {} records, as of revision {}, from {}", report.records(),
                contents.standing.revision, run.backup ? "a backup" : "node " + report.source());

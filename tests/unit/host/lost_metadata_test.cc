@@ -6,6 +6,7 @@
 
 #include "manager/store/rebased_store.h"
 #include "protocol/admin/credentials.h"
+#include "protocol/cluster/history.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/going_back.h"
 #include "unit/host/site.h"
@@ -70,6 +71,18 @@ TEST_P(LostMetadata, ComesBackWithEveryWriteSnapshotAndCloneThoughANodeIsLostToo
   const std::unique_ptr<Client> clone = open(1, "clone");
   EXPECT_EQ(clone->read(0), 2);
   EXPECT_EQ(clone->read(1), 5);
+  EXPECT_TRUE(becomes_healthy());
+}
+
+TEST_P(LostMetadata, IsServedThoughTheCopyLacksTheRecordThatItWasMade) {
+  client->write(0, 1);
+  pb::CommitRequest commit;
+  commit.add_erases(cluster::history_key().text);
+  cluster.store().commit_now(commit);
+  create("later");
+  lose_etcd_and();
+  recover();
+  EXPECT_EQ(open(0)->read(0), 1);
   EXPECT_TRUE(becomes_healthy());
 }
 
