@@ -239,8 +239,12 @@ Read, and not broken, by a model that wrote none of them. Tests that were only a
 | Change | Verdict |
 |---|---|
 | The test of a warmed host repeats `image warm` (f967b764) | As strict. It repeats only until both hosts want the whole set, and that first answer must meet the old assertion |
-| `CleanedPool` no longer demands an answer within 3 s (771fa2e9) | Stricter on refusals and on quiet disks. **Looser for a busy disk**, whose writes now wait where they were refused, as promise 5 allows |
+| `CleanedPool` no longer demands an answer within 3 s (771fa2e9) | Stricter on refusals and on quiet disks. **Looser for a busy disk**, whose writes now wait where they were refused, as promise 5 allows. 64bac1df then bounded that wait by its queue, and 295bcacb put the 3 s back as an expected failure |
 | The simulator's full pools and overflowing logs (bfd6cefc) | Stricter: a new judge and a new phase. Two seeds in 19 are other runs than before |
 | `OfAToolAndAVmThatBeginToWriteAtOnce…` detaches first (03dff1a2) | The same assertions, and it now reaches the race that it names. It no longer runs beside an idle attachment |
 | Two tests of `QueueBeforeALink` (97d592ba) | **Looser, on purpose.** Fairness is judged after 9 s and not 3, and one queue is 216 ms long and not 88. The queue now holds back only after a proof. No promise of 0.8.4 rests on it |
 | The guests of `provider.py` attach (404320cd) | As strict, says another model than the one that changed it. EPERM now fails too. No guest had got in since opening by name was deleted, and CI does not run it |
+| The simulator's full pools are fuller, on half as many seeds (b1053338) | Its own new plan. No judge changed, and it now catches a break that it missed |
+| The drill of foreign delays (cfbefad3) | The same two bounds, over the worst host, and it now demands that a queue was engaged. With `short_queues` it has no jitter, and is an expected miss |
+| `test_the_old_drive_stays…` saves its file with CRLF (9cb2bff1) | Stricter |
+| A simulated goodbye is not taken as recorded while etcd is empty (8bb6ffcd) | As strict. Its time was not counted past an empty etcd before either |
