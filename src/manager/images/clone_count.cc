@@ -39,7 +39,7 @@ void CloneCount::take(const pb::Entry& entry) {
   if (entry.revision() == 0) return;
   pb::Disk disk;
   meta::decode_value(entry, disk);
-  if (disk.origin().empty()) originals_.insert(entry.key());
+  if (disk.origin().empty() && disk.origin_disk() == 0) originals_.insert(entry.key());
   if (disk.origin_layer() == 0) return;
   origins_[entry.key()] = disk.origin_layer();
   Family& family = families_[disk.origin_layer()];
