@@ -82,16 +82,21 @@ Task<> Connection::run() {
 
 // An idle client reads nothing, and would fail at a pile of pings. So it gets one at its next
 // write.
-Task<> Connection::fence_if_gone() {
-  doubt_ = Doubt::kRaised;
-  const auto is_writing = [this] {
-    return unanswered_mutations_ > 0 ||
-           piece_awaited_since_ > server_state_.scheduler.now() - kPiecePatience;
-  };
-  while (is_writing() && (phase_ == Phase::kClosed || !has_sign_of_life())) {
-    co_await server_state_.scheduler.sleep(kBetweenLooksAtAPing);
+Task<> Connection::fence_if_gone(std::weak_ptr<Connection> connection) {
+  std::shared_ptr<Connection> held = connection.lock();
+  if (held) held->doubt_ = Doubt::kRaised;
+  for (; held && held->may_write_unheard(); held = connection.lock()) {
+    auto& scheduler = std::exchange(held, nullptr)->server_state_.scheduler;
+    co_await scheduler.sleep(kBetweenLooksAtAPing);
   }
-  terms_.is_overtaken = doubt_ != Doubt::kNone && !terms_.peer.address.empty();
+  if (!held) co_return;
+  held->terms_.is_overtaken = held->doubt_ != Doubt::kNone && !held->terms_.peer.address.empty();
+}
+
+bool Connection::may_write_unheard() {
+  const bool is_writing = unanswered_mutations_ > 0 ||
+                          piece_awaited_since_ > server_state_.scheduler.now() - kPiecePatience;
+  return is_writing && (phase_ == Phase::kClosed || !has_sign_of_life());
 }
 
 // After a ping libnbd sends nothing until it has a reply, so that must need no more of a payload.

@@ -48,7 +48,8 @@ class Connection final : private Ticket::Issuer {
   void finish();
 
   // From its return on, a client that had hung up before the call changes its export no more.
-  Task<> fence_if_gone();
+  // It does not keep the connection alive, whose own write may be what is waiting here.
+  static Task<> fence_if_gone(std::weak_ptr<Connection> connection);
 
   // Null unless it is taking requests.
   Export* served() const { return phase_ == Phase::kServing ? export_ : nullptr; }
@@ -78,6 +79,7 @@ class Connection final : private Ticket::Issuer {
   void join_client();
   Task<> receive();
   Waiter next_chance() { return paused_ ? pause_changed_.wait() : stream_->arrival(); }
+  bool may_write_unheard();
   bool has_sign_of_life();
   Task<> await_sign_of_life();
   Task<> refuse(Request request, Bytes reply);

@@ -41,7 +41,9 @@ std::vector<std::shared_ptr<Connection>> Server::connections_to(uint64_t id) con
 }
 
 Task<> Server::fence_gone_clients(uint64_t id) const {
-  for (const auto& connection : connections_to(id)) co_await connection->fence_if_gone();
+  std::vector<std::weak_ptr<Connection>> connections;
+  std::ranges::copy(connections_to(id), std::back_inserter(connections));
+  for (const auto& connection : connections) co_await Connection::fence_if_gone(connection);
 }
 
 std::vector<const Export*> Server::exports_of(const ProcessName& client) const {

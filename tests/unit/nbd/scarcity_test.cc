@@ -78,6 +78,21 @@ TEST_F(ScarcityTest, AHeldWriteThatStallsDoesNotKeepTheRoomOfOthers) {
   EXPECT_TRUE(client.call(kCmdRead, 0, kLong).payload == std::string(kLong, 'w'));
 }
 
+// A migration's first write waits so for its own connection, which would then outlive its server.
+TEST_F(ScarcityTest, AWaitForAStalledWriteKeepsNoConnectionAlive) {
+  RawClient stalled = open("other");
+  stalled.request(kCmdWrite, 0, kMaxPayloadBytes);
+  stalled.send(std::string(2UL * kPieceBytes, 's'));
+  world.run_for(20ms);
+  TaskGroup waiting(world.process("server").env());
+  waiting.spawn(server->fence_gone_clients(other.info.id));
+  world.run_for(1ms);
+  ASSERT_FALSE(waiting.empty());
+  const std::weak_ptr<Connection> connection = server->connections_to(other.info.id).at(0);
+  server.reset();
+  EXPECT_TRUE(connection.expired());
+}
+
 TEST_F(ScarcityTest, RepliesThatNobodyTakesCountAsMemory) {
   constexpr size_t kStalled = 100;
   std::vector<RawClient> stalled;
