@@ -81,7 +81,17 @@ TEST_P(LostMetadata, IsServedThoughTheCopyLacksTheRecordThatItWasMade) {
   cluster.store().commit_now(commit);
   create("later");
   lose_etcd_and();
+  // By the time that it is served, a manager would have added the record too.
+  std::vector<std::string> keys;
+  const auto usual = cluster.store().on_commit;
+  cluster.store().on_commit = [&](const pb::CommitRequest& each) {
+    for (const pb::Entry& put : each.puts()) keys.push_back(put.key());
+    usual(each);
+  };
   recover();
+  cluster.store().on_commit = usual;
+  EXPECT_LT(std::ranges::find(keys, cluster::history_key().text),
+            std::ranges::find(keys, meta::cluster_key().text));
   EXPECT_EQ(open(0)->read(0), 1);
   EXPECT_TRUE(becomes_healthy());
 }
