@@ -61,6 +61,11 @@ Revision last_change_in(const pb::ReadReply& reply) {
   return last;
 }
 
+bool has_stamp(const pb::ReadReply& reply, uint64_t stamp) {
+  const auto& entries = reply.results(0).entries();
+  return !entries.empty() && meta::commit_of(entries[0]) == stamp;
+}
+
 }  // namespace
 
 void WatchedStore::check_may_serve(uint64_t cluster) const {
@@ -119,19 +124,27 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && !refutes) {
     sight.set_revision(reply->revision());
+    pb::ReadRequest first_put;
+    first_put.set_urgent(true);
+    first_put.set_revision(reply->revision());
+    first_put.add_ranges()->set_begin(stamped);
     // A repeat need wait only for the copy of it that was applied. Slow nodes always lag.
-    if (waits && !reply->applied() && stamp != 0) {
-      pb::ReadRequest first_put;
-      first_put.set_urgent(true);
-      first_put.set_revision(reply->revision());
-      first_put.add_ranges()->set_begin(stamped);
+    bool is_applied = reply->applied();
+    if (waits && !is_applied && stamp != 0) {
       const Result<pb::ReadReply> found = co_await attempt(read_through_follower(first_put));
-      if (found && !found->results(0).entries().empty() &&
-          meta::commit_of(found->results(0).entries(0)) == stamp) {
-        sight.set_revision(found->results(0).entries(0).revision());
-      }
+      is_applied = found && has_stamp(*found, stamp);
+      if (is_applied) sight.set_revision(found->results(0).entries(0).revision());
     }
     const bool has_copy = waits && co_await await_copy(sight, needs_copy);
+    // If etcd was put back meanwhile, the nodes may have copied another commit with that revision.
+    if (has_copy && is_applied && stamp != 0) {
+      first_put.set_revision(sight.revision());
+      const Result<pb::ReadReply> copied = co_await attempt(read_through_follower(first_put));
+      if (copied ? !has_stamp(*copied, stamp) : !trusted_) {
+        probe("manager.commit_was_replaced");
+        throw Error(Code::kUnavailable, "the metadata has gone back in time");
+      }
+    }
     if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);

@@ -359,6 +359,35 @@ TEST_P(PutBackMetadata, LosesNoLoggedWriteOfAnOwnerThatItKnows) {
   EXPECT_EQ(open(1, attach(1, true))->read(0), 2);
 }
 
+// Another manager's commit takes the destage's revision, before this one's watch has told of it.
+TEST_P(PutBackMetadata, LosesNoWriteWhoseDestageItUndoesBeforeThatIsCopied) {
+  sim::MemoryStore& store = cluster.store();
+  client->write(0, 1);
+  Copy before = store.save();
+  bool is_undone = false;
+  const auto undo = [&] {
+    store.put_back(before);
+    pb::CommitRequest other;
+    other.add_puts()->set_key((meta::tickets() / uint64_t{1}).text);
+    other.mutable_puts(0)->set_value(meta::encode_value(1, pb::Ticket()));
+    store.commit_now(other);
+  };
+  const auto usual = store.on_commit;
+  store.on_commit = [&](const pb::CommitRequest& commit) {
+    usual(commit);
+    if (record().destaged() == 0 && !is_undone) {
+      before = store.save();
+    } else if (!std::exchange(is_undone, true)) {
+      world.after(0ns, undo);
+    }
+  };
+  EXPECT_TRUE(eventually([&] { return is_undone; }, 5min));
+  world.run_for(5s);
+  store.on_commit = usual;
+  host(0).kill();
+  EXPECT_EQ(open(1, attach(1, true))->read(0), 1);
+}
+
 TEST_P(PutBackMetadata, LosesNoWriteOfAnOwnerThatItLacks) {
   Copy old = copy_when_detached();
   client = open(0);
