@@ -17,7 +17,7 @@ A second cluster then restores them from the bucket and the recovery key alone. 
 ## The verdict
 
 On `0594c287`, with seeds 42001 to 42015: **1,276,174 answers under 321 faults**, beside those of storms and the provider's customers. Another 348 faults struck commands.
-No acknowledged write was lost, no read was wrong, and no second writer got in. **One promise was broken: 4c.**
+No acknowledged write was lost, no read was wrong, and no second writer got in. **One promise was broken: 4c.** That way to break it [was mended](#after-the-last-three-fixes), and a rarer one is open.
 
 | Promise | Checks | Verdict |
 |---|---|---|
@@ -26,7 +26,7 @@ No acknowledged write was lost, no read was wrong, and no second writer got in. 
 | 3 | 29,819 | Held |
 | 3a; 3b; 3c; 3d; 3e | 13,508; 1,835; 2,590; 3,704; 328 | Held. Known issues 20 and 21 showed in the earlier runs |
 | 4; 4a; 4b; 4d | 3,224; 113,675; 998; 541 | Held |
-| 4c | 1,020 | **Broken** in one run: [known issue 52](#a-flattened-desktop-passes-for-a-golden-disk) |
+| 4c | 1,020 | **Broken** in one run, [by a flattened desktop](#a-flattened-desktop-passed-for-a-golden-disk) |
 | 5 | 15,045 refusals | Held. At the pool's limit a write [waited 103 s](#waits-at-the-pools-limit) |
 | 6 | 1,276,174 | Held |
 | 7; 7a; 7b; 7c | 60,502; 1,268; 34; 36,678 | Held. One earlier run [missed 7c's 3 s](#earlier-runs) |
@@ -38,13 +38,24 @@ No acknowledged write was lost, no read was wrong, and no second writer got in. 
 | Tenants | 147 races for a quota, 44 erasures, 3,179 audit entries, 4.8 GiB compared | Held |
 | An upgrade from 0.8.4 | 53,118 of the answers | Held |
 
-Promises 10 and 11 were timed on eight cores that ran nothing else, with three guests and no storm. Eight drills took a whole rack, and count for both. In three of those etcd then had to elect a leader.
+Promises 10 and 11 were timed on eight cores that were set aside for it, with three guests and no storm. Eight drills took a whole rack, and count for both. In three of those etcd then had to elect a leader.
 
-### A flattened desktop passes for a golden disk
+### After the last three fixes
+
+| Commit | Runs | Answers | Faults | Violations |
+|---|---|---|---|---|
+| `907b8192`, with two fixes of recovery | Seeds 43001 to 43003: racks, tenants, backups and the loss of etcd. In a full pool, four racks failed with etcd's leader, and 14,791 requests got ENOSPC | 247,340 | 45 | 0 |
+| `0abf1dd2`, with the fix of 4c | Seed 42004 again | 51,735 | 26 | 0 |
+
+A seed does not repeat its races, so the staged test is what shows that fix. The times were not taken again.
+
+### A flattened desktop passed for a golden disk
 
 With seed 42004, a host's cache file held 83 writes of a clone. That clone had a snapshot with three clones of its own, and two seconds after `disk flatten` the snapshot became an image.
-Flattening clears a disk's origin, and the count of clones takes a disk with no origin for a golden one. The blocks are encrypted, and no guest can read them.
-`test_a_snapshot_of_a_clone_is_kept_in_memory_only` stages it, with and without the flattening. The judge was left as it is, so `tests/promises` can fail on this by chance.
+The blocks were encrypted, and no guest could read them. [The cause and the fix](bugs/a-flattened-desktop-passed-for-an-image.md) are told apart.
+
+Reading the fix showed another way, which is **open** as known issue 53. Managers ask whether a snapshot's disk is a clone now, and not whether it was one then.
+So a plain disk that is reset to an image, written, snapshotted and rolled back to before passes for a golden one. 0.8.4 has the same line. The judge was left as it is, so `tests/promises` could meet this by chance.
 
 ### Waits at the pool's limit
 
@@ -53,14 +64,14 @@ With seed 41019 it had queued only 150 KiB, and got 1 KiB a second. With 42015 a
 
 ## The round's finds
 
-Of the 21 scripts that run a cluster, 19 pass.
+Of the 21 scripts that run a cluster, 19 pass, on `0594c287` and on `907b8192`.
 
 | Script | Why it does not |
 |---|---|
 | A site whose addresses all change | It follows the steps of 0.8.4. With the manual's last step, `metadata recover`, it passes. That is known issue 6 |
 | `key restore` to Vault | Vault is not in this version |
 
-The script that compares identifiers was run once, on `af828449`, and lists 34. All are fields, types, keys and names of levels that were deleted or renamed on purpose, but for level 7, which has two names. No number or key has a new meaning.
+The script that compares identifiers was run once, on `af828449`, and lists 34. All are fields, types, keys and names of levels that were deleted or renamed on purpose, but for level 7, which has two names. None of the deleted ones is used again.
 
 ## Not checked
 
@@ -80,7 +91,7 @@ On four commits from `af828449` to `4c5dc87a`, with seeds 41001 to 41020: 2,061,
 | 41011 | 15 restores failed with no fault going on | The pool was full, and `status` said so. The error was libnbd's bare text, and now names the cause (1ba36543) |
 | 41012 | Writes refused as read-only | See below |
 | 41014 | A snapshot could not be removed for 150 s | Known issue 21: its host restarted, and its reader lived on and never came back. The load now forces such a removal |
-| 41016 | A wiped node was listed as down 1.8 s longer than 7c allows | Probably the machine, which is **not proved**. It took 4.9 s to start at a load of 100. Others took 0.5 to 3.6 s at such loads, and 0.5 to 1.1 s on quiet cores |
+| 41016 | A wiped node was listed as down 1.8 s longer than 7c allows | Probably the machine, which is **not proved**. It took 4.9 s to start at a load of 100. While the metadata was served, others took 0.5 to 3.6 s at such loads, and 0.5 to 1.1 s on quiet cores |
 
 Later, seed 42010 stopped after five faults, since the load cannot copy a node through its own volatile file system. Its record up to then is judged and counted.
 
