@@ -238,6 +238,31 @@ TEST_F(ClientTest, AReadDoesNotWaitForANodeThatIsDownThoughTheOtherIsAvoided) {
   EXPECT_LT(time_a_read(), 2ms);
 }
 
+TEST_F(ClientTest, ANodeThatIsCalledSlowRelievesOneThatKeepsReadsWaiting) {
+  const Written written = write(8);
+  const std::vector<Node*> both = holders(written);
+  host_hears_news = false;
+  pb::ClusterView view = directory.view();
+  for (pb::NodeView& node : *view.mutable_nodes()) {
+    if (node.node().id() == both[0]->id) node.set_impairment(pb::SLOW_LINK);
+  }
+  directory.update(std::move(view));
+  Peers peers(network, directory);
+  GroupRecords groups(directory, {host.env(), store});
+  CopyReader reader(peers, groups);
+  const auto times_first = [&] {
+    int times = 0;
+    for (int i = 0; i < 100; ++i)
+      times += reader.choices(written.address)[0] == both[0]->id ? 1 : 0;
+    return times;
+  };
+  peers.health(both[0]->id).read_latency = 10ms;
+  EXPECT_EQ(times_first(), 0);
+  peers.health(both[1]->id).read_latency = 40ms;
+  peers.health(both[1]->id).queues_until.fill(kNever);
+  EXPECT_NEAR(times_first(), 75, 20);
+}
+
 TEST_F(ClientTest, AWriterMovesOnFromAFrozenNode) {
   nodes[0].process.pause();
   const ProbeCount moved_on("pool.write_moved_on");
