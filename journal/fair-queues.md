@@ -2,7 +2,7 @@
 
 **Problem.** A link serves in the order of arrival. A host's window let each disk have a record in flight, and tolerated 75 ms of queue. So a light disk waited 0.13 s, and a tenant got a share for each busy disk: 3 hogs had 0.03 of what 100 did.
 
-**The short queue on a link is now off by default**, since [it starved hosts on a real network](where-the-time-goes.md#short-queues-starved-hosts). The figures for light disks below have it on.
+**The short queue on a link is now off by default**, since [it starved hosts on a real network](where-the-time-goes.md#short-queues-starved-hosts). The figures for light disks below have it on. Tenants' queues now [first prove that the delay is their own](whose-queue.md), and these figures are from before that.
 
 **Targets:** a light disk's p99 of 20 ms, and 0.9 of a tenant's due. Every figure is from the simulator. **Nothing here was timed on real processes, and `busy_nodes`, whose 0.1 s is [a wait for cores](light-disks.md), was not run.**
 

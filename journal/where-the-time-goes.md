@@ -113,7 +113,7 @@ One stall engaged the queue, which then steered for 3 ms of delay on a network t
 | Engage only after seconds of queue | [Tried before](fair-queues.md#where-the-short-queue-is-not-used): hosts began at different times, and starved each other |
 | **Off unless asked for** | Chosen. A light disk's 20 ms is then missed by default. No test has foreign traffic yet |
 
-Tenants' fair queues steer the same way, for 15 ms over the quickest answer. They are on wherever there are tenants, and **have not run on these machines.**
+Tenants' fair queues steer the same way, for 15 ms over the quickest answer. They are on wherever there are tenants, and had not run on these machines. [They collapsed too, and were mended](whose-queue.md).
 
 ### What stands in the way now
 
