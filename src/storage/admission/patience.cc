@@ -65,10 +65,12 @@ void Patience::judge(bool has_held_back) {
   if (before.count == 0 || during.count == 0) return;
   const Duration usual = before.sum / before.count;
   const bool has_grown = during.sum / during.count > kGrowthOfOwnQueue * usual;
+  ++tests_;
+  // A test only widens windows that are full, and without proof those keep a long queue.
+  const bool could_grow = is_proven_ || usual > kWithoutProof / 2;
+  grown_ = 2 * grown_ + (has_grown && could_grow ? 1 : 0);
   // Stalls often pass one test by chance. And hosts that disagree starve each other, so they come
   // to a proof in the same second.
-  ++tests_;
-  grown_ = 2 * grown_ + (has_grown ? 1 : 0);
   const int64_t period_ends = (second_ / kPeriodSeconds + 1) * kPeriodSeconds;
   if (is_proven_ && tests_ >= 3 && (grown_ & 0b111) == 0) {
     // Only a part of the delay was its own. To prove that again at once would starve it again.
