@@ -44,3 +44,32 @@ The causes were [light disks that counted as heavy](bugs/a-light-disk-that-waits
 
 Two misses went without a fix of their own, and may come back on other seeds. In `narrow-nodes-killed`, two hosts left a log whose link had been called slow for 15 s, which made 57 changes against 56.
 `wrap-both` ended in the middle of a wait for credits, with 97.9% against 98%. It now gives 98.6% or more.
+
+## Release 0.9.0
+
+At 0594c287. **Not every drill holds.** The machine was too busy for all: the 15 that were narrow, or that [the change to fair queues](whose-queue.md) touches, ran on twelve seeds.
+The other 33 ran on seed 2 and some on seed 3, and missed nothing. CI runs most of those on seed 1.
+
+| Drill | Seeds that missed | Figures | What limits it |
+|---|---|---|---|
+| `tenants-on-links`, `-on-deep-links`, `-reading-at-hosts`, `-on-slow-logs` | None | Shares of 0.98 to 1.02 | |
+| `foreign-tenants` | 10, and none since the next fix | Then 97 to 99% of the requests, and 1.0 to 1.5 times the p99 | Stalls had passed for a proof while nothing was held back. Only this drill was run again on all twelve |
+| `foreign-partly` | All | 81 to 91% of the reads | [It starves before it withdraws its proof](whose-queue.md#what-it-costs-and-what-is-left) |
+| `foreign-short-queues` | All | 28 to 48 times the p99 | It presumes the proof |
+| `narrow-nodes-short-queues` | 9, 11 | 14 to 18 ms; on those 206 and 259 | Not traced. Probably one host gave its short queue up, and starved the others |
+| `tenants-reading` | 12 | 68% of the links | One link of three seems idle. Whether that node has none of the image is still not confirmed |
+| `tenants-apart` | 6, 12 | 0.93 to 0.95 on eight seeds; 0.54 to 0.82 on the rest | Hosts come to their proofs at different times. It was 0.77 to 1.2 on three seeds before the proofs |
+| `tenants-reading-apart` | All but 4, 7, 8 and 11 | 0.64 to 0.91 on eight seeds; **0.06 to 0.12 on four** | Those four are new. In a trace, the busiest host lost speed rightly, tested alone and withdrew its proof. The 0.7 is old: a tenth more delay makes a window a quarter smaller |
+| `tenants-apart-shallow` | All | 0.50 | No host sees another's queue |
+| `jitter` | 8 | Writes 80 ms against 71, and then 942 against 623 | Not traced |
+| `overload-packed` | 2, 6, 7, 9 | 92.3 to 93.8%, against 93.1% | See below |
+| `rack-0.4` | All but 1, 4, 5 and 12 | 91 to 156 ms, against 100 | See below |
+
+The tests `LightDisksOnFullLinks`, `LightDisksWithShortQueues` and `AttachAfterALoss` passed on twelve seeds, and `LightDisks` on its twenty.
+
+**`overload-packed`.** On seed 3 the drives were busy 98% of the time, and 3.8% of it went to writes of one block. Destages are small: about 20 writes, or 170 KB.
+Only 22 MB of each log of 64 is room for records, and owners are asked for whatever exceeds 22% of that. The rest seems to be pinned chunks, which are not settled while guests wait.
+Keeping 30% while a log is over two thirds full gained 0.1 to 0.4 points on three seeds. It was not kept, since it moves every other drill and there was no time to run them.
+
+**`rack-0.4`.** On seed 2, guests wait 104 ms before the fault too. In each of the four moments that I traced, most hosts asked the same nodes for 25 to 50 KB each within a few ms, apparently a new part of the image's boot set.
+Having hosts look for parts at random intervals (591d1194) moved seed 2 from 106 ms to 92, and seed 1 from 98 to 104. So that is not enough, and was not kept. Fetching ahead would have to yield to delay, as a trickle does.

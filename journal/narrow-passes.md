@@ -23,6 +23,8 @@ The last two rows are also on top of the changes for jitter. With the change to 
 
 ## Open
 
+[A later run](drills-on-twelve-seeds.md#release-090) says more of the first three.
+
 - **`rack-0.4`** has no margin. Its test used to expect a miss, and now requires the target, which seed 1 meets and seed 2 does not. Its worst moments have many hosts reading in bursts from the same nodes, beside destages that do not trickle.
 - **`tenants-reading`** uses 98% of the links on 11 seeds of 12. On the other, one node of three served no read at all. It seems that every draw of a group for the image had left that node out.
 - **`overload-packed`** gives 92.4 to 94.0% on seven seeds, against 93.1%, and misses on four. The cause was not found.

@@ -41,18 +41,20 @@ These were kept:
 | Reads aim at 7 ms, not 10 | `tenants-reading`: from 0.90 to 1.00 on six seeds, to 1.00 to 1.05 |
 | While the queue is engaged, a disk goes on sending until its oldest write has waited 0.3 s, not 0.1 | That limit had blunted the test. `tenants-apart`: from 0.61, 0.63 and 0.95, to 0.93, 0.77 and 0.93 |
 | Requests count for twice the delay, and an excuse needs six tests, not four | Hosts come down from a deep queue together. It ended a miss on seed 1 of `tenants-apart`; the two were not measured apart |
+| A test counts only if the delay was over 50 ms | On one seed of twelve, stalls had passed for a proof while nothing was held back: 69% of a host's requests were served, and now 97% |
 | A node that is called slow still relieves one that keeps reads waiting | Managers called a full link slow, and all hosts left it. Seed 4 of `tenants-reading`: from 79% of the links to 97% |
 
 For the last I first suspected the hosts' own avoiding of slow nodes. Switching that off changed nothing, and the managers' log showed the cause.
 
 ## The result
 
-[Twelve seeds](drills-on-twelve-seeds.md#release-090) have the figures. On the 40 machines, with two tenants and before the last two rows above, no host collapsed: writes had a p99 of 133 ms beside the probe's 100.
+[Twelve seeds](drills-on-twelve-seeds.md#release-090) have the figures. On the 40 machines, with two tenants and before the last three rows above, no host collapsed: writes had a p99 of 133 ms beside the probe's 100.
 
 ## What it costs, and what is left
 
 - Tenants' shares of a link begin some 5 to 10 s into an overload, and only if it would queue for well over 100 ms. They used to begin at once, from 50 or 75 ms.
 - **A queue of their own on top of another delay** (`foreign-partly`) passes the tests. Hosts then aim below that other delay, starve for about 4 s, and withdraw the proof for up to a minute.
+- **Tenants on different hosts fare worse than before**, whenever those hosts disagree. That is the price of the proof, and a verdict from the logs should end it.
 - **`short_queues` presumes the proof**, and tests afterwards. So every request is served in the end, but a bad spell still costs a p99 of seconds, and it stays off. Waiting for the proof (baf94aba) passed `foreign-short-queues`,
   but gave light disks 0.2 to 0.6 s in `narrow-nodes-short-queues`, worse than no fair queue: sixteen hosts never all agreed. So a light disk's 20 ms is still not the default.
 - **Above 100 ms, a foreign delay costs reads** until it is excused: up to 30% in one trial of 20 s.
