@@ -9,6 +9,7 @@
 #include "manager/commands/quotas.h"
 #include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/receipts.h"
 #include "protocol/meta/standby.h"
@@ -83,9 +84,7 @@ Task<> lay_on(Context& context, meta::Reader& reader, meta::Transaction& transac
     co_await set_origin(reader, disk, *base);
     disk.set_size(base->snapshot.size());
   } else {
-    disk.clear_origin();
-    disk.clear_origin_layer();
-    disk.clear_origin_disk();
+    meta::forget_origin(disk);
   }
   const pb::Layer top = meta::new_layer(context.env(), disk, parent ? &*parent : nullptr);
   transaction.put(meta::layers() / top.id(), top);

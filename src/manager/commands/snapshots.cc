@@ -7,6 +7,7 @@
 #include "manager/commands/protection.h"
 #include "manager/commands/quotas.h"
 #include "protocol/admin/backups.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/stopped_vms.h"
 #include "runtime/base/wording.h"
@@ -308,6 +309,7 @@ Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const Target& target) {
              co_await lies_on_origin(reader, disk, snapshot.layer())) {
     co_return;
   }
+  if (origin.path().empty()) co_return meta::forget_origin(disk);
   disk.set_origin(origin.path());
   disk.set_origin_layer(origin.layer());
   disk.set_origin_disk(origin.disk());

@@ -79,4 +79,10 @@ Task<bool> end_flattening(Client client, Versioned<pb::Flattening> flattening) {
   co_return (co_await transaction.commit()).has_value();
 }
 
+void forget_origin(pb::Disk& disk) {
+  if (!disk.origin().empty()) disk.set_origin_disk(disk.id());
+  disk.clear_origin();
+  disk.clear_origin_layer();
+}
+
 }  // namespace millpond::meta

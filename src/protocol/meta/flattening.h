@@ -30,4 +30,8 @@ Task<> release_copy(Reader& reader, Transaction& transaction, pb::Flattening& fl
 // Erases the record. False if it has changed.
 Task<bool> end_flattening(Client client, Versioned<pb::Flattening> flattening);
 
+// A disk that has ever been a clone stays its own `origin_disk`, since what it wrote as one must be
+// kept out of hosts' cache files.
+void forget_origin(pb::Disk& disk);
+
 }  // namespace millpond::meta

@@ -158,14 +158,11 @@ Task<> Flattener::begin_copy(meta::Reader& reader, Record flattening,
   if (co_await transaction.commit()) probe("cleaner.copy_begun");
 }
 
-// The disk becomes its own origin: what it wrote as a clone must still stay out of cache files.
 Task<> Flattener::clear_origins(meta::Ties ties) const {
   pb::Disk& disk = ties.disk.record;
   meta::Transaction transaction(meta_);
   if (!disk.origin().empty()) {
-    disk.clear_origin();
-    disk.clear_origin_layer();
-    disk.set_origin_disk(disk.id());
+    meta::forget_origin(disk);
     transaction.expect(meta::disks() / disk.id(), ties.disk.revision);
     transaction.put(meta::disks() / disk.id(), disk);
     if (!disk.owner().empty()) meta::list_as_owned(transaction, disk);
@@ -173,7 +170,6 @@ Task<> Flattener::clear_origins(meta::Ties ties) const {
   ties.cloned_snapshots.resize(std::min(ties.cloned_snapshots.size(), kOriginsPerCommit));
   for (auto& [snapshot, revision] : ties.cloned_snapshots) {
     snapshot.mutable_origin()->Clear();
-    snapshot.mutable_origin()->set_disk(disk.id());
     transaction.expect(meta::snapshots(disk.id()) / snapshot.name(), revision);
     transaction.put(meta::snapshots(disk.id()) / snapshot.name(), snapshot);
   }
