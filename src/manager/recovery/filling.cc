@@ -1,5 +1,7 @@
 #include "manager/recovery/filling.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "protocol/meta/catalog.h"
@@ -61,6 +63,10 @@ void add_first_comparisons(Entries& entries) {
   std::ranges::sort(added, {}, &pb::Entry::key);
   const auto at = std::ranges::lower_bound(entries, meta::compared().text, {}, &pb::Entry::key);
   entries.insert(at, added.begin(), added.end());
+}
+
+size_t fingerprint(const pb::Entry& entry) {
+  return absl::HashOf(entry.key(), meta::commit_of(entry));
 }
 
 template <class Record>
@@ -174,8 +180,17 @@ Task<> Filling::finish(Entries entries, bool may_lack_changes, std::string repor
     if (former_leap == 0) add_first_comparisons(entries);
     for (pb::Entry& entry : entries) move_to_leap(entry, former_leap, leap);
   }
+  size_t missing = 0;
+  for (const pb::Entry& entry : entries) missing += fingerprint(entry);
   co_await erase_all_but(entries);
   co_await put_all(std::move(entries));
+  // If etcd is put back before this commit, the scan shows it. If later, the last commit fails.
+  co_await change_record(record_, {});
+  meta::Reader reader = meta::Reader::certain(etcd_);
+  co_await reader.scan_entries("", [&](const pb::Entry& entry) {
+    if (entry.key() != recovery_key().text) missing -= fingerprint(entry);
+  });
+  if (missing != 0) throw Error(Code::kBusy, "etcd changed while it was filled: run this again");
 
   const uint64_t commit = meta::new_id(etcd_.env);
   pb::Lineage lineage = may_lack_changes ? pb::Lineage() : meta::with_start({}, commit);

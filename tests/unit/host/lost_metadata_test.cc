@@ -96,6 +96,28 @@ TEST_P(LostMetadata, IsServedThoughTheCopyLacksTheRecordThatItWasMade) {
   EXPECT_TRUE(becomes_healthy());
 }
 
+TEST_P(LostMetadata, IsNotCalledRecoveredIfEtcdIsPutBackWhileItIsFilled) {
+  client->write(0, 1);
+  lose_etcd_and();
+  sim::MemoryStore& store = cluster.store();
+  sim::MemoryStore::Copy unfilled;
+  bool is_undone = false;
+  const auto usual = store.on_commit;
+  store.on_commit = [&](const pb::CommitRequest& commit) {
+    usual(commit);
+    if (store.records(meta::disks()).empty()) {
+      unfilled = store.save();
+    } else if (!std::exchange(is_undone, true)) {
+      world.after(0ns, [&] { store.put_back(unfilled); });
+    }
+  };
+  const std::string refusal = refusal_to_recover();
+  store.on_commit = usual;
+  ASSERT_THAT(refusal, HasSubstr("run this again"));
+  recover();
+  EXPECT_EQ(open(0)->read(0), 1);
+}
+
 TEST_P(LostMetadata, InterruptsNoRunningGuestHoweverOften) {
   for (uint8_t round = 1; round <= 3; ++round) {
     cluster.store().wipe();
