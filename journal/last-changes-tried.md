@@ -22,12 +22,36 @@ with two nodes, 64 MiB of data and a new pool of 32 MiB, the command waited and 
 | etcd and the manager killed during a drain that could not end | The old drive stayed. The guess that a status without nodes would pass for "drained" was wrong: the manager refuses to give one |
 | A link to the old drive, another node's directory or device, ext4, a log larger than the device | Refused, and the file unchanged. The ext4 device kept every byte |
 | A drive of another cluster | Refused. No byte changed, and that cluster then read all its data |
-| A link to a drive of a stopped node of the same cluster | Refused, but the device's checksum changed: a drive is opened before its name is compared. What changed was not looked at |
+| A link to a drive of a stopped node of the same cluster | Refused, but it was written to first. That was a bug: [see below](#a-refused-drive-was-written-to) |
 | CRLF, a BOM, comments, a spaced and quoted header, no last newline, a linked file, quotes and `#` in the path | Edited rightly. A saved file is always root's and has mode 644, whatever it had. Inline tables were not tried |
 | The only drive of one of two nodes, with writes still in the logs and their host killed, frozen or busy. Then the old drive and the other node were wiped | Every byte was read from the new drive |
 | A dead old drive while its partner is down | It waits, and finishes once the partner is back |
 
 One read hung, and looked like a loss. It was the trial's mistake: with one of two nodes down no disk opens, whether or not a drive was replaced.
+
+### A refused drive was written to
+
+The first guesses were the stopped node's own last writes, and the page cache. Both were wrong: the loop device's file was compared block by block, and stood still until the command ran.
+The writer was the refusing node. Names were compared only at registration, the last step of a drive's start, so the other node's pool and log ran for some 30 ms as in a start of their own.
+
+Two nodes, 32 MiB of data, and 300 writes of 4 KiB whose host was killed before the node stopped:
+
+| The drive's node was | Changed on the device | Changed in etcd |
+|---|---|---|
+| Stopped with SIGTERM, twice | Nothing | Nothing |
+| Killed | 5 bytes of the pool's block 2, the note of the latest metadata seen: its revision, from 42 to 46, and its checksum | Nothing |
+
+The note was true, and the drive's own next start writes the same. The refusing node was then wiped, and each time every byte was read from that drive alone.
+By the code, a start may also settle segments and release records, under the pool's own id and by the usual rules. That was not seen.
+
+| Option | |
+|---|---|
+| Compare the pool's id with the view, before anything is written | Chosen. A node that is reloaded has a view, so it covers a path that is edited by hand too |
+| Wait for the metadata, and compare with that | A pool must serve its copy of the metadata while there is none, or nothing could be recovered |
+| Have the command read the device | A second reader of labels and superblocks, which covers only that command |
+
+So one case stays as it was: a node that is *started* with another's drive in its configuration may have no view yet, and then refuses it only at registration.
+`test_a_stopped_nodes_device_is_refused_unwritten` failed three times of three without the change, at the note's sector.
 
 ## The nearly full pool
 
@@ -61,11 +85,14 @@ That may be too few commits to meet the trickle's limit.
 QEMU 7.2 asserts that no reconnection is pending when a disk changes threads. So a running guest was stopped, reset and migrated while its host was dead, and stopped while it was frozen.
 It behaved alike with and without the thread, and saw no error. A source without the thread migrated to a destination with one. `--tuned`, saves and libvirt were left to `test_devices.py`.
 
+`--tuned` was tried later, through a save and a migration, under QEMU and libvirt. A VM kept its device, with or without it. As the manual warns, nothing stops a `disk migrate --qemu`
+with the other choice: QEMU accepted it both ways, and the device's block size and serial changed under the running guest.
+
 ## `status` and `slow`
 
 Eleven ordinary faults each gave a fitting code and remedy. Left as they are:
 
-- The remedy of `drive-failed` still gives the steps by hand. Only the runbook leads to `replace-drive`.
+- The remedy of `drive-failed` still gives the steps by hand. The runbook, to which it points, names `replace-drive`.
 - A failed drive stays in `status` for a few seconds after its replacement has ended.
 - `no-room-to-rebuild` can be listed twice.
 

@@ -120,6 +120,24 @@ def test_a_wrong_name_or_path_changes_nothing(cluster: Cluster, tmp_path: Path) 
     assert drives_of_node0(cluster) == {"node0": False, "node0.1": False}
 
 
+def test_a_stopped_nodes_device_is_refused_unwritten(cluster: Cluster, tmp_path: Path) -> None:
+    backing, link = tmp_path / "theirs", tmp_path / "link"
+    with device_with_4k_sectors(backing) as device:
+        try:
+            cluster.cli("node", "replace-drive", "node1.1", device)
+            cluster.kill("node1")
+            cluster.create("later")  # a start would note this change on the device
+            before = backing.read_bytes()
+            link.symlink_to(device)
+            said = cluster.refused("node", "replace-drive", "node0.1", link)
+            assert "belongs to the node node1.2" in said
+            assert_same(backing.read_bytes(), before)
+            cluster.start("node1")
+            assert_whole(cluster)
+        finally:
+            cluster.down()
+
+
 def test_a_refused_directory_is_left_empty(cluster: Cluster) -> None:
     words = ["node", "replace-drive", "node0.1", folder(cluster, "new")]
     assert "too small" in cluster.refused(*words, "--pool-size", "1M")

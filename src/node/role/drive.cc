@@ -272,6 +272,7 @@ Task<> Drive::run(DataThread& log_thread, DataThread& pool_thread) {
     plan.options.pool_path = division.pool_path;
     options_.note_size("log_size", options_.log_path, options_.log_bytes, division.log_bytes);
   }
+  co_await refuse_pool_of_another(surroundings_, plan.options);
   co_await await_mounts(plan);
   if (!options_.unmet.empty()) spdlog::warn("drive {}: {}", options_.name, options_.unmet);
   record_.set_unmet(options_.unmet);

@@ -14,6 +14,10 @@ namespace millpond::node {
 Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::Node self,
                                          DriveOptions parts);
 
+// Throws kExists if the view lists the pool under another name. Its registration would be refused
+// too, but only after a start has written to it. Without a view, a start cannot wait to know.
+Task<> refuse_pool_of_another(const Surroundings& surroundings, DriveOptions parts);
+
 // Returns once all that the node's former pool held is known to be elsewhere.
 Task<> outlast_former_pool(cluster::Uplink& uplink, NodeId node);
 
