@@ -249,3 +249,4 @@ Read, and not broken, by a model that wrote none of them. Tests that were only a
 | `test_the_old_drive_stays…` saves its file with CRLF (9cb2bff1) | Stricter |
 | A simulated goodbye is not taken as recorded while etcd is empty (8bb6ffcd) | As strict. Its time was not counted past an empty etcd before either |
 | `test_a_snapshot_of_a_clone_is_kept_in_memory_only` (0abf1dd2) | Stricter. Its expected failure is an assertion, and a third case resets the disk |
+| `test_so_it_is_after_a_rollback…` (bbb39b6c) | Stricter. Its expected failure is an assertion |

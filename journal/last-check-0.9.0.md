@@ -17,7 +17,7 @@ A second cluster then restores them from the bucket and the recovery key alone. 
 ## The verdict
 
 On `0594c287`, with seeds 42001 to 42015: **1,276,174 answers under 321 faults**, beside those of storms and the provider's customers. Another 348 faults struck commands.
-No acknowledged write was lost, no read was wrong, and no second writer got in. **One promise was broken: 4c.** That way to break it [was mended](#after-the-last-three-fixes), and a rarer one is open.
+No acknowledged write was lost, no read was wrong, and no second writer got in. **One promise was broken: 4c.** That was mended, and so was a rarer way. [Six fixes came after the last run](#after-later-fixes).
 
 | Promise | Checks | Verdict |
 |---|---|---|
@@ -40,22 +40,24 @@ No acknowledged write was lost, no read was wrong, and no second writer got in. 
 
 Promises 10 and 11 were timed on eight cores that were set aside for it, with three guests and no storm. Eight drills took a whole rack, and count for both. In three of those etcd then had to elect a leader.
 
-### After the last three fixes
+### After later fixes
 
 | Commit | Runs | Answers | Faults | Violations |
 |---|---|---|---|---|
 | `907b8192`, with two fixes of recovery | Seeds 43001 to 43003: racks, tenants, backups and the loss of etcd. In a full pool, four racks failed with etcd's leader, and 14,791 requests got ENOSPC | 247,340 | 45 | 0 |
-| `0abf1dd2`, with the fix of 4c | Seed 42004 again | 51,735 | 26 | 0 |
+| `0abf1dd2`, with the fix of 4c | Seed 42004 again. Seeds 44001 and 44002: racks, tenants and backups | 286,660 | 58 | 0 |
 
 A seed does not repeat its races, so the staged test is what shows that fix. The times were not taken again.
+
+**No recorded run has these six fixes**, since their build did not end in time: fd7e441a, b480ea28, 3c40ba5a, bbb39b6c, 504d3783 and d4980cc1.
 
 ### A flattened desktop passed for a golden disk
 
 With seed 42004, a host's cache file held 83 writes of a clone. That clone had a snapshot with three clones of its own, and two seconds after `disk flatten` the snapshot became an image.
 The blocks were encrypted, and no guest could read them. [The cause and the fix](bugs/a-flattened-desktop-passed-for-an-image.md) are told apart.
 
-Reading the fix showed another way, which is **open** as known issue 53. Managers ask whether a snapshot's disk is a clone now, and not whether it was one then.
-So a plain disk that is reset to an image, written, snapshotted and rolled back to before passes for a golden one. 0.8.4 has the same line. The judge was left as it is, so `tests/promises` could meet this by chance.
+Reading the fix showed another way. Managers asked whether a snapshot's disk is a clone now, and not whether it ever was.
+So a plain disk that is reset to an image, written, snapshotted and rolled back to before passed for a golden one. 0.8.4 has the same line. A test staged it, and bbb39b6c mends it.
 
 ### Waits at the pool's limit
 
