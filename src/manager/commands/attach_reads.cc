@@ -40,6 +40,8 @@ Task<> await_verdict(Context& context, std::string host) {
 
 Task<std::vector<pb::Excerpt>> read_excerpts(Context& context, std::span<const Move> moves) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  // Once etcd has named the revision, the records come from memory.
+  if (moves.size() > meta::kMaxOperations) co_await reader.read({});
   std::vector<meta::Key<pb::Disk>> keys;
   for (const Move& move : moves) keys.push_back(meta::disks() / move.disk.id());
   auto present = co_await reader.get_all(std::move(keys));
