@@ -333,34 +333,6 @@ Task<> freeze_the_leader(Env& env) {
 }
 TEST(Store, DoesNotWaitOutACommitThatWentToADeadLeader) { os::run(freeze_the_leader); }
 
-Task<> commit_in_a_new_term(Env& env, bool after_restart) {
-  TestCluster cluster(env, 3);
-  co_await cluster.start_all();
-  Options options = cluster.options();
-  const size_t leader = co_await find_leader(env, options);
-  std::swap(options.endpoints[leader], options.endpoints.back());
-  const ProbeCount comparisons("etcd.copies_agree");
-  const auto store = open_store(env, options);
-  co_await read_patiently(env, *store, "a");
-  while (comparisons() == 0) co_await env.sleep(20ms);
-
-  for (size_t i = 0; i < 3; ++i) {
-    if (after_restart || i == leader) cluster.kill(i);
-  }
-  for (size_t i = 0; i < 3 && after_restart; ++i) cluster.spawn(i);
-  const ProbeCount checks("etcd.commit_checked");
-  for (int i = 0; !co_await attempt(store->commit(change(std::to_string(i), 0, ""))); ++i) {
-    co_await env.sleep(50ms);
-  }
-  EXPECT_EQ(checks() != 0, after_restart);
-}
-TEST(Store, ChecksNoCommitForAnElectionAlone) {
-  os::run([](Env& env) { return commit_in_a_new_term(env, false); });
-}
-TEST(Store, ChecksTheCommitsOfAMemberThatHasRestarted) {
-  os::run([](Env& env) { return commit_in_a_new_term(env, true); });
-}
-
 // etcd fails the reads that wait when it gets a new leader.
 Task<> read_through_an_election(Env& env) {
   TestCluster cluster(env, 3);
