@@ -107,9 +107,12 @@ All boots were held out. Old desktops ran first, and then fresh clones on the sa
 |---|---|---|---|---|---|
 | 40 | New, 70% full | 7 others busy; 14 s stolen | 1.54; 1.28 | 1.21 | 306; 1.1 |
 | 40 | New, 68% full | 7 others busy; 14 s stolen | 1.51; 1.21 | 1.24 | 306; 1.1 |
+| 40 | Vitastor | 7 others busy; 2 s stolen | 0.86; 1.41 | 0.61 | |
 | 40 | 4c5dc87a, 70% full | Overloaded; 42 s stolen | 2.02; 2.36 | 0.85 | 239; 1.0 |
 | 60 | af828449, 70% full, rewritten once | Overloaded; 48 s stolen | 2.36; 1.69 | 1.40 | 77; 0.9 |
 | 40 | Vitastor | Overloaded; 16 s stolen | 1.80; 1.46 | 1.24 | |
+
+Why Vitastor's old desktops once beat its fresh clones is not known.
 
 240 of each did not fit in 30 GiB of memory, and 60 of Vitastor's did not either: that run was stopped at 29 GiB. Three other runs failed:
 
