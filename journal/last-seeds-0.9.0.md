@@ -27,9 +27,14 @@ The longer runs were stopped, and their counts read from their memory.
 | 13001693 | The judge took an empty etcd for proof that a goodbye was recorded | Mended in 8bb6ffcd, and checked by a model. The seed has had another course since, so that is from its log alone |
 | 13003568 | A node was removed, still ran, and registered again after a recovery, not draining | **Open**: known issue 58 |
 | 13002452 | As etcd returned after 50 s, a VM's start was refused as "given up". It seems that a release which had timed out came late | **Open**, and not traced: known issue 59 |
+| 15000130, at 7f1fc1aa | A hang: after a power cut in a new cluster's first second, the managers waited for ever. See below | **Open**: known issue 60 |
 | 13003377, 12202280 | Each ran past its 300 s, on busy cores | Replayed, they pass in 35 s and 5 s of a core |
 
 Both losses need etcd to be put back under running managers, at one exact moment.
+
+**Known issue 60.** Power failed at 0.5 s, before the nodes' first copy of the metadata was recorded, so `unheard_nodes` went by the drives' notes. Two drives in two failure domains had written none yet, as a temporary log line showed.
+They answer, but count as unheard, and they write a note only once a manager serves. A blank note cannot be told from a damaged one, so counting it as heard could let an old etcd serve.
+It was left, with no test of its own. That `start-without` ends the wait is read from the code, and was not tried.
 
 ## What the simulator has learnt
 
