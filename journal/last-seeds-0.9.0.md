@@ -1,7 +1,7 @@
 # The last seeds and breaks of 0.9.0
 
-The aim was 20,000 new seeds on the frozen commit, and every break. **Both fell short**, on a machine that was shared: 4,056 seeds ran there, and 544 of 549 breaks were judged.
-The seeds found two losses, so the rest are worth running. A seed costs about 0.9 s of a core.
+The aim was 20,000 new seeds on the frozen commit, and every break. **Both fell short**, on a machine that was shared: 4,056 seeds ran there and 10,000 on 7f1fc1aa, which has the fixes, so 14,056 in all. Of 549 breaks, 544 were judged.
+The first seeds found two losses. The last 10,000 found no loss, wrong read, second writer or crash, but eight of them failed with waits and refusals, and none of those is fixed. A seed costs about 0.9 s of a core.
 
 ## Seeds
 
@@ -13,8 +13,9 @@ The seeds found two losses, so the rest are worth running. A seed costs about 0.
 | b480ea28, without two others' small fixes | From 14000000 | 192 | 0 |
 | b480ea28 | 1 to 400, as in CI | 400 | 1 |
 | 504d3783 | The same | 400 | 0 |
+| **7f1fc1aa** | From 15000000 | **10,000** | **8** |
 
-The longer runs were stopped, and their counts read from their memory.
+The longer runs were stopped, and their counts read from their memory. The last ran in batches, which all ended, and no seed of it ran out of time.
 
 | Seed | What it showed | Now |
 |---|---|---|
@@ -28,6 +29,13 @@ The longer runs were stopped, and their counts read from their memory.
 | 13003568 | A node was removed, still ran, and registered again after a recovery, not draining | **Open**: known issue 58 |
 | 13002452 | As etcd returned after 50 s, a VM's start was refused as "given up". It seems that a release which had timed out came late | **Open**, and not traced: known issue 59 |
 | 15000130, at 7f1fc1aa | A hang: after a power cut in a new cluster's first second, the managers waited for ever. See below | **Open**: known issue 60 |
+| 15006049, at 7f1fc1aa | The same at the level of 0.8.4, with one drive that had no note and one that was lost | The same |
+| 15006205, at 7f1fc1aa | Two of four nodes' file systems were full for 0.25 s. A destage then failed as "the pool is full" from 1.4 s, and its owner's note of that stood from 6.1 to 6.2 s. The run went on to its last phase, and only the judge of room objected | **Open**, and not traced: known issue 61. The fault may be the judge's |
+| 15008326, at 7f1fc1aa | As 15000130 | Known issue 60 |
+| 15008105, at 7f1fc1aa | Destages lacked room, just after a node with failing drives had restarted | **Open**, and not traced. Listed under 61, though its cause may differ |
+| 15008476, at 7f1fc1aa | A hang: with 2 copies, one node's copy of the metadata had rotted, another node was wiped, and the manager restarted and waited for both | **Open**: known issue 62. The wait may be right, and the plan too harsh |
+| 15008234, at 7f1fc1aa | A forced attach failed, since its host was refused the disk's key | **Open**, and not traced: known issue 63 |
+| 15008871, at 7f1fc1aa | Promise 3: 2 s after etcd returned, a VM whose hook had just succeeded was told that it had no attachment. An earlier call of its hook had timed out | **Open**, and not traced. Listed under 59, which it resembles |
 | 13003377, 12202280 | Each ran past its 300 s, on busy cores | Replayed, they pass in 35 s and 5 s of a core |
 
 Both losses need etcd to be put back under running managers, at one exact moment.
