@@ -67,3 +67,14 @@ times: `bench/storms --seconds 10 mornings:30:--images=3:--speed=8:--held-out`.
 | Patched | 40% | 3.46 | 0.59 | 3.7 | 4.8 |
 
 Those desktops start within 3.3 s of each other, so most hit what another has just read. Why later mornings fetch more was not looked into.
+
+## Beside 0.8.4 and 0.9.0
+
+Each version's own `scripts/storm --desktops 600 --seconds 15` ran on 16 cores of an otherwise idle virtual machine, with files in memory. **That was once each, in turn, and not three times**: the other rounds were stopped for lack of time.
+Every byte was right. `baseline` neither encrypts nor confirms reads, and uses half as many hosts.
+
+| | Writes: p50; p99; p99.9, ms | Reads | Hosts'; nodes' CPU for a request, µs | Stolen, s |
+|---|---|---|---|---|
+| `baseline` | 0.88; 5.6; 9.7 | 0.56; 5.6; 43 | 75; 55 | 1.0 |
+| 0.8.4 | 1.0; 8.0; 18 | 0.74; 7.2; 18 | 96; 59 | 2.0 |
+| c1c25318 | 0.41; 2.1; 4.9 | 0.46; 2.2; 4.7 | 80; 43 | 3.6 |

@@ -175,3 +175,21 @@ Two rounds of fio were begun while all other cores were full, and left unfinishe
 | `sequential2`, reads | Vitastor | 1,105 | 0.2 |
 
 The main rounds had a false start, stopped after 100 s because the machine was not yet free. Its one storm that ended was Vitastor's, whose client timed out on etcd.
+
+## On 32 cores, beside 0.8.4
+
+`scripts/storm` of e4c7977c and of 0594c287 ran in turn, three times each, with files on the drive: both storms of `make run`, and then `--desktops 1800 --seconds 15`.
+The virtual machine ran nothing else, but **its host kept its cores waiting in every run**, so the tails say more about that host than about either version. Every byte was right.
+
+| In the order run | 0.8.4 | New | 0.8.4 | New | 0.8.4 | New |
+|---|---|---|---|---|---|---|
+| Wait for cores, s, in about 440 s | 274 | 1,529 | 637 | 190 | 328 | 531 |
+| 600 synthetic: write p99; read p99, ms | 236; 39 | 2,327; 2,261 | 5,767; 5,702 | 26; 2.6 | 1,212; 1,098 | 377; 236 |
+| Hosts'; nodes' CPU for a request, µs | 108; 60 | 88; 48 | 119; 60 | 87; 53 | 108; 58 | 98; 56 |
+| 120 recorded: the median wait, s | 3.2 | 2.4 | 4.4 | 2.8 | 2.1 | 2.1 |
+| Write p99; read p99, ms | 13; 3.5 | 3.9; 2.1 | 14; 5.1 | 5.9; 3.3 | 6.7; 1.8 | 3.3; 1.7 |
+| Hosts'; nodes' CPU | 315; 121 | 284; 96 | 382; 138 | 311; 105 | 289; 112 | 233; 88 |
+| 1,800 synthetic: write p99, s | 11 | 18 | 20 | 12 | 9.3 | 20 |
+
+Hosts' median CPU fell by 18% in the synthetic storm and 10% in the recorded one, where the aims were a half and two thirds. Neither version carried 1,800 desktops here, and the new one's median is the worse.
+Servers used under half of the cores meanwhile. I did not find out whether the drive or the host held them up.

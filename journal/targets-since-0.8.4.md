@@ -9,12 +9,14 @@ Each figure is the latest. Many are of a commit shortly before the release, on a
 | Target | Figure |
 |---|---|
 | No known issue loses data, gives wrong bytes or lets two writers in | None does. The last seeds found two more losses, which are fixed |
+| 20,000 new seeds | **14,056.** Known issues 58 to 63 are theirs, and have no tests |
+| The storms beside 0.8.4 and `baseline`, three times in turn | [Three](final-comparison.md); [**one**](baseline.md#beside-084-and-090) |
 | The four modes that bred bugs are deleted | They are |
 | The scripts of the finds pass | 19 of 21. One passes with the manual's new step, and one needs Vault |
 | src is 5,000 lines shorter for it, and has 128,000 in all | **144,000**, once the storm's 4,700 had moved out |
 | 0.9.0 is on main; 0.8.4 upgrades under running VMs; every stored cluster opens | Yes; yes; all twelve |
 | `make run` on Debian 12 and 13 | Both storms verified |
-| CI under 25 minutes | 19 to 21 |
+| CI under 25 minutes | 19 to 21 alone |
 
 ## Twice Vitastor
 
@@ -30,6 +32,8 @@ Each figure is the latest. Many are of a commit shortly before the release, on a
 | One write; one uncached read, µs | 70; 50 | **86; 116** | 228; 110 |
 | Deep writes' p99 over their median | 2 | **3.6** | 2.7 |
 | Sequential writes; reads, GiB/s | 2.5; 3.5 | **0.69; 1.6** | 1.0; 1.0 |
+| On 32 cores, hosts' CPU for a request: synthetic; recorded | Half; a third of 0.8.4's | **0.82; 0.90** | |
+| On 32 cores, 1,800 desktops' p99, ms | 5 | **12,000 to 20,000**, on a noisy host, as for 0.8.4 | |
 | Metadata's cores: idle; in a storm | 0.1; 0.2 | 0.08; **0.7** | |
 | Every drill holds on twelve seeds | 48 | [15 were run so, and **seven of those miss** on some seeds](drills-on-twelve-seeds.md), besides three that are expected to | |
 | Confirming on a fetch; a datagram to a thread of its own | | **Not built**; [tried, and not kept](confirming-reads.md) | |
@@ -63,7 +67,7 @@ Each figure is the latest. Many are of a commit shortly before the release, on a
 | An old desktop's wait over a fresh clone's, with 240 of each | 1.15 | **1.21 and 1.24, with 40** |
 | A rebuild among 20 drives, MiB/s | 3,000 | **810 to 934, among 8** |
 | Raw bytes for a byte of cold files | 1.0 | 0.95 |
-| Known issues about a full pool | None | **Six** |
+| Known issues about a full pool | None | **Six**, and a destage that waited for room in two seeds |
 | The soak levels off | | It does, the manager's memory narrowly |
 | The code about room is shorter | | **No**: nothing could be deleted |
 
