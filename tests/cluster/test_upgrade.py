@@ -94,7 +94,7 @@ def restart_as(program: object, cluster: Cluster, *names: str) -> None:
 
 
 def wait_for_the_new_level(cluster: Cluster) -> None:
-    wait_until(lambda: cluster.etcdctl(*LEVEL).startswith(r"\x08"), "the level being recorded")
+    wait_until(lambda: cluster.etcdctl(*LEVEL).startswith(r"\x0B"), "the level being recorded")
 
 
 def replace_master_key(cluster: Cluster) -> None:

@@ -170,7 +170,7 @@ void Clients::tidy(pb::Disk& disk) const {
     const Outcome outcome = outcome_of(disk.id(), attachment);
     if (!meta::is_live(disk, attachment)) {
       const bool is_pin = meta::leaves_pin(attachment) &&
-                          context_.directory.view().level() < cluster::kOwnLevel &&
+                          context_.directory.view().level() < cluster::kTenantsLevel &&
                           (outcome == Outcome::kStays || !has_exited(client));
       if (!is_pin) gone.push_back(client);
       continue;

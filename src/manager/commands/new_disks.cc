@@ -44,7 +44,7 @@ Task<bool> commit_piece(Context& context, meta::Reader& reader, const NewDisks& 
     const pb::Layer layer = meta::new_layer(client.env, disk, parent);
     disk.set_layer(layer.id());
     meta::take_name(transaction, disk);
-    if (context.roster.records().cluster.level() < cluster::kOwnLevel)
+    if (context.roster.records().cluster.level() < cluster::kTenantsLevel)
       co_await meta::inherit_pins(reader, transaction, disk);
     transaction.put(meta::disks() / disk.id(), disk);
     transaction.put(meta::layers() / layer.id(), layer);

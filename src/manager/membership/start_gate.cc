@@ -28,7 +28,7 @@ Task<> StartGate::open() {
       refuse(Error(Code::kInvalid, "{} runs a millpond that is too old for this one: {}", old,
                    cluster::kUpgradeStep));
     }
-  } else if (level < cluster::kOwnLevel) {
+  } else if (level < cluster::kTenantsLevel) {
     for (const auto& [host, revision] : co_await reader.list(meta::hosts())) {
       must_listen |= host.opens_by_name();
       if (host.opens_by_name() && liveness_.host(host.session()) != nullptr)

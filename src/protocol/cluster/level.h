@@ -9,14 +9,16 @@
 
 namespace millpond::cluster {
 
-// That of 0.8.4, the only release that this one works beside. A cluster that was stopped at a lower
-// one begins at this.
+// That of 0.8.4, the oldest release that this one works beside. A cluster that was stopped at a
+// lower one begins at this.
 inline constexpr uint32_t kOldestLevel = 6;
 // Tenants, and every other form that 0.8.4 cannot read.
 inline constexpr uint32_t kTenantsLevel = 7;
 inline constexpr uint32_t kConfirmationsLevel = 7;
+// Every form that 0.9.0 would misread, or drop when it rewrites a record.
+inline constexpr uint32_t kRecordedFactsLevel = 8;
 
-inline constexpr uint32_t kOwnLevel = kTenantsLevel;
+inline constexpr uint32_t kOwnLevel = kRecordedFactsLevel;
 
 inline constexpr std::string_view kUpgradeStep =
     "first upgrade every machine to 0.8.4, or else stop the whole cluster and start all of it with "

@@ -202,7 +202,7 @@ Task<> Uplink::register_host(pb::Host host) {
     }
     if (co_await claim(*managers_, meta(), key, old.revision, host)) break;
   }
-  if (directory().view().level() < kOwnLevel && host.credential() == 0)
+  if (directory().view().level() < kTenantsLevel && host.credential() == 0)
     co_await check_none_opens_by_name(calls_, meta());
 }
 

@@ -16,10 +16,12 @@ constexpr char kChecksummed = 2;
 constexpr char kFromLevel5 = 4;
 constexpr char kFromLevel6 = 7;
 constexpr char kFromLevel7 = 8;
+constexpr char kFromLevel8 = 11;
 
 bool is_checksummed(std::string_view value) {
   return value.starts_with(kChecksummed) || value.starts_with(kFromLevel5) ||
-         value.starts_with(kFromLevel6) || value.starts_with(kFromLevel7);
+         value.starts_with(kFromLevel6) || value.starts_with(kFromLevel7) ||
+         value.starts_with(kFromLevel8);
 }
 
 struct [[gnu::packed]] ValueHeader {
@@ -87,7 +89,8 @@ void add_checksum(pb::Entry& entry) {
   if (value.size() < sizeof(ValueHeader) || value.front() != kPlain) return;
   pb::Cluster cluster;
   if (entry.key() == cluster_key().text) decode_value(entry, cluster);
-  value.front() = cluster.level() >= 7   ? kFromLevel7
+  value.front() = cluster.level() >= 8   ? kFromLevel8
+                  : cluster.level() == 7 ? kFromLevel7
                   : cluster.level() == 6 ? kFromLevel6
                   : cluster.level() == 5 ? kFromLevel5
                                          : kChecksummed;

@@ -116,7 +116,7 @@ TEST_P(ClusterLevel, IsSaidToWaitForWhatHoldsItBack) {
 TEST_P(ClusterLevel, KeepsOutManagersOfTheLastReleaseOnlyOnceItHasRisen) {
   EXPECT_EQ(version_of(meta::cluster_key().text), 7);
   remove_old_host();
-  EXPECT_EQ(version_of(meta::cluster_key().text), 8);
+  EXPECT_EQ(version_of(meta::cluster_key().text), 11);
 }
 
 class ClusterLevelOfThreeManagers : public ClusterLevel {
