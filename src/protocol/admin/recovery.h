@@ -13,5 +13,7 @@ inline constexpr rpc::Method<pb::RecoverRequest, pb::RecoverReply> kRecover{0x0b
 inline constexpr rpc::Method<pb::BackupRecords, pb::AdminDone> kOfferBackup{0x0b11};
 // Members of etcd keep asking each manager whether a recovery waits for an empty etcd.
 inline constexpr rpc::Method<pb::FreshStart, pb::FreshStart> kFreshStart{0x0b12};
+// Returns once this manager does nothing more for that command.
+inline constexpr rpc::Method<pb::RecoveryWithdrawal, pb::AdminDone> kWithdrawRecovery{0x0b13};
 
 }  // namespace millpond::admin
