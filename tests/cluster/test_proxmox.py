@@ -89,15 +89,22 @@ class Task:
         file = self("qemu_blockdev_options", volume, "10.0", {})
         top = {"driver": "throttle", "throttle-group": "g", "node-name": "top"}
         top["file"] = {"driver": "raw", "file": {**file, "node-name": "file"}}
+        disk = ["-object", "throttle-group,id=g", "-blockdev", json.dumps(top)]
+        return self.run(vmid, *disk, "-device", "virtio-blk-pci,drive=top,id=disk", *options)
+
+    def start_old(self, vmid: int, volume: str) -> Qemu:
+        """With a machine version before 10.0."""
+        self("activate_volume", volume)
+        drive = f"file={self.path(volume)},if=none,id=top,format=raw,cache=none"
+        return self.run(vmid, "-drive", drive, "-device", "virtio-blk-pci,drive=top,id=disk")
+
+    def run(self, vmid: int, *options: str) -> Qemu:
         monitor = self.site.clients.beside_sockets(f"{vmid}{self.node}")
         link = self.site.folder / self.node / f"{vmid}.qmp"
         link.unlink(missing_ok=True)
         link.symlink_to(monitor)
         machine = ["-machine", "accel=tcg", "-m", "32", "-qmp", f"unix:{monitor},server,nowait"]
-        disk = ["-object", "throttle-group,id=g", "-blockdev", json.dumps(top)]
-        disk += ["-device", "virtio-blk-pci,drive=top,id=disk"]
-        qemu = Qemu(*machine, *disk, *options, drive="-d disk/virtio-backend")
-        return self.site.clients.keep(qemu)
+        return self.site.clients.keep(Qemu(*machine, *options, drive="-d disk/virtio-backend"))
 
 
 @pytest.fixture(scope="module")
@@ -189,6 +196,30 @@ def test_a_running_vm_is_snapshotted_grown_and_migrated(site: Site) -> None:
     site.cluster.cli("disk", "unprotect", disk)
     a("free_image", volume)
     assert a("list_images", 200) == []
+
+
+def test_a_vm_of_an_old_machine_version_waits_for_its_host(site: Site) -> None:
+    a = site.task()
+    volume, target = a.alloc(250), a.alloc(250)
+    vm = a.start_old(250, volume)
+    assert vm.does("write -P 1")
+    a("volume_resize", volume, 8 * MIB, True)
+    site.cluster.restart_host("host0")
+    assert vm.does("write -P 2", 7 * MIB)
+
+    a("volume_resize", target, 8 * MIB)
+    a("activate_volume", target)
+    path = a.service("qemu_drive_mirror", site.settings, target, STORE)[0]
+    path = "blkdebug::" + path  # in place of Proxmox's own filter, zeroinit
+    how = {"mode": "existing", "sync": "full", "format": "raw"}
+    vm.command("drive-mirror", device="top", target=path, **how)
+    wait_until(lambda: vm.command("query-block-jobs")[0]["ready"], "the copy")
+    vm.command("block-job-complete", device="top")
+    wait_until(lambda: not vm.command("query-block-jobs"), "the move")
+    site.cluster.restart_host("host0")
+    assert vm.does("write -P 3")
+    vm.quit()
+    a.tool("read -P 3", target)
 
 
 def test_a_tpm_keeps_its_state_from_node_to_node(site: Site) -> None:

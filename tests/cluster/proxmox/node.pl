@@ -65,6 +65,12 @@ package PVE::QemuServer::Monitor {
     }
 }
 
+package PVE::QemuServer::BlockJob {
+    sub qemu_drive_mirror (@arguments) {
+        return PVE::Storage::Custom::MillpondPlugin->path(@arguments);
+    }
+}
+
 my @modules = map {"PVE/$_.pm"} qw(Storage/Plugin INotify Tools QemuServer/Monitor);
 local @INC{@modules} = (__FILE__) x @modules;
 require PVE::Storage::Custom::MillpondPlugin;
@@ -73,6 +79,8 @@ local ($ENV{PATH}) = $ENV{PATH} =~ /(.*)/;
 STDOUT->autoflush(1);
 while (my $line = STDIN->getline()) {
     my ($method, @arguments) = decode_json(($line =~ /(.*)/)[0])->@*;
-    my $result = eval { [PVE::Storage::Custom::MillpondPlugin->$method(@arguments)] };
+    my $step = PVE::QemuServer::BlockJob->can($method)
+        // sub (@given) { PVE::Storage::Custom::MillpondPlugin->$method(@given) };
+    my $result = eval { [$step->(@arguments)] };
     say encode_json($result ? { result => $result } : { error => $@ });
 }

@@ -275,7 +275,7 @@ sub path ($class, $scfg, $volname, $storeid, $snap = undef, @) {
         $path = _device($storeid, $volname, $snap)->path();
     } elsif ($activated{"$storeid:$route"} || $disk =~ /\Avm-\d+-state-/) {
         my $export = _attach($storeid, $scfg, $volname, $snap, 'tool', 'not_found');
-        $path = $export->{uri} if $export;
+        $path = _patient_path($export) if $export;
     }
     return wantarray ? ($path, $owner, $type) : $path;
 }
@@ -291,6 +291,21 @@ sub qemu_blockdev_options ($class, $scfg, $storeid, $volname, $machine = undef, 
     my $is_activated = $activated{ "$storeid:" . _route($volname, _snapshot($volname, $snap)) };
     my $export = _attach($storeid, $scfg, $volname, $snap, 'vm', $is_activated ? q{} : 'busy')
         // { export => _disk($volname), socket => '/run/millpond/nbd.sock' };
+    return _nbd_options($export);
+}
+
+# Before machine version 10.0 QEMU is given a path, and no options. But Proxmox puts that into
+# `-drive`, where a comma begins one, and to everything else the end of this URI is a fragment.
+# Only the target of a live move becomes a drive by another way, which takes JSON.
+sub _patient_path ($export) {
+    for (my $depth = 1; my $caller = (caller $depth)[3]; ++$depth) {
+        next if $caller !~ /::qemu_drive_mirror\z/;
+        return 'json:' . encode_json({ driver => 'raw', file => _nbd_options($export) });
+    }
+    return "$export->{uri}#,file.reconnect-delay=$RECONNECT_SECONDS";
+}
+
+sub _nbd_options ($export) {
     return {
         driver => 'nbd',
         server => { type => 'unix', path => $export->{socket} },
