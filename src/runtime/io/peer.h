@@ -19,6 +19,7 @@ struct Peer {
   std::string program;
   uint32_t user = 0;    // of a unix socket's
   uint64_t socket = 0;  // names its end of a unix socket, if that can be seen
+  bool boots = false;   // it is a QEMU whose arguments show that it loads no memory
 };
 
 }  // namespace millpond

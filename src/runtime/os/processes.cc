@@ -35,6 +35,11 @@ std::string program_of(const ProcessStat& stat, const std::vector<std::string>& 
   return command.starts_with("qemu-") || command == "kvm" ? command : stat.program;
 }
 
+bool is_booting_qemu(const std::vector<std::string>& arguments) {
+  const auto has = [&](const char* word) { return std::ranges::count(arguments, word) != 0; };
+  return has("-machine") && !has("-incoming") && !has("-loadvm");
+}
+
 // The inode of the socket that the unix socket `inode` is connected to, or zero. Nothing if this
 // network namespace has no such socket, or the kernel does not tell.
 std::optional<uint32_t> peer_inode(uint32_t inode) {
@@ -108,7 +113,8 @@ Peer peer_of(int socket) {
   return {.process = {this_boot(), static_cast<uint32_t>(credentials.pid), stat.started},
           .program = program_of(stat, arguments),
           .user = credentials.uid,
-          .socket = far_end_of(socket)};
+          .socket = far_end_of(socket),
+          .boots = is_booting_qemu(arguments)};
 }
 
 bool is_open(uint64_t socket) { return peer_inode(socket).has_value(); }
