@@ -3,6 +3,7 @@
 #include "protocol/cluster/level.h"
 #include "protocol/meta/former_clients.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -17,12 +18,6 @@ bool share_attachment(const pb::Client& a, const pb::Client& b) {
 Task<> update_alone(std::shared_ptr<OwnedDisk> owned, OwnedDisks::Edit edit, meta::Era era) {
   const Semaphore::Permit turn = co_await owned->choosing_writer.acquire();
   co_await owned->disk->update(std::move(edit), era);
-}
-
-// A VM's own process, and no proxy's.
-bool is_qemu_itself(std::string_view program) {
-  return program.starts_with("qemu-system") || program == "qemu-kvm" || program == "kvm" ||
-         program == "qemu-io" || program == "qemu-img";
 }
 
 // Whoever opens it next is a new client.
@@ -127,7 +122,7 @@ Clients::Outcome Clients::outcome_of(DiskId disk, const pb::Attachment& attachme
   if (client.host() != context_.host) return Outcome::kStays;
   const std::shared_ptr<Presence> presence = find(disk, client);
   if (presence && !presence->uses.empty()) return Outcome::kStays;
-  if (attachment.has_peer() && is_qemu_itself(attachment.program()) &&
+  if (attachment.has_peer() && meta::is_qemu_itself(attachment.program()) &&
       !context_.env.age_of(meta::from_record(attachment.peer()))) {
     return Outcome::kIdle;
   }

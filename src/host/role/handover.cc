@@ -2,6 +2,8 @@
 
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/vms.h"
+#include "runtime/base/probe.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
 
@@ -56,14 +58,19 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   unwrap(answer);
 }
 
-// A host of an earlier release gives each disk up by itself.
 Task<> order_handover(rpc::Network& network, meta::Client meta, std::string host,
-                      pb::DetachOrder order, bool& is_old) {
+                      pb::DetachOrder order, bool& has_answered) {
   const std::string address = co_await address_of(meta, std::move(host));
-  const Result<pb::Done> done =
-      co_await attempt(network.peer(address).call(control::kHandOverVm, order, kDetachTimeout));
-  is_old = !done && done.error().reason() == Error::Reason::kNotServed;
-  if (!is_old) unwrap(done);
+  co_await network.peer(address).call(control::kHandOverVm, order, kDetachTimeout);
+  has_answered = true;
+}
+
+// In place of a source's host that is silent, or of 0.9.0. Its writes end as each disk is taken.
+Task<> move_unaided(meta::Client meta, std::vector<meta::Versioned<pb::Disk>> disks) {
+  for (auto& [disk, revision] : disks) meta::finish_migration(disk, disk.migration().id(), {});
+  const Result<bool> done = co_await attempt(meta::commit_together(meta, std::move(disks)));
+  if (!done && done.error().code() != Code::kUndecided) throw Error(done.error());
+  if (done && *done) probe("host.took_vm_unaided");
 }
 
 Task<> keep_asking(Env& env, std::string disk, std::string host, std::function<Task<>()> ask,
@@ -97,9 +104,13 @@ Task<> watch_for_silence(Env& env, cluster::Uplink& uplink, SessionId owner,
   outcome.set(Handover::kSilent);
 }
 
+Error client_has_left() {
+  return {Code::kUnavailable, "the client left while its disk was on its way"};
+}
+
 Task<> give_up_when(Promise<> unwanted, Promise<Handover> outcome) {
   co_await unwanted.get();
-  outcome.fail(Error(Code::kUnavailable, "the client left while its disk was on its way"));
+  outcome.fail(client_has_left());
 }
 
 Task<Handover> ask_host(rpc::Network& network, cluster::Uplink& uplink, pb::Disk disk,
@@ -152,18 +163,31 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
   co_return hosts;
 }
 
-Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration) {
+Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration,
+                  Promise<> unwanted) {
   pb::DetachOrder order;
   order.set_disk(disk);
   order.set_migration(migration);
-  for (bool is_old = false, is_silent = false; !is_old;) {
+  for (bool has_answered = false, is_silent = false;;) {
     meta::Reader reader(uplink.meta(), meta::Urgency::kUrgent);
     const auto seen = co_await reader.get(meta::disks() / disk);
-    const auto* source = seen ? meta::find_resumable_source(seen->record, migration) : nullptr;
-    if (source == nullptr || seen->record.migration().with().empty()) co_return;
+    if (!seen || seen->record.migration().with().empty()) co_return;
+    const pb::Attachment* source = meta::find_resumable_source(seen->record, migration);
+    if (source != nullptr && is_silent) throw source_is_silent(source->client().host());
+    if (source == nullptr) {
+      std::vector movers = co_await meta::read_movers(reader, *seen, migration);
+      if (movers.size() < 2) co_return;
+      if (unwanted.is_ready()) throw client_has_left();
+      if (has_answered || is_silent) {
+        co_await move_unaided(uplink.meta(), std::move(movers));
+        continue;
+      }
+      source = meta::find_writer(seen->record);
+    }
     const std::string& host = source->client().host();
-    if (is_silent) throw source_is_silent(host);
-    const auto ask = [&] { return order_handover(network, uplink.meta(), host, order, is_old); };
+    const auto ask = [&] {
+      return order_handover(network, uplink.meta(), host, order, has_answered);
+    };
     is_silent = co_await ask_host(network, uplink, seen->record, host, ask) == Handover::kSilent;
   }
 }

@@ -39,8 +39,9 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
                                               pb::UnusedOrder order);
 
 // For the destination of a VM that has several disks: see vm_moves.h. Once this returns, the disk
-// may be taken by itself. Throws kBusy while the source may run.
-Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration);
+// may be taken by itself. Throws kBusy while the source may run. `unwanted` is as for ask_for.
+Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, uint64_t migration,
+                  Promise<> unwanted);
 Error source_may_run(const std::string& host);
 Error source_is_silent(const std::string& host);
 

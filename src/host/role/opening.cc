@@ -5,6 +5,7 @@
 
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -18,8 +19,6 @@ constexpr auto kProxies = std::to_array<std::string_view>(
     {"socat",   "socat1", "ssh",   "sshd",       "sshd-session", "dropbear",       "dbclient",
      "nc",      "netcat", "ncat",  "nc.openbsd", "stunnel",      "stunnel4",       "spiped",
      "haproxy", "nginx",  "envoy", "ghostunnel", "websocat",     "systemd-socket-"});
-// It serves many VMs, and has one connection for each drive.
-constexpr std::string_view kStorageDaemon = "qemu-storage-da";
 
 bool is_simple(std::string_view program) {
   return program == "fio" || program == "nbdcopy" || program == "nbdinfo";
@@ -54,7 +53,7 @@ void check_can_be_seen(const pb::Disk& disk, const pb::Attachment& attachment,
   const Peer& peer = caller.peer;
   const bool is_proxy =
       is_known_proxy(peer.program) ||
-      (attachment.kind() == pb::Attachment::TOOL && peer.program == kStorageDaemon);
+      (attachment.kind() == pb::Attachment::TOOL && peer.program == meta::kStorageDaemon);
   // Only its import has that name, and a relayed attachment would outlive one that is killed.
   const bool is_import = meta::is_being_imported(disk) && peer.address.empty();
   if (!is_proxy && (peer.process.pid != 0 || is_import)) return;
@@ -101,15 +100,6 @@ bool is_in_the_way(const pb::Disk& disk, const pb::Attachment& other, const std:
 // A destination that has yet to come follows whoever writes.
 bool ends_at_a_write(const pb::Disk& disk, const pb::Attachment& other) {
   return meta::state_of(disk, other) == pb::Attachment::IDLE && other.migration() == 0;
-}
-
-const pb::Attachment* find_writer(const pb::Disk& disk) {
-  for (const pb::Attachment& attachment : disk.attachments()) {
-    if (attachment.role() == pb::Attachment::WRITER && meta::is_active(disk, attachment)) {
-      return &attachment;
-    }
-  }
-  return nullptr;
 }
 
 // Whether `other` is in use, and by neither the client of `own` nor its migration's destination.
@@ -168,10 +158,23 @@ void take_stamp(pb::Disk& disk, pb::Attachment& attachment, Seq last) try {
   throw Error(Code::kDenied, "{}", error.what());
 }
 
+// libvirt's hook resets a disk only if it is sure of a boot. QEMU's arguments show whether it is
+// one.
+void check_is_reset(const pb::Disk& disk, const pb::Attachment& unopened, const Caller& caller) {
+  if (!caller.peer.boots || unopened.pid_file().empty() || unopened.client().has_process() ||
+      unopened.role() == pb::Attachment::READER || !meta::awaits_reset(disk)) {
+    return;
+  }
+  throw Error(Code::kDenied,
+              "a restore or a migration of this VM was expected, so disk {} has not been reset for "
+              "a boot: start it again",
+              disk.name());
+}
+
 void activate(pb::Disk& disk, pb::Attachment& attachment, Seq last) {
   meta::make_idle(disk, attachment, last);
   const bool may_write = may_become_writer(attachment, last);
-  const bool is_first = find_writer(disk) == nullptr;
+  const bool is_first = meta::find_writer(disk) == nullptr;
   const bool is_back = attachment.is_lost();
   attachment.clear_is_lost();
   attachment.set_state(pb::Attachment::ACTIVE);
@@ -226,6 +229,7 @@ Error Caller::refusal() const {
 pb::Attachment find_for(const pb::Disk& disk, const Caller& caller) {
   const pb::Attachment* found = find_named(disk, caller);
   if (found == nullptr) throw caller.refusal();
+  check_is_reset(disk, *found, caller);
   pb::Attachment attachment = *found;
   // A process stays the same client though it gives up its privileges, as QEMU can.
   const bool is_known = attachment.client().has_process() && caller.is_process_of(attachment);
@@ -342,7 +346,7 @@ void open_attachment(pb::Disk& disk, const Caller& caller, const pb::Attachment&
 }
 
 const pb::Attachment* find_firm_writer(const pb::Disk& disk, meta::LastRecord last) {
-  const pb::Attachment* writer = find_writer(disk);
+  const pb::Attachment* writer = meta::find_writer(disk);
   if (writer == nullptr) return nullptr;
   return opens_as_writer(*writer) || meta::may_have_written(*writer, last) ? writer : nullptr;
 }

@@ -255,7 +255,8 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
   pb::AttachOrder order;
   order.set_disk(disk);
   order.set_migration(migration);
-  co_await despite_lost_races([&] { return ask_for_vm(network_, uplink_, disk, migration); });
+  co_await despite_lost_races(
+      [&] { return ask_for_vm(network_, uplink_, disk, migration, unwanted); });
   co_await despite_lost_races([&] { return ask_absent_source(disk, migration); });
   const std::shared_ptr<OwnedDisk> owned =
       co_await attach(order, {.unwanted = std::move(unwanted), .edit = finish});

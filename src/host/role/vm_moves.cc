@@ -1,7 +1,7 @@
 #include "host/role/vm_moves.h"
 
-#include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::host {
@@ -12,18 +12,14 @@ using VersionedDisk = meta::Versioned<pb::Disk>;
 // `first`, and those of the VM's other disks that its source still has.
 Task<std::vector<VersionedDisk>> read_disks_of(meta::Reader& reader, VersionedDisk first,
                                                pb::Process source) {
-  std::vector disks{first};
-  for (const std::string& name : first.record.migration().with()) {
-    Result<VersionedDisk> found = co_await attempt(meta::find_disk(reader, name));
-    if (!found && found.error().code() == Code::kNotFound) continue;
-    VersionedDisk other = unwrap(std::move(found));
-    const auto is_sources = [&](const pb::Attachment& each) {
+  std::vector disks = co_await meta::read_companions(reader, first.record);
+  std::erase_if(disks, [&](const VersionedDisk& other) {
+    return std::ranges::none_of(other.record.attachments(), [&](const pb::Attachment& each) {
       return meta::is_active(other.record, each) &&
              meta::is_same_process(each.client().process(), source);
-    };
-    if (std::ranges::any_of(other.record.attachments(), is_sources))
-      disks.push_back(std::move(other));
-  }
+    });
+  });
+  disks.insert(disks.begin(), std::move(first));
   co_return disks;
 }
 
@@ -63,11 +59,16 @@ Task<bool> VmMoves::try_to_decide(Move& move) {
   const disk::Context& context = loops_.first().context;
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   const auto first = co_await reader.get(meta::disks() / move.disk);
-  const auto* source = first ? meta::find_resumable_source(first->record, move.migration) : nullptr;
+  if (!first) co_return true;
+  const auto* resumable = meta::find_resumable_source(first->record, move.migration);
+  const auto* source = resumable != nullptr ? resumable : meta::find_writer(first->record);
   if (source == nullptr || source->client().host() != context.host) co_return true;
+  std::vector disks =
+      co_await (resumable != nullptr ? read_disks_of(reader, *first, source->client().process())
+                                     : meta::read_movers(reader, *first, move.migration));
+  if (disks.empty()) co_return true;
   const pb::Process destination =
       meta::find_destination(first->record, move.migration)->client().process();
-  std::vector disks = co_await read_disks_of(reader, *first, source->client().process());
 
   std::map<DiskId, meta::LastRecord> last;
   for (const VersionedDisk& disk : disks) {
@@ -77,25 +78,23 @@ Task<bool> VmMoves::try_to_decide(Move& move) {
           return loop.disks.suspend_writes(record, ticket);
         });
   }
-  const bool has_left = meta::has_left(context.env, *source);
+  const bool has_left = resumable == nullptr || meta::has_left(context.env, *source);
   if (!has_left && !move.may_have_committed) throw source_may_run(context.host);
-  const bool moves = has_left && std::ranges::all_of(disks, std::bind_front(awaits, destination));
+  const bool moves = resumable == nullptr ||
+                     (has_left && std::ranges::all_of(disks, std::bind_front(awaits, destination)));
 
-  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   for (VersionedDisk& disk : disks) {
-    auto& [record, revision] = disk;
+    pb::Disk& record = disk.record;
     if (moves) {
       meta::finish_migration(record, record.migration().id(), last[record.id()]);
     } else if (record.id() == move.disk || awaits(destination, disk)) {
       meta::call_off(record, record.migration().id());
     }
-    transaction.expect(meta::disks() / record.id(), revision);
-    transaction.put(meta::disks() / record.id(), record);
   }
-  const auto done = co_await attempt(transaction.commit());
+  const auto done = co_await attempt(meta::commit_together(context.meta, std::move(disks)));
   move.may_have_committed |= !done && done.error().code() == Code::kUndecided;
   if (moves && done && *done) probe("host.handed_vm_over");
-  co_return unwrap(done).has_value();
+  co_return unwrap(done);
 }
 
 }  // namespace millpond::host

@@ -3,7 +3,8 @@
 // libvirt resumes a source whose migration fails at its very end, though the destination may run
 // too. If each disk were decided by itself, both could keep some, and write them. So the
 // destination asks here first. The source's writes to all its disks wait, and one look at whether
-// it has stopped decides for all. Owned by the first loop.
+// it has stopped decides for all. Without libvirt nothing shows that but the destination's first
+// write, for which it asks. Owned by the first loop.
 #pragma once
 
 #include <list>

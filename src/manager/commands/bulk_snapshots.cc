@@ -8,7 +8,9 @@
 #include "protocol/admin/client.h"
 #include "protocol/control/freezes.h"
 #include "protocol/meta/attachments.h"
+#include "protocol/meta/stopped_vms.h"
 #include "protocol/meta/tenants.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/pieces.h"
@@ -85,13 +87,13 @@ void set_failure(pb::Outcome& outcome, const Error& error) {
   outcome.set_error(error.what());
 }
 
-// Null unless a VM that its host can see is writing it.
-const pb::Process* vm_of(const pb::Disk& disk) {
-  for (const pb::Attachment& each : disk.attachments()) {
-    if (each.kind() == pb::Attachment::VM && each.state() == pb::Attachment::ACTIVE &&
-        each.role() != pb::Attachment::READER && each.client().has_process() &&
-        meta::is_live(disk, each)) {
-      return &each.client().process();
+// A writer of one of the disks whose process may have a guest to freeze. Null if there is none.
+const pb::Attachment* find_guest(const std::vector<pb::Disk>& disks) {
+  for (const pb::Disk& disk : disks) {
+    const pb::Attachment* writer = meta::find_writer(disk);
+    if (writer != nullptr && writer->kind() != pb::Attachment::TOOL &&
+        (writer->client().has_process() || !meta::is_hidden(*writer))) {
+      return writer;
     }
   }
   return nullptr;
@@ -109,16 +111,23 @@ class BulkSnapshot {
     queue.jobs.push_back({{std::move(disk)}, is_new, {&outcome}});
   }
 
-  // To the job of its VM's other disks, if there is one.
+  // To the job of its VM's other disks, if there is one. A failover may have left each with another
+  // owner. A process that hides several VMs gets one instant for all of them.
   void add_with_its_vm(pb::Disk disk, pb::Outcome& outcome) {
-    const pb::Process* vm = vm_of(disk);
-    if (vm == nullptr || disk.owner().empty()) return add(std::move(disk), true, outcome);
-    std::vector<Job>& jobs = queues_[disk.owner()].jobs;
+    const pb::Attachment* writer = meta::find_writer(disk);
+    if (writer == nullptr || meta::vm_of(*writer).pid() == 0)
+      return add(std::move(disk), true, outcome);
+    const pb::Process& vm = meta::vm_of(*writer);
+    Queue& own = queues_[writer->client().host()];
     const auto [place, is_first] =
-        places_.try_emplace({disk.owner(), vm->boot(), vm->pid(), vm->started()}, jobs.size());
-    if (is_first) return add(std::move(disk), true, outcome);
-    jobs[place->second].disks.push_back(std::move(disk));
-    jobs[place->second].outcomes.push_back(&outcome);
+        places_.try_emplace({vm.boot(), vm.pid(), vm.started()}, &own, own.jobs.size());
+    if (is_first) {
+      ++jobs_;
+      own.jobs.push_back({.is_new = true});
+    }
+    Job& job = place->second.first->jobs[place->second.second];
+    job.disks.push_back(std::move(disk));
+    job.outcomes.push_back(&outcome);
   }
 
   Task<> run() {
@@ -138,9 +147,9 @@ class BulkSnapshot {
 
  private:
   struct Job {
-    std::vector<pb::Disk> disks;  // one, or a VM's
-    bool is_new;                  // they have no snapshot of that name yet
-    std::vector<pb::Outcome*> outcomes;
+    std::vector<pb::Disk> disks{};  // one, or a VM's
+    bool is_new = false;            // they have no snapshot of that name yet
+    std::vector<pb::Outcome*> outcomes{};
   };
   struct Queue {
     void note_answer() {
@@ -173,16 +182,16 @@ class BulkSnapshot {
 
   // A guest that hears no more thaws by itself.
   Task<> take_frozen(Queue& queue, const Job& job) {
-    const pb::Process* vm = vm_of(job.disks[0]);
-    if (!freezes_ || vm == nullptr || queue.failures >= kFailuresToGiveUp) {
+    const pb::Attachment* guest = find_guest(job.disks);
+    if (!freezes_ || guest == nullptr || queue.failures >= kFailuresToGiveUp) {
       co_return co_await take(queue, job);
     }
     pb::Freeze order;
     order.set_id(meta::new_id(context_.env()));
-    *order.mutable_vm() = *vm;
+    *order.mutable_vm() = meta::vm_of(*guest);
     const auto tell = [&](auto method, Duration patience) {
       return attempt(with_timeout(context_.env(), patience,
-                                  context_.hosts.order(job.disks[0].owner(), method, order)));
+                                  context_.hosts.order(guest->client().host(), method, order)));
     };
     const Time give_up_at = std::min(queue.give_up_at, context_.env().now() + kPatienceWithAHost);
     Result<> held = co_await tell(control::kFreezeGuest, control::kPatienceWithAgent);
@@ -238,9 +247,7 @@ class BulkSnapshot {
       own.attempt.cut_by =
           std::max(own.attempt.cut_by, own.attempt.requester->last_heard() + admin::kCutWindow);
     }
-    if (job.disks.size() > 1) {
-      co_return co_await with_timeout(context_.env(), kPatienceWithAHost, take_together(own, job));
-    }
+    if (job.disks.size() > 1) co_return co_await take_together(own, job);
     pb::SnapshotRequest one;
     *one.mutable_intent() = request_.intent();
     one.mutable_intent()->set_id(intent_for(job.disks[0].id(), request_.intent().id()));
@@ -257,7 +264,8 @@ class BulkSnapshot {
         wanted.push_back(
             {disk, request_.snapshot(), intent_for(disk.id(), request_.intent().id())});
       }
-      co_await snapshot_together(own, std::move(wanted));
+      co_await with_timeout(context_.env(), kPatienceWithAHost,
+                            snapshot_together(own, std::move(wanted)));
     }
   }
 
@@ -265,8 +273,8 @@ class BulkSnapshot {
   const pb::EachDiskRequest& request_;
   const bool freezes_;
   std::map<std::string, Queue> queues_;
-  // Of each VM's job in its host's queue.
-  std::map<std::tuple<std::string, std::string, uint32_t, uint64_t>, size_t> places_;
+  // Of each VM's job.
+  std::map<std::tuple<std::string, uint32_t, uint64_t>, std::pair<Queue*, size_t>> places_;
   size_t jobs_ = 0;
   Semaphore in_flight_{kSnapshotsInFlight};
   Time next_turn_{};

@@ -24,9 +24,11 @@ pb::Process* find_stop(Processes& list, const pb::Process& vm) {
   return found == list.end() ? nullptr : &*found;
 }
 
+bool has_list(const pb::Disk& disk) {
+  return disk.has_stopped_vms() && disk.stopped_vms().incarnation() == disk.intent();
+}
+
 void set_stopped_vms(pb::Disk& disk, Processes processes) {
-  disk.clear_stopped_vms();
-  if (processes.empty()) return;
   if (processes.size() > kMostStoppedVms) processes.erase(processes.begin());
   disk.mutable_stopped_vms()->set_incarnation(disk.intent());
   *disk.mutable_stopped_vms()->mutable_processes() = std::move(processes);
@@ -75,6 +77,19 @@ Processes vms_of(const pb::Disk& disk) {
   return vms;
 }
 
+bool awaits_reset(const pb::Disk& disk) {
+  const auto is_running = [&](const pb::Attachment& each) {
+    return kind_of(each) != pb::Attachment::TOOL && each.role() == pb::Attachment::WRITER &&
+           each.incarnation() == disk.intent();
+  };
+  return disk.on_stop().reset() && (has_list(disk) || !vms_of(disk).empty() ||
+                                    std::ranges::any_of(disk.attachments(), is_running));
+}
+
+void forget_stops(pb::Disk& disk) {
+  if (disk.has_stopped_vms()) disk.mutable_stopped_vms()->clear_processes();
+}
+
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last) {
   if (attachment.incarnation() != disk.intent()) return;
   Processes processes = stopped_vms(disk, last);
@@ -93,11 +108,12 @@ void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last
     return is_same_process(each.heir(), vm) && find_stop(processes, each.stamp()) != nullptr;
   };
   if (std::ranges::any_of(disk.inherited_stamps(), is_unspent)) forget_heir(disk, vm);
-  set_stopped_vms(disk, std::move(processes));
+  const bool has_run = may_be_vm && attachment.role() == pb::Attachment::WRITER;
+  if (has_run || has_list(disk) || !processes.empty()) set_stopped_vms(disk, std::move(processes));
 }
 
 void note_doubt(pb::Disk& disk) {
-  disk.clear_stopped_vms();
+  forget_stops(disk);
   for (pb::Attachment& attachment : *disk.mutable_attachments()) {
     if (is_in_use(disk, attachment)) attachment.set_went_back(true);
   }
@@ -106,7 +122,7 @@ void note_doubt(pb::Disk& disk) {
 void note_went_back(pb::Disk& disk) {
   end_attachments(disk);
   cancel_migration(disk);
-  disk.clear_stopped_vms();
+  forget_stops(disk);
 }
 
 Task<> forget_stops_in_snapshots(Client meta, DiskId disk, std::optional<pb::Process> vm) {
@@ -168,7 +184,7 @@ void roll_back_stops(pb::Disk& disk, const pb::Snapshot& snapshot) {
   Processes processes = snapshot.stopped_vms();
   for (const pb::InheritedStamp& each : disk.inherited_stamps())
     remove_from(processes, each.stamp());
-  set_stopped_vms(disk, std::move(processes));
+  if (!processes.empty()) set_stopped_vms(disk, std::move(processes));
 }
 
 }  // namespace millpond::meta

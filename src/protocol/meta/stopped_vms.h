@@ -4,6 +4,9 @@
 //
 // A VM may have run on from a copy of its memory. So it is listed with none of its stamps, until
 // its machine vouches for the one that it was saved with.
+//
+// The list is there, though it may be empty, from a VM's first stop until the disk is given other
+// contents. That is the record of its having run.
 #pragma once
 
 #include "protocol/meta/attachments.h"
@@ -21,6 +24,10 @@ Processes stopped_vms(const pb::Disk& disk, LastRecord last);
 // Those that have opened it since it was last given other contents, as far as it still shows. The
 // latest is last.
 Processes vms_of(const pb::Disk& disk);
+// Whether it has `on-stop --reset`, and a VM or a token has had it since it was given its contents.
+bool awaits_reset(const pb::Disk& disk);
+// No save fits it any more.
+void forget_stops(pb::Disk& disk);
 // For an attachment that is ceasing to be active.
 void note_stop(pb::Disk& disk, const pb::Attachment& attachment, LastRecord last);
 // The disk may have lost writes, so no save fits it, even of a VM that is still recorded as
