@@ -115,7 +115,22 @@ uint64_t migration_of(const pb::Disk& disk, const pb::Process& vm) {
 }
 
 bool changes_at_stop(const pb::Disk& disk) {
-  return disk.on_stop().has_next_image() || (disk.on_stop().reset() && !meta::vms_of(disk).empty());
+  return disk.on_stop().has_next_image() || meta::awaits_reset(disk);
+}
+
+// A printed name that has ended will not open, and must not reset the disk either.
+bool is_due_at_boot(const pb::Disk& disk, const pb::VmOrder& order) {
+  if (order.id().empty()) return changes_at_stop(disk);
+  if (disk.withheld() && disk.on_stop().reset()) {
+    throw Error(Code::kBusy,
+                "disk {0} has not been reset for a boot, and this machine's host may not do that. "
+                "Run `millpond disk stopped {0}`, and give the VM a new token",
+                disk.name());
+  }
+  return changes_at_stop(disk) &&
+         std::ranges::any_of(disk.attachments(), [&](const pb::Attachment& each) {
+           return each.client().id() == order.id() && meta::is_live(disk, each);
+         });
 }
 
 bool is_last_and_unsaved(const pb::Disk& disk, const pb::Process& vm) {
@@ -226,12 +241,13 @@ void Attaching::check_in_time(const Arrival& arrival) const {
   throw Error(Code::kBusy, "another run of this VM has started meanwhile");
 }
 
-Task<> Attaching::report_stop(pb::Disk disk, Revision revision) {
+Task<> Attaching::report_stop(const pb::VmOrder& order, Revision revision) {
   pb::VmStoppedRequest request;
   request.mutable_intent()->set_id(meta::new_id(context_.env));
   request.mutable_intent()->set_revision(revision);
   request.mutable_intent()->set_actor("host " + context_.host);
-  request.add_names(disk.name());
+  request.add_names(order.name());
+  request.set_token(order.id());
   admin::require_success(co_await uplink_.call(admin::kVmStopped, std::move(request)));
 }
 
@@ -241,7 +257,7 @@ Task<pb::Done> Attaching::end_vm(pb::VmOrder order) {
   const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
   // If the word is late, the next run may have been saved.
   if (changes_at_stop(disk) && is_last_and_unsaved(disk, order.running()))
-    co_await report_stop(disk, reader.revision());
+    co_await report_stop(order, reader.revision());
   co_return {};
 }
 
@@ -249,9 +265,15 @@ Task<pb::Done> Attaching::end_vm(pb::VmOrder order) {
 Task<> Attaching::end_last_run(const pb::VmOrder& order, const Arrival& arrival) {
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
-  if (!changes_at_stop(disk)) co_return;
+  if (!is_due_at_boot(disk, order)) co_return;
   check_in_time(arrival);
-  co_await report_stop(disk, reader.revision());
+  const Result<> reset = co_await attempt(report_stop(order, reader.revision()));
+  if (reset) co_return;
+  // The hook lets a printed name boot if its disk is none of this machine's business.
+  const Code code = reset.error().code();
+  const bool is_mistakable =
+      !order.id().empty() && (code == Code::kNotFound || code == Code::kDenied);
+  throw is_mistakable ? Error(Code::kBusy, "{}", reset.error().what()) : reset.error();
 }
 
 Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
@@ -370,6 +392,8 @@ Task<> Attaching::make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachm
 
 Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
+  if (order.boots() && !order.read_only()) co_await end_last_run(order, arrival);
+  if (order.boots() && !order.has_stamp()) co_return {};
   const pb::Disk disk = co_await read_disk(context_.meta, order.name());
   const Places::Ref ref = disks_.ref(disk.id());
   co_await clients_.await_departures(disk.id());
@@ -388,7 +412,9 @@ Task<pb::VmAttached> Attaching::expect_vm(pb::VmOrder order, const Arrival& arri
     throw Error(Code::kExists, "this VM's name of disk {} has ended, or is in use", record.name());
   };
   co_await disks_.edit(disk.id(), clients_.tidying(expect), true);
-  co_return {};
+  pb::VmAttached attached;
+  attached.set_is_unreset(!order.boots() && !order.read_only() && changes_at_stop(disk));
+  co_return attached;
 }
 
 Task<> Attaching::confirm_vm(pb::VmOrder order) {

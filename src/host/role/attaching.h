@@ -39,7 +39,7 @@ class Attaching {
   Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
                    const Arrival& arrival);
   Task<> end_last_run(const pb::VmOrder& order, const Arrival& arrival);
-  Task<> report_stop(pb::Disk disk, Revision revision);
+  Task<> report_stop(const pb::VmOrder& order, Revision revision);
   void check_in_time(const Arrival& arrival) const;
 
   rpc::Network& network_;

@@ -8,6 +8,7 @@
 #include "protocol/cluster/usage.h"
 #include "protocol/meta/readers.h"
 #include "protocol/meta/receipts.h"
+#include "protocol/meta/stopped_vms.h"
 
 namespace millpond::access {
 namespace {
@@ -49,7 +50,7 @@ bool may_read(const HostCaller& host, const pb::KeyRange& range) {
   return range.end().empty() && (is_of_snapshot || std::ranges::any_of(kKnown, has_it));
 }
 
-// Its fate, what the logs may drop, and why a clone's image is stuck in them.
+// Its fate, what the logs may drop, why a clone's image is stuck in them, and whether it may boot.
 pb::Disk public_part(const pb::Disk& disk) {
   pb::Disk part;
   part.set_withheld(true);
@@ -63,6 +64,7 @@ pb::Disk public_part(const pb::Disk& disk) {
   *part.mutable_epochs() = disk.epochs();
   part.set_loss(disk.loss());
   *part.mutable_obstacle() = disk.obstacle();
+  if (meta::awaits_reset(disk)) part.mutable_on_stop()->set_reset(true);
   return part;
 }
 

@@ -194,6 +194,10 @@ void CensusTaker::take_disk(const pb::Entry& entry) {
     const Census::Layer* next = census_.find(std::exchange(above, cut.layer()));
     if (next != nullptr && next->record.parent() != cut.layer()) user.reads.push_back(cut.layer());
   }
+  // Its next reset reads all of its image, though that snapshot may have been removed.
+  if (disk.on_stop().reset() && census_.find(disk.origin_layer()) != nullptr) {
+    user.reads.push_back(disk.origin_layer());
+  }
   replace_user(entry.key(), std::move(user));
 }
 

@@ -106,10 +106,15 @@ Task<Reply> send_patiently(rpc::Network& network, const host::Options& host,
 
 Task<> attach_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
                   Attached& attached) {
-  if (!order.id().empty() && !order.migrating() && !order.has_resumes() && !order.has_stamp())
-    co_return;
-  const auto reply = co_await send_patiently(
-      network, host, order.id().empty() ? control::kAttachVm : control::kExpectVm, order);
+  const Result<pb::VmAttached> answer = co_await attempt(send_patiently(
+      network, host, order.id().empty() ? control::kAttachVm : control::kExpectVm, order));
+  // To boot, a printed name needs only its reset. It may be of a cluster that is not this
+  // machine's.
+  const bool is_plain_boot =
+      !order.id().empty() && !order.migrating() && !order.has_resumes() && !order.has_stamp();
+  const Code code = answer ? Code{} : answer.error().code();
+  if (is_plain_boot && (code == Code::kNotFound || code == Code::kDenied)) co_return;
+  const pb::VmAttached reply = unwrap(answer);
   if (reply.is_next()) {
     attached.in_use = fmt::format("disk {} is in use on {}", order.name(), reply.source());
   }

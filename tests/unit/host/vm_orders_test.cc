@@ -954,6 +954,35 @@ TEST_P(OnStop, AStopThatNobodyReportedResetsAtTheNextBootAndKeepsTheSize) {
   EXPECT_EQ(record("c").size(), kGiB);
 }
 
+TEST_P(OnStop, WhatAToolPreparesAfterTheResetIsBooted) {
+  stop(0);
+  const auto tool = open_as_tool(0, "c", newcomer());
+  tool->write(0, 4);
+  tool->say_goodbye();
+  EXPECT_EQ(launch(0, booting(0)).disk->read(0), 4);
+}
+
+TEST_P(OnStop, ABootThatWasTakenForAResumeReadsNothing) {
+  running = {};
+  const pb::VmOrder order = order_for(0, "c");
+  ASSERT_TRUE(tell(0, control::kAttachVm, order)) << refusal;
+  const ProcessName& qemu = newcomer({.program = "kvm", .boots = true});
+  wires.pid_files[order.pid_file()] = qemu.pid;
+  EXPECT_FALSE(try_open(0, "c", qemu));
+  EXPECT_THAT(refusal, HasSubstr("has not been reset"));
+}
+
+TEST_P(OnStop, AnImageThatIsRemovedStaysWholeForItsResets) {
+  ASSERT_EQ(run(admin::kRemoveSnapshots, {}, "d@s"), "");
+  ASSERT_EQ(run(admin::kRemoveDisks), "");
+  running = {};
+  ASSERT_EQ(run(admin::kDetach, {}, "c"), "");
+  world.run_for(1min);
+  running = launch(0, booting(0));
+  ASSERT_TRUE(running.disk) << refusal;
+  EXPECT_EQ(running.disk->read(0), 1);
+}
+
 TEST_P(OnStop, LateWordOfAStopSparesALaterSave) {
   const pb::VmOrder to_host = word_of_stop(0);
   pb::VmStoppedRequest to_manager;
