@@ -16,10 +16,18 @@ constexpr Duration kUrgentWait = 10ms;
 constexpr Duration kOrdinaryWait = 200ms;
 // Its callers would have to go through every record.
 constexpr Duration kWaitForChangedKeys = 2s;
+// A small site's records are read in this time, and then etcd need list nothing.
+constexpr Duration kShortLoad = 2s;
 constexpr size_t kKeysConfirmed = 8;
 
-bool continues_listing(const pb::ReadRequest& request) {
-  return request.ranges_size() == 1 && request.ranges(0).begin().ends_with('\0');
+bool continues_listing(const pb::KeyRange& range) { return range.begin().ends_with('\0'); }
+
+// Layers and snapshots are nearly all of a large site's records.
+bool is_vast(const pb::KeyRange& range) {
+  if (range.begin().starts_with(meta::layers().text)) return true;
+  const std::string one_disk = range.begin().substr(0, meta::snapshots(0).text.size());
+  return range.begin().starts_with(meta::all_snapshots().text) &&
+         (one_disk.size() < meta::snapshots(0).text.size() || !range.end().starts_with(one_disk));
 }
 
 // Each value has the random id of its commit, which no other history has at that revision.
@@ -44,7 +52,7 @@ bool are_same_puts(const auto& a, const auto& b) {
 
 void Follower::start(Revision revision) {
   stop();
-  is_loading_ = true;
+  loading_since_ = env_.now();
   task_.spawn(run(revision));
 }
 
@@ -56,7 +64,7 @@ void Follower::stop() {
 
 void Follower::forget() {
   versions_.reset();
-  is_loading_ = false;
+  loading_since_.reset();
   marked_keys_.clear();
   marked_ = 0;
   session_.reset();
@@ -67,7 +75,7 @@ void Follower::forget() {
 Task<> Follower::run(Revision revision) {
   for (UsualTime loading(1s);; revision = std::exchange(next_mark_, 0)) {
     const Time began = env_.now();
-    is_loading_ = true;
+    loading_since_ = began;
     const bool is_loaded = (co_await attempt(load(revision))).has_value();
     const Duration took = loading.after(env_.now() - began);
     if (is_loaded) co_await attempt(follow());
@@ -93,7 +101,7 @@ Task<> Follower::load(Revision revision) {
     }
   }
   versions_ = std::move(versions);
-  is_loading_ = false;
+  loading_since_.reset();
   changed_.notify_all();
 }
 
@@ -192,22 +200,24 @@ Task<bool> Follower::reach(Revision revision, Duration patience) {
   co_return versions_ && versions_->revision() >= revision;
 }
 
-Task<> Follower::await_load() {
-  const Time deadline = env_.now() + kWaitForChangedKeys;
-  while (is_loading_ && co_await changed_.wait_until(deadline)) {
+// etcd is sending the same records already, and to list them again would delay that. But `status`
+// and commands about one disk must not wait for a large site's.
+Task<> Follower::await_load(bool is_for_vast_range) {
+  while (loading_since_ &&
+         co_await changed_.wait_until(is_for_vast_range ? kNever : *loading_since_ + kShortLoad)) {
   }
 }
 
 Task<std::optional<pb::ReadReply>> Follower::read(const pb::ReadRequest& request) {
-  // etcd is sending the same records already.
-  if (!request.urgent() && continues_listing(request)) co_await await_load();
+  if (!request.urgent() && request.ranges_size() == 1 && continues_listing(request.ranges(0)))
+    co_await await_load(is_vast(request.ranges(0)));
   const Duration patience = request.urgent() ? kUrgentWait : kOrdinaryWait;
   if (!co_await reach(request.revision(), patience)) co_return std::nullopt;
   co_return versions_->read(request);
 }
 
 Task<std::optional<meta::Store::Keys>> Follower::changed_keys(pb::ChangeQuery query) {
-  co_await await_load();
+  co_await await_load(is_vast(meta::prefix_range(query.prefix())));
   if (!co_await reach(query.through(), kWaitForChangedKeys)) co_return std::nullopt;
   co_return versions_->changed_keys(query);
 }

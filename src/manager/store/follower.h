@@ -30,7 +30,8 @@ class Follower {
                                 std::optional<Revision> written = {}) const {
     return versions_ ? versions_->find(key, written) : std::nullopt;
   }
-  // These wait a little for a revision that is on its way.
+  // These wait a little for a revision that is on its way. For all layers or all snapshots they
+  // wait until the records have been read.
   Task<std::optional<pb::ReadReply>> read(const pb::ReadRequest& request);
   Task<std::optional<meta::Store::Keys>> changed_keys(pb::ChangeQuery query);
   // As Store::changes, so that one watch serves the whole manager.
@@ -46,12 +47,12 @@ class Follower {
   void forget();
   void want(Revision revision);
   Task<bool> reach(Revision revision, Duration patience);
-  Task<> await_load();
+  Task<> await_load(bool is_for_vast_range);
 
   Env& env_;
   meta::Store& store_;
   std::unique_ptr<Versions> versions_;
-  bool is_loading_ = false;
+  std::optional<Time> loading_since_;
   std::deque<std::string> marked_keys_;  // of the last puts that have the id of their commit
   Revision marked_ = 0;                  // the last of those
   Revision next_mark_ = 0;               // that the store has, while the records are in doubt

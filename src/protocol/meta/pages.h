@@ -1,45 +1,46 @@
-// The ranges in which to read all records, a page at a time.
+// The ranges in which to read many records, a page at a time.
 #pragma once
+
+#include <optional>
+#include <string>
 
 #include "protocol/meta/store.pb.h"
 
 namespace millpond::meta {
 
 // etcd goes through its index to the end of a range, whatever the limit, and takes no commit
-// meanwhile. So a folder in which a page has ended is finished by itself.
+// meanwhile. So a folder in which a page has ended is finished by itself. And where keys have ids,
+// a range ends at the id that the last page suggests, so the whole reading costs etcd only a few
+// times the keys.
 class Pages {
  public:
   static constexpr uint32_t kKeys = 4000;
 
-  explicit Pages(std::string first = std::string(1, '\0')) {
-    range_.set_begin(std::move(first));
-    range_.set_end(kEnd);
-    range_.set_limit(kKeys);
-  }
+  // Of all the records from that key on.
+  explicit Pages(std::string first = std::string(1, '\0'));
+  // Of that range, which has a limit.
+  explicit Pages(pb::KeyRange all) : end_(all.end()), range_(std::move(all)) {}
 
-  bool is_over() const { return range_.begin() == kEnd; }
-  pb::ReadRequest request() const {
-    pb::ReadRequest request;
-    *request.add_ranges() = range_;
-    return request;
-  }
-
+  bool is_over() const { return range_.begin() >= end_; }
+  pb::ReadRequest request() const;
   // Takes the answer to request().
-  void turn(const pb::RangeResult& page) {
-    if (!page.more() || page.entries().empty()) {
-      range_.set_begin(range_.end());
-      return range_.set_end(kEnd);
-    }
-    const std::string& last = page.entries().rbegin()->key();
-    range_.set_begin(last + '\0');
-    const size_t slash = last.find('/');
-    if (slash != std::string::npos) range_.set_end(last.substr(0, slash) + char{'/' + 1});
-  }
+  void turn(const pb::RangeResult& page);
 
  private:
-  static constexpr const char* kEnd = "\xff";
+  // The ids that the next range has.
+  struct Window {
+    std::string stem;  // what comes before them
+    uint64_t first = 0;
+    double ids = 0;
+  };
 
+  std::optional<Window> window_after(const pb::RangeResult& page) const;
+  std::string next_end();
+
+  std::string end_;
   pb::KeyRange range_;
+  std::string folder_end_;  // of the last key of a page that was full
+  std::optional<Window> window_;
 };
 
 }  // namespace millpond::meta

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "protocol/meta/client.h"
+#include "protocol/meta/pages.h"
 #include "protocol/meta/retry.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
@@ -154,15 +155,12 @@ Task<std::vector<pb::Entry>> Reader::list_entries(std::string prefix) {
 Task<> Reader::scan_entries(std::string prefix, std::function<void(const pb::Entry&)> visit) {
   if (prefix == disks().text || prefix == layers().text || prefix == all_snapshots().text)
     probe("meta.long_listing");
-  pb::ReadRequest request;
-  pb::KeyRange& rest = *request.add_ranges() = prefix_range(std::move(prefix));
-  rest.set_limit(kPageEntries);
-  for (;;) {
-    const pb::ReadReply reply = co_await read(request);
-    const pb::RangeResult& page = reply.results(0);
-    std::ranges::for_each(page.entries(), std::cref(visit));
-    if (!page.more() || page.entries().empty()) co_return;
-    rest.set_begin(page.entries().rbegin()->key() + '\0');
+  pb::KeyRange all = prefix_range(prefix);
+  all.set_limit(prefix.empty() ? Pages::kKeys : kPageEntries);
+  for (Pages pages(std::move(all)); !pages.is_over();) {
+    const pb::ReadReply reply = co_await read(pages.request());
+    std::ranges::for_each(reply.results(0).entries(), std::cref(visit));
+    pages.turn(reply.results(0));
   }
 }
 

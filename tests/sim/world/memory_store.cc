@@ -46,6 +46,10 @@ Task<pb::ReadReply> MemoryStore::read(pb::ReadRequest request) {
   co_await travel(lost_request_rate);
   if (stale_at && request.revision() == 0) request.set_revision(*stale_at);
   pb::ReadReply reply = read_now(request);
+  for (const pb::KeyRange& range : request.ranges()) {
+    if (!keys_passed || range.end() <= range.begin()) continue;
+    *keys_passed += std::distance(keys_.lower_bound(range.begin()), keys_.lower_bound(range.end()));
+  }
   co_await travel(lost_reply_rate);
   co_return reply;
 }
@@ -112,6 +116,7 @@ Task<pb::Changes> MemoryStore::changes(int64_t after) {
   for (auto at = changed_.upper_bound(after); at != changed_.end(); ++at) {
     if (lost_change_rate > 0 && world_.random().chance(lost_change_rate)) continue;
     pb::Change& change = *changes.add_changes();
+    ++changes_told;
     change.set_revision(at->first);
     for (const std::string& key : at->second) {
       if (const Version* version = version_at(keys_.at(key), at->first)) {

@@ -83,6 +83,9 @@ class MemoryStore final : public meta::Store {
   // How often a watch leaves out a revision.
   double lost_change_rate = 0;
   uint64_t reads = 0;
+  // Counted once it is set. etcd goes through a range to its end, whatever the limit.
+  std::optional<uint64_t> keys_passed;
+  uint64_t changes_told = 0;
   int key_calls = 0;
   // Called after each commit that changed something.
   std::function<void(const pb::CommitRequest&)> on_commit;

@@ -301,5 +301,46 @@ TEST_F(Followers, LeaveEtcdAloneWhileNothingChanges) {
   EXPECT_LT(store.reads - reads, 4 * 60) << "three managers inspect it once a second";
 }
 
+// Of a site whose image has that many snapshots more.
+class StartAmongSnapshots : public Site, public testing::WithParamInterface<int> {
+ protected:
+  StartAmongSnapshots() {
+    start(1, 3, 1);
+    desktops(3);
+    process("m0").kill();
+    const pb::Layer base = records(meta::layers()).front();
+    for (int i = 0; i < GetParam(); ++i) {
+      pb::Layer layer = base;
+      layer.set_id(world.random().between(1, UINT64_MAX - 1));
+      pb::Snapshot snapshot;
+      snapshot.set_disk(world.random().between(1, UINT64_MAX - 1));
+      snapshot.set_name("night");
+      snapshot.set_layer(layer.id());
+      pb::CommitRequest request;
+      add(request, (meta::layers() / layer.id()).text, layer);
+      add(request, (meta::snapshots(snapshot.disk()) / snapshot.name()).text, snapshot);
+      store.commit_now(request);
+    }
+    store.keys_passed = 0;
+  }
+
+  static void add(pb::CommitRequest& request, std::string key,
+                  const google::protobuf::MessageLite& record) {
+    pb::Entry& put = *request.add_puts();
+    put.set_key(std::move(key));
+    put.set_value(meta::encode_value(1, record));
+    meta::add_checksum(put);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Sizes, StartAmongSnapshots, testing::Values(6000, 60'000));
+
+TEST_P(StartAmongSnapshots, CostsEtcdAFewTimesTheRecordsThoughItIsSlow) {
+  store.latency = {150ms, 150ms};
+  start_manager("m0");
+  world.run_for(1min);
+  EXPECT_GE(store.keys_passed, 2 * GetParam());
+  EXPECT_LE(store.keys_passed, 12 * 2 * GetParam());
+}
+
 }  // namespace
 }  // namespace millpond::manager
