@@ -120,6 +120,29 @@ def test_files_and_backups_carry_a_disk_between_tenants(
     assert new.json("disk", "info", "f")["parent"] == "d@v1"
 
 
+def test_a_backup_by_full_name_takes_no_namesake_for_its_base(
+    shared_cluster: Cluster, tmp_path: Path
+) -> None:
+    cli = shared_cluster.cli
+    shared_cluster.create("blank", "8M")
+    cli("snapshot", "create", "blank@v1")
+    cli("image", "offer", "blank@v1", "--all")
+    cli("tenant", "create", "full")
+    for disk in ("twin", "full:twin"):
+        cli("clone", "blank@v1", disk)
+    shared_cluster.write("full:twin", 0, b"m" * 4096)
+    cli("snapshot", "create", "twin@mon")
+    cli("snapshot", "create", "full:twin@mon")
+    cli("disk", "reset", "full:twin", "--force")
+    shared_cluster.write("full:twin", 4096, b"t" * 4096)
+    cli("snapshot", "create", "full:twin@tue")
+    cli("disk", "export-diff", "full:twin@mon", tmp_path / "mon")
+    cli("disk", "export-diff", "full:twin@tue", tmp_path / "tue", "--from", "mon")
+    for day in ("mon", "tue"):
+        cli("disk", "import-diff", "full:restored", tmp_path / day)
+    assert shared_cluster.read("full:restored", 0, 8192) == bytes(4096) + b"t" * 4096
+
+
 def test_racing_snapshots_of_a_running_disk_meet_the_limit(shared_cluster: Cluster) -> None:
     tenant = Tenant(shared_cluster, "keeper", "--max-snapshots", 2)
     tenant.make("d", bytes(512))

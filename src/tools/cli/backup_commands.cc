@@ -22,41 +22,53 @@ struct BackupArguments {
   bool overwrite = false;
 };
 
-backup::Label label_of(Context& context, const BackupArguments& arguments) {
+// The snapshots of an export, by their full names. Only these are looked up, never a label's.
+struct Exported {
+  meta::Path snapshot;
+  std::optional<meta::Path> base;
+};
+
+Exported exported_by(const Context& context, const BackupArguments& arguments) {
   const meta::Path path = meta::parse_path(context.scope.full(arguments.name));
   if (path.snapshot.empty()) {
     throw Error(Code::kInvalid, "a backup is of a snapshot: take one, and write {}@SNAPSHOT",
                 path.disk);
   }
-  const pb::SnapshotInfo snapshot = snapshot_info(context, path);
+  if (arguments.base.empty()) return {path, std::nullopt};
+  return {path, meta::parse_sibling(path, arguments.base)};
+}
+
+backup::Label label_of(Context& context, const Exported& exported, const std::string& name) {
+  const pb::SnapshotInfo snapshot = snapshot_info(context, exported.snapshot);
   backup::Label label{.size = snapshot.size(),
                       .identity = snapshot.identity(),
-                      .snapshot = path.snapshot,
+                      .snapshot = exported.snapshot.snapshot,
                       .created = static_cast<uint32_t>(snapshot.created())};
-  if (arguments.base.empty()) return label;
-  const meta::Path from = meta::parse_sibling(path, arguments.base);
+  if (!exported.base) return label;
+  const meta::Path& from = *exported.base;
   const pb::SnapshotInfo base = snapshot_info(context, from);
   // A backup names no tenant, so that any can import it.
   label.base = meta::local_name(meta::tenant_of(from.disk), from.disk) + "@" + from.snapshot;
   label.base_identity = base.identity();
   if (base.size() > snapshot.size()) {
     throw Error(Code::kInvalid, "{} is larger than {}: make a full backup, without --from",
-                label.base, arguments.name);
+                label.base, name);
   }
   return label;
 }
 
 void export_diff(Context& context, const BackupArguments& arguments) {
-  const backup::Label label = label_of(context, arguments);
+  const Exported exported = exported_by(context, arguments);
+  const backup::Label label = label_of(context, exported, arguments.name);
   const std::string host = local_host(context);
-  const std::string uri = attach_as_tool(context, arguments.name, host).uri();
-  const std::string base =
-      label.base.empty() ? "" : attach_as_tool(context, label.base, host).export_name();
+  const auto attach = [&](const meta::Path& path) {
+    return attach_as_tool(context, path.disk + "@" + path.snapshot, host);
+  };
+  const std::string uri = attach(exported.snapshot).uri();
+  const std::string base = exported.base ? attach(*exported.base).export_name() : "";
   const auto check = [&] {
-    const meta::Path path = meta::parse_path(arguments.name);
-    require_same_snapshot(context, path, label.identity);
-    if (label.base.empty()) return;
-    require_same_snapshot(context, meta::parse_sibling(path, label.base), label.base_identity);
+    require_same_snapshot(context, exported.snapshot, label.identity);
+    if (exported.base) require_same_snapshot(context, *exported.base, label.base_identity);
   };
   uint64_t bytes = 0;
   const auto save = [&](std::ostream& out) {
