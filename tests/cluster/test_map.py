@@ -197,3 +197,22 @@ def test_force_fails_the_requests_that_wait_for_a_dead_host(pond: Cluster) -> No
         with pytest.raises(OSError):
             waiting.result(PATIENCE)
     wait_until(lambda: not mapped(pond), "the device going")
+
+
+def test_a_snapshots_name_maps_the_snapshot_that_has_it_now(pond: Cluster) -> None:
+    pond.create("twin", "4M")
+    for disk in ("d", "twin"):
+        pond.write(disk, 0, disk[0].encode() * 4096)
+    pond.cli("snapshot", "create", "d@night", "twin@night")
+    first = map_disk(pond, "d@night")
+    assert map_disk(pond, "d@night") == first
+    pond.cli("disk", "rename", "d", "former")
+    pond.cli("disk", "rename", "twin", "d")
+    second = map_disk(pond, "d@night")
+    for device, byte in ((first, b"d"), (second, b"t")):
+        with opened(device, os.O_RDONLY) as fd:
+            assert os.pread(fd, 4096, 0) == byte * 4096
+    assert "name the device" in pond.refused("disk", "unmap", "d@night")
+    pond.cli("disk", "unmap", first)
+    assert mapped(pond) == {second: "d@night"}
+    pond.cli("disk", "unmap", "d@night")

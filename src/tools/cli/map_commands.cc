@@ -70,7 +70,9 @@ void unmap_operand(Context& context, const MapArguments& arguments) {
       return std::filesystem::weakly_canonical(operand) == mapping.device;
     if (is_uri(operand)) {
       const admin::NbdAddress address = admin::parse_nbd_uri(operand);
+      // 0.9.0 recorded no token.
       return mapping.name == mapped_name(address.name) &&
+             (mapping.token.empty() || mapping.token == device::token_in(address.name)) &&
              std::filesystem::weakly_canonical(address.socket) == mapping.socket;
     }
     const auto serves_it = [&](const host::Options& host) {
@@ -83,6 +85,13 @@ void unmap_operand(Context& context, const MapArguments& arguments) {
   std::erase_if(meant, std::not_fn(is_meant));
   if (meant.empty()) {
     throw Error(Code::kNotFound, "{} is not mapped here: see `millpond disk mapped`", operand);
+  }
+  for (const device::Mapping& one : meant) {
+    for (const device::Mapping& other : meant) {
+      if (one.socket != other.socket || one.token == other.token) continue;
+      throw Error(Code::kInvalid, "{} and {} were both mapped as {}: name the device", one.device,
+                  other.device, one.name);
+    }
   }
   for (const device::Mapping& mapping : meant) device::unmap(mapping, arguments.force);
 }

@@ -27,7 +27,9 @@ using namespace std::chrono_literals;
 constexpr std::string_view kRoot = "/run/millpond-map";
 
 fs::path file_of(const Mapping& mapping) {
-  return fmt::format("{}{}/{}", kRoot, mapping.socket, mapping.name);
+  // Not in the file's own name, which may be as long as a name can be.
+  const std::string folder = mapping.token.empty() ? "" : mapping.token + "/";
+  return fmt::format("{}{}/{}{}", kRoot, mapping.socket, folder, mapping.name);
 }
 
 std::string loop_attribute(const fs::path& device, const char* name) {
@@ -40,7 +42,13 @@ std::optional<Mapping> mapping_of(const fs::path& device) {
   const std::string text = loop_attribute(device, "backing_file");
   if (!text.starts_with(std::string(kRoot) + "/")) return std::nullopt;
   const fs::path path = text.substr(kRoot.size());
-  return Mapping{path.filename(), path.parent_path(), "/dev" / device.filename()};
+  Mapping mapping{path.filename(), path.parent_path(), "/dev" / device.filename(), ""};
+  const fs::path folder = path.parent_path();
+  if (mapping.name.contains('@') && folder.filename().native().starts_with('~')) {
+    mapping.token = folder.filename();
+    mapping.socket = folder.parent_path();
+  }
+  return mapping;
 }
 
 // Two bytes of one file stand for each mapping. A command locks the first, and its server the
@@ -147,6 +155,7 @@ void remove_mapping(const Mapping& mapping, const Locks& locks, bool force) {
         Error(Code::kBusy, "{} is still open, and goes once it is closed", mapping.device));
   }
   remove_file(mapping);
+  if (!mapping.token.empty()) rmdir(file_of(mapping).parent_path().c_str());
 }
 
 }  // namespace
@@ -160,6 +169,11 @@ std::vector<Mapping> mappings() {
   return all;
 }
 
+std::string token_in(const std::string& export_name) {
+  const size_t tilde = export_name.find('~');
+  return export_name.contains('@') && tilde != std::string::npos ? export_name.substr(tilde) : "";
+}
+
 void require_root() {
   if (geteuid() != 0) throw Error(Code::kDenied, "only root can map and unmap disks: use sudo");
 }
@@ -167,6 +181,11 @@ void require_root() {
 Mapping map(const std::string& name, const std::string& socket,
             const std::function<std::string()>& attach) {
   Mapping mapping{.name = name, .socket = fs::weakly_canonical(fs::absolute(socket))};
+  std::string export_name;
+  if (name.contains('@')) {
+    export_name = attach();
+    mapping.token = token_in(export_name);
+  }
   const Locks locks(mapping);
   locks.take_for_command();
   for (const Mapping& earlier : mappings()) {
@@ -180,7 +199,8 @@ Mapping map(const std::string& name, const std::string& socket,
   }
   remove_file(mapping);
   os::create_private_directories(file_of(mapping).parent_path());
-  const Served served = start_server({attach(), mapping.socket}, file_of(mapping),
+  if (export_name.empty()) export_name = attach();
+  const Served served = start_server({export_name, mapping.socket}, file_of(mapping),
                                      [&] { Locks(mapping).take_for_server(); });
   show_size_to_kernel(mapping);
   mapping.device = add_loop_device(served);

@@ -1,5 +1,5 @@
 // Disks as block devices of this machine. A mapping is a loop device, on a file that a process of
-// its own serves from the host. The file's path names the host's socket and the disk, so the
+// its own serves from the host. The file's path names the host's socket and what is mapped, so the
 // kernel's list of loop devices is the only record, and cannot be out of date. These calls block.
 #pragma once
 
@@ -14,15 +14,20 @@ struct Mapping {
   std::string name;  // DISK or DISK@SNAPSHOT
   std::string socket;
   std::string device;
+  std::string token;  // of a snapshot's printed name: it tells the snapshot from its namesakes
 };
 
 // By name.
 std::vector<Mapping> mappings();
 
+// Empty unless that is a snapshot's printed name.
+std::string token_in(const std::string& export_name);
+
 // Throws kDenied unless this process may make and remove mappings.
 void require_root();
 // If the disk has a mapping that works, returns that one, at the size that it last saw. Only
-// otherwise does it call `attach`, for the name of an export at `socket`.
+// otherwise does it call `attach`, for the name of an export at `socket`. A mapped disk keeps its
+// name, but a snapshot may lose it to another, so for a snapshot `attach` is always called.
 Mapping map(const std::string& name, const std::string& socket,
             const std::function<std::string()>& attach);
 // Returns once its writes are durable and its process has ended. Throws kBusy if the device is
