@@ -219,6 +219,21 @@ def test_a_role_serves_without_its_metrics_if_their_port_is_taken(cluster: Clust
         wait_until(lambda: "going on without metrics" in cluster.log("host0"), "a warning")
 
 
+def test_a_port_that_was_full_answers_again(cluster: Cluster) -> None:
+    address = setting(cluster, "host", "metrics_address")
+    host, port = address.split(":")
+    for _ in range(5):
+        idle = [socket.create_connection((host, int(port))) for _ in range(64)]
+        idle[-1].sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        assert idle[-1].recv(4096).startswith(b"HTTP/1.1")
+        # So that it finds all of them closed at once.
+        cluster.freeze("host0")
+        for link in idle:
+            link.close()
+        cluster.thaw("host0")
+        assert fetch(address, "/metrics")[0] == 200
+
+
 def test_a_role_stops_cleanly_in_the_middle_of_a_scrape(cluster: Cluster) -> None:
     host, port = setting(cluster, "manager", "metrics_address").split(":")
     cluster.freeze("etcd0")  # so that the answers are slow

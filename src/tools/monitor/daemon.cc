@@ -7,6 +7,13 @@
 #include "runtime/os/os.h"
 
 namespace millpond::monitor {
+namespace {
+
+unsigned connections_of(MHD_Daemon* daemon) {
+  return MHD_get_daemon_info(daemon, MHD_DAEMON_INFO_CURRENT_CONNECTIONS)->num_connections;
+}
+
+}  // namespace
 
 MHD_Result respond(MHD_Connection* connection, Response response) {
   MHD_Response* made = MHD_create_response_from_buffer(response.body.size(), response.body.data(),
@@ -44,7 +51,13 @@ Daemon::~Daemon() {
 
 Task<> Daemon::run() {
   for (;;) {
-    MHD_run(daemon_);
+    // At its limit the library stops listening, and starts again only in the run after the one
+    // that closed a connection. Nothing may be left to ask for that run.
+    for (bool has_closed_some = true; has_closed_some;) {
+      const unsigned before = connections_of(daemon_);
+      MHD_run(daemon_);
+      has_closed_some = connections_of(daemon_) < before;
+    }
     MHD_UNSIGNED_LONG_LONG ms = 0;
     const bool timed = MHD_get_timeout(daemon_, &ms) == MHD_YES;
     TaskGroup watcher(env_);
