@@ -9,6 +9,8 @@ constexpr double kFailuresPerSecond = 10;
 constexpr double kFailuresInBurst = 100;
 // For this long a valid token is let in even from an address that keeps sending wrong ones.
 constexpr Duration kRemembered = 24h;
+// A wrong one counts against its address once in this time, however often it is sent.
+constexpr Duration kWrongRemembered = 1min;
 constexpr absl::string_view kScheme = "Bearer ";
 
 }  // namespace
@@ -41,6 +43,7 @@ Task<std::optional<pb::Token>> Authenticator::look_up(std::string text, std::str
   if (!query) co_return std::nullopt;
   const std::string digest = admin::sha256(text);
   auto known = look_ups_.find(digest);
+  if (known != look_ups_.end() && known->second.is_wrong) co_return std::nullopt;
   const std::optional<pb::Token> valid =
       known == look_ups_.end() ? std::nullopt : known->second.valid;
   if (!valid && failures_.contains(source) && failures_.at(source).is_spent(env_.now())) {
@@ -52,8 +55,11 @@ Task<std::optional<pb::Token>> Authenticator::look_up(std::string text, std::str
   }
   const pb::TokenList found = co_await known->second.answer.get();
   const bool is_valid = !found.tokens().empty() && admin::is_text_of(found.tokens(0), text);
-  if (look_ups_.contains(digest))
-    look_ups_.at(digest).valid = is_valid ? std::optional(found.tokens(0)) : std::nullopt;
+  if (known = look_ups_.find(digest); known != look_ups_.end()) {
+    if (known->second.is_wrong) co_return std::nullopt;
+    known->second.valid = is_valid ? std::optional(found.tokens(0)) : std::nullopt;
+    known->second.is_wrong = !is_valid;
+  }
   if (is_valid) co_return found.tokens(0);
   failures_.try_emplace(source, kFailuresPerSecond, kFailuresInBurst)
       .first->second.spend(env_.now(), 1);
@@ -66,7 +72,7 @@ void Authenticator::forget_old() {
   forget_at_ = now + 10s;
   std::erase_if(failures_, [&](const auto& each) { return each.second.is_whole(now); });
   std::erase_if(look_ups_, [&](const auto& each) {
-    return each.second.asked + (each.second.valid ? kRemembered : admin::kTokenLease) < now;
+    return each.second.asked + (each.second.valid ? kRemembered : kWrongRemembered) < now;
   });
 }
 

@@ -1,5 +1,5 @@
 // Finds the token that a request bears. It asks a manager for a token once a lease, however many
-// calls use it, and wrong ones from one address only so often. One thread.
+// calls use it, and for wrong ones from one address only so often. One thread.
 #pragma once
 
 #include <map>
@@ -28,6 +28,7 @@ class Authenticator {
     Time asked;
     Promise<pb::TokenList> answer;
     std::optional<pb::Token> valid;  // at the last answer
+    bool is_wrong = false;           // and it never becomes right
   };
 
   Task<std::optional<pb::Token>> look_up(std::string text, std::string source);
