@@ -1,5 +1,6 @@
 """The HTTP API while managers die, and under their settings."""
 
+import json
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
@@ -36,6 +37,59 @@ def test_a_key_outlasts_the_manager_that_was_carrying_it_out(
     cluster.start("manager0")
     assert first.post("clones", **call)["names"] == names
     assert first.names(prefix="d-") == names[1:]
+
+
+def send_unheeded(api: Api, path: str, key: str, **fields: object) -> ssl.SSLSocket:
+    link, body = api.socket(), json.dumps(fields)
+    link.sendall(
+        f"POST /v1/tenants/{api.tenant}/{path} HTTP/1.1\r\nHost: localhost\r\n"
+        f"Authorization: Bearer {api.token}\r\nIdempotency-Key: {key}\r\n"
+        f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
+    )
+    return link
+
+
+def status_on(link: ssl.SSLSocket) -> int:
+    with link:
+        return int(link.recv(4096).split()[1])
+
+
+def test_a_call_that_waits_for_its_turn_ends_with_its_token(cluster: Cluster) -> None:
+    operator = Api.operator(cluster)
+    script = operator.bearer("script")
+    for disk in ("db", "stuck"):
+        operator.post("disks", name=disk, size=MIB)
+    # A tenant runs two bulk calls at a time, and these wait for the host.
+    cluster.freeze("host0")
+    attach = {"names": ["stuck"], "host": "host0"}
+    ahead = [send_unheeded(script, "bulk/attach", key, **attach) for key in "ab"]
+    script.get("disks/db")
+    waiting = send_unheeded(script, "bulk/remove", "c", names=["db"])
+    script.get("disks/db")
+    operator.delete("tokens/script")
+    cluster.thaw("host0")
+    assert status_on(waiting) == 401
+    assert operator.names() == ["db", "stuck"]
+    for link in ahead:
+        link.close()
+
+
+def test_an_answer_of_megabytes_is_kept(cluster: Cluster) -> None:
+    api = Api.operator(cluster)
+    names = [f"{n:020}" for n in range(10_000)]
+    first = api.post("bulk/remove", names=names, key="k")
+    assert len(json.dumps(first)) > MIB
+    api.post("disks", name=names[0], size=MIB)
+    assert api.post("bulk/remove", names=names, key="k") == first
+    assert api.names() == names[:1]
+
+
+def test_a_revoked_token_in_a_loop_shuts_no_other_out(cluster: Cluster) -> None:
+    operator = Api.operator(cluster)
+    revoked, unseen = operator.bearer("revoked"), operator.bearer("unseen")
+    operator.delete("tokens/revoked")
+    assert {code_of(revoked) for _ in range(500)} == {"unauthenticated"}
+    assert code_of(unseen) == "ok"
 
 
 def restart_with(cluster: Cluster, settings: str) -> None:

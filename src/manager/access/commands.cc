@@ -4,6 +4,7 @@
 #include <set>
 
 #include "manager/commands/converge.h"
+#include "manager/commands/repeats.h"
 #include "manager/health/problems.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
@@ -33,7 +34,9 @@ Task<bool> try_allow(manager::Context& context, const pb::AllowRequest& request,
   const auto old = (co_await reader.get(key)).value_or(meta::Versioned<pb::Allowance>{});
   result = old.record;
   result.set_host(request.name());
-  if (request.patterns().empty()) co_return true;
+  meta::Transaction transaction(context.meta);
+  if (request.patterns().empty() || co_await has_receipt(context, reader, transaction))
+    co_return true;
   std::set<std::string> patterns(result.patterns().begin(), result.patterns().end());
   for (const std::string& text : request.patterns()) {
     if (request.remove()) {
@@ -47,7 +50,6 @@ Task<bool> try_allow(manager::Context& context, const pb::AllowRequest& request,
                 kMostPatterns);
   if (std::ranges::equal(patterns, result.patterns())) co_return true;
   result.mutable_patterns()->Assign(patterns.begin(), patterns.end());
-  meta::Transaction transaction(context.meta);
   transaction.expect(key, old.revision);
   transaction.put(key, result);
   co_return (co_await transaction.commit()).has_value();
@@ -55,6 +57,8 @@ Task<bool> try_allow(manager::Context& context, const pb::AllowRequest& request,
 
 Task<bool> try_revoke(manager::Context& context, const pb::RevokeRequest& request, uint64_t now) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
+  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
+  if (co_await has_receipt(context, reader, transaction)) co_return true;
   const auto host = co_await reader.get(meta::hosts() / request.name());
   const uint64_t in_use = host ? host->record.credential() : 0;
   if (in_use == 0 && !request.force()) {
@@ -71,7 +75,6 @@ Task<bool> try_revoke(manager::Context& context, const pb::RevokeRequest& reques
   pb::Revocation& revocation = found == all.end() ? *all.Add() : *found;
   revocation.set_host(request.name());
   revocation.set_through(std::max({revocation.through(), in_use, now}));
-  meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(meta::cluster_key(), cluster->revision);
   transaction.put(meta::cluster_key(), cluster->record);
   transaction.erase(meta::allowances() / request.name());

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "manager/commands/lookup.h"
+#include "manager/commands/repeats.h"
 #include "protocol/admin/uri.h"
 #include "runtime/base/probe.h"
 
@@ -169,6 +170,22 @@ Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
   if (!co_await transaction.commit()) co_return false;
   co_await context.hosts.nudge(disk.owner(), std::array{disk.id()});
   co_return true;
+}
+
+Task<bool> try_set(Context& context, meta::Versioned<pb::Disk> present,
+                   std::function<void(pb::Disk&)> edit) {
+  const auto needs_no_edit = [&](const pb::Disk& earlier) {
+    pb::Disk edited = earlier;
+    try {
+      edit(edited);
+    } catch (const Error&) {
+      return false;
+    }
+    return edited.SerializeAsString() == earlier.SerializeAsString();
+  };
+  const meta::Key<pb::Disk> key = meta::disks() / present.record.id();
+  if (co_await was_done_before(context, key, present.revision, needs_no_edit)) co_return true;
+  co_return co_await try_change(context, std::move(present), std::move(edit));
 }
 
 Task<std::vector<ProbeResult>> find_clients(Context& context, pb::ClientsQuery query) {

@@ -37,6 +37,10 @@ Task<> require_host(Context& context, std::string name);
 Task<bool> try_change(Context& context, meta::Versioned<pb::Disk> present,
                       std::function<void(pb::Disk&)> edit);
 
+// Likewise for a setting, which a repeat of the command does not make again: see repeats.h.
+Task<bool> try_set(Context& context, meta::Versioned<pb::Disk> present,
+                   std::function<void(pb::Disk&)> edit);
+
 // For each entry, what its host says. Nothing for a host that does not answer soon.
 using ProbeResult = std::optional<pb::Whereabouts::Answer>;
 Task<std::vector<ProbeResult>> find_clients(Context& context, pb::ClientsQuery query);

@@ -28,6 +28,9 @@ struct Attempt {
   bool in_doubt = false;
   const Requesters::Watch* requester = nullptr;
   AuditedStore* audit = nullptr;
+  // See manager/commands/repeats.h.
+  uint64_t intent = 0;
+  Revision repeats_since = 0;  // at which the command began, unless this is its first attempt
 };
 
 struct Context {

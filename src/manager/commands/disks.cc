@@ -5,6 +5,7 @@
 #include "manager/commands/orders.h"
 #include "manager/commands/quotas.h"
 #include "manager/commands/receiving.h"
+#include "manager/commands/repeats.h"
 #include "manager/commands/sites.h"
 #include "manager/commands/trash.h"
 #include "protocol/meta/doubt.h"
@@ -27,8 +28,8 @@ Task<bool> try_edit(Context& context, pb::Disk& disk, const Edit& edit) {
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
   disk = present.record;
-  if (!edit(disk)) co_return true;
   meta::Transaction transaction(context.meta);
+  if (co_await has_receipt(context, reader, transaction, disk.id()) || !edit(disk)) co_return true;
   const Quotas::Charge charge =
       co_await context.quotas->charge_growth(reader, transaction, present.record, disk.size());
   transaction.expect(meta::disks() / disk.id(), present.revision);
@@ -70,9 +71,13 @@ Task<> edit_disk(Context& context, pb::Disk disk, Edit edit) {
 Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest& request,
                       bool is_follower) {
   meta::Reader reader(context.meta);
+  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
+  const auto is_renamed = [&](const pb::Disk& then) { return then.name() == request.new_name(); };
+  if (co_await was_done_before(context, meta::disks() / disk.id(), present.revision, is_renamed)) {
+    co_return true;
+  }
   const auto holder = co_await reader.get(meta::disk_names() / request.new_name());
   if (holder && holder->record.disk() != disk.id()) throw meta::disk_exists(request.new_name());
-  const meta::Versioned<pb::Disk> present = co_await reread(reader, disk);
   disk = present.record;
   if (disk.name() == request.new_name()) co_return true;
   if (disk.name() != request.name()) refuse_overtaken(disk);
@@ -111,6 +116,10 @@ Task<bool> try_remove(Context& context, const pb::Disk& seen, uint64_t made_by, 
   meta::Reader reader(context.meta);
   const auto present = co_await reader.get(meta::disks() / seen.id());
   if (!present || meta::is_gone(present->record)) co_return true;
+  if (trash_seconds != 0 && co_await was_done_before(context, meta::disks() / seen.id(),
+                                                     present->revision, meta::is_gone)) {
+    co_return true;
+  }
   if (present->record.name() != seen.name()) throw meta::no_such_disk(seen.name());
   require_made_by(present->record, seen.name(), made_by);
   if (trash_seconds != 0) {

@@ -11,7 +11,7 @@ namespace {
 
 Task<bool> try_label(Context& context, pb::Disk seen, const meta::Labels& changes) {
   meta::Reader reader(context.meta);
-  co_return co_await try_change(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
+  co_return co_await try_set(context, co_await reread(reader, seen), [&](pb::Disk& disk) {
     meta::change_labels(*disk.mutable_labels(), changes);
   });
 }

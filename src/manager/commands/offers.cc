@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/commands/converge.h"
+#include "manager/commands/repeats.h"
 #include "protocol/meta/tenants.h"
 
 namespace millpond::manager {
@@ -50,6 +51,7 @@ Task<bool> try_offer(Context& context, const SeenSnapshot& snapshot, const pb::O
   const auto [present, revision] = co_await read_offer(reader, snapshot.snapshot);
   if (present.SerializeAsString() == wanted.SerializeAsString()) co_return true;
   meta::Transaction transaction(context.meta);
+  if (co_await has_receipt(context, reader, transaction)) co_return true;
   co_await expect_snapshot(reader, transaction, snapshot);
   if (present.SerializeAsString() != seen.SerializeAsString()) {
     throw Error(Code::kBusy, "another command changed the offer of {} meanwhile; try again",
@@ -136,6 +138,12 @@ SeenSnapshot seen_by(std::string_view name, std::string_view path, Result<SeenSn
   const bool is_foreign = meta::tenant_of(name) != meta::tenant_of(path);
   if (!found && is_foreign && found.error().code() == Code::kNotFound) throw not_offered(path);
   return unwrap(std::move(found));
+}
+
+Task<> require_offered(Context& context, pb::Intent intent, SeenSnapshot seen, std::string name) {
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
+  meta::Transaction unsent(context.meta);
+  co_await expect_offered(reader, unsent, std::move(seen), std::string(meta::tenant_of(name)));
 }
 
 Task<> expect_offered(meta::Reader& reader, meta::Transaction& transaction, SeenSnapshot seen,

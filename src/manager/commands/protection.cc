@@ -4,6 +4,7 @@
 #include "manager/commands/converge.h"
 #include "manager/commands/level.h"
 #include "manager/commands/lookup.h"
+#include "manager/commands/repeats.h"
 #include "protocol/meta/lifecycle.h"
 
 namespace millpond::manager {
@@ -24,13 +25,14 @@ Task<bool> try_protect_disk(Context& context, const pb::Disk& seen, bool wanted)
                 "--keep`",
                 seen.name());
   }
-  co_return co_await try_change(context, present,
-                                [wanted](pb::Disk& disk) { disk.set_is_protected(wanted); });
+  co_return co_await try_set(context, present,
+                             [wanted](pb::Disk& disk) { disk.set_is_protected(wanted); });
 }
 
 Task<bool> try_protect_snapshot(Context& context, const SeenSnapshot& seen, bool wanted) {
   meta::Reader reader(context.meta);
   meta::Transaction transaction(context.meta);
+  if (co_await has_receipt(context, reader, transaction, seen.snapshot.layer())) co_return true;
   co_await expect_snapshot(reader, transaction, seen);
   const meta::Key<pb::Protection> key = meta::protections() / seen.snapshot.layer();
   const auto present = co_await reader.get(key);

@@ -92,7 +92,10 @@ Task<bool> Discarding::advance(Context& context, pb::Disk disk, Clients clients)
   if (co_await rescue(context, disk)) co_return false;
   pb::DetachOrder order = detach_order(disk, clients);
   order.set_discard(true);
-  co_await give_order(context, disk.owner(), control::kDetach, order);
+  const auto obeyed = co_await attempt(give_order(context, disk.owner(), control::kDetach, order));
+  // Another command has removed it, and the caller's next read will say so.
+  if (!obeyed && obeyed.error().code() == Code::kNotFound) co_return false;
+  unwrap(obeyed);
   term_ = disk.term();
   co_return true;
 }

@@ -3,6 +3,7 @@
 #include "manager/commands/converge.h"
 #include "manager/commands/level.h"
 #include "manager/commands/quotas.h"
+#include "manager/commands/repeats.h"
 #include "manager/commands/tokens.h"
 #include "protocol/admin/schedules.h"
 #include "protocol/meta/lifecycle.h"
@@ -70,7 +71,13 @@ Task<bool> try_create_tenant(Context& context, pb::Tenant& tenant) {
 Task<bool> try_set_tenant(Context& context, const pb::Tenant& seen, const pb::Tenant& wanted) {
   meta::Reader reader(context.meta);
   const auto [present, revision] = co_await meta::find_tenant(reader, seen.name());
-  if (present.SerializeAsString() == wanted.SerializeAsString()) co_return true;
+  const auto is_as_wanted = [&](const pb::Tenant& tenant) {
+    return tenant.SerializeAsString() == wanted.SerializeAsString();
+  };
+  if (is_as_wanted(present) ||
+      co_await was_done_before(context, meta::tenants() / seen.name(), revision, is_as_wanted)) {
+    co_return true;
+  }
   if (present.SerializeAsString() != seen.SerializeAsString()) {
     throw Error(Code::kBusy,
                 "another command changed tenant {} meanwhile; look at it and try again",

@@ -9,6 +9,7 @@
 #include "manager/commands/level.h"
 #include "manager/commands/offers.h"
 #include "manager/commands/protection.h"
+#include "manager/commands/repeats.h"
 #include "manager/commands/sites.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
@@ -92,9 +93,12 @@ Task<bool> try_set_trash_time(Context& context, uint64_t seconds) {
   meta::Reader reader(context.meta);
   auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) throw Error(Code::kUnavailable, "the cluster has no record yet");
-  if (cluster->record.trash_seconds() == seconds) co_return true;
-  cluster->record.set_trash_seconds(seconds);
   meta::Transaction transaction(context.meta);
+  if (cluster->record.trash_seconds() == seconds ||
+      co_await has_receipt(context, reader, transaction)) {
+    co_return true;
+  }
+  cluster->record.set_trash_seconds(seconds);
   transaction.expect(meta::cluster_key(), cluster->revision);
   transaction.put(meta::cluster_key(), cluster->record);
   co_return (co_await transaction.commit()).has_value();

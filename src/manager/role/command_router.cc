@@ -4,6 +4,8 @@ namespace millpond::manager {
 
 Attempt attempt_of(const Env& env, const pb::Intent& intent) {
   Attempt attempt{.era = meta::CommandEra{intent.era()}};
+  attempt.intent = intent.id();
+  if (intent.is_repeat()) attempt.repeats_since = intent.revision();
   if (intent.has_clock_ns()) {
     // A time that is yet to come is from before this machine restarted.
     const Time greeted{Duration(intent.clock_ns())};

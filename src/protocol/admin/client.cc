@@ -140,12 +140,14 @@ void set_own_identity(const std::string& actor, const std::string& source) {
 }
 
 Task<Client::Answer> Client::send(uint16_t method, bool changes,
-                                  std::function<Rope(const pb::Intent&)> encode) {
+                                  std::function<Rope(const pb::Intent&)> encode, uint64_t chosen_id,
+                                  EraCheck check) {
   Env& env = network_.env();
   pb::Intent intent = own_identity();
   intent.set_id(env.random() | 1);
   intent.set_can_wait(can_wait && method != kAttach.id);
   if (changes) intent.set_requester(intent.id());
+  if (chosen_id != 0) intent.set_id(chosen_id);  // which also chooses the calendar
   Attempts attempts(network_, patience_);
   bool begun = false;      // an attempt may have done some of the work
   bool abandoned = false;  // and may still be at it
@@ -168,7 +170,9 @@ Task<Client::Answer> Client::send(uint16_t method, bool changes,
         hello = co_await start_era(manager, intent.era());
         abandoned = false;
       }
+      if (changes && check) co_await check(hello.era());
       if (!begun) intent.set_revision(hello.revision());
+      intent.set_is_repeat(begun);
       intent.set_era(hello.era());
       if (hello.has_clock_ns()) intent.set_clock_ns(hello.clock_ns());
       greeted = env.now();

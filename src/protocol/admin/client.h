@@ -30,8 +30,11 @@ class Client {
   Client(rpc::Network& network, std::vector<std::string> managers, Duration patience = 10s)
       : network_(network), managers_(std::move(managers)), patience_(patience) {}
 
+  // Is called before each attempt at a change, with the era that it will have. It may throw.
+  using EraCheck = std::function<Task<>(int64_t era)>;
+
   template <class Request, class Reply>
-  Task<Reply> call(rpc::Method<Request, Reply> method, Request request) {
+  Task<Reply> call(rpc::Method<Request, Reply> method, Request request, EraCheck check = {}) {
     constexpr bool kChanges = requires { request.mutable_intent(); };
     pb::Intent chosen;
     if constexpr (kChanges) chosen = request.intent();
@@ -47,7 +50,7 @@ class Client {
     };
     TaskGroup announcer(env());
     if constexpr (std::same_as<Request, pb::AttachRequest>) announcer.spawn(announce(request));
-    const Answer answer = co_await send(method.id, kChanges, encode);
+    const Answer answer = co_await send(method.id, kChanges, encode, chosen.id(), std::move(check));
     Reply reply = rpc::decode<Reply>(answer.reply);
     if constexpr (std::same_as<Reply, pb::Outcomes>) {
       if (answer.repeated) leave_failures_open(reply);
@@ -86,7 +89,8 @@ class Client {
   };
 
   static void leave_failures_open(pb::Outcomes& outcomes);
-  Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode);
+  Task<Answer> send(uint16_t method, bool changes, std::function<Rope(const pb::Intent&)> encode,
+                    uint64_t chosen_id = 0, EraCheck check = {});
   Task<bool> finds_fewer_gaps(uint32_t gaps);
   Task<pb::HelloReply> start_era(std::string manager, int64_t after);
   Task<> end_era(int64_t era);

@@ -20,9 +20,10 @@ inline constexpr rpc::Method<pb::TokenRequest, pb::AdminDone> kRemoveToken{0x0a8
 // By tenant and name, without those of removed tenants.
 inline constexpr rpc::Method<pb::TokenQuery, pb::TokenList> kListTokens{0x0a84};
 
-// Stores the call unless its key has one, and gives the one that it has then.
+// Stores the call unless its key has one, or else passes the turn if asked to. Gives what the key
+// has then. Use KeyedAttempt for both of these.
 inline constexpr rpc::Method<pb::KeyedCallRequest, pb::KeyedCallReply> kBeginKeyedCall{0x0a85};
-// Stores its answer. Only a success replaces another answer, and only a refusal.
+// Stores its answer, if it has none and the attempt has the turn. Gives what the key has then.
 inline constexpr rpc::Method<pb::KeyedCallRequest, pb::KeyedCallReply> kEndKeyedCall{0x0a86};
 
 std::string sha256(std::string_view bytes);

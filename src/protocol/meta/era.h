@@ -29,6 +29,7 @@ Era era_of(const Order& order) {
 inline constexpr uint32_t kCalendars = 128;
 inline constexpr int kRevisionBits = 56;
 
+inline uint32_t calendar_for(uint64_t intent) { return (intent >> 1) % kCalendars; }
 inline uint32_t calendar_of(Revision era) { return era >> kRevisionBits; }
 inline Revision revision_of(Revision era) { return era & ((Revision{1} << kRevisionBits) - 1); }
 

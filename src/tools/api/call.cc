@@ -8,6 +8,7 @@
 #include <set>
 
 #include "protocol/meta/tenants.h"
+#include "runtime/base/outcome.h"
 
 namespace millpond::api {
 namespace {
@@ -58,8 +59,9 @@ Error must_be(std::string_view field, std::string_view what) {
   return {Code::kInvalid, "`{}` must be {}", field, what};
 }
 
-Error failure_of(const pb::Outcome& outcome) {
-  return {static_cast<Code>(outcome.code()), "{}", outcome.error()};
+Error failure_of(const pb::Outcome& outcome, bool is_repeat) {
+  const Error error(static_cast<Code>(outcome.code()), "{}", outcome.error());
+  return is_repeat ? left_open(error) : error;
 }
 
 Json success_json(const pb::Outcome& outcome) {
@@ -236,9 +238,10 @@ Json Call::answer(const pb::Outcomes& outcomes) const {
   size_t failed = 0;
   for (const pb::Outcome& outcome : outcomes.outcomes()) {
     failed += outcome.code() == 0 ? 0 : 1;
-    items.push_back(outcome.code() == 0
-                        ? success_json(outcome)
-                        : Json{{"error", Refusal(failure_of(outcome), tenant()).json()}});
+    items.push_back(
+        outcome.code() == 0
+            ? success_json(outcome)
+            : Json{{"error", Refusal(failure_of(outcome, intent.is_repeat()), tenant()).json()}});
     items.back()["name"] = local(outcome.name());
   }
   return {{"items", std::move(items)}, {"failed", failed}};

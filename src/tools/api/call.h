@@ -95,6 +95,7 @@ class Call {
   Cluster& cluster;
   const pb::Token token;
   pb::Intent intent;
+  admin::Client::EraCheck era_check;
 
   // From the path. Empty if that has none.
   const std::string& variable(std::string_view name) const;
@@ -126,7 +127,7 @@ class Call {
       request.mutable_intent()->MergeFrom(intent);
       request.mutable_intent()->set_must_be_noted(admin::must_be_noted(request));
     }
-    Reply reply = co_await cluster.client.call(method, std::move(request));
+    Reply reply = co_await cluster.client.call(method, std::move(request), era_check);
     // Each outcome speaks for itself.
     if constexpr (requires { request.intent(); } && !std::same_as<Reply, pb::Outcomes>) {
       has_changed_ = true;
@@ -150,8 +151,7 @@ class Call {
   Json page(Json items, const std::function<std::string(const Json&)>& key) const;
 
   // Once it may have changed something, no failure is a plain refusal.
-  bool has_changed() const { return has_changed_; }
-  void note_earlier_attempt() { has_changed_ = true; }
+  bool has_changed() const { return has_changed_ || intent.is_repeat(); }
   Weight weight() const;
 
  private:

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "protocol/admin/keyed_attempt.h"
 #include "protocol/meta/catalog.h"
 #include "runtime/base/outcome.h"
 #include "tools/api/authenticator.h"
@@ -82,6 +83,35 @@ size_t items_in(const Json& answer) {
 // The call itself reports them.
 Task<> despite_errors(Task<> task) { co_await attempt(std::move(task)); }
 
+pb::KeyedCallRequest keyed_call(const Route& route, const Call& call, const Request& request,
+                                const std::string& key) {
+  pb::KeyedCallRequest keyed;
+  keyed.set_urgent(route.announce != nullptr);
+  const std::string scoped = fmt::format("{}/{}/{}/{}", call.token.tenant(),
+                                         call.token.tenant_number(), call.tenant(), key);
+  keyed.set_key(absl::WebSafeBase64Escape(admin::sha256(scoped).substr(0, 18)));
+  if (call.token.tenant().empty()) keyed.set_tenant(call.tenant());
+  keyed.mutable_call()->set_digest(admin::sha256(
+      json_text(Json::array({request.method, request.path, request.query})) + request.body));
+  return keyed;
+}
+
+Task<> give_up(admin::KeyedAttempt own) { co_await attempt(own.give_up()); }
+
+// Gives the answer that the call has then, which may be that of a later attempt.
+Task<Response> store_answer(admin::KeyedAttempt& own, Response response) {
+  Result<pb::KeyedCall> stored = co_await attempt(own.finish(response.status, response.body));
+  if (!stored && stored.error().code() == Code::kInvalid) {
+    // Beside 0.9.0 a long answer cannot be stored, but the call's end must be.
+    const Error why(Code::kStale, "the call has ended, and its answer was too long to keep");
+    const Response ended = Refusal(left_open(why), "").response();
+    stored = co_await own.finish(ended.status, ended.body);
+    if (stored->body() == ended.body) co_return response;
+  }
+  const pb::KeyedCall answer = unwrap(std::move(stored));
+  co_return json_response(answer.status(), answer.body());
+}
+
 class Server {
  public:
   Server(rpc::Network& network, const Options& options)
@@ -154,10 +184,12 @@ class Server {
     const bool is_keyed =
         request.idempotency_key && route->method != "GET" && !route->path.ends_with("/tokens");
     co_return co_await (is_keyed ? handle_once(*route, call, share, request)
-                                 : handle(*route, call, share));
+                                 : handle(*route, call, share, request));
   }
 
-  Task<Response> handle(const Route& route, Call& call, Share& share) {
+  Task<Response> handle(const Route& route, Call& call, Share& share, const Request& request) {
+    // It may have waited long for its turn, and its token may have been revoked since.
+    co_await authenticator_.token_of(request);
     const Result<Json> answer = co_await attempt(handle_now(route, call));
     if (!answer) {
       const Error error = call.has_changed() ? left_open(answer.error()) : answer.error();
@@ -181,34 +213,26 @@ class Server {
     if (share.key_bytes.is_spent(env_.now())) {
       throw Refusal(kTooFrequent, "the tenant has used too many idempotency keys in the last hour");
     }
-    pb::KeyedCallRequest keyed;
-    keyed.set_urgent(route.announce != nullptr);
-    const std::string scoped = fmt::format("{}/{}/{}/{}", call.token.tenant(),
-                                           call.token.tenant_number(), call.tenant(), key);
-    keyed.set_key(absl::WebSafeBase64Escape(admin::sha256(scoped).substr(0, 18)));
-    pb::KeyedCall& own = *keyed.mutable_call();
-    own.set_digest(admin::sha256(
-        json_text(Json::array({request.method, request.path, request.query})) + request.body));
-    own.set_intent(env_.random() | 1);
-    const pb::KeyedCallReply first = co_await client_.call(admin::kBeginKeyedCall, keyed);
-    if (first.call().digest() != own.digest()) {
+    admin::KeyedAttempt own(client_, keyed_call(route, call, request, key));
+    const admin::KeyedAttempt::Start start = co_await own.begin();
+    if (start == admin::KeyedAttempt::Start::kReused) {
       throw Refusal(kKeyReused, "this Idempotency-Key has been given to another call");
     }
-    if (first.call().status() != 0) {
-      co_return json_response(first.call().status(), first.call().body());
+    if (start == admin::KeyedAttempt::Start::kAnswered) {
+      co_return json_response(own.answer().status(), own.answer().body());
     }
-    if (first.call().intent() != own.intent()) call.note_earlier_attempt();
-    own = first.call();
-    call.intent.set_id(own.intent());
-    call.intent.set_revision(first.revision());
-    Response response = co_await handle(route, call, share);
+    call.intent.MergeFrom(own.intent());
+    call.era_check = own.era_check();
+    Response response = co_await handle(route, call, share, request);
     share.key_bytes.spend(env_.now(), static_cast<double>(kKeyRecordBytes + response.body.size()));
-    if (response.status >= 500) co_return response;
-    own.set_status(response.status);
-    own.set_body(response.body);
-    // If the answer cannot be stored, a repeat works it out again.
-    const auto last = co_await attempt(client_.call(admin::kEndKeyedCall, keyed));
-    co_return last ? json_response(last->call().status(), last->call().body()) : response;
+    if (response.status >= 500) {
+      tasks_.spawn(give_up(own));
+      co_return response;
+    }
+    const Result<Response> stored = co_await attempt(store_answer(own, std::move(response)));
+    // With no stored answer, a late attempt could still follow the client's next call.
+    if (!stored) throw left_open(Error(Code::kUnavailable, "{}", stored.error().what()));
+    co_return *stored;
   }
 
   // A token for all tenants has a share in each, apart from the tenant's own.
