@@ -214,6 +214,13 @@ def test_snapshots_of_each_disk_stay_within_the_tenant(operator: Api, api: Api) 
     assert set(api.names("disks/golden/snapshots", limit=1)) == {"v1", "s"}
 
 
+def test_snapshots_of_one_second_are_listed_oldest_first(api: Api) -> None:
+    api.post("disks", name="d", size=MIB)
+    for name in "fedcba":
+        api.post("disks/d/snapshots", name=name)
+    assert api.names("disks/d/snapshots", limit=4) == list("fedcba")
+
+
 def test_schedules(operator: Api, api: Api) -> None:
     weekly = {"name": "w", "label": "no-disk-has=it", "keep_weekly": 4}
     made = api.post("schedules", **weekly, at="Sat 02:30")

@@ -247,6 +247,22 @@ def test_a_job_ends_if_it_is_cancelled_or_its_snapshot_removed(site: Site) -> No
     assert site.back_up(first) == 24 * MIB // BLOCK and len(site.points("dropped")) == 1
 
 
+def test_a_job_ends_when_its_disk_goes_to_the_trash(site: Site) -> None:
+    site.fill("binned", MIB)
+    file = site.config.with_name("backup.secret")
+    secret = file.read_text()
+    site.cli("trash", "keep", "1d")
+    site.back_up("binned")
+    file.write_text("wrong\n")
+    try:
+        site.begin(*site.snapshots("binned"))
+        site.cli("disk", "rm", "binned")
+    finally:
+        file.write_text(secret)
+    wait_until(lambda: not site.jobs() and not site.warnings(), "the job's end")
+    site.cli("trash", "keep", "0s")
+
+
 @pytest.mark.parametrize("role", ["manager", "host"])
 def test_a_backup_outlasts_a_death_and_does_not_begin_again(site: Site, role: str) -> None:
     size, disk = 256 * MIB, f"outlasts-{role}"

@@ -7,6 +7,7 @@
 #include "manager/commands/lookup.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/labels.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/outcome.h"
 
@@ -94,6 +95,7 @@ Task<std::vector<NamedJob>> list_backup_jobs(meta::Reader& reader, std::string t
   std::vector<NamedJob> named;
   for (size_t i = 0; i < jobs.size(); ++i) {
     pb::Disk disk = disks[i] ? std::move(disks[i]->record) : pb::Disk();
+    if (meta::is_gone(disk)) disk.clear_name();  // its job is about to be dropped
     if (!jobs[i].record.removed_from().empty()) disk.set_name(jobs[i].record.removed_from());
     if (disk.name().empty() || (!tenant.empty() && meta::tenant_of(disk.name()) != tenant))
       continue;

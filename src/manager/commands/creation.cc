@@ -199,6 +199,7 @@ Task<pb::CloneReply> clone(Context& context, pb::CloneRequest request) {
   new_disks.origin =
       seen_by(request.name(), request.snapshot(),
               co_await attempt(resolve_snapshot(context, request.intent(), request.snapshot())));
+  co_await require_offered(context, request.intent(), *new_disks.origin, request.name());
   const pb::Snapshot& snapshot = new_disks.origin->snapshot;
   new_disks.prototype.set_made_temporary(request.temporary());
   meta::change_labels(*new_disks.prototype.mutable_labels(), request.labels());

@@ -6,7 +6,9 @@
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/disk_pages.h"
+#include "manager/commands/lookup.h"
 #include "protocol/admin/backups.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/tenants.h"
@@ -14,8 +16,6 @@
 
 namespace millpond::manager {
 namespace {
-
-constexpr size_t kParallelReads = 64;
 
 // What removing each would free. Maps are read for it, so while nodes are down it stays unknown.
 Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
@@ -27,20 +27,6 @@ Task<std::optional<std::vector<uint64_t>>> exclusive_bytes(Context& context,
 
 Task<cleaner::DiskUsage> usage_of(Context& context, DiskId disk, Time since) {
   co_return (co_await context.cleaner.usage().of_disks({disk}, since)).front();
-}
-
-// By their layers.
-Task<std::map<LayerId, std::string>> present_origins(Context& context, meta::Reader& reader,
-                                                     std::span<const pb::Disk> disks) {
-  std::map<LayerId, const pb::Disk*> clones;
-  for (const pb::Disk& disk : disks) clones.emplace(disk.origin_layer(), &disk);
-  std::vector<Task<std::string>> reads;
-  reads.reserve(clones.size());
-  for (const auto& [layer, clone] : clones) reads.push_back(present_origin(reader, *clone));
-  const auto paths = co_await gather(context.env(), std::move(reads), kParallelReads);
-  std::map<LayerId, std::string> origins;
-  for (const auto& [layer, clone] : clones) origins.emplace(layer, paths[origins.size()]);
-  co_return origins;
 }
 
 pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage) {
@@ -72,8 +58,7 @@ pb::DiskInfo describe(const pb::Disk& disk, const cleaner::DiskUsage& usage) {
   return info;
 }
 
-Task<bool> names_a_snapshot(meta::Reader& reader, std::string text) {
-  const meta::Path path = meta::parse_path(text);
+Task<bool> names_a_snapshot(meta::Reader& reader, meta::Path path) {
   const auto ref = co_await reader.get(meta::disk_names() / path.disk);
   if (!ref) co_return false;
   co_return (co_await reader.get(meta::snapshots(ref->record.disk()) / path.snapshot)).has_value();
@@ -84,13 +69,14 @@ class Parents {
  public:
   explicit Parents(meta::Reader& reader) : reader_(reader) {}
 
-  // `present` is the name that its snapshot has now, or empty.
-  Task<> update(pb::DiskInfo& disk, std::string present) {
-    const std::string former = std::exchange(*disk.mutable_parent(), present);
-    if (former.empty() || !present.empty()) co_return;
+  Task<> update(pb::DiskInfo& disk, std::optional<SeenSnapshot> origin) {
+    const std::string stored = std::exchange(*disk.mutable_parent(), origin ? origin->path : "");
+    if (stored.empty() || !disk.parent().empty()) co_return;
+    const meta::Path names = names_in_origin(stored);
+    const std::string former = names.disk + "@" + names.snapshot;
     disk.set_removed_parent(former);
     if (!reused_.contains(former)) {
-      const bool reused = co_await names_a_snapshot(reader_, former);
+      const bool reused = co_await names_a_snapshot(reader_, names);
       reused_[former] = reused;
     }
     if (!reused_[former]) disk.set_parent(former);
@@ -176,7 +162,7 @@ Task<pb::DiskList> list_disks(Context& context, pb::ListDisksRequest request) {
   std::ranges::transform(page.disks, back_inserter(ids), &pb::Disk::id);
   std::vector<cleaner::DiskUsage> usage(ids.size());
   if (!request.brief()) usage = co_await context.cleaner.usage().of_disks(std::move(ids), began);
-  auto origins = co_await present_origins(context, reader, page.disks);
+  Origins origins = co_await find_origins(context.env(), reader, page.disks);
   std::vector<meta::Key<pb::DiskBackup>> keys;
   keys.reserve(page.disks.size());
   for (const pb::Disk& disk : page.disks) keys.push_back(meta::last_backups() / disk.id());
@@ -210,7 +196,7 @@ Task<pb::DiskInfo> disk_info(Context& context, pb::DiskInfoRequest request) {
   }
   co_await locate_clients(context, {&info}, !request.brief());
   Parents parents(reader);
-  co_await parents.update(info, co_await present_origin(reader, disk));
+  co_await parents.update(info, co_await find_origin(reader, disk));
   if (request.freed()) {
     const auto freed = co_await exclusive_bytes(context, {disk.layer()}, found);
     if (freed) info.set_exclusive_bytes(freed->front());
@@ -244,6 +230,9 @@ Task<pb::SnapshotList> list_snapshots(Context& context, pb::DiskInfoRequest requ
     info.set_name(snapshot.name());
     info.set_size(snapshot.size());
     info.set_is_protected(protections[list.snapshots_size() - 1].has_value());
+    // 0.9.0 pages by date, and a client may turn from one manager to another.
+    if (context.overview.level() >= cluster::kRecordedFactsLevel)
+      info.set_number(snapshot.number());
     info.set_identity(meta::identity_of(snapshot));
     info.set_created(snapshot.created());
     info.set_used_bytes(usage.snapshots[snapshot.layer()].bytes);

@@ -66,7 +66,7 @@ Task<Result<SeenSnapshot>> look_for_snapshot(Context& context, pb::Intent intent
 Task<std::optional<SeenSnapshot>> find_snapshot_of_layer(meta::Reader& reader, DiskId disk,
                                                          LayerId layer) {
   const auto holder = co_await reader.get(meta::disks() / disk);
-  if (!holder) co_return std::nullopt;
+  if (!holder || meta::is_gone(holder->record)) co_return std::nullopt;
   for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk))) {
     if (snapshot.layer() != layer) continue;
     co_return SeenSnapshot{holder->record.name() + "@" + snapshot.name(), snapshot};
@@ -105,55 +105,49 @@ Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer)
   co_return std::move(*record);
 }
 
-Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader,
-                                                    std::set<LayerId> layers) {
-  layers.erase(0);
-  if (layers.empty()) co_return {};
-  std::vector<pb::Snapshot> snapshots;
-  std::vector<meta::Key<pb::Disk>> keys;
-  co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
-    if (!layers.contains(snapshot.layer())) return;
-    snapshots.push_back(snapshot);
-    keys.push_back(meta::disks() / snapshot.disk());
-  });
-  const auto disks = co_await reader.get_all(std::move(keys));
-  std::map<LayerId, std::string> paths;
-  for (size_t i = 0; i < disks.size(); ++i) {
-    if (disks[i]) paths[snapshots[i].layer()] = disks[i]->record.name() + "@" + snapshots[i].name();
-  }
-  co_return paths;
+meta::Path names_in_origin(std::string_view origin) {
+  // 0.9.0 could store "DISK (in the trash)@SNAPSHOT".
+  return {.disk = std::string(origin.substr(0, origin.find_first_of(" @"))),
+          .snapshot = std::string(origin.substr(origin.find('@') + 1))};
 }
 
-Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk) {
-  if (disk.origin().empty()) co_return "";
-  const meta::Path path = meta::parse_path(disk.origin());
+Task<std::optional<SeenSnapshot>> find_origin(meta::Reader& reader, pb::Disk disk) {
+  if (disk.origin().empty()) co_return std::nullopt;
+  std::optional<pb::Snapshot> found;
+  const auto consider = [&](const pb::Snapshot& snapshot) {
+    if (snapshot.layer() == disk.origin_layer()) found = snapshot;
+  };
+  const meta::Path then = names_in_origin(disk.origin());
   DiskId id = disk.origin_disk();
   if (id == 0) {
-    const auto ref = co_await reader.get(meta::disk_names() / path.disk);
-    if (ref) id = ref->record.disk();
+    if (const auto ref = co_await reader.get(meta::disk_names() / then.disk))
+      id = ref->record.disk();
   }
-  const auto snapshot = co_await reader.get(meta::snapshots(id) / path.snapshot);
-  if (snapshot && snapshot->record.layer() == disk.origin_layer()) {
-    const auto image = co_await reader.get(meta::disks() / id);
-    if (image) co_return image->record.name() + "@" + path.snapshot;
+  if (const auto snapshot = co_await reader.get(meta::snapshots(id) / then.snapshot)) {
+    consider(snapshot->record);
   }
-  if (disk.origin_disk() != 0) co_return "";
   // Only a scan tells whether the image of a clone made by 0.1.0 was renamed or removed.
-  const auto paths = co_await snapshot_paths(reader, {disk.origin_layer()});
-  co_return paths.empty() ? "" : paths.begin()->second;
+  if (!found && disk.origin_disk() == 0) {
+    co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), consider);
+  }
+  if (!found) co_return std::nullopt;
+  const auto holder = co_await reader.get(meta::disks() / found->disk());
+  if (!holder) co_return std::nullopt;
+  const pb::Disk& image = holder->record;
+  co_return SeenSnapshot{meta::is_gone(image) ? "" : image.name() + "@" + found->name(), *found};
 }
 
-Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks) {
-  std::set<LayerId> layers;
-  for (const Result<pb::Disk>& disk : disks) {
-    if (disk) layers.insert(disk->origin_layer());
-  }
-  meta::Reader reader(context.meta, meta::Urgency::kNormal, intent.revision());
-  const auto paths = co_await snapshot_paths(reader, std::move(layers));
-  for (Result<pb::Disk>& disk : disks) {
-    if (disk && paths.contains(disk->origin_layer()))
-      disk->set_origin(paths.at(disk->origin_layer()));
-  }
+Task<Origins> find_origins(Env& env, meta::Reader& reader, std::span<const pb::Disk> disks) {
+  constexpr size_t kOriginsAtOnce = 64;
+  std::map<LayerId, const pb::Disk*> clones;
+  for (const pb::Disk& disk : disks) clones.emplace(disk.origin_layer(), &disk);
+  std::vector<Task<std::optional<SeenSnapshot>>> reads;
+  reads.reserve(clones.size());
+  for (const auto& [layer, clone] : clones) reads.push_back(find_origin(reader, *clone));
+  const auto found = co_await gather(env, std::move(reads), kOriginsAtOnce);
+  Origins origins;
+  for (const auto& [layer, clone] : clones) origins.emplace(layer, found[origins.size()]);
+  co_return origins;
 }
 
 Error no_such_member(std::string_view role, std::string_view name) {

@@ -30,6 +30,7 @@ struct SeenSnapshot {
 Task<SeenSnapshot> resolve_snapshot(Context& context, pb::Intent intent, std::string text);
 // Gives the error if there is no such snapshot, and throws any other.
 Task<Result<SeenSnapshot>> look_for_snapshot(Context& context, pb::Intent intent, std::string path);
+// Nothing if it has been removed, or its disk is in the trash.
 Task<std::optional<SeenSnapshot>> find_snapshot_of_layer(meta::Reader& reader, DiskId disk,
                                                          LayerId layer);
 meta::Key<pb::Snapshot> key_of(const pb::Snapshot& snapshot);
@@ -45,16 +46,16 @@ void require_made_by(const pb::Disk& disk, std::string_view name, uint64_t inten
 
 Task<meta::Versioned<pb::Layer>> read_layer(meta::Reader& reader, LayerId layer);
 
-// The DISK@SNAPSHOT that names each of `layers` now, for those that have one. A clone's `origin` is
-// the name at the time of cloning, and its image may have been renamed since.
-Task<std::map<LayerId, std::string>> snapshot_paths(meta::Reader& reader, std::set<LayerId> layers);
+// The names in a stored `origin`, as they were when it was stored. The disk's is only for people:
+// another disk may have it now. Throws nothing.
+meta::Path names_in_origin(std::string_view origin);
 
-// As snapshot_paths, for one disk's `origin`, and at the cost of a few records. Empty if it is
-// gone.
-Task<std::string> present_origin(meta::Reader& reader, pb::Disk disk);
-
-// Brings the `origin` of resolved disks up to the time when the command began.
-Task<> follow_origins(Context& context, pb::Intent intent, std::span<Result<pb::Disk>> disks);
+// The snapshot that `disk` was cloned from, unless that has been removed. It has the name that it
+// has now, or an empty one if its disk is in the trash.
+Task<std::optional<SeenSnapshot>> find_origin(meta::Reader& reader, pb::Disk disk);
+// The same for each of the disks' `origin_layer`.
+using Origins = std::map<LayerId, std::optional<SeenSnapshot>>;
+Task<Origins> find_origins(Env& env, meta::Reader& reader, std::span<const pb::Disk> disks);
 
 Error no_such_member(std::string_view role, std::string_view name);
 

@@ -28,14 +28,14 @@ Task<bool> try_set_on_stop(Context& context, const pb::Disk& seen, const pb::OnS
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
   if (wanted.ByteSizeLong() == 0) {
-    co_return co_await try_change(context, present, &pb::Disk::clear_on_stop);
+    co_return co_await try_set(context, present, &pb::Disk::clear_on_stop);
   }
   require_unprotected(present.record);
   if (present.record.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone", seen.name());
   }
-  co_return co_await try_change(context, present,
-                                [&](pb::Disk& disk) { *disk.mutable_on_stop() = wanted; });
+  co_return co_await try_set(context, present,
+                             [&](pb::Disk& disk) { *disk.mutable_on_stop() = wanted; });
 }
 
 Task<> set_one_on_stop(Context& context, const pb::OnStopRequest& request, pb::Disk seen,
@@ -74,9 +74,7 @@ Task<> reset_one_stopped(Context& context, pb::Disk seen, uint64_t intent, pb::O
   }
   if (!seen.on_stop().reset()) co_return;
   meta::Reader reader(context.meta);
-  const auto origin =
-      co_await find_snapshot_of_layer(reader, seen.origin_disk(), seen.origin_layer());
-  co_await reset_at_stop(context, seen, origin, intent);
+  co_await reset_at_stop(context, seen, co_await find_origin(reader, seen), intent);
 }
 
 }  // namespace

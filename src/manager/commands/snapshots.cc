@@ -217,6 +217,7 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   if (how == Repointing::kAtStop) require_still_stopped(disk, seen);
   meta::Transaction transaction(context.meta);
   if (to) {
+    if (to->path.empty()) to->path = disk.origin();  // its image is in the trash
     if (to->snapshot.layer() != disk.origin_layer()) {
       co_await expect_offered(reader, transaction, *to, std::string(meta::tenant_of(disk.name())));
     }
@@ -271,28 +272,26 @@ Task<> repoint(Context& context, pb::Disk seen, std::optional<Target> target, ui
   });
 }
 
-// `named` is the snapshot that had the origin's name as the command began. It may go at any moment.
-Task<> reset_to_origin(Context& context, pb::Disk seen, Result<Target> named, uint64_t intent,
-                       Repointing how) {
+// `origin` is as the command began. It may go at any moment.
+Task<> reset_to_origin(Context& context, pb::Disk seen, std::optional<Target> origin,
+                       uint64_t intent, Repointing how) {
   if (seen.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone: name a snapshot for it", seen.name());
   }
-  if (named && named->snapshot.layer() == seen.origin_layer()) {
-    Result<> done = co_await attempt(repoint(context, seen, *named, intent, how));
+  if (origin) {
+    Result<> done = co_await attempt(repoint(context, seen, origin, intent, how));
     if (done || done.error().code() != Code::kNotFound) co_return unwrap(std::move(done));
   }
   co_await repoint(context, seen, std::nullopt, intent, how);
 }
 
-Task<> reset_one(Context& context, const pb::ResetRequest& request, const pb::Disk& seen,
-                 const Targets& targets) {
-  const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
-  const uint64_t intent = request.intent().id();
-  return request.snapshot().empty()
-             ? reset_to_origin(context, seen, targets.at(seen.origin()), intent, how)
-             : repoint(context, seen,
-                       seen_by(seen.name(), request.snapshot(), targets.at(request.snapshot())),
-                       intent, how);
+Task<> reset_to_named(Context& context, const pb::ResetRequest& request, pb::Disk seen,
+                      Result<Target> named, Repointing how) {
+  const Target target = seen_by(seen.name(), request.snapshot(), std::move(named));
+  if (target.snapshot.layer() != seen.origin_layer()) {
+    co_await require_offered(context, request.intent(), target, seen.name());
+  }
+  co_await repoint(context, seen, target, request.intent().id(), how);
 }
 
 }  // namespace
@@ -366,15 +365,25 @@ Task<> reset_at_stop(Context& context, pb::Disk seen, std::optional<SeenSnapshot
 
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {
   const std::vector names = to_vector(request.names());
-  auto disks = co_await resolve_all(context, request.intent(), names);
-  if (request.snapshot().empty()) co_await follow_origins(context, request.intent(), disks);
-  std::set<std::string> paths;
-  for (const Result<pb::Disk>& disk : disks) {
-    if (disk) paths.insert(request.snapshot().empty() ? disk->origin() : request.snapshot());
+  const auto disks = co_await resolve_all(context, request.intent(), names);
+  const Repointing how = request.force() ? Repointing::kForcedReset : Repointing::kReset;
+  if (!request.snapshot().empty()) {
+    const Result<Target> named =
+        co_await look_for_snapshot(context, request.intent(), request.snapshot());
+    co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
+      return reset_to_named(context, request, unwrap(disks[i]), named, how);
+    });
   }
-  const Targets targets = co_await resolve_snapshots(context, request.intent(), std::move(paths));
+  std::vector<pb::Disk> found;
+  for (const Result<pb::Disk>& disk : disks) {
+    if (disk) found.push_back(*disk);
+  }
+  meta::Reader reader(context.meta, meta::Urgency::kNormal, request.intent().revision());
+  const Origins origins = co_await find_origins(context.env(), reader, found);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return reset_one(context, request, unwrap(disks[i]), targets);
+    const pb::Disk seen = unwrap(disks[i]);
+    return reset_to_origin(context, seen, origins.at(seen.origin_layer()), request.intent().id(),
+                           how);
   });
 }
 

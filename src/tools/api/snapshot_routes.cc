@@ -8,36 +8,48 @@ namespace {
 
 constexpr uint32_t kMostClones = 10'000;
 
-Task<Json> snapshots_of_disk(Call& call) {
+Task<pb::SnapshotList> snapshots_of_disk(Call& call) {
   pb::DiskInfoRequest request;
   request.set_name(call.disk());
   request.set_brief(!call.flag("usage"));
-  const pb::SnapshotList list = co_await call.ask(admin::kListSnapshots, request);
-  Json items = Json::array();
-  for (const pb::SnapshotInfo& snapshot : list.snapshots()) {
-    items.push_back({{"name", snapshot.name()},
-                     {"size", snapshot.size()},
-                     {"created", snapshot.created()},
-                     {"protected", snapshot.is_protected()}});
-    if (request.brief()) continue;
-    items.back()["used_bytes"] = snapshot.used_bytes();
-    items.back()["clones"] = snapshot.clones();
+  return call.ask(admin::kListSnapshots, request);
+}
+
+Json snapshot_json(const Call& call, const pb::SnapshotInfo& snapshot) {
+  Json json{{"name", snapshot.name()},
+            {"size", snapshot.size()},
+            {"created", snapshot.created()},
+            {"protected", snapshot.is_protected()}};
+  if (call.flag("usage")) {
+    json["used_bytes"] = snapshot.used_bytes();
+    json["clones"] = snapshot.clones();
   }
-  co_return items;
+  return json;
 }
 
 Task<Json> find_snapshot(Call& call, std::string name) {
-  const Json items = co_await snapshots_of_disk(call);
-  for (const Json& snapshot : items) {
-    if (by_name(snapshot) == name) co_return snapshot;
+  const pb::SnapshotList list = co_await snapshots_of_disk(call);
+  for (const pb::SnapshotInfo& snapshot : list.snapshots()) {
+    if (snapshot.name() == name) co_return snapshot_json(call, snapshot);
   }
   throw Error(Code::kNotFound, "disk {} has no snapshot named {}", call.disk(), name);
 }
 
+// Dates come from several clocks, so they place only the snapshots that have no number.
+std::string place_of(const pb::SnapshotInfo& snapshot) {
+  return snapshot.number() != 0 ? fmt::format("n{:012}.{}", snapshot.number(), snapshot.name())
+                                : fmt::format("{:012}.{}", snapshot.created(), snapshot.name());
+}
+
 Task<Json> list_snapshots(Call& call) {
-  co_return call.page(co_await snapshots_of_disk(call), [](const Json& snapshot) {
-    return fmt::format("{:012}.{}", snapshot.at("created").get<int64_t>(), by_name(snapshot));
-  });
+  const pb::SnapshotList list = co_await snapshots_of_disk(call);
+  Json items = Json::array();
+  std::map<std::string, std::string> places;
+  for (const pb::SnapshotInfo& snapshot : list.snapshots()) {
+    items.push_back(snapshot_json(call, snapshot));
+    places.emplace(snapshot.name(), place_of(snapshot));
+  }
+  co_return call.page(std::move(items), [&](const Json& item) { return places.at(by_name(item)); });
 }
 
 Task<Json> get_snapshot(Call& call) { return find_snapshot(call, call.variable("snapshot")); }

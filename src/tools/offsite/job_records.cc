@@ -2,6 +2,7 @@
 
 #include "manager/commands/audited_store.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/lookup.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/standby.h"
@@ -77,7 +78,7 @@ Task<> add_removed_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb
                          std::string disk_name) {
   const pb::Origin& origin = plan.order.snapshot().origin();
   pb::RestorePoint& point = *plan.order.mutable_point();
-  point.set_image_snapshot(meta::parse_path(origin.path()).snapshot);
+  point.set_image_snapshot(manager::names_in_origin(origin.path()).snapshot);
   pb::BackupBase base;
   base.set_is_image(true);
   base.mutable_snapshot()->set_layer(origin.layer());
@@ -106,7 +107,7 @@ Task<> add_removed_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb
 Task<> add_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb::DiskBackup& last) {
   const pb::Origin& origin = plan.order.snapshot().origin();
   if (origin.layer() == 0) co_return;
-  const meta::Path path = meta::parse_path(origin.path());
+  const meta::Path path = manager::names_in_origin(origin.path());
   const auto disk = co_await reader.get(meta::disks() / origin.disk());
   const auto image = co_await reader.get(meta::snapshots(origin.disk()) / path.snapshot);
   if (!disk || !image || image->record.layer() != origin.layer()) {
@@ -114,9 +115,11 @@ Task<> add_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb::DiskBa
     co_return co_await add_removed_image(reader, env, plan, last,
                                          has_name ? disk->record.name() : path.disk);
   }
-  pb::BackupBase& base = *plan.order.add_bases() = base_of(image->record, disk->record);
+  pb::Disk holder = disk->record;
+  if (meta::is_gone(holder)) holder.set_name(path.disk);
+  pb::BackupBase& base = *plan.order.add_bases() = base_of(image->record, holder);
   base.set_is_image(true);
-  base.set_can_be_made(!disk->record.has_standby());
+  base.set_can_be_made(!holder.has_standby() && !meta::is_gone(holder));
   *plan.order.mutable_point()->mutable_image() = base.point();
   plan.order.mutable_point()->set_image_snapshot(path.snapshot);
   if (base.can_be_made()) plan.image_job = meta::backup_job_for(env, image->record);
@@ -158,7 +161,7 @@ Task<std::optional<pb::Disk>> find_subject(meta::Reader& reader, const pb::Backu
     co_return former;
   }
   const auto disk = co_await reader.get(meta::disks() / job.disk());
-  if (!disk || disk->record.has_standby()) co_return std::nullopt;
+  if (!disk || disk->record.has_standby() || meta::is_gone(disk->record)) co_return std::nullopt;
   for (const auto& [snapshot, revision] : snapshots) {
     if (snapshot.layer() != job.layer()) continue;
     *order.mutable_snapshot() = snapshot;
@@ -262,7 +265,7 @@ Task<std::optional<JobPlan>> plan_job(manager::Context& context, pb::BackupJob j
   describe_point(order, job, *disk);
   const std::string tenant(meta::tenant_of(disk->name()));
   const pb::Origin& origin = order.snapshot().origin();
-  const std::string image = origin.path().substr(origin.path().find('@') + 1);
+  const std::string image = manager::names_in_origin(origin.path()).snapshot;
   meta::Reader reader = co_await read_together(
       context.meta, first.revision(),
       {meta::cluster_key().text, (meta::tenants() / tenant).text,
