@@ -32,6 +32,14 @@ def port_for_orders(cluster: Cluster) -> str:
     return str(cluster.settings()["host"]["host0"]["address"]).rsplit(":")[-1]
 
 
+def abort_connections(port: Port) -> None:
+    """To their host, this is as if they had timed out."""
+    sockets = ["--tcp", "--no-header", "state", "established", f"sport = :{port.number}"]
+    run("ss", "--kill", *sockets, status=None)
+    if run("ss", *sockets).stdout:
+        pytest.skip("this kernel cannot abort a connection")
+
+
 def clients_of(cluster: Cluster) -> str:
     return cluster.cli("disk", "info", "d").stdout
 
@@ -47,11 +55,7 @@ def test_a_vanished_destination_is_refused_once_a_tool_has_written(
     source, name = migrate(cluster, "--token")
     moved = port.open(port.uri(name))
     assert moved.pread(len(BLOCK), 0) == BLOCK
-    # To its host, this is as if the connection had timed out.
-    sockets = ["--tcp", "--no-header", "state", "established", f"sport = :{port.number}"]
-    run("ss", "--kill", *sockets, status=None)
-    if run("ss", *sockets).stdout:
-        pytest.skip("this kernel cannot abort a connection")
+    abort_connections(port)
     wait_until(lambda: "on host1: idle" in clients_of(cluster), "the destination's vanishing")
     source.shutdown()
     cluster.write("d", 0, b"b" * len(BLOCK))
@@ -173,3 +177,22 @@ def test_a_remote_reader_does_not_pass_for_one_that_has_yet_to_reconnect(strict:
     port.open(name).shutdown()
     removal = strict.cli("snapshot", "rm", "d@s", status=None)
     require(removal.returncode != 0, "the snapshot is removed under its first reader")
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 85")
+@pytest.mark.usefixtures("own_network")
+def test_a_vanished_client_reconnects_without_a_manager(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster()
+    cluster.create("d", "1M")
+    port = Port(cluster)
+    name = port.uri(port.named("d"))
+    client = port.open(name)
+    client.pwrite(BLOCK, 0)
+    cluster.kill("manager0")
+    abort_connections(port)
+    try:
+        assert port.open(name).pread(len(BLOCK), 0) == BLOCK
+    except nbd.Error as error:
+        require(False, f"it is kept out: {error}")
