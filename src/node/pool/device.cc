@@ -15,6 +15,7 @@ namespace {
 constexpr int64_t kSmallSegmentBlocks = 16;
 // While destage is waiting, it writes this much for each byte that upkeep does.
 constexpr int64_t kDestagePerUpkeep = 9;
+constexpr int kPiecesAveraged = 64;
 
 }  // namespace
 
@@ -62,11 +63,13 @@ Task<Semaphore::Permit> Device::take_turn(int64_t blocks, bool is_upkeep) {
   co_return co_await order_.acquire();
 }
 
-Task<> Device::write_piece(uint64_t first, Bytes piece) {
+Task<> Device::write_piece(uint64_t first, Bytes piece, Duration limited) {
   const uint64_t blocks = piece.size() / kBlockBytes;
   const Time began = env_.now();
   co_await write_blocks(first, std::move(piece));
-  window_.note_write(blocks, env_.now() - began);
+  const Duration took = env_.now() - began;
+  window_.note_write(blocks, took);
+  write_wait_ += (limited + took - write_wait_) / kPiecesAveraged;
 }
 
 Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_upkeep) {
@@ -81,7 +84,7 @@ Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_
     const uint64_t step = ceil_div(run.count, ceil_div(run.count, window / 2));
     for (uint64_t first = run.first; first < run.end(); first += step) {
       const uint64_t count = std::min(step, run.end() - first);
-      co_await throttle_.pass(count * kBlockBytes);
+      const Duration limited = co_await throttle_.pass(count * kBlockBytes);
       Semaphore::Permit room =
           co_await in_flight_.acquire(count * WriteWindow::kMostBlocks / window);
       Bytes piece = file_.write_buffer(count * kBlockBytes);
@@ -90,7 +93,8 @@ Task<> Device::write(const Runs& runs, const std::vector<Bytes>& image, bool is_
         size = std::min(rest.size(), piece.size() - at);
         std::copy_n(rest.data(), size, piece.mutable_data() + at);
       }
-      pieces.spawn(holding(std::move(room), write_piece(first, std::move(piece)), outcome));
+      pieces.spawn(
+          holding(std::move(room), write_piece(first, std::move(piece), limited), outcome));
     }
   }
   turn = {};

@@ -49,10 +49,12 @@ class Device {
   bool log_is_busy() { return throttle_.log_is_busy(); }
 
   uint64_t bytes_written() const { return bytes_written_; }
+  // How long pieces have lately waited for the device, and for the operator's limit on its speed.
+  Duration write_wait() const { return write_wait_; }
 
  private:
   Task<Semaphore::Permit> take_turn(int64_t blocks, bool is_upkeep);
-  Task<> write_piece(uint64_t first, Bytes piece);
+  Task<> write_piece(uint64_t first, Bytes piece, Duration limited);
 
   Env& env_;
   drive::WatchedFile& file_;
@@ -65,6 +67,7 @@ class Device {
   WriteWindow window_;
   Semaphore in_flight_{WriteWindow::kMostBlocks};  // a piece takes its part of the window
   uint64_t bytes_written_ = 0;
+  Duration write_wait_{};
 };
 
 }  // namespace millpond::poolstore

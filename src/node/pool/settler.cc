@@ -18,6 +18,7 @@ constexpr Duration kLeastAge = 3s;
 constexpr Duration kLongestWait = 15min;
 constexpr Duration kRound = 250ms;
 constexpr Duration kLookEvery = 50ms;
+constexpr int kLooksAveraged = 16;
 constexpr Duration kRetryAfter = 10s;
 constexpr Duration kStalledAfter = 20s;
 constexpr Duration kLongestRelease = 2s;
@@ -46,7 +47,9 @@ Task<> Settler::look() {
     return log.demand();
   };
   if (const auto demand = co_await attempt(lender_.call(env_, exchange))) {
-    policy_.update(env_.now(), *demand, {store_.unsettled_bytes(), settled_});
+    thread_wait_ += (env_.now() - looked_at_ - thread_wait_) / kLooksAveraged;
+    policy_.update(env_.now(), *demand,
+                   {store_.unsettled_bytes(), settled_, store_.write_wait(), thread_wait_});
     store_.expect_settling(policy_.speed());
   }
 }

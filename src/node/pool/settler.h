@@ -44,6 +44,7 @@ class Settler {
   std::function<void(const Name&)> suspect_;
   SettlingPolicy policy_;
   Time looked_at_;
+  Duration thread_wait_{};        // how long a look takes
   std::map<Name, Time> put_off_;  // until then, after a failure
   std::set<Name> found_bad_;      // since `finish` began
   uint64_t settled_ = 0;          // bytes

@@ -18,6 +18,8 @@ constexpr uint64_t kLeastUrgentLogBytes = 8 * kMiB;
 constexpr Duration kLongestWithoutHeadroom = 500ms;
 // Settling may add this to a write's wait for the drive, or half of that wait if that is more.
 constexpr Duration kTolerableBurden = 2ms;
+// With cores to spare, a call between two threads takes a tenth of this.
+constexpr Duration kLeastWaitForCores = 500us;
 // A segment's read and its syncs may take this long in a pool that keeps up.
 constexpr double kSecondsUnderWay = 0.3;
 // Settling begins this long before lending would stop, at the latest, to prove its speed.
@@ -33,13 +35,22 @@ constexpr double kMostSpeed = 3;
 
 }  // namespace
 
+// What is timed at a drive includes the wait for a thread to hear of it.
+void SettlingPolicy::follow_cores(Time now, const logstore::Lender::Demand& log,
+                                  const Progress& pool) {
+  if (pool.thread_wait > kLeastWaitForCores) cores_short_at_ = now;
+  const Duration quick = kTolerableBurden + 2 * pool.thread_wait;
+  lacks_only_cores_ = now < cores_short_at_ + kOverloadRemembered &&
+                      std::max(log.waits.drive_wait, pool.write_wait) < quick;
+}
+
 // A pool that is too slow must be known before the headroom has gone: the log will need that.
 void SettlingPolicy::follow_progress(Time now, const logstore::Lender::Demand& log,
                                      const Progress& pool) {
   const auto speed = static_cast<double>(speed_);
   const double asked = kPartOwed * speed * in_seconds(now - std::exchange(updated_at_, now));
   const uint64_t done = pool.settled_bytes - std::exchange(last_settled_, pool.settled_bytes);
-  const uint64_t most = mode_ == Mode::kPressed ? pool.unsettled_bytes : 0;
+  const uint64_t most = mode_ == Mode::kPressed && !lacks_only_cores_ ? pool.unsettled_bytes : 0;
   arrears_ =
       std::clamp(arrears_ + asked - static_cast<double>(done), 0.0, static_cast<double>(most));
   is_behind_ = arrears_ > speed * kSecondsUnderWay + static_cast<double>(log.headroom_bytes) / 4;
@@ -60,9 +71,9 @@ bool SettlingPolicy::is_quiet(Time now, const logstore::Lender::Demand& log) {
 }
 
 SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender::Demand& log,
-                                               double filling) {
+                                               const Progress& pool, double filling) {
   if (log.whole_bytes < kLeastLogBytes) return Mode::kWaiting;
-  const Duration burden = log.waits.drive_wait - unpressed_wait_;
+  const Duration burden = log.waits.drive_wait - unpressed_wait_ - pool.thread_wait;
   if (mode_ != Mode::kPressed) {
     unpressed_wait_ = log.waits.drive_wait;
   } else if (is_behind_ || burden > std::max(kTolerableBurden, unpressed_wait_ / 2)) {
@@ -76,7 +87,8 @@ SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender:
   const bool needs_room =
       log.needs_room || static_cast<double>(log.slack_bytes) < filling * kTrialSeconds;
   // Guests wait for credits when the pools have no time even for destage.
-  const bool is_overloaded = now < log.waits.credits_short_at + kOverloadRemembered;
+  const bool is_overloaded =
+      !lacks_only_cores_ && now < log.waits.credits_short_at + kOverloadRemembered;
   const bool may_press =
       (now >= spared_until_ && !is_overloaded) || now < log.waits.links_short_at + kLinksSparedFor;
   // Once begun it goes on through the storm, since it is gentlest when it is steady.
@@ -85,6 +97,7 @@ SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender:
 }
 
 void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const Progress& pool) {
+  follow_cores(now, log, pool);
   follow_progress(now, log, pool);
   full_since_ = log.headroom_bytes == 0 ? std::min(full_since_, now) : kNever;
   is_urgent_ = log.needs_room && (log.whole_bytes >= kLeastUrgentLogBytes ||
@@ -93,7 +106,7 @@ void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const
   filled_at_first_ = std::min(filled_at_first_, log.filled_bytes);
   const double filling =
       std::max(filling_.sample(now, log.filled_bytes - filled_at_first_), kMostQuietIntake);
-  mode_ = is_quiet(now, log) ? Mode::kQuiet : busy_mode(now, log, filling);
+  mode_ = is_quiet(now, log) ? Mode::kQuiet : busy_mode(now, log, pool, filling);
   // A quiet log has no trial. If it is quiet for want of a link, a refusal would overflow that.
   // Such a log may also take just too much to be quiet, and then goes on lending during its trial.
   const bool is_nearly_quiet =

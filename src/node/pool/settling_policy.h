@@ -2,7 +2,8 @@
 //
 // A log that holds the storm is settled afterwards. If it does not, either the node reads the
 // blocks from its log, at random, or hosts send them again. The node does it, unless that proves to
-// burden its drive while the links have room. journal/settling-under-pressure.md has both costs.
+// burden its drive while the links have room. A want of cores is no reason to stop, since sending
+// again takes more of them. journal/settling-under-pressure.md has both costs.
 #pragma once
 
 #include "node/log/lender.h"
@@ -22,6 +23,9 @@ class SettlingPolicy {
   struct Progress {
     uint64_t unsettled_bytes = 0;
     uint64_t settled_bytes = 0;  // ever
+    // Recent means.
+    Duration write_wait{};   // for the pool's drive to take a piece of a segment
+    Duration thread_wait{};  // for a call from the pool's thread to the log's, and its answer
   };
 
   explicit SettlingPolicy(Time now) : intake_(now), filling_(now), updated_at_(now) {}
@@ -38,9 +42,11 @@ class SettlingPolicy {
   bool keeps_up() const { return (mode_ == Mode::kPressed && is_proven_) || needs_no_proof_; }
 
  private:
+  void follow_cores(Time now, const logstore::Lender::Demand& log, const Progress& pool);
   void follow_progress(Time now, const logstore::Lender::Demand& log, const Progress& pool);
   bool is_quiet(Time now, const logstore::Lender::Demand& log);
-  Mode busy_mode(Time now, const logstore::Lender::Demand& log, double filling);
+  Mode busy_mode(Time now, const logstore::Lender::Demand& log, const Progress& pool,
+                 double filling);
 
   Mode mode_ = Mode::kWaiting;
   bool is_urgent_ = false;
@@ -60,6 +66,8 @@ class SettlingPolicy {
   Time pressed_since_ = kNever;
   bool is_proven_ = false;  // it has reached its speed, and not fallen behind since
   bool needs_no_proof_ = false;
+  Time cores_short_at_ = Time::min();
+  bool lacks_only_cores_ = false;  // so neither arrears nor waits for credits tell of the drives
   Time spared_until_ = Time::min();
 };
 

@@ -107,6 +107,7 @@ class Store {
   Pins pins() const;
   // See Throttle.
   void expect_settling(uint64_t speed) { device_.expect_settling(speed); }
+  Duration write_wait() const { return device_.write_wait(); }
   // Waits for pins that no segment needs any more.
   Task<Pins> take_spare_pins();
 

@@ -35,10 +35,13 @@ Duration Throttle::sync_interval(bool is_awaited) {
   return is_awaited ? 0ms : 5ms;
 }
 
-Task<> Throttle::pass(uint64_t bytes) {
+Task<Duration> Throttle::pass(uint64_t bytes) {
+  const Time began = env_.now();
   co_await limiter_.pass(bytes, pace_.limit);
+  const Duration limited = env_.now() - began;
   co_await smoother_.pass(bytes, even_speed());
   passed_ += bytes;
+  co_return limited;
 }
 
 }  // namespace millpond::poolstore

@@ -24,7 +24,8 @@ class Throttle {
   void expect(uint64_t bytes) { expected_ += bytes; }
   // Settling has set itself this speed, or none.
   void expect_settling(uint64_t bytes_per_second) { settling_ = bytes_per_second; }
-  Task<> pass(uint64_t bytes);
+  // Gives how long the operator's limit held them back.
+  Task<Duration> pass(uint64_t bytes);
   // From the start of one sync to the start of the next, which a guest may be waiting for.
   Duration sync_interval(bool is_awaited);
   bool log_is_busy() { return even_speed() != 0; }

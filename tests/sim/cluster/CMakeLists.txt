@@ -14,7 +14,8 @@ else()
                 wrap-narrow-links wrap-slow-drives wrap-both overload-packed overload-packed-hogs
                 slow-pool-10 narrow-nodes-3 tenants rack rack-0.2 rack-0.4 tenants-on-links
                 tenants-on-deep-links tenants-apart tenants-reading tenants-reading-at-hosts
-                tenants-on-slow-logs jitter foreign-tenants)
+                tenants-on-slow-logs jitter foreign-tenants wrap-few-cores
+                wrap-few-cores-slow-pools)
     add_test(NAME drill_${drill} COMMAND millpond_sim drill ${drill})
   endforeach()
   # See the last of the missing features in docs/known-issues.md.

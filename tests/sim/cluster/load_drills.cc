@@ -435,6 +435,8 @@ struct Means {
   double link;
   double drive;
   uint64_t request_bytes = 4 * kKiB;  // a request takes the drive as long as this many more bytes
+  Duration core_wait{};               // of its threads before each turn, on average
+  double pool = 0;                    // if the pool has a drive of its own
 };
 
 struct Wrapped {
@@ -459,6 +461,11 @@ Wrapped wrap_logs(Score& score, const Means& means) {
     node.log().medium = node.pool().medium =
         std::make_shared<Medium>(static_cast<uint64_t>(speed),
                                  from_seconds(static_cast<double>(means.request_bytes) / speed));
+    if (means.pool > 0) {
+      node.pool().medium =
+          std::make_shared<Medium>(static_cast<uint64_t>(means.pool * kIntake), 0s);
+    }
+    node.process.core_latency = {0s, 2 * means.core_wait};
   }
   const double before = trial.intake();
   trial.run_until(kTo);
@@ -472,6 +479,22 @@ void drill_wrapping(Score& score, const Means& means, double most_sent, double m
   score.at_least("writes, as a part of what is asked", got.served, 0.98);
   score.at_most("bytes sent for each byte written", got.sent, most_sent);
   score.at_most("p99 of writes in the second half, in ms", got.write_ms, most_ms);
+}
+
+// Only a slow pool may make nodes give up settling.
+void drill_few_cores(Score& score, bool has_slow_pools) {
+  const auto given_up = [] {
+    return static_cast<double>(probe_counts()["poolstore.drive_found_short"]);
+  };
+  const double before = given_up();
+  const Means means{.link = 100, .drive = 100, .core_wait = 8ms, .pool = has_slow_pools ? 0.5 : 0};
+  if (has_slow_pools) {
+    wrap_logs(score, means);
+    score.at_least("nodes that gave up settling", given_up() - before, 3);
+  } else {
+    drill_wrapping(score, means, 2.4, 200);
+    score.at_most("nodes that gave up settling", given_up() - before, 0);
+  }
 }
 
 // As a guest that was restarted on whichever host the disk has moved to.
@@ -848,6 +871,8 @@ Drills all_drills() {
       {"wrap-narrow-links", [](Score& score) { drill_wrapping(score, {1.4, 100}, 2.3, 500); }},
       {"wrap-slow-drives",
        [](Score& score) { drill_wrapping(score, {100, 16, 32 * kKiB}, 4.2, 20); }},
+      {"wrap-few-cores", [](Score& score) { drill_few_cores(score, false); }},
+      {"wrap-few-cores-slow-pools", [](Score& score) { drill_few_cores(score, true); }},
       {"wrap-both", [](Score& score) { drill_wrapping(score, {1.4, 5}, 2.6, 5000); }},
       {"takeover", drill_takeover},
       {"rack", [](Score& score) { drill_rack(score, 0, {50, 10s}); }},

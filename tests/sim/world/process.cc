@@ -97,6 +97,11 @@ Duration Loop::next_turn() const {
 }
 
 void Loop::take_turn() {
+  has_core_ = !has_core_ && process_.core_latency.most > 0s;
+  if (has_core_) {
+    busy_until_ = world_.now() + world_.random().draw(process_.core_latency);
+    return;
+  }
   busy_until_ = world_.now() + world_.random().draw(process_.turn_latency);
   cpu_time_ += busy_until_ - world_.now();
   if (std::exchange(has_mail_, false)) mailbox_->open_all();

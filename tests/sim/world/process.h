@@ -54,6 +54,7 @@ class Loop final : public Env {
   Duration busy_until_{};
   Duration cpu_time_{};
   bool has_mail_ = false;
+  bool has_core_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };
 
@@ -98,6 +99,7 @@ class Process {
   Link uplink;
   Link downlink;
   Latency turn_latency{1us, 20us};
+  Latency core_latency;  // how long a thread waits for a core before each turn
   Latency offload_latency{20us, 500us};
   double strain_rate = 0;     // how often its threads say that they are strained
   double slow_path_rate = 0;  // how often they forgo a fast path

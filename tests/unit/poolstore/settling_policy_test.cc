@@ -26,7 +26,7 @@ class SettlingPolicyTest : public testing::Test {
       log.stored_bytes = log.filled_bytes += intake / 40;
       log.waits = bottleneck.reading();
       settled += std::min(policy.speed(), pool_speed) / 40;
-      policy.update(now, log, {400 * kMiB, settled});
+      policy.update(now, log, {400 * kMiB, settled, write_wait, thread_wait});
     }
   }
 
@@ -36,6 +36,8 @@ class SettlingPolicyTest : public testing::Test {
   uint64_t settled = 0;
   Duration drive_wait = 1ms;
   Duration link_wait{};
+  Duration write_wait = 200us;
+  Duration thread_wait = 50us;
   logstore::Bottleneck bottleneck;
   logstore::Lender::Demand log{
       .whole_bytes = 800 * kMiB, .slack_bytes = 100 * kMiB, .headroom_bytes = 200 * kMiB};
@@ -76,6 +78,30 @@ TEST_F(SettlingPolicyTest, BurdensTheDriveIfTheLinksAreShorter) {
   link_wait = 0ms;
   pass(1min);
   EXPECT_EQ(policy.mode(), Mode::kPressed);
+}
+
+TEST_F(SettlingPolicyTest, GoesOnThoughAWantOfCoresPutsItBehindAndMakesGuestsWait) {
+  thread_wait = 3ms;
+  drive_wait = write_wait = 4ms;
+  pool_speed = intake / 2;
+  for (int second = 0; second < 30; ++second) {
+    bottleneck.note_credit_wait(now);
+    pass(1s);
+    ASSERT_TRUE(policy.keeps_up()) << second;
+  }
+  thread_wait = 50us;
+  drive_wait = write_wait = 1ms;
+  pool_speed = kGiB;
+  pass(1min);
+  EXPECT_TRUE(policy.keeps_up()) << "what it fell behind by is not held against the drive later";
+}
+
+TEST_F(SettlingPolicyTest, AWantOfCoresDoesNotHideASlowPool) {
+  thread_wait = 3ms;
+  write_wait = 20ms;
+  pool_speed = intake / 2;
+  pass(2s);
+  EXPECT_EQ(policy.mode(), Mode::kWaiting);
 }
 
 TEST_F(SettlingPolicyTest, APoolThatFallsBehindGivesTheLogItsRoomBack) {
