@@ -6,6 +6,8 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
+
 from cluster import MIB, MILLPOND, Cluster, assert_same, run, wait_until
 from test_setup import Site
 
@@ -73,6 +75,25 @@ def test_a_machine_that_is_only_a_host_reaches_only_its_own_disks(tmp_path: Path
         site.move_about()
         assert "has only its own credential" in d.refused("disk", "rm", "disk")
         assert not site.warns()
+
+
+@pytest.mark.parametrize("earlier", [["add"], ["add", "use"]], ids=" ".join)
+@pytest.mark.parametrize("is_reinstalled", [False, True])
+def test_a_change_of_key_after_an_unfinished_one_keeps_no_known_key(
+    tmp_path: Path, earlier: list[str], is_reinstalled: bool
+) -> None:
+    site = Site(tmp_path)
+    site.init()
+    a = site.machines["a"]
+    for step in earlier:
+        a.cli("cluster-key", step)
+    stolen = (a.dir / "cluster.key").read_text().split()
+    if is_reinstalled:
+        (a.dir / "cluster.key.changing").unlink()
+    for step in ("add", "use", "drop"):
+        a.cli("cluster-key", step)
+    [kept] = (a.dir / "cluster.key").read_text().split()
+    assert kept not in stolen
 
 
 def test_a_host_gives_up_the_key_which_is_then_changed_and_is_revoked(tmp_path: Path) -> None:

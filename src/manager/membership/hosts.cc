@@ -61,7 +61,7 @@ pb::AttachOrder takeover_of(const pb::Disk& disk) {
 
 std::string signed_entry(const rpc::Handshake& handshake, const std::string& entry) {
   std::string text = entry + std::string(kSignatureField);
-  const rpc::Signature signature = handshake.sign("audit" + text);
+  const rpc::Signature signature = handshake.sign("audit" + text, {});
   return text.append(signature.begin(), signature.end());
 }
 

@@ -129,7 +129,7 @@ bool Channel::is_revoked() {
 void Channel::vouch(Right right) {
   if (is_host_ == identity_.is_host()) return;
   if (!is_host_) {
-    const Grant grant{right, handshake_.sign(signed_text(right, identity_.host))};
+    const Grant grant{right, handshake_.sign(signed_text(right, identity_.host), identity_)};
     return notify_bytes(kGrant, bytes_of(grant), {});
   }
   if (granted(right.name()) >= right.term) return;

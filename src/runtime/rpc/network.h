@@ -23,8 +23,9 @@ class Handshake {
   virtual Task<Proved> as_server(std::unique_ptr<Stream> stream) const = 0;
 
   virtual Identity self() const { return {}; }
-  // Only a member can do these.
-  virtual Signature sign(std::string_view /*text*/) const { return {}; }
+  // Only a member can do these. It signs with the key that `holder` has proved, so that a signature
+  // is accepted wherever, and for as long as, its holder is.
+  virtual Signature sign(std::string_view /*text*/, const Identity& /*holder*/) const { return {}; }
   virtual bool is_signed(std::string_view /*text*/, const Signature& /*by*/) const { return false; }
   Trust& trust() const { return trust_; }
 

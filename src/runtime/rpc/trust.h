@@ -20,6 +20,7 @@ namespace millpond::rpc {
 struct Identity {
   std::string host;     // empty for a member
   uint64_t serial = 0;  // of its credential: when that was issued, in Unix microseconds
+  size_t key = 0;       // a host's: which of this member's cluster keys its proof came of
 
   bool is_host() const { return !host.empty(); }
 };

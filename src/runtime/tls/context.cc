@@ -102,7 +102,12 @@ Task<std::unique_ptr<Session>> Context::establish(Ssl ssl, std::unique_ptr<Strea
       co_await Session::establish(Ssl(ssl.get()), std::move(stream), bytes_per_key_);
   if (proof == nullptr) co_return session;
   proof->is_certified = SSL_session_reused(ssl.get()) != 1;
-  proof->name = proof->is_certified ? name_in(*SSL_get0_peer_certificate(ssl.get())) : key_name;
+  proof->name = key_name;
+  if (!proof->is_certified) co_return session;
+  X509& certificate = *SSL_get0_peer_certificate(ssl.get());
+  proof->name = name_in(certificate);
+  const std::vector<Key>& authorities = certificates().authorities;
+  while (!is_issued_by(certificate, authorities.at(proof->authority))) ++proof->authority;
   co_return session;
 }
 

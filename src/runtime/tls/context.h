@@ -35,6 +35,7 @@ struct Proofs {
 struct Proof {
   std::string name;  // of the key, or in its certificate
   bool is_certified = false;
+  size_t authority = 0;  // which of Certificates::authorities has certified it
 };
 
 class Context {

@@ -146,8 +146,12 @@ rpc::Identity Keyring::identify(const Proof& proof) const {
   if (cluster.empty() && !proof.is_certified) return {};
   const std::vector<std::string> words = words_in(proof.name);
   if (!words.empty() && words.front() == kMember) return {};
-  if (const std::optional<rpc::Identity> host = host_in(words)) return *host;
-  throw Error(Code::kDenied, "the peer is neither a member of the cluster nor a host");
+  std::optional<rpc::Identity> host = host_in(words);
+  if (!host) throw Error(Code::kDenied, "the peer is neither a member of the cluster nor a host");
+  host->key = proof.is_certified
+                  ? proof.authority
+                  : std::ranges::find(cluster, words.back(), &Key::fingerprint) - cluster.begin();
+  return *host;
 }
 
 }  // namespace millpond::tls

@@ -32,8 +32,8 @@ struct Credential {
   std::vector<Part> parts;
 };
 
-// While the cluster's key is being changed there are two, or two parts. The first is used, and
-// both are accepted.
+// While the cluster's key is being changed there are several, or several parts. The first is used,
+// and all are accepted.
 struct Keyring {
   std::vector<Key> cluster{};  // empty if there is a credential
   Credential credential{};

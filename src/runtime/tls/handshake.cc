@@ -67,8 +67,8 @@ Task<rpc::Proved> Handshake::as_server(std::unique_ptr<Stream> stream) const {
   co_return {std::move(stream), keys_.identify(proof)};
 }
 
-rpc::Signature Handshake::sign(std::string_view text) const {
-  return signature_by(keys_.cluster.at(0), text);
+rpc::Signature Handshake::sign(std::string_view text, const rpc::Identity& holder) const {
+  return signature_by(keys_.cluster.at(holder.key), text);
 }
 
 bool Handshake::is_signed(std::string_view text, const rpc::Signature& by) const {

@@ -25,7 +25,7 @@ class Handshake final : public rpc::Handshake {
   Task<rpc::Proved> as_client(std::unique_ptr<Stream> stream) const override;
   Task<rpc::Proved> as_server(std::unique_ptr<Stream> stream) const override;
   rpc::Identity self() const override { return keys_.credential.holder; }
-  rpc::Signature sign(std::string_view text) const override;
+  rpc::Signature sign(std::string_view text, const rpc::Identity& holder) const override;
   bool is_signed(std::string_view text, const rpc::Signature& by) const override;
 
  private:

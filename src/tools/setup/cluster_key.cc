@@ -6,18 +6,21 @@
 namespace millpond::setup {
 namespace {
 
-// Says which of two keys is the new one, on the machine where the change is made.
+// Says which key is the new one, on the machine where the change is made.
 std::filesystem::path note_of_new_key(const config::Config& config) {
   return config.key_file + ".changing";
 }
 
-bool uses_new_key(const config::Config& config, const std::vector<tls::Key>& keys) {
-  if (!exists(note_of_new_key(config))) {
-    throw Error(Code::kInvalid,
-                "no change of the cluster's key is under way on this machine: `millpond "
-                "cluster-key add` begins one");
-  }
-  return keys.front().fingerprint() == os::read_file(note_of_new_key(config));
+// Among `keys`: the one that the latest `add` on this machine has made.
+std::vector<tls::Key>::iterator find_new_key(const config::Config& config,
+                                             std::vector<tls::Key>& keys) {
+  const std::filesystem::path note = note_of_new_key(config);
+  const auto found =
+      std::ranges::find(keys, exists(note) ? os::read_file(note) : "", &tls::Key::fingerprint);
+  if (found != keys.end()) return found;
+  throw Error(Code::kInvalid,
+              "no change of the cluster's key is under way on this machine: `millpond "
+              "cluster-key add` begins one");
 }
 
 void save_keys(const config::Config& config, const std::vector<tls::Key>& keys) {
@@ -58,29 +61,28 @@ void replace_cluster_keys(const config::Config& config, const std::string& text)
   }
 }
 
+// The key of an unfinished change may have been stolen since, so it never serves as the new one.
 void add_cluster_key(const config::Config& config) {
-  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
-  if (keys.size() > 1) return;
-  const tls::Key fresh = tls::Key::generate();
-  replace_secret(note_of_new_key(config), fresh.fingerprint());
-  save_keys(config, {keys.front(), fresh});
+  std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  keys.push_back(tls::Key::generate());
+  replace_secret(note_of_new_key(config), keys.back().fingerprint());
+  save_keys(config, keys);
 }
 
 void use_new_cluster_key(const config::Config& config) {
-  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
-  if (uses_new_key(config, keys)) return;
-  if (keys.size() != 2)
-    throw Error(Code::kInvalid, "there is no new key: run `millpond cluster-key add` first");
-  save_keys(config, {keys.back(), keys.front()});
+  std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  std::iter_swap(keys.begin(), find_new_key(config, keys));
+  save_keys(config, keys);
 }
 
 void drop_old_cluster_key(const config::Config& config) {
-  const std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
-  if (keys.size() > 1 && !uses_new_key(config, keys)) {
+  std::vector<tls::Key> keys = tls::Key::load_all(config.key_file);
+  if (keys.size() == 1 && !exists(note_of_new_key(config))) return;
+  if (find_new_key(config, keys) != keys.begin()) {
     throw Error(Code::kInvalid,
                 "the old key is still in use: run `millpond cluster-key use` first");
   }
-  if (keys.size() > 1) save_keys(config, {keys.front()});
+  save_keys(config, {keys.front()});
   std::filesystem::remove(note_of_new_key(config));
 }
 

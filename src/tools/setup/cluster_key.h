@@ -1,5 +1,6 @@
 // Changing the cluster's key while the cluster runs. Each step changes this machine's file, and
-// must reach every other machine before the next. A step that is repeated changes nothing.
+// must reach every other machine before the next. Each `add` begins the change anew, with a key
+// that nobody has had. Another step that is repeated changes nothing.
 #pragma once
 
 #include <filesystem>

@@ -38,7 +38,7 @@ class OpenHandshake final : public rpc::Handshake {
   }
 
   rpc::Identity self() const override { return self_; }
-  rpc::Signature sign(std::string_view text) const override {
+  rpc::Signature sign(std::string_view text, const rpc::Identity& /*holder*/) const override {
     CHECK(!self_.is_host());
     rpc::Signature signature{};
     const uint32_t sum = checksum(bytes_in(text));
@@ -46,7 +46,7 @@ class OpenHandshake final : public rpc::Handshake {
     return signature;
   }
   bool is_signed(std::string_view text, const rpc::Signature& by) const override {
-    return sign(text) == by;
+    return sign(text, {}) == by;
   }
 
  private:

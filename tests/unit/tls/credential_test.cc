@@ -76,10 +76,26 @@ LOOP_TEST(HostCredentials, WorkBetweenNeighbouringStepsOfAChangeOfKey) {
             << from << " to " << to;
       }
     }
-    const rpc::Signature signature = Handshake(Keyring{steps[from]}).sign("right");
+    const rpc::Signature signature = Handshake(Keyring{steps[from]}).sign("right", {});
     EXPECT_EQ(Handshake(Keyring{steps[to]}).is_signed("right", signature),
               std::abs(from - to) == 1);
     EXPECT_FALSE(Handshake(Keyring{steps[to]}).is_signed("other", signature));
+  }
+}
+
+LOOP_TEST(HostCredentials, GetGrantsThatOutlastTheOldKeyFromAManagerThatStillUsesIt) {
+  const Key old = Key::generate();
+  const Key fresh = Key::generate();
+  const Handshake manager(Keyring{{old, fresh}});
+  const Handshake host(host_keys({fresh, old}, "a"));
+  for (const bool host_calls : {true, false}) {
+    os::StreamPair wires = co_await os::connect_pair(env);
+    std::vector<Task<rpc::Proved>> ends;
+    ends.push_back((host_calls ? host : manager).as_client(std::move(wires.client)));
+    ends.push_back((host_calls ? manager : host).as_server(std::move(wires.server)));
+    const std::vector<rpc::Proved> proved = co_await gather(env, std::move(ends));
+    const rpc::Signature grant = manager.sign("right", proved[host_calls ? 1 : 0].peer);
+    EXPECT_TRUE(Handshake(Keyring{{fresh}}).is_signed("right", grant)) << host_calls;
   }
 }
 
