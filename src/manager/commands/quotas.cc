@@ -23,6 +23,18 @@ Task<pb::Tenant> read_tenant_of(meta::Reader& reader, const pb::Disk& disk) {
   co_return (co_await meta::find_tenant(reader, std::string(meta::tenant_of(disk.name())))).record;
 }
 
+// How much more the disk counts at that size. `transaction` expects the snapshot that lessens it.
+Task<uint64_t> growth_of(meta::Reader& reader, meta::Transaction& transaction, const pb::Disk& disk,
+                         uint64_t size) {
+  if (size <= disk.size()) co_return 0;
+  const auto all = co_await reader.list(meta::snapshots(disk.id()));
+  const auto largest =
+      std::ranges::max_element(all, {}, [](const auto& each) { return each.record.size(); });
+  if (largest == all.end() || largest->record.size() <= disk.size()) co_return size - disk.size();
+  transaction.expect(meta::snapshots(disk.id()) / largest->record.name(), largest->revision);
+  co_return size - std::min(size, largest->record.size());
+}
+
 }  // namespace
 
 void put_tenant(meta::Transaction& transaction, const meta::Versioned<pb::Tenant>& tenant) {
@@ -68,16 +80,19 @@ Task<Quotas::Charge> Quotas::charge(meta::Reader& reader, meta::Transaction& tra
 
 Task<Quotas::Charge> Quotas::charge_growth(meta::Reader& reader, meta::Transaction& transaction,
                                            const pb::Disk& disk, uint64_t size) {
-  if (size <= disk.size()) co_return Charge{packing::customer_of(disk.tenant())};
+  const uint64_t growth = co_await growth_of(reader, transaction, disk, size);
+  if (growth == 0) co_return Charge{packing::customer_of(disk.tenant())};
   co_return co_await charge(reader, transaction, std::string(meta::tenant_of(disk.name())),
-                            {.bytes = size - disk.size()});
+                            {.bytes = growth});
 }
 
 Task<> Quotas::check_growth(meta::Reader& reader, const pb::Disk& disk, uint64_t size) {
-  if (size <= disk.size()) co_return;
+  meta::Transaction unused(meta_);
+  const uint64_t growth = co_await growth_of(reader, unused, disk, size);
+  if (growth == 0) co_return;
   const pb::Tenant tenant = co_await read_tenant_of(reader, disk);
   if (!tenant.quota().has_bytes()) co_return;
-  co_await count_room(tenant, {.bytes = size - disk.size()}, co_await reader.bookmark());
+  co_await count_room(tenant, {.bytes = growth}, co_await reader.bookmark());
 }
 
 Task<> Quotas::refill(Part& part, pb::Tenant tenant, Amount more, meta::Bookmark seen) {

@@ -1,6 +1,9 @@
 // Tenants' names, offers and quotas, with commands that race on several managers.
 #include <gmock/gmock.h>
 
+#include <random>
+#include <ranges>
+
 #include "protocol/admin/tenants.h"
 #include "protocol/cluster/usage.h"
 #include "protocol/meta/catalog.h"
@@ -200,19 +203,69 @@ TEST_F(Tenants, ClonesInheritLimitsWithinTheirTenant) {
 TEST_F(Tenants, EveryWayToGrowMeetsTheQuota) {
   create("acme:d");
   snapshot("acme:d@small");
-  ask(admin::kResize, sized<pb::ResizeRequest>("acme:d", 3 * kGiB));
-  snapshot("acme:d@large");
+  ask(admin::kCreateDisk, sized<pb::CreateDiskRequest>("acme:big", 3 * kGiB));
+  snapshot("acme:big@large");
   set_quota(kGiB / 2);
   EXPECT_EQ(said(admin::kRollback, about<pb::SnapshotRequest>("acme:d@small")), "");
-  EXPECT_THAT((std::vector{said(admin::kCreateDisk, sized<pb::CreateDiskRequest>("acme:e", 512)),
-                           said(admin::kClone, from<pb::CloneRequest>("acme:d@small", "acme:e")),
-                           said(admin::kResize, sized<pb::ResizeRequest>("acme:d", 2 * kGiB)),
-                           said(admin::kRollback, about<pb::SnapshotRequest>("acme:d@large")),
-                           said(admin::kReset, from<pb::ResetRequest>("acme:d@large", "acme:d"))}),
-              testing::Each(HasSubstr("has a quota")));
-  set_quota(3 * kGiB);
-  EXPECT_EQ(said(admin::kRollback, about<pb::SnapshotRequest>("acme:d@large")), "");
-  EXPECT_EQ(provisioned(), 3 * kGiB);
+  EXPECT_THAT(
+      (std::vector{said(admin::kCreateDisk, sized<pb::CreateDiskRequest>("acme:e", 512)),
+                   said(admin::kClone, from<pb::CloneRequest>("acme:d@small", "acme:e")),
+                   said(admin::kResize, sized<pb::ResizeRequest>("acme:d", 2 * kGiB)),
+                   said(admin::kReset, from<pb::ResetRequest>("acme:big@large", "acme:d"))}),
+      testing::Each(HasSubstr("has a quota")));
+  set_quota(6 * kGiB);
+  EXPECT_EQ(said(admin::kReset, from<pb::ResetRequest>("acme:big@large", "acme:d")), "");
+  EXPECT_EQ(provisioned(), 6 * kGiB);
+}
+
+// The model is each disk's size and its snapshots', and a command must succeed exactly if it fits.
+TEST_F(Tenants, ADiskCountsAsTheLargestOfItselfAndItsSnapshots) {
+  constexpr uint64_t kQuota = 9 * kGiB;
+  using Sizes = std::map<std::string, uint64_t>;  // by name, the disk's own among them
+  std::map<std::string, Sizes> model;
+  for (const char* name : {"acme:a", "acme:b", "acme:c"}) {
+    create(name);
+    model[name][name] = kGiB;
+  }
+  set_quota(kQuota);
+  const auto counted = [](const std::map<std::string, Sizes>& disks) {
+    uint64_t bytes = 0;
+    for (const auto& [name, sizes] : disks) bytes += std::ranges::max(sizes | std::views::values);
+    return bytes;
+  };
+  std::mt19937 random(1);
+  const auto any_of = [&](const auto& map) {
+    return *std::next(map.begin(), random() % map.size());
+  };
+  int refusals = 0;
+  for (int step = 0; step < 300; ++step) {
+    const std::string name = any_of(model).first;
+    auto wanted = model;
+    Sizes& sizes = wanted[name];
+    std::string answer;
+    const auto [other, size] = any_of(any_of(model).second);
+    if (const uint32_t kind = random() % 4; kind == 0) {
+      answer = said(admin::kResize, sized<pb::ResizeRequest>(name, sizes[name] += kGiB));
+    } else if (kind == 1) {
+      const std::string path = fmt::format("{}@s{}", name, step);
+      sizes[path] = sizes[name];
+      snapshot(path);
+    } else if (!other.contains('@')) {
+      continue;
+    } else if (kind == 2) {
+      sizes[name] = size;
+      answer = said(admin::kReset, from<pb::ResetRequest>(other, name));
+    } else {
+      wanted[other.substr(0, other.find('@'))].erase(other);
+      answer = said(admin::kRemoveSnapshots, about<pb::RemoveRequest>(other));
+    }
+    ASSERT_EQ(answer.empty(), counted(wanted) <= kQuota) << step << answer;
+    if (answer.empty()) model = wanted;
+    refusals += int{!answer.empty()};
+    const auto listed = ask(admin::kListTenants, about<pb::ListTenantsRequest>("acme"));
+    ASSERT_EQ(listed.tenants(0).provisioned_bytes(), counted(model)) << step;
+  }
+  EXPECT_GT(refusals, 0);
 }
 
 TEST_F(Tenants, RacingCommandsFillTheQuotaExactly) {
