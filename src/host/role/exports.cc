@@ -6,6 +6,7 @@
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
 #include "protocol/meta/migration.h"
+#include "protocol/meta/tenants.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -55,6 +56,12 @@ pb::Snapshot with_sure_name(pb::Snapshot base, const pb::Snapshot& snapshot, con
               base.name(), snapshot.name(), caller.name.path.disk);
 }
 
+Task<bool> is_of_tenant(meta::Reader& reader, pb::Snapshot snapshot, std::string name) {
+  const pb::Tenant tenant = (co_await meta::find_tenant(reader, std::move(name))).record;
+  const auto layer = co_await reader.get(meta::layers() / snapshot.layer());
+  co_return layer && layer->record.tenant() == tenant.number();
+}
+
 }  // namespace
 
 Caller Exports::identify(const std::string& name, Peer peer) const {
@@ -83,7 +90,8 @@ Task<std::unique_ptr<nbd::Opened>> Exports::open(std::string name, Peer peer) {
   auto snapshot = std::make_unique<SnapshotExport>(
       context_, co_await despite_lost_races([&] { return find_snapshot_for(caller); }),
       snapshots_changed_);
-  co_await snapshot->open(readers_, caller.peer);
+  co_await snapshot->open(readers_, snapshot_limits_,
+                          std::string(meta::tenant_of(caller.name.path.disk)), caller.peer);
   co_return snapshot;
 }
 
@@ -221,6 +229,10 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
     };
     co_await from_metadata(context_.env, kLongPatience,
                            reader.scan<pb::Snapshot>(meta::all_snapshots(), keep));
+    // No disk changes its tenant, whose limits hold the reader.
+    if (found &&
+        !co_await is_of_tenant(reader, *found, std::string(meta::tenant_of(name.path.disk))))
+      throw not_that_snapshot(name.path);
   }
   co_return unwrap(std::move(found));
 }

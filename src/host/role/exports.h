@@ -4,6 +4,7 @@
 #include "host/nbd/export.h"
 #include "host/role/clients.h"
 #include "host/role/readers.h"
+#include "host/role/snapshot_limits.h"
 #include "protocol/meta/catalog.h"
 
 namespace millpond::host {
@@ -61,6 +62,7 @@ class Exports : public nbd::Exports {
   OwnedDisks& disks_;
   Clients& clients_;
   Readers readers_;
+  SnapshotLimits snapshot_limits_{context_.meta};
   Condition snapshots_changed_;
 };
 

@@ -4,6 +4,7 @@
 #include "host/disk/snapshot_diff.h"
 #include "host/nbd/export.h"
 #include "host/role/readers.h"
+#include "host/role/snapshot_limits.h"
 #include "protocol/meta/catalog.h"
 
 namespace millpond::host {
@@ -16,8 +17,9 @@ class SnapshotExport : public nbd::Export {
 
   // Only one that has been opened is in the way of a removal: this may wait long for its disk's
   // log.
-  Task<> open(Readers& readers, Peer peer) {
+  Task<> open(Readers& readers, SnapshotLimits& limits, std::string tenant, Peer peer) {
     co_await reader_.open();
+    allowance_ = co_await limits.of(reader_.record().disk(), std::move(tenant));
     co_await use_.emplace(readers, reader_.record(), peer).open();
   }
 
@@ -26,7 +28,8 @@ class SnapshotExport : public nbd::Export {
         .size = reader_.record().size(), .read_only = true, .id = meta::id_of(reader_.record())};
   }
   Task<Rope> read(uint64_t offset, uint32_t length) override {
-    return reader_.read(offset, length);
+    return allowance_->limiter().is_free() ? reader_.read(offset, length)
+                                           : read_in_turn(offset, length);
   }
   Task<> write(uint64_t /*offset*/, Bytes /*data*/) override { refuse(); }
   Task<> zero(uint64_t /*offset*/, uint64_t /*length*/) override { refuse(); }
@@ -38,6 +41,7 @@ class SnapshotExport : public nbd::Export {
   Task<> revoked() override {
     do {
       co_await changed_.wait_until(env_.now() + 2s);
+      co_await attempt(allowance_->refresh());
     } while (co_await attempt(reader_.named()));
   }
   void disconnected(nbd::Parting parting) override { use_->note_parting(parting); }
@@ -45,9 +49,15 @@ class SnapshotExport : public nbd::Export {
  private:
   [[noreturn]] static void refuse() { throw Error(Code::kDenied, "a snapshot is read-only"); }
 
+  Task<Rope> read_in_turn(uint64_t offset, uint32_t length) {
+    co_await allowance_->limiter().pass(admission::Limiter::kRead, 1, length);
+    co_return co_await reader_.read(offset, length);
+  }
+
   Env& env_;
   disk::SnapshotReader reader_;
   Condition& changed_;
+  std::shared_ptr<SnapshotLimits::Allowance> allowance_;
   std::optional<Readers::Use> use_;
 };
 
