@@ -60,6 +60,14 @@ Task<std::optional<pb::Image>> find_forebear(meta::Reader& reader, const Lineage
   co_return std::nullopt;
 }
 
+// Release 0.8.4 left no mark on a clone that it rolled back to before it was one.
+Task<bool> is_snapshot_of_clone(meta::Client client, DiskId disk, LayerId layer) {
+  meta::Reader reader(client);
+  co_return std::ranges::any_of(co_await reader.list(meta::snapshots(disk)), [&](const auto& each) {
+    return each.record.layer() == layer && !each.record.origin().path().empty();
+  });
+}
+
 // Each of the forebear's latest boots becomes one part.
 Task<> inherit(meta::Reader& reader, pb::Image forebear, pb::Image& image,
                meta::Transaction& transaction) {
@@ -103,8 +111,9 @@ Task<pb::ImagesDone> ImageRegistry::find(pb::FindImagesRequest request) {
     co_await clones_.count_unless_since(asked);
     const CloneCount::Family* family = clones_.many_of(layer);
     if (family == nullptr) continue;
-    const auto made = co_await attempt(
-        make(layer, family->origin, family->size, !clones_.is_of_original(*family)));
+    const bool memory_only = !clones_.is_of_original(*family) ||
+                             co_await is_snapshot_of_clone(meta_, family->disk, layer);
+    const auto made = co_await attempt(make(layer, family->origin, family->size, memory_only));
     if (!made && made.error().code() != Code::kNotFound) throw Error(made.error());
   }
   co_return {};

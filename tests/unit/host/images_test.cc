@@ -518,6 +518,30 @@ TEST_F(Images, ADesktopsOwnDataNeverReachesTheFile) {
   EXPECT_GT(blocks_on_disk(0, 9), 0) << "an operator has called it an image";
 }
 
+TEST_F(Images, NorDoesThatOfADiskWhoseRecordNoLongerSaysThatItWasAClone) {
+  write(0, "golden-0003", 9, kImageBlocks / 4);
+  snapshot_and_clone("golden-0003@mine", "restored", 9);
+  // As release 0.8.4 left a disk that it had rolled back to before it was one.
+  const std::vector<pb::Disk> disks = stage.cluster.store().records(meta::disks());
+  pb::Disk disk = *std::ranges::find(disks, "golden-0003", &pb::Disk::name);
+  disk.clear_origin();
+  disk.clear_origin_layer();
+  disk.clear_origin_disk();
+  pb::CommitRequest commit;
+  pb::Entry& entry = *commit.add_puts();
+  entry.set_key((meta::disks() / disk.id()).text);
+  entry.set_value(meta::encode_value(1, disk));
+  meta::add_checksum(entry);
+  stage.cluster.store().commit_now(commit);
+
+  for (const char* name : {"restored-0001", "restored-0002", "restored-0003"}) {
+    boot(1, name, boot_reads(), 1, kImageBlocks / 4);
+  }
+  world.run_for(15min);
+  ASSERT_GE(command(admin::kStatus, {}).images_size(), 1);
+  EXPECT_EQ(blocks_on_disk(0, 9) + blocks_on_disk(1, 9), 0);
+}
+
 TEST_F(Images, NorDoesWhatItsClonesReadTogetherBeforeItBecameAnImage) {
   write(0, "golden-0003", 9, kImageBlocks / 4);
   snapshot_and_clone("golden-0003@mine", "restored", 7);
