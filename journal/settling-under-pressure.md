@@ -91,3 +91,7 @@ Three guesses, and no change:
 
 What could still be saved is in the cipher, which decrypts each write at once to check it. That guards the data, and stays.
 The comparison at 1,200 desktops is still to be made on a machine that keeps its cores.
+
+## The cliff that this missed
+
+There was one, past the knee: see [the bug](bugs/a-node-took-a-want-of-cores-for-a-slow-drive.md).

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "runtime/base/probe.h"
 
 namespace millpond::poolstore {
@@ -35,11 +37,13 @@ constexpr double kMostSpeed = 3;
 
 }  // namespace
 
-// What is timed at a drive includes the wait for a thread to hear of it.
+// What is timed at a drive includes the wait for a thread to hear of it, and lags behind that.
 void SettlingPolicy::follow_cores(Time now, const logstore::Lender::Demand& log,
                                   const Progress& pool) {
   if (pool.thread_wait > kLeastWaitForCores) cores_short_at_ = now;
-  const Duration quick = kTolerableBurden + 2 * pool.thread_wait;
+  const double kept = std::exp(-in_seconds(now - updated_at_) / in_seconds(kWaitingRemembered));
+  thread_wait_ = std::max(pool.thread_wait, from_seconds(kept * in_seconds(thread_wait_)));
+  const Duration quick = kTolerableBurden + 2 * thread_wait_;
   lacks_only_cores_ = now < cores_short_at_ + kOverloadRemembered &&
                       std::max(log.waits.drive_wait, pool.write_wait) < quick;
 }
@@ -71,9 +75,9 @@ bool SettlingPolicy::is_quiet(Time now, const logstore::Lender::Demand& log) {
 }
 
 SettlingPolicy::Mode SettlingPolicy::busy_mode(Time now, const logstore::Lender::Demand& log,
-                                               const Progress& pool, double filling) {
+                                               double filling) {
   if (log.whole_bytes < kLeastLogBytes) return Mode::kWaiting;
-  const Duration burden = log.waits.drive_wait - unpressed_wait_ - pool.thread_wait;
+  const Duration burden = log.waits.drive_wait - unpressed_wait_ - thread_wait_;
   if (mode_ != Mode::kPressed) {
     unpressed_wait_ = log.waits.drive_wait;
   } else if (is_behind_ || burden > std::max(kTolerableBurden, unpressed_wait_ / 2)) {
@@ -106,7 +110,7 @@ void SettlingPolicy::update(Time now, const logstore::Lender::Demand& log, const
   filled_at_first_ = std::min(filled_at_first_, log.filled_bytes);
   const double filling =
       std::max(filling_.sample(now, log.filled_bytes - filled_at_first_), kMostQuietIntake);
-  mode_ = is_quiet(now, log) ? Mode::kQuiet : busy_mode(now, log, pool, filling);
+  mode_ = is_quiet(now, log) ? Mode::kQuiet : busy_mode(now, log, filling);
   // A quiet log has no trial. If it is quiet for want of a link, a refusal would overflow that.
   // Such a log may also take just too much to be quiet, and then goes on lending during its trial.
   const bool is_nearly_quiet =

@@ -45,8 +45,7 @@ class SettlingPolicy {
   void follow_cores(Time now, const logstore::Lender::Demand& log, const Progress& pool);
   void follow_progress(Time now, const logstore::Lender::Demand& log, const Progress& pool);
   bool is_quiet(Time now, const logstore::Lender::Demand& log);
-  Mode busy_mode(Time now, const logstore::Lender::Demand& log, const Progress& pool,
-                 double filling);
+  Mode busy_mode(Time now, const logstore::Lender::Demand& log, double filling);
 
   Mode mode_ = Mode::kWaiting;
   bool is_urgent_ = false;
@@ -66,6 +65,7 @@ class SettlingPolicy {
   Time pressed_since_ = kNever;
   bool is_proven_ = false;  // it has reached its speed, and not fallen behind since
   bool needs_no_proof_ = false;
+  Duration thread_wait_{};  // its recent peak
   Time cores_short_at_ = Time::min();
   bool lacks_only_cores_ = false;  // so neither arrears nor waits for credits tell of the drives
   Time spared_until_ = Time::min();
