@@ -83,4 +83,4 @@ def test_a_restore_leaves_a_frozen_host(strict: Cluster, point: str) -> None:
         api.patch("", disk_bandwidth=0)
         require(is_done_soon(api, "again"), "it waits for that host, though another is up")
     finally:
-        strict.kill(host)
+        strict.kill(host, "manager0")  # which is slow to stop during a restore
