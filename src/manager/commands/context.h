@@ -48,6 +48,8 @@ struct Context {
   std::function<Task<uint32_t>()> make_tenant_key = {};
   // Says that there are new backup jobs. Empty if this manager knows of no bucket.
   std::function<void()> announce_backups = {};
+  // For a commit that adds a lasting disk or snapshot. See History::require_room.
+  std::function<void()> require_room = [] {};
   Quotas* quotas = nullptr;
   Erasures* erasures = nullptr;
   bool has_bucket = false;

@@ -89,7 +89,8 @@ class Batch {
       co_return *made&& co_await save();
     }
     const Code code = made.error().code();
-    if (code != Code::kExists && code != Code::kNotFound && code != Code::kOverQuota) {
+    if (code != Code::kExists && code != Code::kNotFound && code != Code::kOverQuota &&
+        code != Code::kNoSpace) {
       throw Error(made.error());
     }
     batch_.set_code(static_cast<uint32_t>(code));

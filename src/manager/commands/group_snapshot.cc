@@ -53,6 +53,7 @@ class GroupSnapshot {
 
  private:
   Task<bool> take() {
+    context_.require_room();
     // A clone opens only once its parent is destaged, which a lock on the parent would hold up.
     co_await wait_until_open();
     TaskGroup signs_of_life(context_.env());

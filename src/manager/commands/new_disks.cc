@@ -31,6 +31,7 @@ Task<Receipts> read_receipts(meta::Reader& reader, const NewDisks& new_disks) {
 Task<bool> commit_piece(Context& context, meta::Reader& reader, const NewDisks& new_disks,
                         const pb::Layer* parent, const Piece& piece, const meta::Transaction& guard,
                         uint32_t tenant) {
+  if (!new_disks.prototype.made_temporary()) context.require_room();
   const meta::Client& client = context.meta;
   meta::Transaction transaction(client);
   transaction.include(guard);

@@ -40,6 +40,7 @@ Task<bool> try_snapshot(Context& context, const pb::SnapshotRequest& request, pb
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   if (co_await has_taken(reader, intent, seen, name)) co_return true;
   auto [disk, revision] = co_await reread(reader, seen);
+  if (!request.temporary()) context.require_room();
   const bool is_counted = !request.temporary() && co_await check_snapshot_quota(reader, disk);
   if (!disk.owner().empty()) {
     if (co_await rescue(context, disk)) co_return false;
