@@ -19,6 +19,12 @@ constexpr uint32_t kFailedReadsAllowed = 3;
 constexpr uint64_t kFullBelow = 4 * kMiB;
 constexpr uint64_t kRoomyAbove = 12 * kMiB;
 
+auto begin_to_await_room(int& awaiting) {
+  probe("drive.waited_for_room");
+  ++awaiting;
+  return absl::Cleanup([&awaiting] { --awaiting; });
+}
+
 }  // namespace
 
 void WatchedFile::watch() {
@@ -35,7 +41,7 @@ bool WatchedFile::is_stalled() const {
 pb::Vitals WatchedFile::vitals() const {
   pb::Vitals vitals;
   vitals.set_stalled(is_stalled());
-  vitals.set_unwritable(awaiting_room_ > 0);
+  vitals.set_unwritable(awaits_room());
   vitals.set_file_system_full(file_system_is_full_ || vitals.unwritable());
   vitals.set_write_microseconds(
       in_microseconds(std::max(writes_.typical(), std::min(found_, real_writes_.typical()))));
@@ -61,9 +67,8 @@ Task<> WatchedFile::rewrite(uint64_t offset, Bytes bytes, Durability durability)
   Result<> written = co_await attempt(write(offset, bytes, durability));
   const auto lacks_room = [&] { return !written && written.error().code() == Code::kNoSpace; };
   if (lacks_room()) {
-    probe("drive.waited_for_room");
-    if (awaiting_room_++ == 0) spdlog::warn("a drive waits for room: {}", written.error().what());
-    const absl::Cleanup over = [this] { --awaiting_room_; };
+    if (!awaits_room()) spdlog::warn("a drive waits for room: {}", written.error().what());
+    const auto waiting = begin_to_await_room(awaiting_room_);
     while (lacks_room()) {
       co_await env_.sleep(kRoomRetry);
       written = co_await attempt(write(offset, bytes, durability));
@@ -74,6 +79,18 @@ Task<> WatchedFile::rewrite(uint64_t offset, Bytes bytes, Durability durability)
 
 Task<bool> WatchedFile::try_write(uint64_t block, Bytes bytes) {
   co_return !refused_ && failure_.empty() && co_await write_on_trial(block, std::move(bytes));
+}
+
+Task<bool> WatchedFile::try_rewrite(uint64_t block, Bytes bytes, Duration patience) {
+  bool is_written = co_await try_write(block, bytes);
+  const auto lacks_room = [&] { return !is_written && !refused_ && failure_.empty(); };
+  if (!lacks_room()) co_return is_written;
+  const auto waiting = begin_to_await_room(awaiting_room_);
+  for (const Time deadline = env_.now() + patience; lacks_room() && env_.now() < deadline;) {
+    co_await env_.sleep(kRoomRetry);
+    is_written = co_await try_write(block, bytes);
+  }
+  co_return is_written;
 }
 
 Task<bool> WatchedFile::works_again() {

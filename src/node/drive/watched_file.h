@@ -40,7 +40,9 @@ class WatchedFile final : public File {
 
   // Writes from that block on, durably, as a trial does: it throws nothing, and may set failure().
   Task<bool> try_write(uint64_t block, Bytes bytes);
-  // Likewise, kNoteBlock.
+  // Likewise, and it waits for room as rewrite() does, but only so long.
+  Task<bool> try_rewrite(uint64_t block, Bytes bytes, Duration patience);
+  // As try_write(), kNoteBlock.
   Task<bool> keep_note(ByteSpan note);
 
   // Answers cluster::kTryDrive.
@@ -59,6 +61,7 @@ class WatchedFile final : public File {
   // For blocks that have been written before. A file system that copies on write needs room even
   // for those, and this waits until it has some.
   Task<> rewrite(uint64_t offset, Bytes bytes, Durability durability);
+  bool awaits_room() const { return awaiting_room_ > 0; }
   // For a pool to time whole segments by, with the queue that they wait in.
   Waits& segments() { return segments_; }
   pb::Vitals vitals() const;

@@ -9,6 +9,8 @@ using poolstore::Run;
 
 constexpr uint32_t kVersion = 1;
 constexpr uint64_t kExtentsAtOnce = 16;
+// Long enough for the pool to give its file system some, and shorter than a manager waits.
+constexpr Duration kWaitForRoom = 1400ms;
 
 struct Header {
   uint32_t checksum = 0;  // of the rest of the block
@@ -78,7 +80,8 @@ Task<Result<Bytes>> Frames::read_run(Run run) {
 }
 
 Task<> Frames::write_run(Run run, Bytes blocks) {
-  if (!pool_.failure().empty() || !co_await pool_.drive().try_write(run.first, std::move(blocks))) {
+  if (!pool_.failure().empty() ||
+      !co_await pool_.drive().try_rewrite(run.first, std::move(blocks), kWaitForRoom)) {
     throw Error(Code::kUnavailable, "its pool cannot be written");
   }
 }
@@ -128,6 +131,12 @@ Task<> Frames::resume(Span live) {
   }
   // Otherwise two extents could come to have one number.
   for (const Run& run : torn) co_await write_run(run, Bytes::zeros(kBlockBytes));
+  // A tool that has copied or moved the pool's file has left holes in place of the zeros.
+  std::vector<Run> unwritten = free_;
+  if (!used_.empty()) unwritten.push_back(used_.back().run);
+  for (const Run& run : unwritten) {
+    co_await attempt(pool_.drive().allocate(run.first * kBlockBytes, run.count * kBlockBytes));
+  }
 }
 
 poolstore::Runs Frames::runs_of(Span span) const {

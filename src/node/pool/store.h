@@ -226,6 +226,7 @@ class Store {
   Task<> sync_when_wanted();
   Task<> return_idle_space();
   Task<> keep_spare_space();
+  Task<> give_up_spare(uint64_t blocks);
   Task<> hold(uint64_t blocks, uint64_t left_to_others);
 
   void note_plain(const Name& name, Plain plain);

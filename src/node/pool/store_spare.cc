@@ -15,6 +15,8 @@ constexpr uint64_t kLeftToOthers = 16 * kMiB;
 constexpr uint64_t kLeftByLead = kGiB;
 // What a quiet log may take before its pool has looked again.
 constexpr uint64_t kLeastLead = 64 * kMiB;
+constexpr uint64_t kLeastGivenUp = kMiB;
+constexpr Duration kBetweenGifts = 250ms;  // a write that waits has tried again by then
 
 // More than the cleaner's reserve and the zeroings' would be, in a pool that had no other room.
 uint64_t spare_for(uint64_t used) {
@@ -33,6 +35,12 @@ void Store::allocate_for_log(uint64_t debt_bytes, uint64_t log_bytes) {
 
 Task<> Store::keep_spare_space() {
   for (; failure_.empty(); co_await env_.sleep(kSpareLookEvery)) {
+    // A file system that copies on write needs room even to delete, and has no use for the spare.
+    for (uint64_t gift = kLeastGivenUp / kBlockBytes; file_->awaits_room();) {
+      co_await give_up_spare(gift);
+      gift = std::min(2 * gift, data_blocks());
+      co_await env_.sleep(kBetweenGifts);
+    }
     // Segments that are still in the log count as used, and have yet to take their space.
     const uint64_t own = spare_for(used_bytes()) / kBlockBytes + reserved_blocks_;
     const uint64_t wanted = own + blocks_for_log_;
@@ -42,6 +50,19 @@ Task<> Store::keep_spare_space() {
     }
     co_await attempt(hold(own + blocks_for_debt_, kLeftToOthers));
     if (blocks_for_log_ > blocks_for_debt_) co_await attempt(hold(wanted, kLeftByLead));
+  }
+}
+
+Task<> Store::give_up_spare(uint64_t blocks) {
+  const Semaphore::Permit alone = co_await free_space_at_rest_.acquire();
+  while (blocks > 0 && space_.held.blocks() + space_.warm.blocks() > 0) {
+    probe("poolstore.spare_given_up");
+    const Run run = (space_.held.blocks() > 0 ? space_.held : space_.warm).take(blocks);
+    least_warm_blocks_ = std::min(least_warm_blocks_, space_.warm.blocks());
+    blocks -= discarding_blocks_ = run.count;
+    co_await attempt(file_->discard(run.first * kBlockBytes, run.count * kBlockBytes));
+    space_.cold.add(run);
+    discarding_blocks_ = 0;
   }
 }
 

@@ -43,6 +43,11 @@ class TrueRoom : public Site {
     EXPECT_TRUE(big->succeeds(write, 1min));
     return false;
   }
+  void remove(const std::string& disk) {
+    pb::RemoveRequest removal;
+    removal.add_names(disk);
+    admin::require_success(command(admin::kRemoveDisks, removal));
+  }
   // It returns only once the disk's whole log is in the pool.
   void expect_detaches(const std::string& disk) {
     pb::DetachRequest request;
@@ -299,18 +304,68 @@ TEST_P(TrueRoom, APoolsIndexWaitsForAFileSystemThatCopiesOnWrite) {
   const ProbeCount waited("drive.waited_for_room");
   world.run_for(30s);
   for (const sim::Member* node : nodes()) node->pool().copies_on_write = node->pool().full = true;
-  pb::RemoveRequest removal;
-  removal.add_names("big");
-  admin::require_success(command(admin::kRemoveDisks, removal));
-  world.run_for(30s);
-  // Nothing is deleted until two nodes can add to their copies of the metadata.
-  first->pool().full = spare->pool().full = false;
+  remove("big");
   ASSERT_TRUE(eventually([&] { return waited() + failed() > 0; }, 1min));
   for (const sim::Member* node : nodes()) node->pool().full = false;
   world.run_for(30s);
   EXPECT_EQ(failed(), 0);
   EXPECT_EQ(status().health(), "ok");
   EXPECT_LT(status().pool().used_bytes(), kMiB);
+}
+
+// Above, the copies of the metadata are the first to wait. Here they do not, so a deletion begins.
+TEST_P(TrueRoom, SoDoesTheIndexOfTheOnlyPoolThatIsFull) {
+  fill(8 * kMiB / kBlockBytes);
+  big.reset();
+  expect_detaches("big");
+  const ProbeCount failed("poolstore.failed");
+  const ProbeCount waited("drive.waited_for_room");
+  world.run_for(30s);
+  for (const sim::Member* node : nodes()) node->pool().copies_on_write = node->pool().full = true;
+  remove("big");
+  world.run_for(30s);
+  first->pool().full = spare->pool().full = false;
+  const uint64_t used = status().pool().used_bytes();
+  ASSERT_TRUE(eventually([&] { return waited() + failed() > 0; }, 1min));
+  ASSERT_TRUE(eventually([&] { return status().pool().used_bytes() < used; }, 1min));
+  for (const sim::Member* node : nodes()) node->pool().full = false;
+  world.run_for(30s);
+  EXPECT_EQ(failed(), 0);
+  EXPECT_EQ(status().health(), "ok");
+  EXPECT_LT(status().pool().used_bytes(), kMiB);
+}
+
+TEST_P(TrueRoom, PoolsAreEmptiedOnFileSystemsThatCopyOnWriteThoughNobodyMakesRoom) {
+  fill(8 * kMiB / kBlockBytes);
+  big.reset();
+  expect_detaches("big");
+  world.run_for(30s);
+  for (sim::Member* node : nodes()) {
+    node->pool().copies_on_write = true;
+    leave_room(*node, 0);
+  }
+  remove("big");
+  EXPECT_TRUE(eventually([&] { return status().pool().used_bytes() < kMiB; }, 2min));
+}
+
+// As `mv` or `cp` to another file system does, which makes holes of zeros.
+TEST_P(TrueRoom, PoolsThatHaveBeenMovedAreEmptiedOnFullFileSystems) {
+  fill(8 * kMiB / kBlockBytes);
+  big.reset();
+  expect_detaches("big");
+  for (sim::Member* node : nodes()) {
+    node->process.kill();
+    sim::Drive::Image image = node->pool().save();
+    erase_if(image.blocks, [](const auto& block) { return block.second.empty(); });
+    image.unwritten.clear();
+    node->pool().restore(std::move(image));
+    restart(*node);
+  }
+  world.run_for(10s);
+  for (const sim::Member* node : nodes()) node->pool().full = true;
+  for (int i = 0; i < 20; ++i) create(fmt::format("other{}", i));
+  remove("big");
+  EXPECT_TRUE(eventually([&] { return status().pool().used_bytes() < kMiB; }, 2min));
 }
 
 // Slow logs keep writes waiting for longer than a host remembers the room that it has handed out.
