@@ -264,8 +264,6 @@ def test_an_empty_cluster_restores_the_tenant_when_both_are_lost(sites: Sites) -
     second.down()
     third = sites.start("c", endpoint=sites.valve.endpoint)
     restoring = [str(word) for word in (*ACME, "backup", "restore", "--all", *sites.key(second))]
-    fork = third.refused("backup", "restore", "acme:db", "x", *sites.key(second))
-    restoring += ["--site", re.findall(r"b1 at site (\w+)", fork)[0]]
 
     with sites.valve.closing_after(16 * MIB):
         with subprocess.Popen([third.program, *restoring], env=third.env) as restore:

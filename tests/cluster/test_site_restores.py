@@ -16,7 +16,7 @@ from test_second_site import Sites
 
 SIZE = 256 * 1024
 REMOVED, GIVEN_UP, HELD = "-0", "-1", "-2"  # how a notice's name ends
-TAKEN_OVER = "-1"  # which comes before that
+OF_COPY = "-0"  # which comes before that
 
 
 class Pair:
@@ -140,7 +140,7 @@ def test_a_flattened_clone_goes_on_by_differences_under_the_second_sites_key(pai
     first.cli("disk", "flatten", "flat:desk")
     pair.snapshot("flat:desk@tue")
     first.cli("backup", "rm", "flat:desk@mon")
-    pair.restore("flat")
+    pair.restore("flat", "--take-over")
     second.write("flat:desk", MIB, os.urandom(4096))
     second.cli("backup", "create", "flat:desk")
     second.cli("backup", "restore", "flat:desk", "flat:copy", *pair.second_key)
@@ -268,15 +268,12 @@ def test_a_disk_removed_after_a_rehearsal_is_not_left_out_while_its_source_goes_
     new_tenant(pair, "again")
     pair.add("again:db")
     pair.restore("again")
-    second.cli("backup", "create", "again:db")
     second.cli("disk", "rm", "again:db")
     pair.wait_for_notices("again", REMOVED, 1)
     data = pair.change("again:db")
-    assert "--site" in second.cli("backup", "restore", "again:db", *pair.key, status=None).stderr
     again = ("--tenant", "again", "backup")
     second.cli(*again, "follow", *pair.key)
-    (site,) = re.findall(r"at site (\w+)", second.cli(*again, "promote", status=None).stderr)
-    second.cli(*again, "promote", "--site", site)
+    second.cli(*again, "promote")
     assert pair.contents("again") == {"db": data}
 
 
@@ -310,6 +307,7 @@ def test_a_disk_removed_before_its_new_site_has_backed_it_up_stays_removed(pair:
         pair.add(f"early:{name}")
     pair.restore("early")
     pair.second.cli("disk", "rm", "early:gone")
+    pair.restore("early", "--take-over")
     pair.second.cli("backup", "create", "early:db")
     early = ("--tenant", "early")
     pair.first.cli("disk", "detach", "early:db", "early:gone")
@@ -390,7 +388,12 @@ def test_a_late_takeover_keeps_removed_what_it_has_left_out(pair: Pair) -> None:
     pair.second.cli("disk", "rm", "late:gone")
     for _ in range(2):
         assert "1 disk left out" in pair.restore("late", "--take-over")
-    pair.wait_for_notices("late", TAKEN_OVER + REMOVED, 1)
+
+    def is_told() -> bool:
+        names = pair.bucket.objects("notices/late/")
+        return any(n.endswith(REMOVED) and not n.endswith(OF_COPY + REMOVED) for n in names)
+
+    wait_until(is_told, "the notice of a successor's removal")
     with pair.another_site("e") as third:
         third.cli("--tenant", "late", "backup", "restore", "--all", *pair.key)
         assert [disk["name"] for disk in third.json("--tenant", "late", "disk", "ls")] == ["db"]
@@ -441,7 +444,7 @@ def test_a_tenant_gets_nothing_of_an_earlier_one_of_its_name(pair: Pair) -> None
 def test_a_restored_disk_needs_no_more_snapshots_than_its_source(pair: Pair) -> None:
     new_tenant(pair, "few")
     pair.add("few:db")
-    pair.restore("few")
+    pair.restore("few", "--take-over")
     pair.second.cli("backup", "create", "few:db")
     assert len(pair.second.json("snapshot", "ls", "few:db")) == 1
 
@@ -467,7 +470,7 @@ def test_standbys_swap_names_and_go_as_their_disks_do(pair: Pair) -> None:
     assert pair.disks("swap")["blue"]["id"] == ids["green"]
 
 
-def test_a_rehearsals_backups_neither_draw_nor_stop_a_standby(pair: Pair) -> None:
+def test_a_rehearsal_neither_draws_nor_stops_a_standby(pair: Pair) -> None:
     sites = Sites(pair.first.dir.parent, pair.bucket.server)
     sites.bucket = pair.bucket
     new_tenant(pair, "drill")
@@ -479,12 +482,11 @@ def test_a_rehearsals_backups_neither_draw_nor_stop_a_standby(pair: Pair) -> Non
         third = sites.start("c")
         third.cli(*drill, "restore", "--all", *pair.key)
         third.write("drill:db", 0, os.urandom(SIZE))
-        third.cli(*drill, "create", "--all")
+        assert "--take-over" in third.refused(*drill, "create", "--all")
     finally:
         for cluster in sites.clusters:
             cluster.destroy()
     data = pair.snapshot("drill:db@tue")
     pair.wait_for_standbys("drill", db="tue")
-    (site,) = re.findall(r"--site (\w+)", pair.second.cli(*drill, "promote", status=None).stderr)
-    pair.second.cli(*drill, "promote", "--site", site)
+    pair.second.cli(*drill, "promote")
     assert pair.contents("drill") == {"db": data}

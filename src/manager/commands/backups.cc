@@ -5,6 +5,7 @@
 #include "manager/commands/disk_pages.h"
 #include "manager/commands/level.h"
 #include "manager/commands/lookup.h"
+#include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/labels.h"
 #include "protocol/meta/lifecycle.h"
@@ -63,6 +64,20 @@ Task<bool> try_add_backup_job(Context& context, const SeenSnapshot& seen, bool o
   snapshot->record.clear_backed_up();
   transaction.put(key_of(seen.snapshot), snapshot->record);
   co_return (co_await transaction.commit()).has_value();
+}
+
+// By the places of those of `paths` that are of copies.
+Task<std::map<size_t, Error>> refusals_of_copies(Context& context, pb::Intent intent,
+                                                 std::vector<std::string> paths) {
+  for (std::string& path : paths) path = meta::parse_path(path).disk;
+  const auto disks = co_await resolve_all(context, intent, paths);
+  meta::Reader reader(context.meta);
+  std::map<size_t, Error> refusals;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (!disks[i]) continue;
+    if (auto refusal = co_await refusal_of_copy(reader, *disks[i])) refusals.emplace(i, *refusal);
+  }
+  co_return refusals;
 }
 
 Task<> add_backup_job(Context& context, pb::Intent intent, std::string path, bool is_new) {
@@ -155,12 +170,13 @@ Task<pb::Outcomes> create_backups(Context& context, pb::BackupRequest request) {
   }
   require_tenants_level(context, "backups to a bucket");
   std::vector<std::string> paths = co_await choose_for_backup(context, request);
+  const auto refusals = co_await refusals_of_copies(context, request.intent(), paths);
   pb::EachDiskRequest each;
   *each.mutable_intent() = request.intent();
   each.set_snapshot(fmt::format("backup-{:08x}", request.intent().id() >> 32));
   std::map<size_t, int> place_in_each;
   for (size_t i = 0; i < paths.size(); ++i) {
-    if (paths[i].contains('@')) continue;
+    if (paths[i].contains('@') || refusals.contains(i)) continue;
     place_in_each[i] = each.disks().names_size();
     each.mutable_disks()->add_names(paths[i]);
     paths[i] += "@" + each.snapshot();
@@ -168,6 +184,7 @@ Task<pb::Outcomes> create_backups(Context& context, pb::BackupRequest request) {
   pb::Outcomes taken;
   if (!place_in_each.empty()) taken = co_await snapshot_each(context, each);
   pb::Outcomes outcomes = co_await for_each_name(context, paths, [&](size_t i, pb::Outcome&) {
+    if (refusals.contains(i)) throw Error(refusals.at(i));
     const bool is_new = place_in_each.contains(i);
     if (is_new && taken.outcomes(place_in_each[i]).code() != 0) {
       const pb::Outcome& failure = taken.outcomes(place_in_each[i]);

@@ -6,6 +6,7 @@
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/level.h"
+#include "manager/commands/offers.h"
 #include "manager/commands/quotas.h"
 #include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
@@ -164,8 +165,22 @@ Task<> take_first_id(Context& context, meta::Reader& reader, meta::Transaction& 
   }
 }
 
+// An image stays when the next point of its own disk comes, whichever tenant's follower brings
+// that.
+Task<> keep_image(meta::Reader& reader, meta::Transaction& transaction, const pb::Disk& clone) {
+  if (clone.origin_disk() == 0 || clone.origin_disk() == clone.id()) co_return;
+  auto holder = co_await reader.get(meta::disks() / clone.origin_disk());
+  if (!holder || !holder->record.standby().was_received()) co_return;
+  pb::Disk& disk = holder->record;
+  const auto point = co_await reader.get(meta::snapshots(disk.id()) / disk.standby().snapshot());
+  if (!point || point->record.layer() != clone.origin_layer()) co_return;
+  disk.mutable_standby()->set_was_received(false);
+  transaction.expect(meta::disks() / disk.id(), holder->revision);
+  transaction.put(meta::disks() / disk.id(), disk);
+}
+
 Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
-                     Discarding& discarding, pb::Disk& disk) {
+                     Discarding& discarding, pb::Disk& disk, uint64_t& earlier_through) {
   meta::Reader reader(context.meta);
   const auto [before, revision] = co_await find_or_draft(context, reader, request.name());
   disk = before;
@@ -186,10 +201,15 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   }
   const std::optional<SeenSnapshot> base = co_await find_base(reader, request);
   const LayerId base_layer = base ? base->snapshot.layer() : 0;
+  if (base && request.needs_offer()) co_await expect_offered(reader, transaction, *base, tenant);
 
   const pb::Standby::Receiving& partial = before.standby().receiving();
-  const bool resumes = partial.identity() == request.identity() && partial.base() == base_layer &&
+  const bool is_same = partial.identity() == request.identity();
+  const bool goes_on =
+      partial.identity() == request.goes_on_from() && disk.size() <= request.size();
+  const bool resumes = (is_same || goes_on) && partial.base() == base_layer &&
                        partial.through() != 0 && !may_have_lost_writes(disk);
+  earlier_through = resumes && !is_same ? partial.through() : 0;
   if (resumes && !disk.owner().empty()) {
     co_await release(context, disk, Clients::kEnd);
     co_return false;
@@ -203,11 +223,14 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
     charge = co_await context.quotas->charge(reader, transaction, tenant, {request.size(), 1});
     disk.set_tenant(charge.tenant);
     meta::take_name(transaction, disk);
-  } else if (!resumes) {
+  } else {
     charge = co_await context.quotas->charge_growth(reader, transaction, disk, request.size());
-    co_await drop_partial_point(reader, transaction, disk);
+    if (!resumes) co_await drop_partial_point(reader, transaction, disk);
   }
   if (!resumes) co_await lay_on(context, reader, transaction, disk, base);
+  co_await keep_image(reader, transaction, disk);
+  // Until the difference has been written, no part of it is of one point.
+  if (!is_same) disk.mutable_standby()->mutable_receiving()->clear_through();
   if (request.has_tenant_number() && request.tenant_number() != disk.tenant()) {
     throw Error(Code::kNotFound, "tenant {} has been removed", tenant);
   }
@@ -304,7 +327,9 @@ Task<pb::Snapshot> add_point(Context& context, meta::Reader& reader, meta::Trans
   as_ordinary(disk, [&] {
     meta::add_snapshot(context.env(), transaction, disk, top, point.name(),
                        meta::new_id(context.env()), request.intent().id(),
-                       {.identity = point.identity(), .created = point.created()});
+                       {.identity = point.identity(),
+                        .created = point.created(),
+                        .backed_up_as = request.point_name()});
   });
   point.set_number(disk.snapshots_taken());
   co_return point;
@@ -325,6 +350,10 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
   as_ordinary(disk, [&] { begin_incarnation(disk, request.intent().id()); });
   if (!request.only_snapshot()) take_settings(disk, request);
   disk.set_snapshots_taken(std::max(disk.snapshots_taken(), request.last_number()));
+  // No number is given twice, though the points that had it may be gone.
+  if (const auto notice = co_await reader.get(meta::disk_notices() / meta::first_id_of(disk))) {
+    disk.set_snapshots_taken(std::max(disk.snapshots_taken(), notice->record.last_number()));
+  }
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   finish_layer(transaction, top);
   const std::optional<SeenSnapshot> held =
@@ -345,14 +374,19 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
     if (!last.name().empty()) transaction.put(meta::last_backups() / disk.id(), last);
     if (request.promotes()) {
       disk.clear_standby();
-      co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD);
+      co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD,
+                            request.takes_over() ? Claim::kTakesOver : Claim::kNone,
+                            meta::identity_of(point));
     }
   }
   co_return co_await commit_disk(transaction, disk, revision);
 }
 
-Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
-                      const std::string& name, pb::Outcome& outcome) {
+uint64_t own_site(const Context& context) { return context.roster.records().cluster.id(); }
+
+Task<bool> try_demote(Context& context, const pb::Disk& seen, const pb::DemoteRequest& request,
+                      int index, pb::Outcome& outcome) {
+  const std::string& name = request.snapshot();
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (disk.has_standby()) {
@@ -368,7 +402,8 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
   }
   meta::Transaction transaction(context.meta);
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
-  const std::optional<SeenSnapshot> sent = co_await snapshot_with_identity(reader, disk, identity);
+  const std::optional<SeenSnapshot> sent =
+      co_await snapshot_with_identity(reader, disk, request.identities(index));
   pb::Snapshot point;
   if (sent && sent->snapshot.size() == disk.size() &&
       co_await adds_nothing_to(reader, top.record, sent->snapshot.layer())) {
@@ -389,27 +424,35 @@ Task<bool> try_demote(Context& context, const pb::Disk& seen, uint64_t identity,
   }
   begin_incarnation(disk, meta::new_id(context.env()));
   stand_at(disk, point, false);
-  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::GIVEN_UP);
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::GIVEN_UP,
+                        request.withdraws(index) ? Claim::kNone : Claim::kAsBefore);
+  meta::raise_generation(*disk.mutable_ancestry(), own_site(context), request.generations(index));
   co_await commit_disk(transaction, disk, revision);
   co_return false;
 }
 
 Task<bool> try_take_over(Context& context, meta::Reader& reader, const pb::Disk& disk,
                          Revision revision) {
+  const uint32_t generation = meta::takeover_by(own_site(context), disk.ancestry()).generation;
   const auto last = co_await reader.get(meta::disk_notices() / meta::first_id_of(disk));
-  if (disk.ancestry().empty() || (last && last->record.took_over())) co_return true;
+  if (generation == 0 ||
+      (last && last->record.took_over() && last->record.generation() == generation)) {
+    co_return true;
+  }
+  const auto point = co_await reader.get(meta::last_backups() / disk.id());
   meta::Transaction transaction(context.meta);
-  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD, true);
-  transaction.expect(meta::disks() / disk.id(), revision);
-  co_return (co_await transaction.commit()).has_value();
+  co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD, Claim::kTakesOver,
+                        point ? point->record.identity() : 0);
+  co_return co_await commit_disk(transaction, disk, revision);
 }
 
 Task<bool> try_promote(Context& context, const pb::Disk& seen, const pb::PromoteRequest& request,
-                       Discarding& discarding) {
+                       uint32_t generation, Discarding& discarding) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (!disk.has_standby()) {
     if (!request.takes_over()) co_return true;
+    meta::raise_generation(*disk.mutable_ancestry(), own_site(context), generation);
     co_return co_await try_take_over(context, reader, disk, revision);
   }
   if (disk.standby().snapshot().empty()) {
@@ -428,8 +471,10 @@ Task<bool> try_promote(Context& context, const pb::Disk& seen, const pb::Promote
       co_await context.quotas->charge_growth(reader, transaction, before, disk.size());
   disk.clear_standby();
   begin_incarnation(disk, request.intent().id());
+  meta::raise_generation(*disk.mutable_ancestry(), own_site(context), generation);
   co_await leave_notice(context, reader, transaction, disk, pb::DiskNotice::HELD,
-                        request.takes_over());
+                        request.takes_over() ? Claim::kTakesOver : Claim::kNone,
+                        before.standby().identity());
   co_return co_await commit_disk(transaction, disk, revision);
 }
 
@@ -461,7 +506,9 @@ Task<pb::BeginReceivingReply> begin_receiving(Context& context, pb::BeginReceivi
   co_await require_host(context, request.host());
   Discarding discarding;
   pb::Disk disk;
-  co_await converge(context, [&] { return try_begin(context, request, discarding, disk); });
+  uint64_t earlier_through = 0;
+  co_await converge(context,
+                    [&] { return try_begin(context, request, discarding, disk, earlier_through); });
   const auto own =
       std::ranges::find_if(disk.attachments(), std::bind_front(meta::is_live, std::cref(disk)));
   if (own == disk.attachments().end()) refuse_replaced(disk);
@@ -472,6 +519,7 @@ Task<pb::BeginReceivingReply> begin_receiving(Context& context, pb::BeginReceivi
   pb::BeginReceivingReply reply;
   reply.set_uri(directions.uri());
   reply.set_through(disk.standby().receiving().through());
+  reply.set_earlier_through(earlier_through);
   reply.set_incarnation(disk.intent());
   co_return reply;
 }
@@ -492,23 +540,26 @@ Task<pb::Outcomes> demote(Context& context, pb::DemoteRequest request) {
   require_tenants_level(context, "standby disks");
   meta::check_name(request.snapshot());
   request.mutable_identities()->Resize(request.names_size(), 0);
+  request.mutable_generations()->Resize(request.names_size(), 0);
+  request.mutable_withdraws()->Resize(request.names_size(), false);
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
-    const uint64_t identity = request.identities(static_cast<int>(i));
-    return converge(context, [&, identity, seen = unwrap(disks[i])] {
-      return try_demote(context, seen, identity, request.snapshot(), outcome);
+    return converge(context, [&, index = static_cast<int>(i), seen = unwrap(disks[i])] {
+      return try_demote(context, seen, request, index, outcome);
     });
   });
 }
 
 Task<pb::Outcomes> promote(Context& context, pb::PromoteRequest request) {
   co_await take_over_removals(context, {request.removed().begin(), request.removed().end()});
+  request.mutable_generations()->Resize(request.names_size(), 0);
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context, [&, seen = unwrap(disks[i]), discarding = Discarding()] mutable {
-      return try_promote(context, seen, request, discarding);
+    return converge(context, [&, generation = request.generations(static_cast<int>(i)),
+                              seen = unwrap(disks[i]), discarding = Discarding()] mutable {
+      return try_promote(context, seen, request, generation, discarding);
     });
   });
 }

@@ -1,5 +1,7 @@
 #include "manager/commands/scheduled_snapshots.h"
 
+#include <algorithm>
+
 #include "manager/commands/bulk_snapshots.h"
 #include "manager/commands/lookup.h"
 #include "protocol/admin/backups.h"
@@ -28,7 +30,8 @@ Task<std::vector<std::string>> snapshots_in_the_way(Context& context, meta::Read
   const auto last = co_await reader.get(meta::last_backups() / disk.id());
   for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk.id()))) {
     const bool is_backups =
-        last && last->record.owns_snapshot() && last->record.layer() == snapshot.layer();
+        last && ((last->record.owns_snapshot() && last->record.layer() == snapshot.layer()) ||
+                 std::ranges::count(last->record.overtaken(), snapshot.layer()) != 0);
     const bool is_standbys =
         disk.standby().was_received() && disk.standby().snapshot() == snapshot.name();
     if (is_scheduled(snapshot) || is_backups || is_standbys) {

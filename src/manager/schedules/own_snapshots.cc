@@ -35,7 +35,9 @@ Task<> list_own(meta::Reader& reader, const pb::ScheduleSettings& schedule, Sche
     found.snapshots.push_back(std::move(snapshot));
   }
   for (const auto& job : co_await reader.get_all(std::move(jobs))) {
-    if (job) found.being_backed_up = job->record.snapshot();
+    if (!job) continue;
+    found.being_backed_up = job->record.snapshot();
+    found.is_failing = !job->record.trouble().empty();
   }
 }
 
@@ -43,13 +45,17 @@ Task<> scan_own(meta::Reader& reader, const pb::ScheduleSettings& schedule,
                 std::vector<ScheduledDisk>& found) {
   absl::flat_hash_map<DiskId, ScheduledDisk*> by_id;
   for (ScheduledDisk& each : found) by_id[each.disk.id()] = &each;
-  std::set<LayerId> jobs;
-  for (const auto& job : co_await reader.list(meta::backup_jobs())) jobs.insert(job.record.layer());
+  std::map<LayerId, bool> jobs;  // whether each is failing
+  for (const auto& [job, revision] : co_await reader.list(meta::backup_jobs())) {
+    jobs[job.layer()] = !job.trouble().empty();
+  }
   co_await reader.scan<pb::Snapshot>(meta::all_snapshots(), [&](const pb::Snapshot& snapshot) {
     const auto disk = by_id.find(snapshot.disk());
     if (disk == by_id.end() || !is_taken_by(schedule, snapshot)) return;
     disk->second->snapshots.push_back(snapshot);
-    if (jobs.contains(snapshot.layer())) disk->second->being_backed_up = snapshot.name();
+    if (!jobs.contains(snapshot.layer())) return;
+    disk->second->being_backed_up = snapshot.name();
+    disk->second->is_failing = jobs[snapshot.layer()];
   });
 }
 

@@ -16,6 +16,7 @@ struct ScheduledDisk {
   pb::Disk disk;
   std::vector<pb::Snapshot> snapshots{};  // the schedule's
   std::string being_backed_up{};          // the last of them that has a job
+  bool is_failing = false;                // that job
 };
 
 Task<std::vector<pb::Disk>> covered_disks(meta::Reader& reader, pb::ScheduleSettings schedule);

@@ -7,7 +7,9 @@
 #include "manager/commands/converge.h"
 #include "manager/commands/era.h"
 #include "manager/commands/scheduled_snapshots.h"
+#include "manager/commands/sites.h"
 #include "manager/commands/unhurried_store.h"
+#include "manager/schedules/mates.h"
 #include "manager/schedules/own_snapshots.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/retention.h"
@@ -127,16 +129,31 @@ class Run {
   // A disk has one job at a time. Otherwise, while the bucket is down, they would keep every
   // snapshot from being removed.
   Task<> add_backup_jobs(Context& context, const std::vector<ScheduledDisk>& disks) {
+    meta::Reader reader(context.meta);
+    // A retry has only the disks that failed.
+    std::vector<ScheduledDisk> all;
+    if (is_retry_) {
+      all = co_await find_own_snapshots(context.env(), reader, settings_,
+                                        co_await covered_disks(reader, settings_));
+    }
+    const Mates mates(is_retry_ ? all : disks, name_);
     std::vector<pb::BackupJob> jobs;
     for (const ScheduledDisk& each : disks) {
       const pb::Snapshot* snapshot = snapshot_in(each);
-      if (snapshot == nullptr || snapshot->backed_up() != 0) continue;
-      if (each.being_backed_up.empty()) {
+      if (snapshot == nullptr || snapshot->backed_up() != 0 || each.being_backed_up == name_) {
+        continue;
+      }
+      const std::string awaited = each.being_backed_up.empty()
+                                      ? mates.awaited_by(each.disk)
+                                      : each.disk.name() + "@" + each.being_backed_up;
+      if (const auto refusal = co_await refusal_of_copy(reader, each.disk)) {
+        failures_[each.disk.id()] = refusal->what();
+      } else if (!awaited.empty()) {
+        failures_[each.disk.id()] = "its backup waits for that of " + awaited;
+      } else {
         jobs.push_back(meta::backup_job_for(context.env(), *snapshot));
         jobs.back().set_schedule(meta::full_name_of(settings_));
-      } else if (each.being_backed_up != name_) {
-        failures_[each.disk.id()] = fmt::format("its backup waits for that of {}@{}",
-                                                each.disk.name(), each.being_backed_up);
+        mates.add_to(jobs.back(), each.disk);
       }
     }
     std::vector<Task<>> commits;

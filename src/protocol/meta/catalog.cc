@@ -198,6 +198,7 @@ pb::Layer add_snapshot(Env& env, Transaction& transaction, pb::Disk& disk, const
   snapshot.set_number(disk.snapshots_taken());
   // Not the layer's id, which a restore of the metadata would give to other contents again.
   snapshot.set_identity(provenance.identity != 0 ? provenance.identity : new_id(env));
+  snapshot.set_backed_up_as(std::move(provenance.backed_up_as));
   *snapshot.mutable_ancestry() = disk.ancestry();
   pb::Origin& origin = *snapshot.mutable_origin();
   origin.set_path(disk.origin());

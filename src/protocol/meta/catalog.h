@@ -78,6 +78,7 @@ void next_term(pb::Layer& layer);
 struct Provenance {
   uint64_t identity = 0;
   int64_t created = 0;
+  std::string backed_up_as{};
 };
 
 // Adds a snapshot of `disk`, whose writable layer is `top`, to `transaction`: puts the snapshot's

@@ -25,6 +25,8 @@ Takeover takeover_by(uint64_t site, const Ancestry& ancestry) {
       last = {each.generation() + 1, each.number()};
     }
   }
+  const auto own = std::ranges::find(ancestry, site, &pb::SitePosition::site);
+  if (own != ancestry.end()) last.generation = std::max(last.generation, own->generation());
   return last;
 }
 
@@ -41,9 +43,19 @@ bool reaches(const Ancestry& ancestry, const pb::SitePosition& position) {
 }
 
 void advance(Ancestry& ancestry, const pb::SitePosition& position) {
-  if (reaches(ancestry, position)) return;
   const auto last = std::ranges::find(ancestry, position.site(), &pb::SitePosition::site);
-  (last == ancestry.end() ? *ancestry.Add() : *last) = position;
+  if (last == ancestry.end()) return ancestry.Add(pb::SitePosition(position));
+  const uint32_t generation = std::max(last->generation(), position.generation());
+  if (is_before(*last, position)) *last = position;
+  last->set_generation(generation);
+}
+
+void raise_generation(Ancestry& ancestry, uint64_t site, uint32_t generation) {
+  if (takeover_by(site, ancestry).generation >= generation) return;
+  pb::SitePosition position;
+  position.set_site(site);
+  position.set_generation(generation);
+  advance(ancestry, position);
 }
 
 }  // namespace millpond::meta

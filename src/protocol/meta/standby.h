@@ -38,7 +38,9 @@ Takeover takeover_by(uint64_t site, const Ancestry& ancestry);
 bool is_before(const pb::SitePosition& a, const pb::SitePosition& b);
 // Whether it has that position, or a later one of the same site.
 bool reaches(const Ancestry& ancestry, const pb::SitePosition& position);
-// Makes it so.
+// Makes it so. No site's generation goes back.
 void advance(Ancestry& ancestry, const pb::SitePosition& position);
+// Gives the disk at `site` that generation, unless it has a higher one.
+void raise_generation(Ancestry& ancestry, uint64_t site, uint32_t generation);
 
 }  // namespace millpond::meta

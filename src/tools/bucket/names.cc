@@ -132,9 +132,14 @@ std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uin
 }
 
 std::string notice_name(const Notice& notice) {
-  return fmt::format("notices/{}/{:016x}-{:016x}-{:x}-{:x}-{:x}-{:d}-{:x}", notice.series.tenant,
+  const uint64_t over = notice.took_over ? std::max<uint64_t>(notice.taken, 1) : 0;
+  return fmt::format("notices/{}/{:016x}-{:016x}-{:x}-{:x}-{:x}-{:x}-{:x}", notice.series.tenant,
                      notice.series.site, notice.series.disk, notice.order, notice.generation,
-                     notice.taken_at, notice.took_over, std::to_underlying(notice.fate));
+                     notice.taken_at, over, std::to_underlying(notice.fate));
+}
+
+std::string notice_name(const TenantNotice& notice) {
+  return fmt::format("former/{}/{:016x}-{:016x}", notice.tenant, notice.site, notice.id);
 }
 
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
@@ -186,7 +191,16 @@ std::vector<NoticeObject> list_notices(Store& store, const std::string& stem) {
                     .generation = static_cast<uint32_t>(numbers[3]),
                     .taken_at = numbers[4],
                     .order = numbers[2],
-                    .took_over = numbers[5] != 0}});
+                    .took_over = numbers[5] != 0,
+                    .taken = numbers[5] == 1 ? 0 : numbers[5]}});
+  }
+  return all;
+}
+
+std::set<TenantNotice> list_tenant_notices(Store& store) {
+  std::set<TenantNotice> all;
+  for (const auto& [listed, folders, numbers] : list_kind(store, "former/", 1, 2)) {
+    all.insert({folders[0], numbers[0], numbers[1]});
   }
   return all;
 }

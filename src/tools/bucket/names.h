@@ -75,6 +75,7 @@ std::string layer_name(const LayerObject& layer);
 std::string pack_name(const Series& series, Id id, uint64_t round, uint64_t number);
 std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uint64_t master);
 std::string notice_name(const Notice& notice);
+std::string notice_name(const TenantNotice& notice);
 std::string round_name(uint64_t number);
 
 // Those of one kind whose names go on with `stem`. Objects with other names are left out.
@@ -85,6 +86,7 @@ std::vector<LayerObject> list_layers(Store& store, const std::string& stem = {})
 std::vector<PackObject> list_packs(Store& store, const std::string& stem = {});
 std::vector<KeyObject> list_keys(Store& store, const std::string& stem = {});
 std::vector<NoticeObject> list_notices(Store& store, const std::string& stem = {});
+std::set<TenantNotice> list_tenant_notices(Store& store);
 std::set<Id> list_resumptions(Store& store);
 // Ascending.
 std::vector<std::pair<uint64_t, Listed>> list_rounds(Store& store);

@@ -21,6 +21,7 @@ struct Notice {
   // The site has said that it succeeds the one that it has the disk from. Otherwise it has taken a
   // copy, as a rehearsal does.
   bool took_over = false;
+  uint64_t taken = 0;  // with that, the identity of the point that it took. 0.9.0 does not say
 
   bool outranks(const Notice& other) const {
     return std::tie(order, other.fate, took_over) > std::tie(other.order, fate, other.took_over);
@@ -52,10 +53,20 @@ class Notices {
     const Notice* notice = find(disk, site);
     return notice != nullptr && notice->fate == Fate::kRemoved;
   }
+  const std::map<uint64_t, OfDisk>& by_disk() const { return by_disk_; }
   bool empty() const { return by_disk_.empty(); }
 
  private:
   std::map<uint64_t, OfDisk> by_disk_;
+};
+
+// Says that a site does not have the tenant with that first id.
+struct TenantNotice {
+  std::string tenant;
+  uint64_t site = 0;
+  uint64_t id = 0;
+
+  auto operator<=>(const TenantNotice&) const = default;
 };
 
 }  // namespace millpond::bucket

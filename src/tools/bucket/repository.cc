@@ -22,6 +22,30 @@ void put_tombstones(Store& store, const std::vector<PointObject>& records) {
               [&](size_t index) { store.put(records[index].name, bytes_in(kRemoved)); });
 }
 
+// `find` gives the records of each of `count` points.
+void remove_found(Store& store, size_t count,
+                  const std::function<std::vector<PointObject>(size_t)>& find) {
+  std::vector<std::vector<PointObject>> found(count);
+  in_parallel(count, kSmallRequestThreads,
+              [&](size_t index) { found[index] = whole_ones(find(index)); });
+  const auto joined = std::views::join(found);
+  const std::vector<PointObject> records(joined.begin(), joined.end());
+  try {
+    put_tombstones(store, records);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    std::set<Id> going;
+    for (const PointObject& record : records) going.insert(record.id);
+    const Shed shed = shed_series(store, going);
+    try {
+      put_tombstones(store, records);
+    } catch (const Error& again) {
+      // A server may take a while to notice that it has room.
+      if (again.code() != Code::kNoSpace || shed.records != going) throw;
+    }
+  }
+}
+
 // By the stem of each of those points, the records of other disks that lie on it.
 std::map<std::string, std::vector<PointObject>> records_above(
     Catalog& catalog, const std::vector<pb::PointName>& points) {
@@ -148,6 +172,18 @@ void Repository::add_notices(const std::vector<Notice>& notices) {
               [&](size_t index) { parts_->store->put(notice_name(notices[index]), {}); });
 }
 
+std::set<TenantNotice> Repository::tenant_notices() { return list_tenant_notices(*parts_->store); }
+
+void Repository::set_tenant_notices(uint64_t site, const std::set<TenantNotice>& notices) {
+  const std::set<TenantNotice> told = tenant_notices();
+  for (const TenantNotice& each : told) {
+    if (each.site == site && !notices.contains(each)) parts_->store->remove(notice_name(each));
+  }
+  for (const TenantNotice& each : notices) {
+    if (!told.contains(each)) parts_->store->put(notice_name(each), {});
+  }
+}
+
 bool Repository::has(const pb::PointName& point) { return parts_->catalog.find(point).has_value(); }
 
 std::vector<pb::PointName> Repository::names(const Selection& selection) {
@@ -256,6 +292,15 @@ std::vector<pb::RestorePoint> Repository::spare_images(std::vector<pb::PointName
   return clones;
 }
 
+void Repository::spare_images(std::vector<pb::RestorePoint>& going) {
+  std::vector<pb::PointName> names;
+  std::ranges::transform(going, std::back_inserter(names), &pb::RestorePoint::name);
+  spare_images(names);
+  std::set<std::string> stems;
+  for (const pb::PointName& name : names) stems.insert(stem_of(name));
+  std::erase_if(going, [&](const auto& point) { return !stems.contains(stem_of(point.name())); });
+}
+
 void Repository::read(const pb::PointName& point, const std::optional<pb::PointName>& from,
                       const Sink& sink) {
   read_point(parts_->catalog, point, from, sink);
@@ -266,27 +311,18 @@ Verified Repository::verify(const Selection& selection, uint64_t bytes_per_secon
 }
 
 void Repository::remove(const std::vector<pb::PointName>& points) {
-  Store& store = *parts_->store;
-  std::vector<std::vector<PointObject>> found(points.size());
-  in_parallel(points.size(), kSmallRequestThreads, [&](size_t index) {
-    found[index] = whole_ones(list_records(store, stem_of(points[index])));
+  remove_found(*parts_->store, points.size(),
+               [&](size_t index) { return list_records(*parts_->store, stem_of(points[index])); });
+}
+
+void Repository::remove_records(const std::vector<pb::RestorePoint>& points) {
+  remove_found(*parts_->store, points.size(), [&](size_t index) {
+    std::vector<PointObject> records = list_records(*parts_->store, stem_of(points[index].name()));
+    std::erase_if(records, [&](const PointObject& each) {
+      return each.series.disk != points[index].disk_id();
+    });
+    return records;
   });
-  const auto joined = std::views::join(found);
-  const std::vector<PointObject> records(joined.begin(), joined.end());
-  try {
-    put_tombstones(store, records);
-  } catch (const Error& error) {
-    if (error.code() != Code::kNoSpace) throw;
-    std::set<Id> going;
-    for (const PointObject& record : records) going.insert(record.id);
-    const Shed shed = shed_series(store, going);
-    try {
-      put_tombstones(store, records);
-    } catch (const Error& again) {
-      // A server may take a while to notice that it has room.
-      if (again.code() != Code::kNoSpace || shed.records != going) throw;
-    }
-  }
 }
 
 Pruned Repository::prune() {

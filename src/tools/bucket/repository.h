@@ -116,12 +116,15 @@ class Repository {
   // As `write` judges a base.
   bool is_whole(const pb::PointName& point);
 
-  // These four need no key. A removed disk keeps its points, but a site's restore leaves it out.
+  // These six need no key. A removed disk keeps its points, but a site's restore leaves it out.
   std::vector<SeriesState> series(const std::string& tenant = {});
   // Of every tenant, with the room that they take. It lists the whole bucket.
   std::vector<SeriesState> survey();
   Notices notices(const std::string& tenant = {});
   void add_notices(const std::vector<Notice>& notices);
+  std::set<TenantNotice> tenant_notices();
+  // They take the place of all that site's.
+  void set_tenant_notices(uint64_t site, const std::set<TenantNotice>& notices);
 
   // Whole points only. These two need no key, and cost one listing.
   bool has(const pb::PointName& point);
@@ -137,6 +140,7 @@ class Repository {
                                      const std::function<bool(const pb::RestorePoint&)>& takes);
   // As in expiry.h, among all points. It opens only those that lie on one of `going`.
   std::vector<pb::RestorePoint> spare_images(std::vector<pb::PointName>& going);
+  void spare_images(std::vector<pb::RestorePoint>& going);
 
   // Gives what makes `point` of an empty disk, or of one that holds `from`, which may be any other
   // point, or a removed one that `point` goes on from. That disk has been given the point's size.
@@ -150,6 +154,8 @@ class Repository {
   // Other points lose nothing. It needs no key, and frees no room. They need not exist. In a full
   // bucket it deletes the disks that lose all their points, which makes room to remove the rest.
   void remove(const std::vector<pb::PointName>& points);
+  // The same, for just these records: a restored copy of a disk may have a point of the same name.
+  void remove_records(const std::vector<pb::RestorePoint>& points);
   // Frees the room of removed points, and of backups that were interrupted a week ago. It lists the
   // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over,
   // and kInvalid if the server could not keep two calls apart.

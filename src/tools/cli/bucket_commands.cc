@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/os/files.h"
@@ -11,6 +13,7 @@
 #include "tools/cli/backup_job_commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/retention_options.h"
+#include "tools/restore/erasure.h"
 #include "tools/restore/one_point.h"
 
 namespace millpond::cli {
@@ -42,8 +45,8 @@ bucket::Selection chosen_points(const Context& context, const BucketArguments& g
 // The first ids of the disks that have been removed.
 std::set<uint64_t> removed_disks(const restore::Listing& listing) {
   std::set<uint64_t> ids;
-  for (const auto& [id, disk] : restore::disks_in(listing, {})) {
-    if (disk.is_removed) ids.insert(id);
+  for (const auto& [id, disk] : restore::disks_in(listing)) {
+    if (disk.may_be_freed()) ids.insert(id);
   }
   return ids;
 }
@@ -141,23 +144,20 @@ void free_bucket_room(Context& context, bucket::Repository& repository) {
   }
 }
 
+// If the operator has `named` them, those that do not open go too.
 void remove_and_prune(Context& context, const BucketArguments& given,
-                      bucket::Repository& repository, const std::vector<pb::PointName>& going,
-                      const restore::Listing& listing) {
-  bucket::Points all = listing.points;
+                      bucket::Repository& repository, const restore::Listing& listing,
+                      const bucket::Points& going, const std::vector<pb::PointName>& named = {}) {
   const std::set<uint64_t> removed = removed_disks(listing);
-  std::set<std::string> names;
-  for (const pb::PointName& name : going) names.insert(name.SerializeAsString());
-  std::erase_if(all,
-                [&](const auto& each) { return !names.contains(each.name().SerializeAsString()); });
-  if (given.dry_run) return print_points(context, all, removed);
-  if (!going.empty()) context.note_effect();
-  repository.remove(going);
-  print_points(context, all, removed);
+  if (given.dry_run) return print_points(context, going, removed);
+  const bool removes = !going.empty() || !named.empty();
+  if (removes) context.note_effect();
+  named.empty() ? repository.remove_records(going) : repository.remove(named);
+  print_points(context, going, removed);
   try {
     free_bucket_room(context, repository);
   } catch (const Error& error) {
-    if (error.code() != Code::kNoSpace || going.empty()) throw;
+    if (error.code() != Code::kNoSpace || !removes) throw;
     complain(fmt::format("warning: the points are removed, but the bucket is still full: {}",
                          error.what()));
   }
@@ -204,23 +204,16 @@ void remove_points_of_removed(Context& context, const BucketArguments& given) {
   };
   const auto listing = restore::Listing::read(*repository, {.takes = has_notice});
   const std::set<uint64_t> removed = removed_disks(listing);
-  // A point is removed by its name, which a disk that stays may share.
-  std::set<std::string> staying;
-  const auto stays = [&](const bucket::Series& series) { return !removed.contains(series.disk); };
-  for (const pb::PointName& name : repository->names({.takes = stays})) {
-    staying.insert(name.SerializeAsString());
-  }
-  std::vector<pb::PointName> going;
+  bucket::Points going;
   for (const pb::RestorePoint& point : listing.points) {
     const std::string& disk = point.name().disk();
     const std::string& tenant = context.scope.tenant;
     const bool is_meant =
         names.empty() ? tenant.empty() || tenant == meta::tenant_of(disk) : names.contains(disk);
-    if (is_meant && !staying.contains(point.name().SerializeAsString()))
-      going.push_back(point.name());
+    if (is_meant && removed.contains(point.disk_id())) going.push_back(point);
   }
   repository->spare_images(going);
-  remove_and_prune(context, given, *repository, going, listing);
+  remove_and_prune(context, given, *repository, listing, going);
 }
 
 void remove_points(Context& context, const BucketArguments& given) {
@@ -249,7 +242,13 @@ void remove_points(Context& context, const BucketArguments& given) {
   for (const std::string& disk : disks) {
     std::ranges::move(repository->list({.disk = disk}, &all.faults), back_inserter(all.points));
   }
-  remove_and_prune(context, given, *repository, going, all);
+  std::set<std::string> names;
+  for (const pb::PointName& name : going) names.insert(name.SerializeAsString());
+  bucket::Points opened;
+  std::ranges::copy_if(all.points, back_inserter(opened), [&](const pb::RestorePoint& each) {
+    return names.contains(each.name().SerializeAsString());
+  });
+  remove_and_prune(context, given, *repository, all, opened, going);
 }
 
 void expire_points(Context& context, const BucketArguments& given) {
@@ -260,38 +259,28 @@ void expire_points(Context& context, const BucketArguments& given) {
   const bucket::Selection selection = chosen_points(context, given);
   const auto repository = open_bucket(context, given.key_files);
   const restore::Listing all{repository->list(selection), {}, repository->notices()};
-  std::vector<pb::PointName> going = bucket::expired_points(all.points, keep);
+  bucket::Points going = bucket::expired_points(all.points, keep);
+  std::set<uint64_t> disks;
+  for (const pb::RestorePoint& point : going) disks.insert(point.disk_id());
+  bucket::spare_newest(going, bucket::points_with_mates(*repository, disks), all.notices);
   repository->spare_images(going);
-  remove_and_prune(context, given, *repository, going, all);
+  remove_and_prune(context, given, *repository, all, going);
 }
 
 void prune_points(Context& context, const BucketArguments& given) {
   free_bucket_room(context, *open_bucket(context, given.key_files));
 }
 
-// The numbers of the keys of those tenants of that name whose disks have all been removed.
-std::set<uint64_t> keys_to_erase(bucket::Repository& repository, const std::string& tenant) {
-  const std::vector<bucket::SeriesState> all = repository.series(tenant);
-  const restore::BucketDisks disks =
-      restore::disks_in(restore::Listing::read(repository, {.tenant = tenant}), {});
-  std::set<uint64_t> living;
-  for (const auto& [id, disk] : disks) {
-    for (const pb::RestorePoint& point : disk.points) {
-      if (!disk.is_removed) living.insert(meta::first_id_of(point.tenant()));
-    }
+// A site tells the bucket of a tenant's removal within seconds.
+restore::Erasable await_erasable(bucket::Repository& repository, const std::string& tenant) {
+  constexpr int kMostLooks = 15;
+  for (int looks = 1;; ++looks) {
+    restore::Erasable found =
+        restore::erasable_keys(restore::Listing::read(repository, {.tenant = tenant}),
+                               repository.series(tenant), repository.tenant_notices());
+    if (!found.numbers.empty() || !found.lacks_notice || looks == kMostLooks) return found;
+    std::this_thread::sleep_for(1s);
   }
-  const auto stays = [&](const restore::BucketDisk& disk) {
-    return !disk.is_removed || std::ranges::any_of(disk.points, [&](const auto& point) {
-      return living.contains(meta::first_id_of(point.tenant()));
-    });
-  };
-  std::set<uint64_t> numbers;
-  for (const bucket::SeriesState& each : all) numbers.insert(each.series.key);
-  for (const bucket::SeriesState& each : all) {
-    const auto disk = disks.find(each.series.disk);
-    if (disk != disks.end() && stays(disk->second)) numbers.erase(each.series.key);
-  }
-  return numbers;
 }
 
 void erase_from_bucket(Context& context, const BucketArguments& given) {
@@ -301,7 +290,14 @@ void erase_from_bucket(Context& context, const BucketArguments& given) {
     throw Error(Code::kInvalid, "the tenant {} cannot be erased", tenant);
   }
   const auto repository = open_bucket(context, given.key_files);
-  const std::set<uint64_t> numbers = keys_to_erase(*repository, tenant);
+  const auto [numbers, lacks_notice] = await_erasable(*repository, tenant);
+  if (numbers.empty() && lacks_notice) {
+    throw Error(Code::kBusy,
+                "tenant {0} has no disk in the bucket, but its site has not said that it is "
+                "removed. Run `millpond tenant rm {0}` there, and try again. `backup rm --removed` "
+                "frees its points meanwhile",
+                tenant);
+  }
   if (numbers.empty()) {
     throw Error(
         Code::kNotFound,

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "protocol/admin/tenants.h"
@@ -91,14 +92,9 @@ Task<std::vector<std::string>> list_standbys(admin::Client& admin, std::string t
 }
 
 // Gives how many it has promoted.
-Task<size_t> promote_disks(Context& context, admin::Client& admin, std::vector<std::string> names,
-                           bool takes_over, std::vector<uint64_t> removed = {}) {
-  if (names.empty() && removed.empty()) co_return 0;
-  pb::PromoteRequest request;
-  request.mutable_removed()->Assign(removed.begin(), removed.end());
-  request.set_takes_over(takes_over);
+Task<size_t> promote_disks(Context& context, admin::Client& admin, pb::PromoteRequest request) {
+  if (request.names().empty() && request.removed().empty()) co_return 0;
   request.mutable_intent()->set_must_be_noted(true);
-  request.mutable_names()->Assign(names.begin(), names.end());
   const pb::Outcomes outcomes = co_await admin.call(admin::kPromote, request);
   context.report_failures(outcomes);
   co_return std::ranges::count(outcomes.outcomes(), 0U, &pb::Outcome::code);
@@ -128,8 +124,23 @@ void report_removed(const std::string& tenant, const std::vector<std::string>& n
 class Restoration {
  public:
   Restoration(Context& context, const RestoreArguments& arguments, const restore::Means& means,
-              const std::vector<bucket::TenantKey>& keys)
-      : context_(context), arguments_(arguments), means_(means), keys_(keys) {}
+              const OpenBucket& bucket)
+      : context_(context), arguments_(arguments), means_(means), bucket_(bucket) {}
+
+  // The tenants that have an image of another's clone.
+  Task<std::set<std::string>> lenders() {
+    return means_.blocking.run([repository = means_.repository](const std::stop_token&) {
+      std::set<std::string> tenants;
+      std::vector<bucket::Verified::Fault> unopened;
+      for (const pb::RestorePoint& point : repository->list({}, &unopened)) {
+        const std::string_view tenant = meta::tenant_of(point.image().disk());
+        if (point.has_image() && tenant != meta::tenant_of(point.name().disk())) {
+          tenants.emplace(tenant);
+        }
+      }
+      return tenants;
+    });
+  }
 
   Task<> restore_one(restore::PointMeant meant) {
     const restore::Wanted& wanted = meant.wanted;
@@ -149,10 +160,14 @@ class Restoration {
     fmt::print(stderr, "Restored {} from {}@{}: {} of data in {:.1f} s.\n", wanted.disk,
                wanted.point.name().disk(), wanted.point.snapshot(), human_size(*means_.bytes),
                whole_.elapsed_seconds());
+    if (wanted.is_copy || wanted.takes_over) co_return;
+    fmt::print(stderr, "It is a copy, which gets no backups until `millpond backup promote {}`.\n",
+               wanted.disk);
   }
 
   Task<> restore_tenant(std::string tenant, TenantSource source) {
     TenantDisks disks(means_, Receiver::Purpose::kRestore);
+    if (arguments_.take_over || !arguments_.all) disks.take_over();
     if (!co_await prepare(disks, tenant, source)) {
       report_removed(tenant, (co_await disks.receive()).removed);
       co_return co_await end_promotion(tenant);
@@ -166,34 +181,29 @@ class Restoration {
     const TenantDisks::Summary summary = co_await disks.receive();
     if (!summary.received.empty()) context_.note_effect();
     for (const auto& [disk, error] : summary.failures) context_.report_failure(disk, error.what());
-    std::vector<std::string> standbys = co_await list_standbys(admin_, tenant);
-    const std::set removed(summary.removed.begin(), summary.removed.end());
-    std::erase_if(standbys, [&](const std::string& name) {
-      return summary.failures.contains(name) || removed.contains(name);
-    });
-    std::set<std::string> ready(standbys.begin(), standbys.end());
-    ready.insert(summary.received.begin(), summary.received.end());
-    const bool takes_over = arguments_.take_over || !arguments_.all;
-    const size_t promoted = co_await promote_disks(context_, admin_, standbys, takes_over);
-    const size_t refused = standbys.size() - promoted;
-    // No other site has a disk that was removed, so this one cannot have just a copy.
-    std::set<std::string> taken(summary.revived.begin(), summary.revived.end());
-    std::vector<uint64_t> left_out;
-    if (takes_over) {
-      left_out = summary.removed_ids;
-      taken.insert(summary.received.begin(), summary.received.end());
-      taken.insert(summary.present.begin(), summary.present.end());
-      for (const std::string& name : standbys) taken.erase(name);
+    size_t refused = 0;
+    const std::array requests{summary.copies, summary.takeover};
+    for (const pb::PromoteRequest& request : requests) {
+      refused += request.names().size() - co_await promote_disks(context_, admin_, request);
     }
-    std::erase_if(taken, [&](const std::string& name) { return summary.failures.contains(name); });
-    const std::vector rest(taken.begin(), taken.end());
-    co_await promote_disks(context_, admin_, rest, true, left_out);
-    co_await give_settings(tenant, disks.settings());
+    if (!disks.is_empty()) co_await give_settings(tenant, disks.settings());
+    for (const std::string& disk : summary.without_mates) {
+      complain(fmt::format(
+          "warning: the bucket has no instant with all the disks of {}'s VM. Each is at its newest",
+          disk));
+    }
     fmt::print(stderr, "Tenant {}: {} made ready, {} there already, {} failed; {} in {:.1f} s.\n",
-               tenant, count_text(ready.size() - refused, "disk"), summary.present.size(),
-               summary.failures.size() + refused, human_size(*means_.bytes),
+               tenant,
+               count_text(summary.ready.size() - std::min(refused, summary.ready.size()), "disk"),
+               summary.present.size(), summary.failures.size() + refused, human_size(*means_.bytes),
                whole_.elapsed_seconds());
     report_removed(tenant, summary.removed);
+    if (!summary.copies.names().empty()) {
+      fmt::print(stderr,
+                 "Tenant {}: these are copies, which get no backups until you run this "
+                 "again with --take-over.\n",
+                 tenant);
+    }
     if (summary.failures.empty() && refused == 0) co_await end_promotion(tenant);
   }
 
@@ -207,7 +217,9 @@ class Restoration {
                   "stop their VMs and add --demote. What the other site lacks is kept as snapshots",
                   count_text(demotion.names_size(), "disk"), demotion.names(0));
     }
-    co_await admin_.call(restore::kJoinBucket, joining(disks, tenant));
+    pb::JoinBucketRequest join = joining(disks, tenant);
+    for (const auto& master : bucket_.masters) join.add_masters(master.data(), master.size());
+    const pb::JoinedBucket joined = co_await admin_.call(restore::kJoinBucket, join);
     demotion.mutable_intent()->set_must_be_noted(true);
     demotion.set_snapshot(
         fmt::format("unsent-{:%Y%m%d-%H%M%S}", fmt::gmtime(admin_.env().unix_seconds())));
@@ -216,6 +228,7 @@ class Restoration {
     request.set_tenant(tenant);
     request.set_site(source.site);
     request.set_tenant_id(disks.choice().id);
+    *request.mutable_masters() = joined.masters();
     co_await admin_.call(restore::kFollow, request);
     context_.note_effect();
     fmt::print(stderr, "Tenant {} follows the bucket. `millpond status` shows its lag.\n", tenant);
@@ -226,12 +239,13 @@ class Restoration {
   // comes last, since it may have more than that allows.
   Task<bool> prepare(TenantDisks& disks, std::string tenant, TenantSource source) {
     co_await disks.read(tenant, source.site, source.id);
-    if (disks.is_empty()) {
+    // A tenant that was followed may have been erased since.
+    if (disks.is_empty() && (arguments_.all || disks.is_follower())) {
       throw Error(Code::kNotFound, "the bucket has no restore point of tenant {}", tenant);
     }
     if (arguments_.with_removed) disks.take_removed();
-    if (disks.has_only_removed() && !disks.is_here() && context_.scope.tenant.empty())
-      co_return false;
+    const bool is_named = !context_.scope.tenant.empty() && !disks.is_empty();
+    if (disks.has_only_removed() && !disks.is_here() && !is_named) co_return false;
     co_await restore::prepare_tenant(admin_, tenant, disks.choice());
     co_return true;
   }
@@ -244,7 +258,7 @@ class Restoration {
     pb::JoinBucketRequest request;
     request.set_tenant(tenant);
     const std::set<std::string> needed = disks.tenants();
-    std::vector<bucket::TenantKey> keys = keys_;
+    std::vector<bucket::TenantKey> keys = bucket_.keys;
     std::erase_if(keys, [&](const bucket::TenantKey& key) { return !needed.contains(key.tenant); });
     *request.mutable_keys() = offsite::to_messages(keys);
     return request;
@@ -271,7 +285,7 @@ class Restoration {
   Context& context_;
   const RestoreArguments& arguments_;
   const restore::Means& means_;
-  const std::vector<bucket::TenantKey>& keys_;
+  const OpenBucket& bucket_;
   admin::Client& admin_ = means_.admin;
   const Progress whole_;
 };
@@ -279,10 +293,17 @@ class Restoration {
 using TenantSites = std::map<std::string, TenantSource>;
 using TenantStep = Task<> (Restoration::*)(std::string, TenantSource);
 
-// One tenant's failure does not stop the others.
+// One tenant's failure does not stop the others. Those that lend images come last: an image goes
+// to its own disk only while that is a standby.
 Task<> on_each_tenant(Context& context, TenantSites tenants, TenantStep step,
                       Restoration& restoration) {
-  for (const auto& [tenant, source] : tenants) {
+  std::vector<std::pair<std::string, TenantSource>> ordered(tenants.begin(), tenants.end());
+  if (ordered.size() > 1) {
+    const std::set<std::string> lenders = co_await restoration.lenders();
+    std::ranges::stable_partition(ordered,
+                                  [&](const auto& each) { return !lenders.contains(each.first); });
+  }
+  for (const auto& [tenant, source] : ordered) {
     const Result<> done = co_await attempt((restoration.*step)(tenant, source));
     if (!done) context.report_failure(tenant, done.error().what());
   }
@@ -302,7 +323,7 @@ Task<> restore_on_loop(Context& context, const RestoreArguments& arguments,
   admin.can_wait = true;
   BlockingCalls blocking(admin.env());
   const restore::Means means{admin, blocking, bucket.repository, std::move(host), kRestoreThreads};
-  Restoration restoration(context, arguments, means, bucket.keys);
+  Restoration restoration(context, arguments, means, bucket);
   TaskGroup display(admin.env());
   display.spawn(show_bytes(admin.env(), means, activity));
   co_await work(restoration);
@@ -379,7 +400,10 @@ Task<> promote_as_they_are(Context& context, std::vector<std::string> names, adm
   for (std::string& name : names) name = context.scope.full(name);
   const bool is_all = names.empty();
   if (is_all) names = co_await list_standbys(admin, context.scope.tenant);
-  const size_t promoted = co_await promote_disks(context, admin, names, true);
+  pb::PromoteRequest request;
+  request.set_takes_over(true);
+  request.mutable_names()->Assign(names.begin(), names.end());
+  const size_t promoted = co_await promote_disks(context, admin, request);
   if (is_all && promoted == names.size()) co_await forget_following(context.scope.tenant, admin);
   fmt::print(stderr, "Promoted {}.\n", count_text(promoted, "disk"));
 }

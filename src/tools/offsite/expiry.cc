@@ -67,17 +67,13 @@ class Expiry {
 
   Task<> remove(std::vector<pb::Schedule> schedules, std::set<uint64_t> disks, uint64_t site) {
     const auto secrets = co_await parts_.keys.secrets_of(0);
-    const auto work = [=, now = env_.unix_seconds()](bucket::Repository& repository,
-                                                     const std::stop_token& /*stop*/) {
+    const auto work = [=](bucket::Repository& repository, const std::stop_token& /*stop*/) {
       repository.unlock(secrets.master);
-      const auto takes = [&](const bucket::Series& series) {
-        return series.site == site && disks.contains(series.disk);
-      };
-      std::vector<bucket::Verified::Fault> unopened;  // they stay
-      const bucket::Points points = repository.list({.takes = takes}, &unopened);
-      auto going = expired_by_schedules(points, schedules, site, now);
+      const bucket::Points points = bucket::points_with_mates(repository, disks, site);
+      bucket::Points going = expired_by_schedules(points, schedules, site);
+      if (!going.empty()) bucket::spare_newest(going, points, repository.notices());
       repository.spare_images(going);
-      if (!going.empty()) repository.remove(going);
+      if (!going.empty()) repository.remove_records(going);
       return going.size();
     };
     const size_t removed = co_await bucket_.run(access_to(options_), work);
@@ -109,33 +105,34 @@ class Expiry {
 
 }  // namespace
 
-std::vector<pb::PointName> expired_by_schedules(const bucket::Points& points,
-                                                const std::vector<pb::Schedule>& schedules,
-                                                uint64_t site, int64_t now) {
+bucket::Points expired_by_schedules(const bucket::Points& points,
+                                    const std::vector<pb::Schedule>& schedules, uint64_t site) {
   std::map<std::string, const pb::Schedule*> by_name;
   for (const pb::Schedule& each : schedules) by_name[meta::full_name_of(each.settings())] = &each;
-  std::map<std::tuple<std::string, uint64_t, uint32_t>, std::vector<const pb::RestorePoint*>>
-      series;
+  std::map<std::tuple<std::string, uint64_t, uint32_t>, bucket::Points> series;
   for (const pb::RestorePoint& point : points) {
     if (point.position().site() != site || !by_name.contains(point.schedule())) continue;
-    series[{point.schedule(), point.disk_id(), point.tenant().number()}].push_back(&point);
+    series[{point.schedule(), point.disk_id(), point.tenant().number()}].push_back(point);
   }
-  std::vector<pb::PointName> going;
+  bucket::Points expired;
   for (const auto& [key, own] : series) {
-    const pb::Schedule& schedule = *by_name.at(own[0]->schedule());
+    const pb::Schedule& schedule = *by_name.at(own[0].schedule());
     const pb::ScheduleSettings& settings = schedule.settings();
     // Those of an earlier tenant of its name are not this one's to remove.
-    if (!settings.tenant().empty() && schedule.tenant_number() != own[0]->tenant().number())
+    if (!settings.tenant().empty() && schedule.tenant_number() != own[0].tenant().number())
       continue;
     std::vector<std::string> names;
     std::ranges::transform(own, back_inserter(names), &pb::RestorePoint::snapshot);
-    for (const size_t i : meta::expired(names, settings.schedule(), settings.keep_backups(),
-                                        meta::scheduled_name(settings.schedule(), now))) {
-      going.push_back(own[i]->name());
+    const auto last = std::ranges::max_element(own, meta::is_before, &pb::RestorePoint::position);
+    bucket::Points going;
+    for (const size_t i :
+         meta::expired(names, settings.schedule(), settings.keep_backups(), last->snapshot())) {
+      going.push_back(own[i]);
     }
+    bucket::spare_highest(going, own, settings.keep_backups());
+    std::ranges::move(going, back_inserter(expired));
   }
-  bucket::spare_images(going, points);
-  return going;
+  return expired;
 }
 
 Task<> keep_expiring(bucket::Options options, manager::ServiceParts& parts) {

@@ -8,9 +8,8 @@
 namespace millpond::offsite {
 
 // Only points that `site` has written for one of these schedules, and never a disk's newest.
-std::vector<pb::PointName> expired_by_schedules(const bucket::Points& points,
-                                                const std::vector<pb::Schedule>& schedules,
-                                                uint64_t site, int64_t now);
+bucket::Points expired_by_schedules(const bucket::Points& points,
+                                    const std::vector<pb::Schedule>& schedules, uint64_t site);
 
 // A manager's service. It looks at the bucket after backups have finished.
 Task<> keep_expiring(bucket::Options options, manager::ServiceParts& parts);

@@ -3,6 +3,8 @@
 #include "manager/commands/audited_store.h"
 #include "manager/commands/commands.h"
 #include "manager/commands/lookup.h"
+#include "manager/commands/sites.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/standby.h"
@@ -120,6 +122,7 @@ Task<> add_image(meta::Reader& reader, Env& env, JobPlan& plan, const pb::DiskBa
   pb::BackupBase& base = *plan.order.add_bases() = base_of(image->record, holder);
   base.set_is_image(true);
   base.set_can_be_made(!holder.has_standby() && !meta::is_gone(holder));
+  if (co_await manager::refusal_of_copy(reader, disk->record)) base.clear_can_be_made();
   *plan.order.mutable_point()->mutable_image() = base.point();
   plan.order.mutable_point()->set_image_snapshot(path.snapshot);
   if (base.can_be_made()) plan.image_job = meta::backup_job_for(env, image->record);
@@ -141,6 +144,7 @@ void describe_point(pb::BackupOrder& order, const pb::BackupJob& job, const pb::
   *point.mutable_ancestry() = snapshot.ancestry();
   point.set_disk_id(meta::first_id_of(disk));
   point.set_schedule(job.schedule());
+  *point.mutable_mates() = job.mates();
   point.set_owns_snapshot(job.owns_snapshot() || !job.schedule().empty());
 }
 
@@ -194,24 +198,34 @@ Task<> edit_job(manager::Context& context, LayerId layer, JobEdit edit) {
 
 // Unless someone has found a use for it.
 Task<> remove_owned_snapshot(manager::Context& shared, meta::Reader& reader,
-                             const pb::DiskBackup& last) {
-  const auto snapshot = co_await reader.get(meta::snapshots(last.disk()) / last.snapshot());
-  if (!snapshot || snapshot->record.layer() != last.layer()) co_return;
-  const auto uses = co_await reader.get_entries({(meta::backup_jobs() / last.layer()).text,
-                                                 (meta::protections() / last.layer()).text,
-                                                 (meta::offers() / last.layer()).text});
+                             const pb::Snapshot& snapshot) {
+  const LayerId layer = snapshot.layer();
+  const auto uses = co_await reader.get_entries({(meta::backup_jobs() / layer).text,
+                                                 (meta::protections() / layer).text,
+                                                 (meta::offers() / layer).text});
   if (std::ranges::any_of(uses, &std::optional<pb::Entry>::has_value)) co_return;
-  if (co_await shared.count_clones(last.layer(), shared.env().now() - 1s) > 0) co_return;
-  const auto disk = co_await reader.get(meta::disks() / last.disk());
+  if (co_await shared.count_clones(layer, shared.env().now() - 1s) > 0) co_return;
+  const auto disk = co_await reader.get(meta::disks() / snapshot.disk());
   if (!disk) co_return;
   pb::RemoveRequest request;
   request.mutable_intent()->set_revision(reader.revision());
-  request.add_names(disk->record.name() + "@" + last.snapshot());
-  request.set_made_by(snapshot->record.intent());
+  request.add_names(disk->record.name() + "@" + snapshot.name());
+  request.set_made_by(snapshot.intent());
   manager::OwnWork work(shared, "snapshot rm");
   const pb::Outcome outcome = (co_await remove_snapshots(work.context, request)).outcomes(0);
   if (outcome.code() == 0 || outcome.code() == static_cast<uint32_t>(Code::kBusy)) co_return;
   throw Error(Code::kUnavailable, "{}", outcome.error());
+}
+
+// Those that were taken only for the backups up to `last`.
+Task<> remove_owned_snapshots(manager::Context& shared, meta::Reader& reader,
+                              const pb::DiskBackup& last) {
+  std::set<LayerId> layers(last.overtaken().begin(), last.overtaken().end());
+  if (last.owns_snapshot()) layers.insert(last.layer());
+  if (layers.empty()) co_return;
+  for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(last.disk()))) {
+    if (layers.contains(snapshot.layer())) co_await remove_owned_snapshot(shared, reader, snapshot);
+  }
 }
 
 pb::SitePosition position_of(const pb::DiskBackup& backup) {
@@ -239,16 +253,20 @@ Task<bool> try_finish(manager::Context& context, pb::DiskBackup made) {
     snapshot->record.set_backed_up_as(made.name());
     transaction.expect(snapshot_key, snapshot->revision);
     transaction.put(snapshot_key, snapshot->record);
-    const auto [last, revision] =
+    auto [last, revision] =
         (co_await reader.get(last_key)).value_or(meta::Versioned<pb::DiskBackup>());
     const bool is_newest = revision == 0 || !meta::is_before(position_of(made), position_of(last));
     if (last.layer() == made.layer()) {
       made.set_owns_snapshot(last.owns_snapshot());
-    } else if (last.owns_snapshot() && is_newest) {
-      co_await remove_owned_snapshot(context, reader, last);
+      *made.mutable_overtaken() = last.overtaken();
+    } else if (is_newest) {
+      co_await remove_owned_snapshots(context, reader, last);
+    } else if (made.owns_snapshot()) {
+      // Its command may still be looking at it.
+      last.add_overtaken(made.layer());
     }
     transaction.expect(last_key, revision);
-    if (is_newest) transaction.put(last_key, made);
+    if (is_newest || made.owns_snapshot()) transaction.put(last_key, is_newest ? made : last);
   }
   co_return (co_await transaction.commit()).has_value();
 }
@@ -262,7 +280,11 @@ Task<std::optional<JobPlan>> plan_job(manager::Context& context, pb::BackupJob j
   const Snapshots snapshots = co_await first.list(meta::snapshots(job.disk()));
   const std::optional<pb::Disk> disk = co_await find_subject(first, job, snapshots, order);
   if (!disk) co_return std::nullopt;
+  if (const auto refusal = co_await manager::refusal_of_copy(first, *disk)) throw Error(*refusal);
   describe_point(order, job, *disk);
+  // A manager of 0.9.0 would drop the takeover from a notice, which would then withdraw it.
+  order.mutable_point()->set_took_over(context.overview.directory().view().level() >=
+                                       cluster::kRecordedFactsLevel);
   const std::string tenant(meta::tenant_of(disk->name()));
   const pb::Origin& origin = order.snapshot().origin();
   const std::string image = manager::names_in_origin(origin.path()).snapshot;

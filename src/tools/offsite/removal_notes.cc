@@ -22,15 +22,6 @@ Task<bool> has_changed(meta::Reader& reader, std::string prefix, meta::Bookmark 
   co_return !keys || !keys->empty();
 }
 
-// A disk that is here may have come back: from the trash, the bucket or older metadata.
-std::optional<bucket::Notice> correction_of(const bucket::Notice& last, const pb::Disk& disk) {
-  const auto [generation, number] = meta::takeover_by(last.series.site, disk.ancestry());
-  const bucket::Fate fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld;
-  if (last.fate == fate && last.generation == generation) return std::nullopt;
-  const bool took_over = last.took_over && fate == bucket::Fate::kHeld;
-  return bucket::Notice{last.series, fate, generation, number, last.order + 1, took_over};
-}
-
 // A clone names the disk, so it is not one that the metadata has forgotten. False if it is here.
 Task<bool> note_removed_image(manager::Context& context, const pb::BackupJob& job) {
   meta::Reader reader(context.meta);
@@ -55,7 +46,26 @@ bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site) {
           left.generation(),
           left.taken_at(),
           static_cast<uint64_t>(left.order()),
-          left.took_over()};
+          left.took_over(),
+          left.taken()};
+}
+
+std::optional<bucket::Notice> correction_of(const bucket::Notice& last, const pb::Standby* standby,
+                                            const meta::Ancestry& ancestry) {
+  bucket::Notice later = last;
+  ++later.order;
+  if (standby != nullptr) {
+    // It claims nothing, so it cannot undo a removal.
+    if (last.fate != bucket::Fate::kHeld || standby->snapshot().empty()) return std::nullopt;
+    later.fate = bucket::Fate::kGivenUp;
+    return later;
+  }
+  const auto [generation, number] = meta::takeover_by(last.series.site, ancestry);
+  if (last.fate == bucket::Fate::kHeld && last.generation == generation) return std::nullopt;
+  later.fate = bucket::Fate::kHeld;
+  later.generation = generation;
+  later.taken_at = number;
+  return later;
 }
 
 Task<> RemovalNotes::cover(pb::BackupJob job, Time asked) {
@@ -101,7 +111,9 @@ Task<> RemovalNotes::compare() {
     co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
       const bucket::Notice* last = notices.find(meta::first_id_of(disk), site);
       if (last == nullptr || meta::is_gone(disk)) return;
-      if (const auto later = correction_of(*last, disk)) news[last->series.disk] = *later;
+      const auto later =
+          correction_of(*last, disk.has_standby() ? &disk.standby() : nullptr, disk.ancestry());
+      if (later) news[last->series.disk] = *later;
     });
   }
   const auto tell = [news](bucket::Repository& repository, const std::stop_token&) {

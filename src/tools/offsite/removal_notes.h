@@ -3,12 +3,17 @@
 #pragma once
 
 #include "protocol/admin/backups.h"
+#include "protocol/meta/standby.h"
 #include "tools/offsite/access.h"
 #include "tools/offsite/shared_look.h"
 
 namespace millpond::offsite {
 
 bucket::Notice notice_from(const pb::DiskNotice& left, uint64_t site);
+// For a disk that is at its site against that site's last notice. It may have come back from the
+// trash, or with older metadata. `standby` is null for an ordinary disk.
+std::optional<bucket::Notice> correction_of(const bucket::Notice& last, const pb::Standby* standby,
+                                            const meta::Ancestry& ancestry);
 
 class RemovalNotes {
  public:

@@ -2,6 +2,7 @@
 
 #include "protocol/admin/backups.h"
 #include "protocol/meta/standby.h"
+#include "protocol/meta/tenants.h"
 #include "runtime/base/pieces.h"
 #include "tools/offsite/chores.h"
 
@@ -62,7 +63,9 @@ class Surveyor {
     meta::Reader reader(context_.meta);
     const meta::Bookmark here = co_await reader.bookmark();
     const auto finished = co_await reader.changed_keys(meta::last_backups().text, surveyed_at_);
-    if (finished && finished->empty() && env_.now() < next_survey_) co_return;
+    const auto tenants = co_await reader.changed_keys(meta::tenants().text, surveyed_at_);
+    const bool is_quiet = finished && finished->empty() && tenants && tenants->empty();
+    if (is_quiet && env_.now() < next_survey_) co_return;
     const auto secrets = co_await parts_.keys.secrets_of(0);
     const auto work = [secrets](bucket::Repository& repository, const std::stop_token&) {
       repository.store_keys(secrets.master, {});
@@ -72,11 +75,29 @@ class Surveyor {
     const Surveyed found = co_await bucket_.run(access_to(options_), work);
     co_await publish(context_.meta, meta::bucket_usage_key(), found.usage);
     co_await forget_notices(found.disks, began - kLeastNoticeSeconds);
+    co_await tell_of_former_tenants(found.usage);
     surveyed_at_ = here;
     next_survey_ = env_.now() + kMostBetweenSurveys;
   }
 
  private:
+  Task<> tell_of_former_tenants(pb::BucketUsage usage) {
+    meta::Reader reader(context_.meta);
+    const auto cluster = co_await reader.get(meta::cluster_key());
+    // Restored metadata may lack a tenant that was never removed.
+    if (!cluster || cluster->record.deletion_stopped()) co_return;
+    const uint64_t site = cluster->record.id();
+    std::set<bucket::TenantNotice> notices;
+    for (const auto& each : usage.tenants()) notices.insert({each.name(), site, each.first_id()});
+    for (const pb::Tenant& tenant : co_await meta::all_tenants(reader)) {
+      notices.erase({tenant.name(), site, meta::first_id_of(tenant)});
+    }
+    const auto tell = [=](bucket::Repository& repository, const std::stop_token&) {
+      repository.set_tenant_notices(site, notices);
+    };
+    co_await bucket_.run(access_to(options_), tell);
+  }
+
   Task<> forget_notices(const std::set<uint64_t>& in_bucket, int64_t before) {
     meta::Reader reader(context_.meta);
     auto notices = co_await reader.list(meta::disk_notices());

@@ -34,12 +34,12 @@ constexpr int64_t kCheckedSeconds = 60;
 // Another site's master key is wrapped as the key of a tenant that there cannot be.
 constexpr uint32_t kNumberOfMasters = UINT32_MAX;
 
-// Makes `own` open all the keys that the others do. Gives the tenants of which other sites than
-// `site` have disks.
-std::set<std::string> look_for_tenants(bucket::Repository& repository, const packing::Secret& own,
-                                       const pb::Following& later, uint64_t site) {
+// All that the other sites' master keys open.
+std::vector<bucket::TenantKey> others_keys(bucket::Repository& repository,
+                                           const packing::Secret& own,
+                                           const pb::Following& following) {
   std::vector<bucket::TenantKey> keys;
-  for (const std::string& wrapped : later.masters()) {
+  for (const std::string& wrapped : following.masters()) {
     const auto master = keys::unwrap_key(own, kNumberOfMasters, bytes_in(wrapped));
     if (!master) {
       throw Error(Code::kNoKey,
@@ -47,7 +47,14 @@ std::set<std::string> look_for_tenants(bucket::Repository& repository, const pac
     }
     std::ranges::copy(repository.store_keys(*master, {}), std::back_inserter(keys));
   }
-  repository.store_keys(own, keys);
+  return keys;
+}
+
+// Makes `own` open all the keys that the others do. Gives the tenants of which other sites than
+// `site` have disks.
+std::set<std::string> look_for_tenants(bucket::Repository& repository, const packing::Secret& own,
+                                       const pb::Following& later, uint64_t site) {
+  repository.store_keys(own, others_keys(repository, own, later));
   std::set<std::string> tenants;
   const bucket::Notices notices = repository.notices();
   for (const bucket::SeriesState& each : repository.series()) {
@@ -85,6 +92,7 @@ class Follower {
     pb::FollowReport report;
     report.set_tenant_id(disks.choice().id);
     if (failures.empty()) co_return report;
+    for (const std::string& tenant : disks.tenants()) report.add_tenants(tenant);
     const auto& [disk, error] = *failures.begin();
     report.set_trouble(fmt::format("{} cannot follow, such as {}: {}",
                                    count_text(failures.size(), "disk"), disk, error.what()));
@@ -108,7 +116,7 @@ class FollowingLeader {
         context_(parts.commands.context),
         follower_(std::move(managers), context_.network) {}
 
-  Task<pb::AdminDone> join(pb::JoinBucketRequest request) {
+  Task<pb::JoinedBucket> join(pb::JoinBucketRequest request) {
     meta::Reader reader(context_.meta);
     const uint32_t number = (co_await meta::find_tenant(reader, request.tenant())).record.number();
     offsite::OwnKeys own = co_await offsite::own_keys(parts_.keys, request.tenant(), number);
@@ -117,19 +125,15 @@ class FollowingLeader {
       repository.store_keys(own.master, own.keys);
     };
     co_await bucket_.run(offsite::access_to(options_), store);
-    co_return {};
+    pb::JoinedBucket joined;
+    for (const std::string& each : co_await wrap_masters(request.masters()))
+      joined.add_masters(each);
+    co_return joined;
   }
 
   Task<pb::AdminDone> follow_later_tenants(pb::LaterTenantsRequest request) {
     manager::require_tenants_level(context_, "standby disks");
-    const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
-    std::set<std::string> masters;
-    for (const std::string& master : request.masters()) {
-      if (master.size() != own.size()) throw Error(Code::kInvalid, "that is no key");
-      const auto wrapped =
-          keys::wrap_key(own, kNumberOfMasters, load<packing::Secret>(bytes_in(master)));
-      masters.emplace(wrapped.begin(), wrapped.end());
-    }
+    const std::set<std::string> masters = co_await wrap_masters(request.masters());
     const std::string name(meta::kLaterTenants);
     co_await edit_following(context_, name, [&](const std::optional<pb::Following>& present) {
       pb::Following later;
@@ -198,6 +202,32 @@ class FollowingLeader {
   }
 
  private:
+  Task<std::set<std::string>> wrap_masters(google::protobuf::RepeatedPtrField<std::string> plain) {
+    const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
+    std::set<std::string> masters;
+    for (const std::string& master : plain) {
+      if (master.size() != own.size()) throw Error(Code::kInvalid, "that is no key");
+      const auto wrapped =
+          keys::wrap_key(own, kNumberOfMasters, load<packing::Secret>(bytes_in(master)));
+      masters.emplace(wrapped.begin(), wrapped.end());
+    }
+    co_return masters;
+  }
+
+  // A new clone may need the key of its image's tenant.
+  Task<> add_needed_keys(pb::Following following, pb::FollowReport report) {
+    if (following.masters().empty() || report.tenants().empty()) co_return;
+    const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
+    const auto store = [=](bucket::Repository& repository, const std::stop_token&) {
+      std::vector<bucket::TenantKey> keys = others_keys(repository, own, following);
+      std::erase_if(keys, [&](const bucket::TenantKey& key) {
+        return std::ranges::count(report.tenants(), key.tenant) == 0;
+      });
+      repository.store_keys(own, keys);
+    };
+    co_await bucket_.run(offsite::access_to(options_), store);
+  }
+
   Task<> keep_following(std::string tenant) {
     for (UsualTime usual;;) {
       const Time began = env_.now();
@@ -233,7 +263,9 @@ class FollowingLeader {
     order.set_tenant(tenant);
     order.set_site(following->record.site());
     order.set_tenant_id(following->record.tenant_id());
-    co_return co_await have_done(std::move(order));
+    const pb::FollowReport report = co_await have_done(std::move(order));
+    co_await add_needed_keys(following->record, report);
+    co_return report;
   }
 
   Task<pb::FollowReport> have_done(pb::FollowOrder order) {

@@ -12,7 +12,7 @@
 namespace millpond::restore {
 
 // Makes this cluster's master key open another site's keys in the bucket, and the tenant's own.
-inline constexpr rpc::Method<pb::JoinBucketRequest, pb::AdminDone> kJoinBucket{0x0b86};
+inline constexpr rpc::Method<pb::JoinBucketRequest, pb::JoinedBucket> kJoinBucket{0x0b86};
 inline constexpr rpc::Method<pb::FollowRequest, pb::AdminDone> kFollow{0x0b87};
 // Of every tenant, if none is named. Gives those that were followed. Their records last, so that a
 // promotion can be repeated, until kForgetFollowing.

@@ -33,7 +33,9 @@ Task<bool> try_take_up(meta::Client meta, const std::string& tenant) {
   const auto later = co_await reader.get(later_key);
   if (!later || std::ranges::count(later->record.promoted(), tenant) != 0) co_return true;
   if (co_await reader.get(meta::followings() / tenant)) co_return true;
-  if (tenant != meta::kDefaultTenantName && co_await reader.get(meta::tenants() / tenant)) {
+  // One that came from the bucket may have been made for an image of its.
+  const auto here = co_await reader.get(meta::tenants() / tenant);
+  if (tenant != meta::kDefaultTenantName && here && here->record.first_id() == 0) {
     throw Error(Code::kExists,
                 "the bucket has a tenant {0}, and so has this cluster. Run `millpond --tenant {0} "
                 "backup follow`, or to leave it out `millpond --tenant {0} backup promote`",
@@ -96,7 +98,9 @@ Task<pb::AdminDone> follow(manager::Context& context, pb::FollowRequest request)
     following.set_tenant(request.tenant());
     following.set_site(request.site());
     following.set_tenant_id(request.tenant_id());
+    *following.mutable_masters() = request.masters();
     if (present) following.set_checked(present->checked());
+    if (present && request.masters().empty()) *following.mutable_masters() = present->masters();
     return following;
   });
   co_return {};

@@ -1,9 +1,5 @@
 // What a tenant's restore points say: which disks it has, and which point of each is its newest.
 // Disks and tenants go by their first ids. Their names may have been others' too.
-//
-// Clocks of different sites are never compared. A point *covers* the earlier ones of its own site,
-// and those that its ancestry reaches. If two points are covered by no other, the history has
-// forked.
 #pragma once
 
 #include <map>
@@ -13,36 +9,37 @@
 #include "protocol/meta/standby.h"
 #include "runtime/base/error.h"
 #include "tools/bucket/repository.h"
+#include "tools/restore/judge.h"
 
 namespace millpond::restore {
-
-using Points = std::vector<pb::RestorePoint>;
 
 struct Sites {
   uint64_t own = 0;
   uint64_t chosen = 0;  // by an operator; zero for none
 };
 
-bool covers(const pb::RestorePoint& point, const pb::RestorePoint& other);
-
-// Of a disk that goes on from `point`.
-meta::Ancestry ancestry_after(const pb::RestorePoint& point);
-
-// `points` are one disk's, and at least one. Throws kInvalid if an operator must choose.
-const pb::RestorePoint& newest_of(const Points& points, Sites sites);
-
 // Whether the names in `point` were read before those in `other`. That decides only who gets one.
 bool is_named_before(const pb::RestorePoint& point, const pb::RestorePoint& other);
+
+// Whether `other` has the better claim to a name that both have. A removed image's has none.
+bool yields_name(const pb::RestorePoint& point, const pb::RestorePoint& other);
 
 // For a disk that cannot have `name`.
 std::string spare_name(const std::string& name, uint64_t id);
 
 struct BucketDisk {
+  // Its points go only once no site that wrote its newest still has it.
+  bool may_be_freed() const;
+
   Points points{};
+  bucket::Notices::OfDisk notices{};
+  Verdict verdict{};
   std::string name{};  // its last, or a spare one if another disk has had that since
+  // The verdict's head, or an earlier point if that is of its VM's newest whole instant.
   Result<pb::RestorePoint> newest{};
+  bool lacks_mate = false;       // no instant of its VM is whole
   std::optional<Error> doubt{};  // a point that cannot be opened may be newer
-  bool is_removed = false;       // see "Notices" in docs/dev/formats/bucket.md
+  bool is_removed = false;
 };
 using BucketDisks = std::map<uint64_t, BucketDisk>;  // by first id
 
@@ -52,10 +49,12 @@ struct Listing {
   Points points{};
   std::vector<bucket::Verified::Fault> faults{};
   bucket::Notices notices{};
-  // Each tenant with the sites that have backed up a disk which they took from another.
-  std::set<std::pair<std::string, uint64_t>> backing_up{};
 };
-BucketDisks disks_in(const Listing& listing, Sites sites);
+// Those that have points. `chosen` is as in `judge`.
+BucketDisks disks_in(const Listing& listing, uint64_t chosen = 0);
+
+// The tenants whose name their site has since given to another.
+std::set<uint64_t> former_tenants(const Points& points);
 
 // Which of the tenants that have had one name is meant.
 struct TenantChoice {

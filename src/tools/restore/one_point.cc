@@ -20,20 +20,42 @@ TenantChoice tenant_meant(bucket::Repository& repository, const std::string& ten
                        here, sites);
 }
 
-pb::RestorePoint newest_with_name(Listing listing, const std::string& name, Sites sites) {
-  const BucketDisks with_removals = disks_in(listing, sites);
-  // A removed disk yields its name to no earlier one, which may have been renamed since.
-  listing.notices = {};
-  const BucketDisk* meant = nullptr;
-  const BucketDisks disks = disks_in(listing, sites);
-  for (const auto& [id, disk] : disks) {
-    if (disk.name != name) continue;
-    if (disk.doubt) throw Error(*disk.doubt);
-    meant = &with_removals.at(id);
+// With its points under all its names. It is empty if it has none any more.
+BucketDisk read_disk(bucket::Repository& repository, const pb::RestorePoint& point,
+                     const pb::HeldDisks& here, uint64_t chosen) {
+  const uint64_t id = point.disk_id();
+  const auto is_its = [id](const bucket::Series& each) { return each.disk == id; };
+  const std::string tenant(meta::tenant_of(point.name().disk()));
+  Listing listing = Listing::read(repository, {.tenant = tenant, .takes = is_its});
+  add_own_notices(listing.notices, here);
+  return std::move(disks_in(listing, chosen)[id]);
+}
+
+// A removed disk yields its name to no earlier one, which may have been renamed since.
+pb::RestorePoint newest_with_name(bucket::Repository& repository, const Listing& listing,
+                                  const std::string& name, const pb::HeldDisks& here,
+                                  uint64_t chosen) {
+  const auto none = [&] {
+    return Error(Code::kNotFound,
+                 "the bucket has no restore point of {}; `millpond backup ls` lists them", name);
+  };
+  for (const auto& [id, disk] : disks_in(listing, chosen)) {
+    if (disk.points.empty()) throw Error(disk.doubt.value());
   }
-  if (meant != nullptr) return unwrap(meant->newest);
-  throw Error(Code::kNotFound,
-              "the bucket has no restore point of {}; `millpond backup ls` lists them", name);
+  if (listing.points.empty()) throw none();
+  const BucketDisk disk =
+      read_disk(repository, std::ranges::max(listing.points, yields_name), here, chosen);
+  if (disk.doubt) throw Error(*disk.doubt);
+  if (disk.points.empty()) throw none();
+  const pb::RestorePoint head = unwrap(disk.newest);
+  if (head.name().disk() == name) return head;
+  const pb::RestorePoint* last = nullptr;
+  for (const pb::RestorePoint& point : disk.points) {
+    if (point.name().disk() != name || is_removed_image(point) || !covers(head, point)) continue;
+    if (last == nullptr || covers(point, *last)) last = &point;
+  }
+  if (last == nullptr) throw none();
+  return *last;
 }
 
 pb::RestorePoint point_of_snapshot(Listing listing, const meta::Path& path, Sites sites) {
@@ -71,19 +93,18 @@ std::string identity_text(const pb::PointName& name) {
 }
 
 Wanted wanted_as(bucket::Repository& repository, pb::RestorePoint point, const std::string& name,
-                 const pb::HeldDisks& here) {
-  Wanted wanted{name, std::move(point)};
-  const uint64_t id = wanted.point.disk_id();
-  wanted.is_copy = name != wanted.point.name().disk() ||
-                   std::ranges::any_of(here.disks(), [&](const auto& disk) {
-                     return disk.first_id() == id && disk.name() != name;
-                   });
-  if (wanted.is_copy) return wanted;
-  const std::string tenant(meta::tenant_of(name));
-  const auto is_its = [id](const bucket::Series& each) { return each.disk == id; };
-  wanted.last_number =
-      last_number_in(Listing::read(repository, {.tenant = tenant, .takes = is_its}).points);
-  return wanted;
+                 const pb::HeldDisks& here, uint64_t chosen, bool may_take_over) {
+  const bool is_here = std::ranges::any_of(here.disks(), [&](const auto& disk) {
+    return disk.first_id() == point.disk_id() && disk.name() != name;
+  });
+  if (name == point.name().disk() && !is_here) {
+    const BucketDisk disk = read_disk(repository, point, here, chosen);
+    const bool is_home = disk.verdict.holder == here.site();
+    if (is_home || (may_take_over && !disk.is_removed)) {
+      return wanted_at(here.site(), disk, name, std::move(point), is_home);
+    }
+  }
+  return {.disk = name, .point = std::move(point), .is_copy = true};
 }
 
 PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
@@ -95,15 +116,16 @@ PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
   // Whoever names another tenant knows that the disk is not that one's.
   if (meta::tenant_of(name) == tenant) {
     meant.tenant = tenant_meant(repository, tenant, here.tenant(), sites);
-    BucketDisks disks = disks_in(listing, sites);
+    BucketDisks disks = disks_in(listing, site);
     keep_tenant(disks, meant.tenant.id);
     std::erase_if(listing.points,
                   [&](const auto& each) { return !disks.contains(each.disk_id()); });
   }
-  meant.wanted = wanted_as(repository,
-                           path.snapshot.empty() ? newest_with_name(listing, path.disk, sites)
-                                                 : point_of_snapshot(listing, path, sites),
-                           name, here);
+  meant.wanted =
+      wanted_as(repository,
+                path.snapshot.empty() ? newest_with_name(repository, listing, path.disk, here, site)
+                                      : point_of_snapshot(listing, path, sites),
+                name, here, site, true);
   return meant;
 }
 

@@ -16,8 +16,10 @@ struct PointMeant {
 };
 
 // `point` as a new disk `name`. `here` is the answer to a question about its tenant. It blocks.
+// Under its own name it is the disk itself at its holder. Elsewhere it is a copy that can be taken
+// over, if the disk lives on and the caller `may_take_over` later. Any other gets a new id.
 Wanted wanted_as(bucket::Repository& repository, pb::RestorePoint point, const std::string& name,
-                 const pb::HeldDisks& here);
+                 const pb::HeldDisks& here, uint64_t chosen, bool may_take_over);
 
 // For a new disk `name`. `here` is the answer to a question about the tenant in `path`. Without a
 // snapshot, that means the newest point of the last disk to have had the name. It blocks.

@@ -59,7 +59,7 @@ Task<> restore_own_point(const Means& means, pb::RestoreJob job) {
     if (!point || !is_point_of(here.tenant(), *point)) {
       throw Error(Code::kNotFound, "the restore point has been removed");
     }
-    return wanted_as(*repository, std::move(*point), job.name(), here);
+    return wanted_as(*repository, std::move(*point), job.name(), here, 0, false);
   };
   std::vector<Wanted> wanted;
   wanted.push_back(co_await means.blocking.run(find));

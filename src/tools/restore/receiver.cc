@@ -5,6 +5,7 @@
 #include "protocol/meta/tenants.h"
 #include "runtime/io/task_group.h"
 #include "tools/restore/disk_writer.h"
+#include "tools/restore/following.h"
 #include "tools/restore/history.h"
 
 namespace millpond::restore {
@@ -17,9 +18,29 @@ constexpr size_t kMostOwnBases = 4;
 constexpr uint64_t kLeastBetweenNotes = 32 * kMiB;
 constexpr uint64_t kMostBetweenNotes = 8 * kGiB;
 
-// Nobody waits for it: one that is lost costs only time, and only after an interruption.
+pb::ReceivingProgressRequest progress_of(const Wanted& wanted, const pb::BeginReceivingReply& begun,
+                                         uint64_t through) {
+  pb::ReceivingProgressRequest progress;
+  progress.set_name(wanted.disk);
+  progress.set_incarnation(begun.incarnation());
+  progress.set_through(through);
+  return progress;
+}
+
+// One that is lost costs only time, and only after an interruption.
 Task<> note_progress(admin::Client& admin, pb::ReceivingProgressRequest progress) {
   co_await admin.call(admin::kReceivingProgress, std::move(progress));
+}
+
+// 0.9.0 named an image after the disk that it had been restored to, which may have a spare name.
+std::optional<pb::RestorePoint> find_in_bucket(bucket::Repository& repository,
+                                               const pb::PointName& image) {
+  if (auto point = repository.find(image)) return point;
+  const std::string tenant(meta::tenant_of(image.disk()));
+  for (const pb::PointName& name : repository.names({.tenant = tenant})) {
+    if (name.identity() == image.identity()) return repository.find(name);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -83,7 +104,10 @@ std::optional<Receiver::Base> Receiver::find_image(const pb::PointName& image) c
 // It goes to its own disk, whatever that is called here. An ordinary disk is never changed.
 Task<Wanted> Receiver::place_image(pb::RestorePoint image, const std::vector<Wanted>& wanted) {
   const pb::PointName& name = image.name();
-  co_await look_at_tenant(std::string(meta::tenant_of(name.disk())));
+  const std::string tenant(meta::tenant_of(name.disk()));
+  if (!(co_await look_at_tenant(tenant))->has_tenant() && purpose_ != Purpose::kOneDisk) {
+    co_await prepare_tenant(means_.admin, tenant, {meta::first_id_of(image.tenant()), true});
+  }
   std::optional<std::string> own = name_of(image.disk_id());
   bool is_name_wanted = false;
   for (const Wanted& each : wanted) {
@@ -118,7 +142,7 @@ Task<> Receiver::add_images(std::vector<Wanted>& wanted) {
     co_await look_at(names);
     if (arrivals_.contains(image.identity()) || find_image(image)) continue;
     const auto find = [repository = means_.repository, image](const std::stop_token&) {
-      return repository->find(image);
+      return find_in_bucket(*repository, image);
     };
     const auto point = co_await attempt(means_.blocking.run(find));
     if (!point && purpose_ != Purpose::kOneDisk) arrivals_[image.identity()].fail(point.error());
@@ -153,7 +177,8 @@ std::vector<std::optional<Receiver::Base>> Receiver::bases_for(const Wanted& wan
   if (image) bases.push_back(image);
   std::erase_if(bases, [&](const auto& base) { return base->snapshot.size() > point.size(); });
   bases.emplace_back();
-  if (disk.standby().receiving().identity() == point.name().identity()) {
+  if (disk.standby().receiving().identity() == point.name().identity() ||
+      disk.standby().receiving().through() != 0) {
     std::ranges::stable_partition(bases, [&](const std::optional<Base>& base) {
       return (base ? base->snapshot.layer() : 0) == disk.standby().receiving().base();
     });
@@ -212,7 +237,7 @@ Task<> Receiver::receive_one(const Wanted& wanted) {
   for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
 }
 
-// False if the bucket cannot give the difference from that base.
+// False if the bucket cannot give the difference from that base, or it is not offered.
 Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
   pb::BeginReceivingRequest request;
   request.set_name(wanted.disk);
@@ -222,55 +247,102 @@ Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
   if (!wanted.is_copy) request.set_first_id(wanted.point.disk_id());
   if (wanted.tenant_number) request.set_tenant_number(*wanted.tenant_number);
   request.set_follows(followed_);
-  if (const pb::HeldDisk* disk = held(wanted.disk)) request.set_at(disk->standby().identity());
+  request.set_needs_offer(purpose_ == Purpose::kOneDisk);
+  const pb::HeldDisk* disk = held(wanted.disk);
+  const pb::Standby standby = disk != nullptr ? disk->standby() : pb::Standby();
+  request.set_at(standby.identity());
   std::optional<pb::PointName> from;
   if (base) {
     request.set_base(base->disk + "@" + base->snapshot.name());
     request.set_base_identity(base->snapshot.identity());
     from = base->point;
   }
+  const pb::Standby::Receiving& partial = standby.receiving();
+  if (partial.through() != 0 && partial.identity() != request.identity() &&
+      partial.base() == (base ? base->snapshot.layer() : 0) &&
+      request.base_identity() != request.identity()) {
+    request.set_goes_on_from(partial.identity());
+  }
+  for (;;) {
+    const Result<> filled = co_await attempt(fill(wanted, request, from));
+    if (filled) co_return true;
+    // Another attempt would drop what has arrived, and a later point can go on from that.
+    if (filled.error().code() != Code::kNotFound || !co_await has_point(wanted.point.name())) {
+      throw Error(filled.error());
+    }
+    if (request.goes_on_from() == 0 && base) co_return false;
+    if (request.goes_on_from() == 0) throw Error(filled.error());
+    request.clear_goes_on_from();
+  }
+}
+
+Task<bool> Receiver::has_point(pb::PointName point) {
+  return means_.blocking.run([repository = means_.repository, point = std::move(point)](
+                                 const std::stop_token&) { return repository->has(point); });
+}
+
+Task<> Receiver::fill(const Wanted& wanted, pb::BeginReceivingRequest request,
+                      std::optional<pb::PointName> from) {
   const pb::BeginReceivingReply begun = co_await means_.admin.call(admin::kBeginReceiving, request);
+  if (request.goes_on_from() != 0) {
+    pb::PointName earlier = wanted.point.name();
+    earlier.set_identity(request.goes_on_from());
+    co_await copy(wanted, begun, {.from = earlier});
+  }
   if (request.base_identity() != request.identity()) {
-    const Result<> copied = co_await attempt(copy(wanted, from, begun));
-    if (!copied && base && copied.error().code() == Code::kNotFound) co_return false;
+    const auto reached =
+        std::make_shared<std::atomic<uint64_t>>(begun.through() + begun.earlier_through());
+    if (begun.earlier_through() != 0) co_await note_reached(wanted, begun, *reached);
+    const Result<> copied = co_await attempt(copy(wanted, begun, {from, reached}));
+    if (!copied && *reached != 0) co_await attempt(note_reached(wanted, begun, *reached));
     unwrap(copied);
   }
   co_await finish(wanted, begun.incarnation());
-  co_return true;
 }
 
-Task<> Receiver::copy(const Wanted& wanted, std::optional<pb::PointName> from,
-                      pb::BeginReceivingReply begun) {
-  pb::ReceivingProgressRequest progress;
-  progress.set_name(wanted.disk);
-  progress.set_incarnation(begun.incarnation());
+Task<> Receiver::note_reached(const Wanted& wanted, const pb::BeginReceivingReply& begun,
+                              uint64_t offset) {
+  return note_progress(means_.admin, progress_of(wanted, begun, offset));
+}
+
+Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun, Pass pass) {
   const int threads =
       std::min(means_.threads / static_cast<int>(slots_.held()), kMostThreadsPerDisk);
-  return means_.blocking.run([progress, threads, from = std::move(from), begun = std::move(begun),
-                              point = wanted.point.name(), repository = means_.repository,
-                              total = means_.bytes,
-                              remote = remote_](const std::stop_token& stop) mutable {
-    DiskWriter writer(begun.uri());
-    std::atomic<uint64_t> written = 0;
-    uint64_t next_note = kLeastBetweenNotes;
-    bucket::Sink sink{.write = {}, .zero = {}, .threads = threads, .start = begun.through()};
-    sink.write = [&](uint64_t offset, const Bytes& data) {
-      if (stop.stop_requested()) throw Error(Code::kUnavailable, "interrupted");
-      writer.write(offset, data);
-      written += data.size();
-      *total += data.size();
-    };
-    sink.zero = [&](bucket::Range range) { writer.zero(range.offset, range.length); };
-    sink.reached = [&](uint64_t offset) {
-      if (written < next_note) return;
-      next_note = written + std::min<uint64_t>(written, kMostBetweenNotes);
-      writer.flush();
-      progress.set_through(offset);
-      remote.tell([progress](admin::Client& admin) { return note_progress(admin, progress); });
-    };
-    repository->read(point, from, sink);
-    writer.flush();
-  });
+  return means_.blocking.run(
+      [progress = progress_of(wanted, begun, 0), threads, pass = std::move(pass), uri = begun.uri(),
+       point = wanted.point.name(), repository = means_.repository, total = means_.bytes,
+       remote = remote_](const std::stop_token& stop) mutable {
+        DiskWriter writer(uri);
+        std::atomic<uint64_t> written = 0;
+        uint64_t next_note = kLeastBetweenNotes;
+        uint64_t given = pass.flushed ? pass.flushed->load() : 0;
+        bucket::Sink sink{.write = {}, .zero = {}, .threads = threads, .start = given};
+        sink.write = [&](uint64_t offset, const Bytes& data) {
+          if (stop.stop_requested()) throw Error(Code::kUnavailable, "interrupted");
+          writer.write(offset, data);
+          written += data.size();
+          *total += data.size();
+        };
+        sink.zero = [&](bucket::Range range) { writer.zero(range.offset, range.length); };
+        sink.reached = [&](uint64_t offset) {
+          given = offset;
+          if (!pass.flushed || written < next_note) return;
+          next_note = written + std::min<uint64_t>(written, kMostBetweenNotes);
+          writer.flush();
+          progress.set_through(offset);
+          remote.tell([progress](admin::Client& admin) { return note_progress(admin, progress); });
+        };
+        try {
+          repository->read(point, pass.from, sink);
+        } catch (const Error& error) {
+          const bool is_buckets = error.code() == Code::kNotFound || error.code() == Code::kDamaged;
+          if (!pass.flushed || !is_buckets) throw;
+          writer.flush();
+          *pass.flushed = given;
+          throw;
+        }
+        writer.flush();
+      });
 }
 
 Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
@@ -287,6 +359,8 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   *request.mutable_labels() = point.labels();
   *request.mutable_limits() = point.limits();
   request.set_promotes(purpose_ != Purpose::kFollow && points_left_[wanted.disk] == 1);
+  request.set_takes_over(wanted.takes_over);
+  if (!wanted.is_copy || wanted.only_snapshot) request.set_point_name(point.name().disk());
   if (!wanted.is_copy) {
     request.set_backed_up_as(point.name().disk());
     request.set_last_number(std::max(wanted.last_number, point.position().number()));
@@ -294,6 +368,7 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
     request.set_is_protected(point.is_protected());
     request.set_resets_on_stop(point.resets_on_stop());
     *request.mutable_ancestry() = ancestry_after(point);
+    request.mutable_ancestry()->MergeFrom(wanted.ancestry);
   }
   co_await means_.admin.call(admin::kFinishReceiving, request);
 }

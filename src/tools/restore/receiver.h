@@ -8,6 +8,7 @@
 
 #include "protocol/admin/client.h"
 #include "protocol/admin/receiving.h"
+#include "protocol/meta/standby.h"
 #include "runtime/io/sync.h"
 #include "runtime/os/blocking_calls.h"
 #include "tools/bucket/repository.h"
@@ -32,6 +33,8 @@ struct Wanted {
   bool is_copy = false;                     // the disk is to be another than the point's
   uint64_t last_number = 0;                 // as in FinishReceivingRequest
   std::optional<uint32_t> tenant_number{};  // as in BeginReceivingRequest
+  bool takes_over = false;                  // as in PromoteRequest
+  meta::Ancestry ancestry{};                // that the disk gets besides the point's
 };
 
 class Receiver {
@@ -65,6 +68,13 @@ class Receiver {
     pb::Snapshot snapshot;
     pb::PointName point;
   };
+  // One reading of a point.
+  struct Pass {
+    std::optional<pb::PointName> from{};
+    // Where it starts, and how far it had come if the point goes meanwhile. Null if it is no
+    // progress.
+    std::shared_ptr<std::atomic<uint64_t>> flushed{};
+  };
 
   Task<> add_images(std::vector<Wanted>& wanted);
   Task<Wanted> place_image(pb::RestorePoint image, const std::vector<Wanted>& wanted);
@@ -73,8 +83,11 @@ class Receiver {
   Task<> settle(const Wanted& wanted, Failures& failures);
   Task<> receive_one(const Wanted& wanted);
   Task<bool> try_from(const Wanted& wanted, std::optional<Base> base);
-  Task<> copy(const Wanted& wanted, std::optional<pb::PointName> from,
-              pb::BeginReceivingReply begun);
+  Task<bool> has_point(pb::PointName point);
+  Task<> fill(const Wanted& wanted, pb::BeginReceivingRequest request,
+              std::optional<pb::PointName> from);
+  Task<> note_reached(const Wanted& wanted, const pb::BeginReceivingReply& begun, uint64_t offset);
+  Task<> copy(const Wanted& wanted, const pb::BeginReceivingReply& begun, Pass pass);
   Task<> finish(const Wanted& wanted, uint64_t incarnation);
 
   const Means& means_;

@@ -22,18 +22,12 @@ Error name_is_taken(const BucketDisk& disk) {
       disk.name, disk.newest->name().disk(), disk.newest->snapshot()};
 }
 
-// This cluster knows better than the bucket what it has, and what it has removed. Beside disks that
-// it had restored earlier and still has, its removal of a copy holds too. Once those are gone, that
-// was a rehearsal.
-void add_own_notices(bucket::Notices& notices, const pb::HeldDisks& here) {
+// Beside disks that it had restored earlier and still has, a site's removal of a copy holds for its
+// own restores, and for all once it takes over. When those are gone, that was a rehearsal.
+void count_removed_copies(bucket::Notices& notices, const pb::HeldDisks& here) {
   std::set<uint64_t> ordinary;
   for (const pb::HeldDisk& disk : here.disks()) {
     if (!disk.has_standby()) ordinary.insert(disk.first_id());
-    notices.add({.series = {here.tenant().name(), here.site(), disk.first_id()},
-                 .fate = disk.has_standby() ? bucket::Fate::kGivenUp : bucket::Fate::kHeld,
-                 .generation = meta::takeover_by(here.site(), disk.ancestry()).generation,
-                 .order = UINT64_MAX,
-                 .took_over = true});
   }
   int64_t restored_at = INT64_MAX;
   for (const pb::DiskNotice& each : here.notices()) {
@@ -42,18 +36,71 @@ void add_own_notices(bucket::Notices& notices, const pb::HeldDisks& here) {
     }
   }
   for (const pb::DiskNotice& each : here.notices()) {
+    if (each.fate() != pb::DiskNotice::REMOVED || each.order() <= restored_at) continue;
     bucket::Notice notice = offsite::notice_from(each, here.site());
-    notice.took_over |= each.order() > restored_at;
+    notice.took_over = true;
     notices.add(notice);
+  }
+}
+
+// Absence proves nothing, so only a notice removes such a standby, and none is promoted unasked.
+void add_standbys_without_points(BucketDisks& disks, const bucket::Notices& notices,
+                                 const pb::HeldDisks& here) {
+  for (const pb::HeldDisk& standby : here.disks()) {
+    if (standby.standby().snapshot().empty() || disks.contains(standby.first_id())) continue;
+    BucketDisk& disk = disks[standby.first_id()];
+    disk.name = standby.name();
+    disk.notices = notices.of(standby.first_id());
+    disk.verdict = judge({}, disk.notices);
+    disk.is_removed = disk.verdict.is_removed();
+    disk.newest = std::unexpected(
+        Error(Code::kNotFound,
+              "the bucket has no point of it, so it may have been removed. Remove it here too, or "
+              "run `millpond backup promote {}`",
+              disk.name));
   }
 }
 
 }  // namespace
 
-uint64_t last_number_in(const Points& points) {
-  uint64_t last = 0;
-  for (const pb::RestorePoint& point : points) last = std::max(last, point.position().number());
-  return last;
+void add_own_notices(bucket::Notices& notices, const pb::HeldDisks& here) {
+  for (const pb::DiskNotice& each : here.notices()) {
+    notices.add(offsite::notice_from(each, here.site()));
+  }
+  for (const pb::HeldDisk& disk : here.disks()) {
+    const bucket::Notice* last = notices.find(disk.first_id(), here.site());
+    if (last == nullptr) continue;
+    const pb::Standby* standby = disk.has_standby() ? &disk.standby() : nullptr;
+    if (const auto later = offsite::correction_of(*last, standby, disk.ancestry())) {
+      notices.add(*later);
+    }
+  }
+}
+
+Wanted wanted_at(uint64_t site, const BucketDisk& disk, std::string name, pb::RestorePoint point,
+                 bool takes_over) {
+  Wanted wanted{.disk = std::move(name), .point = std::move(point), .takes_over = takes_over};
+  for (const pb::RestorePoint& each : disk.points) {
+    wanted.last_number = std::max(wanted.last_number, each.position().number());
+  }
+  // At home it goes on from all that was before, though its contents are of an older point.
+  const Verdict& verdict = disk.verdict;
+  if (verdict.holder == site && verdict.head) wanted.ancestry = ancestry_after(*verdict.head);
+  meta::raise_generation(wanted.ancestry, site, verdict.generation_at(site));
+  return wanted;
+}
+
+bool is_past_newest(const pb::HeldDisk& standby, const BucketDisk& disk) {
+  const pb::RestorePoint& newest = *disk.newest;
+  const auto is_its = [&](const pb::RestorePoint& point) {
+    return point.name().identity() == standby.standby().identity();
+  };
+  const bool is_held_back = newest.name().identity() != disk.verdict.head.value().name().identity();
+  // 0.9.0 gave a restored disk the numbers of removed points again, but those were older.
+  return standby.standby().was_received() && newest.position().site() == disk.verdict.holder &&
+         meta::reaches(standby.ancestry(), newest.position()) &&
+         standby.standby().created() >= newest.created() &&
+         (is_held_back || std::ranges::none_of(disk.points, is_its));
 }
 
 Task<> TenantDisks::read(std::string tenant, uint64_t site, uint64_t pinned) {
@@ -65,12 +112,15 @@ Task<> TenantDisks::read(std::string tenant, uint64_t site, uint64_t pinned) {
                      here](const std::stop_token&) {
     Listing listing = Listing::read(*repository, {.tenant = tenant});
     add_own_notices(listing.notices, here);
-    std::pair found(choose_tenant(listing.points, here.tenant(), sites, pinned),
-                    disks_in(listing, sites));
-    keep_tenant(found.second, found.first.id);
-    return found;
+    count_removed_copies(listing.notices, here);
+    const TenantChoice choice = choose_tenant(listing.points, here.tenant(), sites, pinned);
+    BucketDisks disks = disks_in(listing, sites.chosen);
+    keep_tenant(disks, choice.id);
+    const bool is_empty = disks.empty();
+    add_standbys_without_points(disks, listing.notices, here);
+    return std::tuple(choice, std::move(disks), is_empty);
   };
-  std::tie(choice_, disks_) = co_await means_.blocking.run(list);
+  std::tie(choice_, disks_, is_empty_) = co_await means_.blocking.run(list);
   co_await look_here();
 }
 
@@ -126,15 +176,18 @@ pb::DemoteRequest TenantDisks::demotion() const {
   for (const auto& [id, disk] : disks_) {
     const pb::HeldDisk* here = held(id);
     if (here == nullptr || here->has_standby()) continue;
+    std::set<uint64_t> snapshots;
+    for (const pb::Snapshot& each : here->snapshots()) snapshots.insert(each.identity());
+    const Demotion demotion =
+        demotion_at(sites_.own, snapshots, disk.points, disk.notices, sites_.chosen);
+    // Its VM's other disks lack that instant.
+    const bool is_held_back = disk.newest && disk.verdict.head &&
+                              demotion.sent == disk.verdict.head->name().identity() &&
+                              demotion.sent != disk.newest->name().identity();
     request.add_names(here->name());
-    const pb::RestorePoint* sent = &pb::RestorePoint::default_instance();
-    for (const pb::RestorePoint& point : disk.points) {
-      if (disk.newest && covers(*disk.newest, point) && has_snapshot_of(*here, point) &&
-          (!sent->has_name() || covers(point, *sent))) {
-        sent = &point;
-      }
-    }
-    request.add_identities(sent->name().identity());
+    request.add_identities(is_held_back ? 0 : demotion.sent);
+    request.add_generations(demotion.generation);
+    request.add_withdraws(demotion.withdraws);
   }
   return request;
 }
@@ -184,15 +237,35 @@ Task<bool> TenantDisks::rename_standbys() {
   co_return !moved.empty();
 }
 
+// No other site has a disk that was removed, so this one cannot have just a copy.
+bool TenantDisks::takes_over(uint64_t id, const BucketDisk& disk) const {
+  return takes_over_ || revived_.contains(id) || disk.verdict.holder == sites_.own;
+}
+
+// For an ordinary disk. This site's own points, as those of a copy, cannot be news to it.
+bool TenantDisks::has_had_newest(const pb::HeldDisk& here, const BucketDisk& disk) const {
+  const Verdict& verdict = disk.verdict;
+  if (verdict.holder == sites_.own && verdict.generation) return true;
+  const bool has_rival =
+      std::ranges::any_of(verdict.rivals, [this](uint64_t site) { return site != sites_.own; });
+  if (!verdict.head || has_rival || disk.doubt) return false;
+  const pb::RestorePoint& point = disk.newest ? *disk.newest : *verdict.head;
+  return meta::reaches(here.ancestry(), point.position()) || has_snapshot_of(here, point);
+}
+
 void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>& wanted,
                        Summary& summary) const {
   const pb::HeldDisk* here = held(id);
   const std::string& name = here != nullptr ? here->name() : disk.name;
-  if (revived_.contains(id)) summary.revived.push_back(name);
   if (disk.is_removed) {
     if (here == nullptr || here->has_standby()) summary.removed.push_back(name);
-    if (here == nullptr) summary.removed_ids.push_back(id);
+    if (here == nullptr && takes_over_ && disk.verdict.holder == sites_.own) {
+      summary.takeover.add_removed(id);
+    }
     return;
+  }
+  if (here != nullptr && !here->has_standby() && has_had_newest(*here, disk)) {
+    return summary.present.push_back(name);
   }
   if (!disk.newest || disk.doubt) {
     summary.failures.emplace(name, disk.newest ? *disk.doubt : disk.newest.error());
@@ -200,10 +273,9 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
     if (!disk.newest || !is_follower()) return;
   }
   const pb::RestorePoint& point = *disk.newest;
-  const bool has_had_it = here != nullptr && meta::reaches(here->ancestry(), point.position());
   const pb::HeldDisk* ordinary = here != nullptr ? here : receiver_.held(name);
   if (ordinary != nullptr && (here == nullptr || !here->has_standby())) {
-    if (has_had_it || (!ordinary->has_standby() && has_snapshot_of(*ordinary, point))) {
+    if (!ordinary->has_standby() && has_snapshot_of(*ordinary, point)) {
       summary.present.push_back(name);
     } else {
       summary.failures.emplace(name, name_is_taken(disk));
@@ -214,11 +286,22 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
     summary.failures.emplace(name,
                              Error(Code::kExists, "it cannot take its new name, {}", disk.name));
   }
-  // It does not go back because a later point has been removed from the bucket.
-  const bool is_past_it = has_had_it && here->standby().was_received() && sites_.chosen == 0;
-  if (here == nullptr || (here->standby().identity() != point.name().identity() && !is_past_it)) {
-    wanted.push_back({.disk = name, .point = point, .last_number = last_number_in(disk.points)});
+  summary.ready.push_back(name);
+  if (disk.lacks_mate) summary.without_mates.push_back(name);
+  if (here == nullptr || (here->standby().identity() != point.name().identity() &&
+                          (sites_.chosen != 0 || !is_past_newest(*here, disk)))) {
+    wanted.push_back(wanted_at(sites_.own, disk, name, point, takes_over(id, disk)));
   }
+}
+
+void TenantDisks::add_promotion(uint64_t id, const BucketDisk& disk, Summary& summary) const {
+  const pb::HeldDisk* here = held(id);
+  const std::string& name = here != nullptr ? here->name() : disk.name;
+  const bool is_another = here == nullptr && !std::ranges::binary_search(summary.received, name);
+  if (disk.is_removed || summary.failures.contains(name) || is_another) return;
+  pb::PromoteRequest& request = takes_over(id, disk) ? summary.takeover : summary.copies;
+  request.add_names(name);
+  request.add_generations(disk.verdict.generation_at(sites_.own));
 }
 
 Task<TenantDisks::Summary> TenantDisks::receive() {
@@ -235,8 +318,12 @@ Task<TenantDisks::Summary> TenantDisks::receive() {
   }
   for (const Wanted& each : wanted) summary.received.push_back(each.disk);
   summary.failures.merge(co_await receiver_.receive(std::move(wanted), std::move(images)));
-  std::erase_if(summary.received,
-                [&](const auto& name) { return summary.failures.contains(name); });
+  for (auto* names : {&summary.received, &summary.ready}) {
+    std::erase_if(*names, [&](const auto& name) { return summary.failures.contains(name); });
+    std::ranges::sort(*names);
+  }
+  summary.takeover.set_takes_over(true);
+  for (const auto& [id, disk] : disks_) add_promotion(id, disk, summary);
   co_return summary;
 }
 

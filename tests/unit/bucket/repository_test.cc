@@ -199,7 +199,8 @@ TEST(BucketExpiry, CountsEachDiskAndSiteApartAndSparesImages) {
   add("desk", 1, 3);
   pb::Retention keep;
   keep.set_last(1);
-  std::vector<pb::PointName> going = expired_points(all, keep);
+  std::vector<pb::PointName> going;
+  for (const pb::RestorePoint& each : expired_points(all, keep)) going.push_back(each.name());
   EXPECT_THAT(going, SizeIs(3));
   EXPECT_THAT(spare_images(going, all), SizeIs(2));
   ASSERT_THAT(going, SizeIs(1));

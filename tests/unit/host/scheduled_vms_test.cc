@@ -1,4 +1,5 @@
 // A schedule's snapshots of the disks of one VM.
+#include "protocol/admin/backups.h"
 #include "protocol/admin/schedules.h"
 #include "unit/host/clients_site.h"
 
@@ -44,6 +45,38 @@ TEST_P(ScheduledVms, HaveOneInstantForTheirDisksAndGetItThoughTheirGuestsCannotB
   listing.set_name("log");
   EXPECT_EQ(command(admin::kListSnapshots, listing).snapshots_size(), 1) << "the first has expired";
   cluster.store().on_commit = nullptr;
+}
+
+TEST_P(ScheduledVms, AreBackedUpInStepUnlessOneIsFailing) {
+  create("log");
+  const auto log = open(0, name_for(pb::Attachment::VM, 0, "log"), vm->name());
+  log->write(0, 1);
+  pb::CreateScheduleRequest request;
+  request.mutable_settings()->set_schedule("night");
+  request.mutable_settings()->set_period_minutes(1);
+  request.mutable_settings()->mutable_keep()->set_last(1);
+  request.mutable_settings()->mutable_keep_backups();
+  command(admin::kCreateSchedule, request);
+  const auto jobs = [&] { return cluster.store().records(meta::backup_jobs()); };
+  world.run_for(70s);
+  std::vector<pb::BackupJob> first = jobs();
+  ASSERT_EQ(first.size(), 2U);
+  ASSERT_EQ(first[0].mates_size(), 1);
+  EXPECT_EQ(first[0].mates(0).disk(), first[1].disk());
+
+  const auto change = [&](const std::function<void(meta::Transaction&)>& fill) {
+    meta::Transaction transaction({manager().env(), cluster.store()});
+    fill(transaction);
+    ASSERT_TRUE(world.run(manager(), transaction.commit()));
+  };
+  change([&](meta::Transaction& each) { each.erase(meta::backup_jobs() / first[0].layer()); });
+  world.run_for(70s);
+  EXPECT_EQ(jobs().size(), 1U);
+  first[1].set_trouble("a block cannot be read");
+  change(
+      [&](meta::Transaction& each) { each.put(meta::backup_jobs() / first[1].layer(), first[1]); });
+  world.run_for(70s);
+  EXPECT_EQ(jobs().size(), 2U);
 }
 
 }  // namespace

@@ -305,6 +305,23 @@ TEST_F(Scheduling, ABackupThatHangsKeepsOneSnapshotAndItsBaseAndIsCalledLate) {
   EXPECT_EQ(warning("is late"), "");
 }
 
+TEST_F(Scheduling, ACopyGetsNoBackupAndIsNamed) {
+  create("a");
+  pb::Disk disk = records(meta::disks()).front();
+  disk.add_ancestry()->set_site(9);
+  pb::DiskNotice notice;
+  notice.set_generation(1);
+  change([&](meta::Transaction& transaction) {
+    transaction.put(meta::disks() / disk.id(), disk);
+    transaction.put(meta::disk_notices() / disk.id(), notice);
+  });
+  settings.mutable_keep_backups();
+  make();
+  run_to(1);
+  EXPECT_THAT(records(meta::backup_jobs()), IsEmpty());
+  EXPECT_THAT(ask(admin::kStatus).SerializeAsString(), HasSubstr("--take-over"));
+}
+
 TEST_F(Scheduling, AStandbyGetsNoSnapshotAndShowsItsLag) {
   create("acme:a");
   pb::Disk standby = disk("acme:a");

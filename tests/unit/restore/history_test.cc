@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "tools/bucket/expiry.h"
+#include "tools/restore/erasure.h"
+
 namespace millpond::restore {
 namespace {
 
@@ -15,44 +18,113 @@ pb::RestorePoint point(uint64_t site, int64_t created, const meta::Ancestry& anc
   made.set_snapshot(fmt::format("{}{}", static_cast<char>('a' + site - kA), created));
   made.mutable_position()->set_site(site);
   made.mutable_position()->set_created(created);
+  made.mutable_position()->set_number(created);
+  made.mutable_name()->set_identity(site << 16 | created);
+  made.set_created(created);
+  made.set_took_over(true);
   made.set_named_revision(created);
   made.set_named_at(created);
   *made.mutable_ancestry() = ancestry;
   return made;
 }
 
-std::string newest(const Points& points, Sites sites) try {
-  return newest_of(points, sites).snapshot();
-} catch (const Error&) {
-  return "forked";
+using enum bucket::Fate;
+
+bucket::Notice notice(uint64_t site, bucket::Fate fate, uint32_t generation = 0,
+                      uint64_t disk = 1) {
+  return {.series = {"default", site, disk << 32}, .fate = fate, .generation = generation};
+}
+
+bucket::Notice taking(const pb::RestorePoint& point, bucket::Notice notice) {
+  notice.took_over = true;
+  notice.taken = point.name().identity();
+  notice.taken_at = point.position().number();
+  return notice;
+}
+
+bucket::Notices notices(std::initializer_list<bucket::Notice> all) {
+  bucket::Notices made;
+  for (const bucket::Notice& each : all) made.add(each);
+  return made;
+}
+
+std::string newest(const Points& points, const bucket::Notices& said = {}, uint64_t chosen = 0) {
+  const Verdict verdict = judge(points, said.of(uint64_t{1} << 32), chosen);
+  const Result<pb::RestorePoint> point = newest_by(verdict, points);
+  return verdict.is_removed() ? "removed" : point ? point->snapshot() : "asks";
 }
 
 TEST(History, GoesByAncestryAndNotByClocks) {
-  const Points points{point(kA, 50), point(kB, 2, ancestry_after(point(kA, 50))), point(kA, 40)};
-  for (const uint64_t site : {kA, kB, kC}) EXPECT_EQ(newest(points, {site}), "b2");
+  EXPECT_EQ(newest({point(kA, 50), point(kB, 2, ancestry_after(point(kA, 50))), point(kA, 40)}),
+            "b2");
 }
 
-TEST(History, OrdersThePointsOfOneSecond) {
-  Points points{point(kA, 5), point(kA, 5), point(kA, 5)};
-  points[1].mutable_position()->set_number(1);
-  EXPECT_EQ(&newest_of(points, {kB}), &points[1]);
+TEST(History, GoesByTheSnapshotsNumbersIfAClockHasGoneBack) {
+  Points points{point(kA, 9), point(kA, 5)};
+  points[1].mutable_position()->set_number(10);
+  EXPECT_EQ(newest(points), "a5");
 }
 
-TEST(History, LeavesAForkToTheOperatorOfAThirdSite) {
+TEST(History, LeavesAForkToTheOperator) {
   const Points points{point(kA, 5), point(kA, 7), point(kB, 6, ancestry_after(point(kA, 5)))};
-  EXPECT_EQ(newest(points, {kC}), "forked");
-  EXPECT_EQ(newest(points, {kC, kA}), "a7");
-  EXPECT_EQ(newest(points, {kC, kB}), "b6");
-  EXPECT_EQ(newest({point(kA, 5), point(kB, 6)}, {kA}), "forked");
+  EXPECT_EQ(newest(points), "asks");
+  EXPECT_EQ(newest(points, {}, kA), "a7");
+  EXPECT_EQ(newest(points, {}, kB), "b6");
+  EXPECT_EQ(newest(points, {}, kC), "asks");
+  EXPECT_EQ(newest({point(kA, 5), point(kB, 6)}), "asks");
 }
 
 TEST(History, NeverReturnsToWhatWasWrittenAfterATakeover) {
   Points points{point(kA, 7), point(kB, 6, ancestry_after(point(kA, 5)))};
-  EXPECT_EQ(newest(points, {kA}), "b6");
-  EXPECT_EQ(newest(points, {kB}), "b6");
+  EXPECT_EQ(newest(points, notices({notice(kA, kGivenUp)})), "b6");
   points.push_back(point(kA, 8, ancestry_after(points[1])));
-  for (const uint64_t site : {kA, kB, kC}) EXPECT_EQ(newest(points, {site}), "a8");
-  EXPECT_EQ(newest(points, {kA, kB}), "a8");
+  for (const uint64_t chosen : {uint64_t{0}, kA, kB}) EXPECT_EQ(newest(points, {}, chosen), "a8");
+}
+
+TEST(History, AsksAboutTheBackupOfACopyThatAnEarlierVersionMade) {
+  Points points{point(kA, 5), point(kB, 6, ancestry_after(point(kA, 5)))};
+  points[1].set_took_over(false);
+  for (const bucket::Fate fate : {kHeld, kGivenUp, kRemoved}) {
+    EXPECT_EQ(newest(points, notices({notice(kB, fate, 1)})), "asks");
+    EXPECT_EQ(newest(points, notices({notice(kB, fate, 1)}), kA), "a5");
+    EXPECT_EQ(newest(points, notices({notice(kA, kRemoved), notice(kB, fate, 1)}), kA), "removed");
+  }
+  EXPECT_EQ(judge(points, {}, kA).generation_at(kB), 2U) << "past the copy's own points";
+}
+
+TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
+  const Points points{point(kA, 5), point(kA, 7)};
+  const bucket::Notice taken = taking(points[0], notice(kB, kHeld, 1));
+  EXPECT_EQ(newest(points, notices({notice(kA, kRemoved), taken})), "a5");
+  EXPECT_EQ(newest(points, notices({taken})), "asks");
+  EXPECT_EQ(newest({points[1]}, notices({notice(kA, kGivenUp), taken})), "asks");
+  EXPECT_EQ(newest({points[1]}, notices({notice(kA, kGivenUp), taken}), kA), "a7");
+}
+
+TEST(History, HeedsNoNoticeOfACopy) {
+  const Points points{point(kA, 5)};
+  EXPECT_EQ(newest(points, notices({notice(kA, kGivenUp), notice(kB, kRemoved, 1)})), "a5");
+  EXPECT_EQ(newest(points, notices({notice(kA, kRemoved), notice(kB, kHeld, 1)})), "removed");
+}
+
+TEST(History, HeedsASuccessorsRemovalAndAsksIfTheFirstSiteHasGoneOn) {
+  Points points{point(kA, 5)};
+  const bucket::Notices said = notices({taking(points[0], notice(kB, kRemoved, 1))});
+  EXPECT_EQ(newest(points, said), "removed");
+  points[0].set_disk_id(uint64_t{1} << 32);
+  EXPECT_FALSE(disks_in({points, {}, said}).begin()->second.may_be_freed()) << "A still has it";
+  points.push_back(point(kA, 6));
+  EXPECT_EQ(newest(points, said), "asks");
+  EXPECT_EQ(newest(points, said, kA), "a6");
+  EXPECT_EQ(newest(points, said, kB), "removed");
+}
+
+TEST(History, TakesNoLateBackupForSent) {
+  const Points points{point(kA, 5), point(kA, 7)};
+  const std::set snapshots{points[0].name().identity(), points[1].name().identity()};
+  const bucket::Notices::OfDisk said{{kB, taking(points[0], notice(kB, kHeld, 1))}};
+  EXPECT_NE(demotion_at(kA, snapshots, points, said, 0).sent, points[1].name().identity());
+  EXPECT_EQ(demotion_at(kA, snapshots, {points[0]}, said, 0).sent, points[0].name().identity());
 }
 
 pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk,
@@ -63,37 +135,12 @@ pb::RestorePoint named(pb::RestorePoint point, const char* name, uint64_t disk,
   return point;
 }
 
-using enum bucket::Fate;
-
-bucket::Notice notice(uint64_t site, bucket::Fate fate, uint32_t generation = 0,
-                      uint64_t disk = 1) {
-  return {.series = {"default", site, disk << 32}, .fate = fate, .generation = generation};
-}
-
-bucket::Notice as_successor(bucket::Notice notice) {
-  notice.took_over = true;
-  return notice;
-}
-
-bucket::Notices notices(std::initializer_list<bucket::Notice> all) {
-  bucket::Notices made;
-  for (const bucket::Notice& each : all) made.add(each);
-  return made;
-}
-
-std::vector<std::string> present_names(const Listing& listing, Sites sites = {kC}) {
+std::vector<std::string> present_names(const Listing& listing) {
   std::vector<std::string> names;
-  for (const auto& [id, disk] : disks_in(listing, sites)) {
+  for (const auto& [id, disk] : disks_in(listing)) {
     if (!disk.is_removed) names.push_back(disk.name);
   }
   return names;
-}
-
-TEST(History, GoesByTheSnapshotsNumbersIfAClockHasGoneBack) {
-  Points points{point(kA, 9), point(kA, 5)};
-  points[0].mutable_position()->set_number(1);
-  points[1].mutable_position()->set_number(2);
-  EXPECT_EQ(newest(points, {kB}), "a5");
 }
 
 TEST(History, LeavesOutFormerNames) {
@@ -109,73 +156,54 @@ TEST(History, GivesANameToTheLastDiskThatHadItAndIsStillThere) {
   EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
 }
 
-TEST(History, HeedsARemovalOnlyAtTheSiteOfTheNewestPoint) {
-  Listing listing{
-      {named(point(kA, 5), "db", 1), named(point(kB, 6, ancestry_after(point(kA, 5))), "db", 1)}};
-  listing.notices = notices({notice(kA, kRemoved)});
-  EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
-  listing.notices = notices({notice(kB, kRemoved, 1)});
-  EXPECT_THAT(present_names(listing), testing::IsEmpty());
+TEST(History, GivesNoNameToARemovedImage) {
+  Listing listing{{named(point(kA, 1), "db", 1), named(point(kA, 2), "db", 2)}};
+  listing.points[1].mutable_position()->clear_number();
+  listing.points[1].mutable_position()->clear_created();
+  EXPECT_THAT(present_names(listing), testing::ElementsAre("db", "db-00000002"));
 }
 
-TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
-  Listing listing{{named(point(kA, 5), "db", 1)}};
-  listing.notices = notices({notice(kA, kRemoved), as_successor(notice(kB, kHeld, 1))});
-  EXPECT_THAT(present_names(listing), testing::ElementsAre("db"));
-  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db"));
-  listing.notices = notices({notice(kA, kRemoved), notice(kB, kRemoved, 1)});
-  EXPECT_THAT(present_names(listing), testing::IsEmpty());
-  // B was lost, and A has taken the disk back.
-  const pb::RestorePoint at_b = named(point(kB, 6, ancestry_after(listing.points[0])), "db", 1);
-  listing.points.push_back(named(point(kA, 7, ancestry_after(at_b)), "db", 1));
-  listing.notices = notices({notice(kA, kRemoved, 2), as_successor(notice(kB, kHeld, 1))});
-  EXPECT_THAT(present_names(listing), testing::IsEmpty());
+// Of disk 1 or 2 of one VM, whose snapshots have the numbers of their runs.
+pb::RestorePoint of_run(int64_t run, uint64_t disk) {
+  pb::RestorePoint made = named(point(kA, run), disk == 1 ? "log" : "data", disk);
+  pb::Mate& mate = *made.add_mates();
+  mate.set_disk((3 - disk) << 32);
+  mate.set_number(run);
+  return made;
 }
 
-TEST(History, HeedsTheRemovalOfASiteWithNoPointOnlyIfThatHasSucceededTheFirst) {
-  Listing listing{{named(point(kA, 5), "db", 1)}, {}, notices({notice(kB, kRemoved, 1)})};
-  EXPECT_THAT(present_names(listing), testing::ElementsAre("db")) << "a rehearsal";
-  listing.points.push_back(named(point(kB, 6), "new", 2));
-  EXPECT_THAT(present_names(listing), testing::ElementsAre("new"));
-  for (const Sites sites : {Sites{}, Sites{kB}, Sites{kC, kA}}) {
-    EXPECT_THAT(present_names(listing, sites), testing::ElementsAre("db", "new"));
-  }
-  listing.points[0].mutable_position()->set_number(1);
-  EXPECT_THAT(present_names(listing), testing::ElementsAre("db", "new")) << "A has gone on";
+TEST(History, GivesAVmItsNewestWholeInstant) {
+  const auto runs = [](const Listing& listing) {
+    std::string text;
+    for (const auto& [id, disk] : disks_in(listing)) text += disk.newest.value().snapshot();
+    return text;
+  };
+  Listing listing{{of_run(1, 1), of_run(1, 2), of_run(2, 1)}};
+  EXPECT_EQ(runs(listing), "a1a1");
+  pb::Retention keep;
+  keep.set_last(1);
+  Points going = bucket::expired_points(listing.points, keep);
+  bucket::spare_newest(going, listing.points, {});
+  EXPECT_THAT(going, testing::IsEmpty());
+  listing.points.push_back(of_run(3, 2));
+  EXPECT_EQ(runs(listing), "a1a1");
+  listing.notices = notices({notice(kA, kRemoved, 0, 1)});
+  EXPECT_EQ(runs(listing), "a2a3") << "a removed disk holds none back";
+  listing.notices = {};
+  listing.points.push_back(of_run(3, 1));
+  EXPECT_EQ(runs(listing), "a3a3");
 }
 
-TEST(History, TakesNoRehearsalsRemovalForThatOfADemotedSitesSuccessor) {
-  Listing listing{{named(point(kA, 5), "db", 1)}};
-  listing.notices = notices({notice(kA, kGivenUp), notice(kB, kRemoved, 1)});
-  for (const Sites sites : {Sites{}, Sites{kA}, Sites{kB}, Sites{kC}}) {
-    EXPECT_THAT(present_names(listing, sites), testing::ElementsAre("db"));
-  }
-  listing.points.push_back(named(point(kB, 6), "new", 2));
-  EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("new"));
-  listing.points[0].mutable_position()->set_number(1);
-  EXPECT_THAT(present_names(listing, {kA}), testing::ElementsAre("db", "new")) << "A went on";
-}
-
-TEST(History, KeepsNoDiskForACopyUntilItsSiteBacksTheTenantUp) {
-  Listing listing{{named(point(kA, 5), "db", 1)}};
-  listing.notices = notices({notice(kA, kRemoved), notice(kB, kHeld, 1)});
-  EXPECT_THAT(present_names(listing, {}), testing::IsEmpty());
-  listing.backing_up = {{"default", kB}};
-  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db"));
-}
-
-TEST(History, HeedsASuccessorsRemovalAndAsksIfTheFirstSiteHasGoneOn) {
-  Listing listing{{named(point(kA, 5), "db", 1)}};
-  listing.notices = notices({as_successor(notice(kB, kRemoved, 1))});
-  for (const uint64_t site : {kA, kB, kC}) {
-    EXPECT_THAT(present_names(listing, {site}), testing::IsEmpty());
-  }
-  EXPECT_THAT(present_names(listing, {}), testing::ElementsAre("db")) << "A may still have it";
-  listing.points[0].mutable_position()->set_number(1);
-  EXPECT_FALSE(disks_in(listing, {kC}).begin()->second.newest);
-  EXPECT_TRUE(disks_in(listing, {kC, kA}).begin()->second.newest);
-  EXPECT_THAT(present_names(listing, {kC, kA}), testing::ElementsAre("db"));
-  EXPECT_THAT(present_names(listing, {kC, kB}), testing::IsEmpty());
+TEST(History, ErasesOnlyATenantThatIsKnownToBeRemoved) {
+  const Listing listing{
+      {named(point(kA, 1), "acme:old", 1, 1), named(point(kA, 2), "acme:db", 2, 2)},
+      {},
+      notices({notice(kA, kRemoved, 0, 1), notice(kA, kRemoved, 0, 2)})};
+  const std::vector<bucket::SeriesState> series{{{"acme", kA, uint64_t{1} << 32, 1}},
+                                                {{"acme", kA, uint64_t{2} << 32, 2}}};
+  EXPECT_THAT(erasable_keys(listing, series, {{"acme", kB, 2}}).numbers, testing::ElementsAre(1));
+  EXPECT_THAT(erasable_keys(listing, series, {{"acme", kA, 2}}).numbers,
+              testing::ElementsAre(1, 2));
 }
 
 TEST(History, NeverMixesTenantsOfOneNameUnasked) {

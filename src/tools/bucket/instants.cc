@@ -1,0 +1,45 @@
+#include "tools/bucket/instants.h"
+
+#include <algorithm>
+
+namespace millpond::bucket {
+namespace {
+
+uint64_t number_of(const pb::RestorePoint* point) { return point->position().number(); }
+
+// Empty unless it is whole.
+std::vector<const pb::RestorePoint*> instant_of(const pb::RestorePoint& point,
+                                                const PointsByDisk& all) {
+  std::vector instant{&point};
+  for (const pb::Mate& mate : point.mates()) {
+    const auto own = all.find(mate.disk());
+    if (own == all.end()) continue;
+    const auto found = std::ranges::find(own->second, mate.number(), number_of);
+    if (found == own->second.end()) return {};
+    instant.push_back(*found);
+  }
+  return instant;
+}
+
+}  // namespace
+
+bool awaits_mate(const pb::RestorePoint& point, const PointsByDisk& all) {
+  return std::ranges::any_of(point.mates(), [&](const pb::Mate& mate) {
+    const auto own = all.find(mate.disk());
+    return own != all.end() && std::ranges::all_of(own->second, [&](const auto* each) {
+             return number_of(each) < mate.number();
+           });
+  });
+}
+
+std::vector<const pb::RestorePoint*> newest_whole_instant(uint64_t disk, const PointsByDisk& all) {
+  std::vector<const pb::RestorePoint*> own = all.at(disk);
+  std::ranges::sort(own, std::greater(), number_of);
+  for (const pb::RestorePoint* point : own) {
+    if (point->mates().empty()) continue;
+    if (auto instant = instant_of(*point, all); !instant.empty()) return instant;
+  }
+  return {};
+}
+
+}  // namespace millpond::bucket
