@@ -15,7 +15,8 @@ from s3 import Server
 
 REFUSALS = {"error": (500, "InternalError"), "throttle": (503, "SlowDown"), "limit": (429, "")}
 # "lost" is carried out, and never answered. "garbled" changes a byte of what is sent.
-FAULTS = (*REFUSALS, "cut", "lost", "garbled")
+# "unfinished" answers a listing with the status 200, and half of its XML.
+FAULTS = (*REFUSALS, "cut", "lost", "garbled", "unfinished")
 
 
 class S3Relay(http.server.ThreadingHTTPServer):
@@ -28,6 +29,7 @@ class S3Relay(http.server.ThreadingHTTPServer):
         self.s3 = s3
         self.faults = faults
         self.denials: dict[str, str] = {}  # by method, the code with which it is always refused
+        self.rot: dict[str, str] = {}  # by object, how each get of it fails: a fault, or "archived"
         self.address = f"127.0.0.1:{self.server_port}"
         self.requests: Counter[str] = Counter()
         self.connections: set[object] = set()
@@ -36,6 +38,8 @@ class S3Relay(http.server.ThreadingHTTPServer):
 
     def fault_for(self, handler: "Handler") -> str:
         request = (handler.command, handler.path, handler.headers["Range"])
+        if handler.command == "GET" and (rot := self.rot.get(handler.path.split("/", 2)[-1])):
+            return rot
         with self._lock:
             self.requests[handler.command] += 1
             self.connections.add(handler)
@@ -57,6 +61,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             status, reply = 400, b"<Error><Code>InvalidRequest</Code></Error>"
         elif code := self.server.denials.get(self.command):
             status, reply = 403, f"<Error><Code>{code}</Code></Error>".encode()
+        elif fault == "archived":
+            status, reply = 403, b"<Error><Code>InvalidObjectState</Code></Error>"
         elif fault in REFUSALS:
             status, code = REFUSALS[fault]
             reply = f"<Error><Code>{code}</Code></Error>".encode()
@@ -64,6 +70,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             if fault == "garbled" and body:
                 body = bytes([body[0] ^ 1]) + body[1:]
             status, reply = self.pass_on(body)
+            if fault == "unfinished" and "list-type=2" in self.path:
+                reply = reply[: len(reply) // 2]
         self.close_connection = fault in ("cut", "lost")
         if fault != "lost":
             self.send_response(status)
@@ -81,6 +89,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             # The server has checked that signature. A shorter page needs another.
             if response.status == 200 and "list-type=2" in self.path:
                 return s3.request("GET", self.path.replace("&prefix=", "&max-keys=2&prefix="))
+            if response.status == 200 and "&versions=" in self.path:
+                return s3.request("GET", self.path.replace("prefix=", "max-keys=2&prefix="))
             return response.status, response.read()
 
     def log_message(self, format: str, *args: Any) -> None:

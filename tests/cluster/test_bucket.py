@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Callable
 
 import pytest
-from cluster import MIB, MILLPOND, Cluster, run
+from cluster import MIB, MILLPOND, Cluster, run, wait_until
 from s3 import Bucket, Server
 from s3_relay import FAULTS, relay_to
 
@@ -33,7 +33,7 @@ class Operator:
         self.config.write_text("")
         self.bucket.configure(self.config, prefix="site/a", **settings)
 
-    def backup(self, *words: str, status: int = 0) -> subprocess.CompletedProcess[str]:
+    def backup(self, *words: str, status: int | None = 0) -> subprocess.CompletedProcess[str]:
         key = ("--recovery-key", self.key)
         return run(MILLPOND, "--config", self.config, "backup", *words, *key, status=status)
 
@@ -47,6 +47,15 @@ def operator(bucket: Bucket, tmp_path: Path) -> Operator:
     for file in filter(Path.is_file, STORED.rglob("*")):
         bucket.put(f"site/a/{file.relative_to(STORED)}", file.read_bytes())
     return Operator(bucket, tmp_path)
+
+
+def site_with(make_cluster: Callable[..., Cluster], bucket: Bucket, **settings: str) -> Cluster:
+    site = make_cluster(hosts=1)
+    site.kill("manager0")
+    bucket.configure(site.config, **settings)
+    site.start("manager0")
+    site.wait_for_health("ok")
+    return site
 
 
 def test_points_are_listed_expired_and_removed(operator: Operator, bucket: Bucket) -> None:
@@ -92,6 +101,34 @@ def test_damaged_and_missing_objects_are_named(operator: Operator, bucket: Bucke
     operator.backup("verify")
 
 
+@pytest.mark.parametrize("rot", ["throttle", "cut", "archived"])
+def test_an_object_that_the_server_cannot_give_is_named_and_stops_nothing_else(
+    operator: Operator, bucket: Bucket, rot: str
+) -> None:
+    (pack,) = bucket.objects("site/a/packs/default/")
+    record = max(bucket.objects("site/a/points/acme/"))
+    with relay_to(bucket.server) as relay:
+        operator.configure(endpoint=f"http://{relay.address}", retry_for="1s")
+        relay.rot = {pack: rot, record: rot}
+        faults = json.loads(operator.backup("verify", "--json", status=1).stdout)["faults"]
+        for name, points in ((pack, 5), (record, 1)):
+            (fault,) = [each for each in faults if name.removeprefix("site/a/") in each["error"]]
+            assert len(fault["points"]) == points
+        assert bucket.objects("site/a/suspect/packs/")
+        assert "golden@s1" in operator.backup("ls", status=1).stdout
+        operator.backup("rm", "acme:desk@0000000000000006", status=None)
+    operator.configure()
+    assert operator.points("ls") == POINTS[:3] + POINTS[4:]
+
+
+def test_a_server_that_gives_no_object_has_an_outage(operator: Operator, bucket: Bucket) -> None:
+    with relay_to(bucket.server) as relay:
+        operator.configure(endpoint=f"http://{relay.address}", retry_for="1s")
+        relay.rot = dict.fromkeys(bucket.objects(), "throttle")
+        complaint = operator.backup("verify", status=1).stderr
+    assert "SlowDown" in complaint and "damaged" not in complaint
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_commands_outlast_a_fault_in_every_request(operator: Operator, fault: str) -> None:
     with relay_to(operator.bucket.server, [fault]) as relay:
@@ -128,11 +165,7 @@ def test_a_bucket_with_object_lock_takes_backups_and_removals(
         </Rule></ObjectLockConfiguration>"""
     digest = "Content-MD5: " + base64.b64encode(hashlib.md5(rule).digest()).decode()
     assert s3_server.request("PUT", f"/{locked.name}?object-lock=", rule, digest)[0] == 200
-    cluster = make_cluster(hosts=1)
-    cluster.kill("manager0")
-    locked.configure(cluster.config)
-    cluster.start("manager0")
-    cluster.wait_for_health("ok")
+    cluster = site_with(make_cluster, locked)
     cluster.create("d", MIB)
     points = []
     for _ in range(2):
@@ -142,6 +175,34 @@ def test_a_bucket_with_object_lock_takes_backups_and_removals(
     assert len(locked.objects("packs/")) == 1
     cluster.cli("backup", "restore", "d", "copy")
     assert cluster.read("copy") == data
+
+
+def test_no_backup_builds_on_a_pack_that_the_server_cannot_give(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    with relay_to(bucket.server) as relay:
+        site = site_with(make_cluster, bucket, endpoint=f"http://{relay.address}", retry_for="1s")
+        site.create("d", 2 * MIB)
+        site.write("d", 0, os.urandom(MIB))
+        site.cli("backup", "create", "d")
+        relay.rot = dict.fromkeys(bucket.objects("packs/"), "throttle")
+        site.cli("backup", "verify", status=1)
+        site.write("d", MIB, os.urandom(MIB))
+        site.cli("backup", "create", "d")
+        site.cli("backup", "restore", "d", "copy")
+        assert site.read("copy") == site.read("d")
+
+
+def test_a_new_master_key_opens_the_bucket_before_the_next_backup(
+    make_cluster: Callable[..., Cluster], bucket: Bucket, tmp_path: Path
+) -> None:
+    site = site_with(make_cluster, bucket)
+    site.create("d", MIB)
+    point = site.cli("backup", "create", "d").stdout.strip()
+    (key := tmp_path / "new.key").write_text(os.urandom(32).hex())
+    site.cli("key", "replace", key)
+    listing = ("backup", "ls", "--recovery-key", key)
+    wait_until(lambda: point in site.cli(*listing, status=None).stdout, "the new key opening it")
 
 
 def test_a_wrong_setting_is_named(operator: Operator) -> None:

@@ -44,7 +44,7 @@ bool Keyring::load_keys() {
     const KeyObject& object = objects[index];
     if (const auto known = opened_.find(object.name); known != opened_.end()) {
       found[index] = known->second;
-    } else if (const std::optional<Bytes> wrapped = store_.get(object.name, {})) {
+    } else if (const std::optional<Bytes> wrapped = get_unless_damaged(store_, object.name)) {
       const packing::Secret& master = masters_.at(object.master);
       const auto secret = keys::unwrap_key(master, object.number, *wrapped);
       const TenantKey key{object.tenant, object.number, secret.value_or(packing::Secret()),

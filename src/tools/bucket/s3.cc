@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "protocol/keys/keystore.h"
 #include "runtime/os/files.h"
@@ -34,6 +35,17 @@ struct Request {
   std::string header{};
   std::optional<ByteSpan> body{};
 };
+
+struct Tries {
+  std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
+  Duration longest_pause = kFirstPause;
+};
+
+using Expected = std::initializer_list<std::string_view>;
+
+bool is_final(const Reply& reply, Expected expected) {
+  return reply.is_success() || std::ranges::count(expected, reply.code) != 0;
+}
 
 std::string percent_encoded(std::string_view text, std::string_view spared) {
   std::string encoded;
@@ -110,7 +122,7 @@ class S3 final : public Store {
   std::optional<Bytes> get(const std::string& name, std::optional<Range> part) override {
     Request request{.method = "GET", .name = name};
     if (part) request.header = fmt::format("Range: bytes={}-{}", part->offset, part->end() - 1);
-    Reply reply = send(request, {"NoSuchKey", "InvalidRange"});
+    Reply reply = fetch(request, {"NoSuchKey", "InvalidRange"});
     if (reply.code == "NoSuchKey") return std::nullopt;
     if (!reply.is_success()) return Bytes();
     auto body = std::make_unique<std::string>(std::move(reply.body));
@@ -122,7 +134,7 @@ class S3 final : public Store {
   }
 
   void remove(const std::string& name) override {
-    send({.method = "DELETE", .name = name}, {"NoSuchKey"});
+    if (send({.method = "DELETE", .name = name}, {"NoSuchKey"}).left_deletion) has_kept_ = true;
   }
 
   std::vector<Listed> list(const std::string& prefix) override {
@@ -131,6 +143,29 @@ class S3 final : public Store {
 
   std::vector<Listed> list_after(const std::string& prefix, const std::string& name) override {
     return list_pages(prefix, name, 1);
+  }
+
+  bool has_kept_versions() const override { return has_kept_; }
+
+  std::vector<Listed> list_versions(const std::string& prefix) override {
+    const std::string folder = "prefix=" + query_value(options_.prefix + prefix);
+    std::vector<Listed> all;
+    for (std::string query = folder;;) {
+      Page page = get_page(query + "&versions=", PageOf::kVersions);
+      std::ranges::move(page.objects, std::back_inserter(all));
+      if (page.next.empty()) return all;
+      std::string next = fmt::format("key-marker={}&{}", query_value(page.next), folder);
+      if (!page.next_version.empty())
+        next += "&version-id-marker=" + query_value(page.next_version);
+      if (std::exchange(query, next) == next) throw no_listing(Code::kInvalid);
+    }
+  }
+
+  void remove_version(const Listed& version) override {
+    send({.method = "DELETE",
+          .name = version.name,
+          .query = "?versionId=" + query_value(version.version)},
+         {"NoSuchKey", "NoSuchVersion"});
   }
 
  private:
@@ -143,36 +178,107 @@ class S3 final : public Store {
     for (std::string token;;) {
       const std::string from =
           token.empty() ? "" : fmt::format("continuation-token={}&", query_value(token));
-      const Reply reply = send({.method = "GET", .query = fmt::format("?{}{}", from, query)});
-      std::optional<Page> page = parse_page(reply.body);
-      if (!page || (!token.empty() && page->next == token)) {
-        throw Error(Code::kInvalid, "{} gives no listing as S3 does: check `endpoint` in [backup]",
-                    options_.endpoint);
+      Page page = get_page(from + query, PageOf::kObjects);
+      if (!token.empty() && page.next == token) throw no_listing(Code::kInvalid);
+      std::ranges::move(page.objects, std::back_inserter(all));
+      if (page.next.empty() || all.size() >= enough) return all;
+      token = page.next;
+    }
+  }
+
+  Error no_listing(Code code) const {
+    return {code, "{} gives no listing as S3 does: check the server, and `endpoint` in [backup]",
+            options_.endpoint};
+  }
+
+  Page get_page(const std::string& query, PageOf kind) {
+    for (Tries tries;;) {
+      const Reply reply = send({.method = "GET", .query = "?" + query});
+      if (std::optional<Page> page = parse_page(reply.body, kind)) {
+        has_listed_ = true;
+        for (Listed& each : page->objects) each.name.erase(0, options_.prefix.size());
+        return std::move(*page);
       }
-      for (Listed& each : page->objects) {
-        each.name.erase(0, options_.prefix.size());
-        all.push_back(std::move(each));
+      if (!is_broken_page(reply.body)) throw no_listing(Code::kInvalid);
+      const bool is_s3 = has_listed_ || reply.body.contains("<ListBucketResult");
+      if (!pause(tries, patience(is_s3))) {
+        throw no_listing(is_s3 ? Code::kUnavailable : Code::kInvalid);
       }
-      if (page->next.empty() || all.size() >= enough) return all;
-      token = page->next;
     }
   }
 
   // Returns a success, or one of the errors that are `expected`.
-  Reply send(const Request& request, std::initializer_list<std::string_view> expected = {}) {
+  Reply send(const Request& request, Expected expected = {}) {
+    Reply reply = last_reply(request, expected, options_.patience);
+    if (is_final(reply, expected)) return reply;
+    throw error_for(reply, options_, request.method, request.name);
+  }
+
+  // As `send`. A server that checks what it stores fails for a rotten object as it does in an
+  // outage. So one is damaged if it fails for all the patience, and again after another was read.
+  Reply fetch(const Request& request, Expected expected) {
+    Reply reply = last_reply(request, expected, patience(!is_noted_damaged(request.name)));
+    const bool is_alone = reply.may_be_rot() && can_read_another(request.name);
+    if (is_alone) reply = last_reply(request, expected, 0s);
+    const bool is_damaged = is_alone && reply.may_be_rot();
+    note_damaged(request.name, is_damaged);
+    if (is_final(reply, expected)) return reply;
+    if (!is_damaged) throw error_for(reply, options_, request.method, request.name);
+    throw Error(
+        Code::kDamaged, "the bucket's object {} is damaged: the server {}, and gives others",
+        request.name,
+        reply.is_cut ? "breaks it off" : fmt::format("answers with status {}", reply.status));
+  }
+
+  bool can_read_another(const std::string& name) {
+    constexpr int kMostTried = 8;
+    const Request listing{.method = "GET",
+                          .query = "?list-type=2&prefix=" + query_value(options_.prefix)};
+    const Page page = parse_page(last_reply(listing, {}, 0s).body).value_or(Page());
+    int tried = 0;
+    for (const Listed& each : page.objects) {
+      const Request other{.method = "GET",
+                          .name = each.name.substr(options_.prefix.size()),
+                          .header = "Range: bytes=0-0"};
+      if (each.size == 0 || other.name == name || is_noted_damaged(other.name)) continue;
+      if (last_reply(other, {}, 0s).is_success()) return true;
+      if (++tried == kMostTried) break;
+    }
+    return false;
+  }
+
+  bool is_noted_damaged(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    return damaged_.contains(name);
+  }
+
+  void note_damaged(const std::string& name, bool is_damaged) {
+    const std::lock_guard lock(mutex_);
+    is_damaged ? void(damaged_.insert(name)) : void(damaged_.erase(name));
+  }
+
+  Reply last_reply(const Request& request, Expected expected, Duration most) {
     const HeaderList headers = headers_of(request);
-    const auto began = std::chrono::steady_clock::now();
-    for (Duration longest = kFirstPause;; longest = std::min(2 * longest, kLongestPause)) {
+    for (Tries tries;;) {
       if (stop_.stop_requested()) throw Error(Code::kUnavailable, "the transfer was called off");
       Reply reply = send_once(request, headers.get());
-      if (reply.is_success() || std::ranges::count(expected, reply.code) != 0) return reply;
-      const Duration patience =
-          has_connected_ ? options_.patience : std::min(options_.patience, kPatienceWithStranger);
-      if (!reply.may_pass() || std::chrono::steady_clock::now() - began >= patience) {
-        throw error_for(reply, options_, request.method, request.name);
+      if (is_final(reply, expected) || !reply.may_pass() ||
+          !pause(tries, std::min(most, patience(has_connected_)))) {
+        return reply;
       }
-      pause_up_to(longest);
     }
+  }
+
+  Duration patience(bool is_trusted) const {
+    return is_trusted ? options_.patience : std::min(options_.patience, kPatienceWithStranger);
+  }
+
+  // False if the time is up.
+  bool pause(Tries& tries, Duration most) {
+    if (std::chrono::steady_clock::now() - tries.began >= most) return false;
+    pause_up_to(tries.longest_pause);
+    tries.longest_pause = std::min(2 * tries.longest_pause, kLongestPause);
+    return true;
   }
 
   // At random, so that those who were throttled together do not return together.
@@ -226,10 +332,13 @@ class S3 final : public Store {
     long sent = 0;
     curl_easy_getinfo(easy, CURLINFO_REQUEST_SIZE, &sent);
     if (sent != 0) has_connected_ = true;
+    curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &reply.status);
     if (result == CURLE_OK) {
-      curl_easy_getinfo(easy, CURLINFO_RESPONSE_CODE, &reply.status);
       if (!reply.is_success()) read_complaint(reply);
     } else {
+      reply.is_cut =
+          reply.is_success() && (result == CURLE_PARTIAL_FILE || result == CURLE_RECV_ERROR);
+      reply.status = 0;
       reply.message = error[0] != 0 ? error.data() : curl_easy_strerror(result);
     }
     curl_easy_reset(easy);  // which keeps its connection
@@ -275,7 +384,10 @@ class S3 final : public Store {
   Options options_;
   std::stop_token stop_;
   std::atomic<bool> has_connected_ = false;
+  std::atomic<bool> has_listed_ = false;
+  std::atomic<bool> has_kept_ = false;
   std::mutex mutex_;
+  std::set<std::string> damaged_;  // at their last get. The next waits less for them
   std::vector<Easy> idle_;
 };
 

@@ -40,6 +40,9 @@ std::string remedy_for(const Reply& reply, const Options& options) {
     return "raise the bucket's quota, or make room with `millpond backup rm --removed` or "
            "`millpond backup rm NAME --all`, which need none";
   }
+  if (reply.code == "InvalidObjectState") {
+    return "bring the object back from the archive, and let no lifecycle rule move objects there";
+  }
   if (reply.code == "NotImplemented") return "backups need a server that takes If-None-Match";
   if (reply.status / 100 == 3 || reply.code == "AuthorizationHeaderMalformed") {
     return "check `endpoint` and `region` in [backup]";
@@ -65,6 +68,9 @@ void read_complaint(Reply& reply) {
 }
 
 void read_header(Reply& reply, std::string_view line) {
+  if (absl::AsciiStrToLower(std::string(line)).starts_with("x-amz-delete-marker: true")) {
+    reply.left_deletion = true;
+  }
   constexpr std::string_view kName = "etag:";
   if (absl::AsciiStrToLower(std::string(line.substr(0, kName.size()))) != kName) return;
   reply.etag = bare_etag(std::string(line.substr(kName.size())));
@@ -73,7 +79,9 @@ void read_header(Reply& reply, std::string_view line) {
 Error error_for(const Reply& reply, const Options& options, std::string_view method,
                 const std::string& name) {
   std::string text = fmt::format("the bucket {} at {}", options.bucket, options.endpoint);
-  if (reply.status == 0) {
+  if (reply.is_cut) {
+    text += fmt::format(" breaks off {}: {}", name.empty() ? "a listing" : name, reply.message);
+  } else if (reply.status == 0) {
     text = fmt::format("cannot reach {}: {}", text, reply.message);
   } else {
     text +=
@@ -84,20 +92,30 @@ Error error_for(const Reply& reply, const Options& options, std::string_view met
   if (const std::string remedy = remedy_for(reply, options); !remedy.empty()) text += "; " + remedy;
   if (reply.may_pass()) return {Code::kUnavailable, "{}", text};
   if (is_full(reply)) return {Code::kNoSpace, "{}", text};
+  if (reply.code == "InvalidObjectState") return {Code::kDamaged, "{}", text};
   return {reply.status == 403 ? Code::kDenied : Code::kInvalid, "{}", text};
 }
 
-std::optional<Page> parse_page(std::string_view body) {
+std::optional<Page> parse_page(std::string_view body, PageOf kind) {
   pugi::xml_document document;
   if (!document.load_buffer(body.data(), body.size())) return std::nullopt;
-  const pugi::xml_node root = document.child("ListBucketResult");
+  const bool of_versions = kind == PageOf::kVersions;
+  const pugi::xml_node root =
+      document.child(of_versions ? "ListVersionsResult" : "ListBucketResult");
   Page page;
   if (const std::string_view is_cut = root.child_value("IsTruncated"); is_cut != "false") {
-    page.next = root.child_value("NextContinuationToken");
+    page.next = root.child_value(of_versions ? "NextKeyMarker" : "NextContinuationToken");
+    page.next_version = root.child_value("NextVersionIdMarker");
     if (page.next.empty()) return std::nullopt;
   }
-  for (const pugi::xml_node each : root.children("Contents")) {
+  for (const pugi::xml_node each : root.children()) {
+    const std::string_view tag = each.name();
+    const bool is_deletion = tag == "DeleteMarker";
+    if (tag != (of_versions ? "Version" : "Contents") && !is_deletion) continue;
     Listed& object = page.objects.emplace_back(each.child_value("Key"));
+    object.version = each.child_value("VersionId");
+    object.is_deletion = is_deletion;
+    if (is_deletion) continue;
     absl::Time modified;
     if (!absl::SimpleAtoi(each.child_value("Size"), &object.size) ||
         !absl::ParseTime(absl::RFC3339_full, each.child_value("LastModified"), &modified,
@@ -108,6 +126,11 @@ std::optional<Page> parse_page(std::string_view body) {
     object.etag = bare_etag(each.child_value("ETag"));
   }
   return page;
+}
+
+bool is_broken_page(std::string_view body) {
+  pugi::xml_document document;
+  return !document.load_buffer(body.data(), body.size()) || !document.child("Error").empty();
 }
 
 }  // namespace millpond::bucket

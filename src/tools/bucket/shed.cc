@@ -54,8 +54,9 @@ Shed shed_series(Store& store, const std::set<Id>& going) {
     if (going.contains(record.id)) continue;
     // A record that is cut short may have a tombstone's size.
     const bool is_removed =
-        !record.is_whole() && (!with_layers.contains(record.id) ||
-                               is_tombstone(store.get(record.name, {}).value_or(Bytes())));
+        !record.is_whole() &&
+        (!with_layers.contains(record.id) ||
+         is_tombstone(get_unless_damaged(store, record.name).value_or(Bytes())));
     is_removed ? void(gone.insert(record.id)) : void(with_points.insert(record.series));
     if (!is_removed) require_chain(view, record);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "runtime/base/bytes.h"
+#include "runtime/base/error.h"
 
 namespace millpond::bucket {
 
@@ -22,10 +23,13 @@ struct Listed {
   uint64_t size = 0;
   int64_t modified = 0;  // Unix time, by the server's clock
   std::string etag{};    // changes with the content
+  // These two are set only in a listing of versions.
+  std::string version{};
+  bool is_deletion = false;  // it has no content, and hides the earlier ones
 };
 
 // Calls throw kUnavailable, after which a change may still take effect, kDenied or kInvalid. A put
-// throws kNoSpace if the bucket is full.
+// throws kNoSpace if the bucket is full, and a get kDamaged if just that object cannot be read.
 class Store {
  public:
   virtual ~Store() = default;
@@ -46,6 +50,23 @@ class Store {
     std::erase_if(all, [&](const Listed& each) { return each.name <= name; });
     return all;
   }
+
+  // With versioning, a server keeps what is replaced or removed.
+
+  // Whether it has said so at any removal through this.
+  virtual bool has_kept_versions() const = 0;
+  // The current ones too. A server that has no versioning may refuse this.
+  virtual std::vector<Listed> list_versions(const std::string& prefix) = 0;
+  virtual void remove_version(const Listed& version) = 0;
 };
+
+inline std::optional<Bytes> get_unless_damaged(Store& store, const std::string& name) {
+  try {
+    return store.get(name, {});
+  } catch (const Error& error) {
+    if (error.code() != Code::kDamaged) throw;
+    return std::nullopt;
+  }
+}
 
 }  // namespace millpond::bucket

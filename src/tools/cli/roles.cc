@@ -36,6 +36,7 @@
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
+#include "tools/offsite/rewrapping.h"
 #include "tools/offsite/survey.h"
 #include "tools/offsite/verification.h"
 #include "tools/restore/following.h"
@@ -229,7 +230,8 @@ void run_manager(Context& context, const std::string& name) {
   options.services.emplace_back(std::bind_front(offsite::dispatch_backups, config.backup));
   options.has_bucket = config.backup.has_value();
   if (config.backup) {
-    for (auto* chore : {offsite::keep_expiring, offsite::keep_surveying, offsite::keep_verifying}) {
+    for (auto* chore : {offsite::keep_expiring, offsite::keep_surveying, offsite::keep_verifying,
+                        offsite::keep_rewrapping}) {
       options.services.emplace_back(std::bind_front(chore, *config.backup));
     }
   }

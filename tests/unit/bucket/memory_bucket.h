@@ -111,6 +111,15 @@ class MemoryStore final : public Store {
     return found;
   }
 
+  // It has no versioning.
+  bool has_kept_versions() const override { return false; }
+  std::vector<Listed> list_versions(const std::string& /*prefix*/) override {
+    throw Error(Code::kInvalid, "not implemented");
+  }
+  void remove_version(const Listed& /*version*/) override {
+    throw Error(Code::kInvalid, "not implemented");
+  }
+
  private:
   void require_room() {
     if (objects_.quota == 0) return;
