@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/cluster/level.h"
+#include "protocol/meta/lineage.h"
+#include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
 #include "sim/checker/checker.h"
 #include "sim/cluster/audit.h"
@@ -51,7 +53,9 @@ Task<> chaos(Stage& stage, Operator& people, Transfers& transfers, Nemesis& neme
 Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase) {
   const auto begin = [&](const char* name) { spdlog::warn("phase: {}", phase = name); };
   begin("start");
-  if (stage.plan.upgrades) hold_back_upgrade(stage, cluster::kOldestLevel);
+  // Before the nodes have a copy, only a backup makes good the loss of etcd.
+  const uint32_t level = stage.plan.loses_etcd ? meta::kCopyLevel : cluster::kOldestLevel;
+  if (stage.plan.upgrades) hold_back_upgrade(stage, level);
   co_await await_health(stage);
   if (stage.plan.drill) {
     begin("drill");
@@ -105,10 +109,12 @@ Task<> play(Stage& stage, Operator& people, Nemesis& nemesis, std::string& phase
 Verdict run_scenario(uint64_t seed) {
   World world(seed);
   Plan plan = Plan::draw(world.random());
-  plan.upgrades = seed % 5 == 4 && !plan.drill;
+  // Each is drawn by itself, and leaves the rest of the plan as it is.
+  const auto draws = [seed](uint64_t kind) { return mix(seed, kind) % 5 == 0; };
+  plan.upgrades = draws(1) && !plan.drill;
   plan.replaces_key = seed % 7 == 3 && !plan.drill;
-  plan.has_customer = seed % 5 == 2;
-  plan.loses_etcd = seed % 5 == 3;
+  plan.has_customer = draws(2);
+  plan.loses_etcd = draws(3);
   if (seed % 38 == 5 && !plan.drill) plan_full_pools(plan);
   const bool overflows_logs = seed % 19 == 11 && !plan.drill && !plan.pool_may_fill;
   if (overflows_logs) Nemesis::plan_overflow(plan);
