@@ -7,7 +7,9 @@
 #include "manager/commands/repeats.h"
 #include "manager/health/problems.h"
 #include "protocol/cluster/level.h"
+#include "protocol/cluster/serials.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/lineage.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/address.h"
 
@@ -70,11 +72,13 @@ Task<bool> try_revoke(manager::Context& context, const pb::RevokeRequest& reques
   }
   auto cluster = co_await reader.get(meta::cluster_key());
   if (!cluster) co_return false;
+  const uint32_t leap = (co_await meta::read_standing(reader)).sight().leap();
+  const uint64_t serial = cluster::present_serial(cluster->record, leap, now);
   auto& all = *cluster->record.mutable_revocations();
   const auto found = std::ranges::find(all, request.name(), &pb::Revocation::host);
   pb::Revocation& revocation = found == all.end() ? *all.Add() : *found;
   revocation.set_host(request.name());
-  revocation.set_through(std::max({revocation.through(), in_use, now}));
+  revocation.set_through(std::max({revocation.through(), in_use, serial}));
   transaction.expect(meta::cluster_key(), cluster->revision);
   transaction.put(meta::cluster_key(), cluster->record);
   transaction.erase(meta::allowances() / request.name());

@@ -9,6 +9,7 @@
 #include "protocol/meta/flattening.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/receipts.h"
+#include "protocol/meta/removed_nodes.h"
 #include "protocol/meta/tenants.h"
 #include "protocol/meta/token_keys.h"
 #include "protocol/packing/key.h"
@@ -61,6 +62,8 @@ std::vector<std::string> of_other_subjects(std::vector<std::string> keys) {
   for (const std::string& key : keys) {
     if (key.starts_with(prefix)) return {(meta::hosts() / key.substr(prefix.size())).text};
   }
+  std::erase_if(keys,
+                [](const std::string& key) { return key.starts_with(meta::removed_nodes().text); });
   keys.resize(std::min(keys.size(), kMostOtherSubjects));
   return keys;
 }

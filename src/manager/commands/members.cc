@@ -14,6 +14,7 @@
 #include "protocol/meta/lineage.h"
 #include "protocol/meta/marks.h"
 #include "protocol/meta/readers.h"
+#include "protocol/meta/removed_nodes.h"
 #include "protocol/meta/skipping.h"
 
 namespace millpond::manager {
@@ -149,6 +150,10 @@ Task<bool> try_remove_node(Context& context, const pb::Node& seen, bool force) {
   meta::Transaction transaction(context.meta);
   transaction.expect(key, node->revision);
   transaction.erase(key);
+  pb::Member run;
+  run.set_node(node->record.id());
+  run.set_boot(node->record.boot());
+  transaction.put(meta::removed_nodes() / seen.name(), run);
   co_return (co_await transaction.commit()).has_value();
 }
 
@@ -272,6 +277,7 @@ Task<bool> try_resume_deletion(Context& context, Revision seen) {
   }
   co_await shut_out_former_owners(context, reader, lineage.record.leap(), cluster->record.copies());
   cluster->record.clear_deletion_stopped();
+  cluster->record.clear_passed_over();
   meta::Transaction transaction(context.meta);
   transaction.expect(meta::cluster_key(), cluster->revision);
   transaction.put(meta::cluster_key(), cluster->record);

@@ -25,11 +25,11 @@ void Requesters::Watch::outlast_attempt() {
   if (requester_ != 0) requesters_.tasks_.spawn(requesters_.end_era_once_gone(requester_, era_));
 }
 
-Task<> Requesters::Watch::confirm() const {
-  const Env& env = requesters_.meta_.env;
+Task<> Requesters::confirm(uint64_t requester) {
+  const Env& env = meta_.env;
   const Time limit = env.now() + kGoneAfter;
-  while (requester_ != 0 && requesters_.last_heard(requester_) + kFreshFor < env.now()) {
-    if (co_await requesters_.news_.wait_until(limit)) continue;
+  while (requester != 0 && last_heard(requester) + kFreshFor < env.now()) {
+    if (co_await news_.wait_until(limit)) continue;
     probe("manager.asker_gone");
     throw Error(Code::kFenced, "the command was paused for too long; try again");
   }

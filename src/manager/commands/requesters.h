@@ -22,9 +22,7 @@ class Requesters {
 
     // For an attempt that leaves an order unanswered, which only the end of its era makes void.
     void outlast_attempt();
-    // Returns once the client is known to have been there a moment ago. Throws kFenced if it is
-    // not heard for some seconds.
-    Task<> confirm() const;
+    Task<> confirm() const { return requesters_.confirm(requester_); }
     Time last_heard() const { return requesters_.last_heard(requester_); }
 
    private:
@@ -38,6 +36,9 @@ class Requesters {
 
   // The client was there when this manager's clock read `clock_ns`.
   void hear(uint64_t requester, int64_t clock_ns);
+  // Returns once the client is known to have been there a moment ago. Throws kFenced if it is not
+  // heard for some seconds.
+  Task<> confirm(uint64_t requester);
   // Returns once the client has not been heard for some seconds.
   Task<> until_gone(uint64_t requester);
 

@@ -19,6 +19,7 @@ constexpr Duration kShortestShortage = 1s;
 // Long enough to ask each failing holder again, and to choose anew.
 constexpr Duration kSecondLook = 600ms;
 constexpr Duration kBetweenDrops = 5s;
+constexpr Duration kBetweenSearches = 1s;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ History::History(Parts parts)
   tasks_.spawn(run());
   tasks_.spawn(follow_roster());
   tasks_.spawn(drop_old_copies());
+  tasks_.spawn(find_later_copies());
 }
 
 bool History::is_in_leap(const pb::Sight& sight) const {
@@ -59,7 +61,7 @@ Task<bool> History::await(pb::Sight sight, bool needs_copy) {
     if (is_in_leap(sight)) {
       if (!is_awaited_) co_return false;
       want(sight.revision());
-      if (answering_ < needed_) {
+      if (!enough_answer_) {
         probe("history.too_few_holders");
         if (needs_copy) break;
         co_return false;
@@ -162,8 +164,9 @@ Task<> History::follow_roster() {
 std::vector<const pb::Node*> History::ranked_nodes() const {
   std::vector<const pb::Node*> nodes;
   for (const pb::Node& node : parts_.roster.records().nodes) nodes.push_back(&node);
-  std::ranges::sort(nodes, {}, [](const pb::Node* node) {
-    return std::pair(node->draining(), mix(node->id(), 0));
+  std::ranges::sort(nodes, {}, [this](const pb::Node* node) {
+    return std::tuple(!is_voter(parts_.roster.records().cluster, *node), node->draining(),
+                      mix(node->id(), 0));
   });
   return nodes;
 }
@@ -193,7 +196,9 @@ void History::choose_holders() {
   }
   std::erase_if(holders_, [&](const auto& each) { return !kept.contains(each.first); });
   needed_ = std::max<size_t>(std::min(copies, domains.size()), 1);
-  if (domains.empty() || domains_of(&Holder::is_current) >= needed_) enough_at_ = env_.now();
+  voters_needed_ = voters_needed(parts_.roster.records().cluster, parts_.roster.records().nodes);
+  if (domains.empty() || are_enough(&Holder::is_current)) enough_at_ = env_.now();
+  enough_answer_ = are_enough(&Holder::is_worth_awaiting);
   answering_ = domains_of(&Holder::is_worth_awaiting);
   count();
   changed_.notify_all();
@@ -204,17 +209,17 @@ bool History::may_fill() const {
   return may_fill_once_up([](const pb::Node& /*node*/) { return false; });
 }
 
-bool History::may_fill_once_up(const std::function<bool(const pb::Node&)>& comes_up) const {
+bool History::may_fill_once_up(const NodeFilter& comes_up) const {
   if (!is_recorded_ || source_->has_found_copy) return true;
-  std::set<std::string_view> unheard;
-  for (const pb::Node& node : parts_.roster.records().nodes) {
-    if (!parts_.liveness.node_up(node.boot()) && !comes_up(node)) unheard.insert(node.domain());
-  }
-  return unheard.size() < needed_;
+  const Roster::Records& records = parts_.roster.records();
+  return !may_hide_changes(records.cluster, records.nodes, [&](const pb::Node& node) {
+    return !parts_.liveness.node_up(node.boot()) && !comes_up(node);
+  });
 }
 
 bool History::is_copy_coming() const {
   const auto answers = [this](const Holder& each) {
+    if (each.is_spared()) return false;
     return each.is_worth_awaiting() || each.is_held_back() ||
            parts_.liveness.node_up(each.node().boot());
   };
@@ -222,7 +227,7 @@ bool History::is_copy_coming() const {
     const auto found = holders_.find(node.boot());
     return found == holders_.end() || answers(found->second);
   };
-  return !source_ || (domains_of(answers) >= needed_ && may_fill_once_up(comes_up));
+  return !source_ || (are_enough(answers) && may_fill_once_up(comes_up));
 }
 
 size_t History::domains_of(const std::function<bool(const Holder&)>& counts) const {
@@ -234,13 +239,21 @@ size_t History::domains_of(const std::function<bool(const Holder&)>& counts) con
   return domains.size();
 }
 
+bool History::are_enough(const std::function<bool(const Holder&)>& counts) const {
+  const auto votes = [&](const Holder& each) {
+    return counts(each) && is_voter(parts_.roster.records().cluster, each.node());
+  };
+  return domains_of(counts) >= needed_ && domains_of(votes) >= voters_needed_;
+}
+
 void History::count() {
   bool is_news = false;
   for (const auto& [boot, holder] : holders_) {
     const Revision revision = holder.revision();
     const auto has_it = [revision](const Holder& each) { return each.revision() >= revision; };
-    if (revision <= counted_ || domains_of(has_it) < needed_) continue;
+    if (revision <= counted_ || !are_enough(has_it)) continue;
     counted_ = revision;
+    parts_.store.note_copied(revision);
     is_awaited_ = is_news = true;
   }
   if (is_news) changed_.notify_all();
@@ -253,6 +266,8 @@ Task<> History::drop_old_copies() {
     const std::vector<pb::Node>& nodes = parts_.roster.records().nodes;
     std::optional<pb::Sight> sight = parts_.store.sight();
     if (nodes.empty() || !sight || !has(*sight)) continue;
+    const Roster::Records& records = parts_.roster.records();
+    if (records.leap != sight->leap() || !records.cluster.passed_over().empty()) continue;
     const pb::Node& node = nodes[turn % nodes.size()];
     if (holders_.contains(node.boot()) || !parts_.liveness.node_up(node.boot())) continue;
     co_await attempt(parts_.network.peer(node.pool_address(), cluster::kQuietLane)
@@ -260,9 +275,44 @@ Task<> History::drop_old_copies() {
   }
 }
 
+Task<> History::find_later_copies() {
+  for (;; co_await env_.sleep(kBetweenSearches)) {
+    const Roster::Records& records = parts_.roster.records();
+    std::vector<std::string> names;
+    std::vector<Task<Result<pb::HistoryState>>> calls;
+    for (const pb::Node& node : records.nodes) {
+      if (records.cluster.passed_over().empty()) break;
+      names.push_back(node.name());
+      calls.push_back(attempt(parts_.network.peer(node.pool_address(), cluster::kQuietLane)
+                                  .call(cluster::kDescribeHistory, {}, kBetweenSearches)));
+    }
+    const auto states = co_await gather(env_, std::move(calls));
+    with_later_copies_.clear();
+    for (size_t i = 0; i < names.size(); ++i) {
+      if (states[i] && passed_over(parts_.roster.records().cluster, states[i]->sight()) != nullptr)
+        with_later_copies_.push_back(names[i]);
+    }
+  }
+}
+
 void History::describe(pb::ClusterStatus& status) const {
+  const pb::Cluster& cluster = parts_.roster.records().cluster;
+  if (!with_later_copies_.empty() && !cluster.passed_over().empty()) {
+    add(status, "later-copy", pb::Problem::DEGRADED,
+        "a later copy of the metadata is on " + names_text("node", with_later_copies_),
+        "the forced recovery went without it",
+        "to take it, and lose what has changed since that recovery, run `millpond metadata recover "
+        "--force`. `millpond resume-deletion` destroys it");
+  }
+  if (are_enough(&Holder::is_current) || env_.now() - enough_at_ < kShortestShortage) return;
   const size_t domains = domains_of(&Holder::is_current);
-  if (domains >= needed_ || env_.now() - enough_at_ < kShortestShortage) return;
+  if (domains >= needed_) {
+    add(status, "metadata-copy-behind", pb::Problem::DEGRADED,
+        "too few of the older nodes have an up-to-date copy of the metadata",
+        "a new node's copy counts only once those have heard of it",
+        "start the nodes that are down, or give them up with `millpond node remove --force`");
+    return;
+  }
   std::string why = "it is being made";
   for (const auto& [boot, holder] : holders_) {
     if (holder.is_worth_awaiting()) continue;

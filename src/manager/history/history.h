@@ -3,6 +3,7 @@
 // A revision *counts* once it and all before it are on the drives of nodes in `copies` failure
 // domains. One domain more holds the copy, so that the loss of a node delays nothing. Every manager
 // ranks the nodes alike, and takes the first that work, so replacing a holder needs no commit.
+// manager/store/voters.h says on which nodes a revision may count.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 
 #include "manager/history/holder.h"
 #include "manager/membership/notaries.h"
+#include "manager/store/voters.h"
 #include "protocol/admin/admin.pb.h"
 #include "protocol/cluster/directory.h"
 
@@ -43,7 +45,7 @@ class History {
 
   uint32_t leap() const { return parts_.store.leap(); }
 
-  // Adds a problem while the copy lacks a domain.
+  // Adds a problem while the copy lacks a domain, or a node keeps one that was passed over.
   void describe(pb::ClusterStatus& status) const;
 
  private:
@@ -53,15 +55,17 @@ class History {
   Task<> record_first_copy();
   Task<> follow_roster();
   Task<> drop_old_copies();
+  Task<> find_later_copies();
   Task<> refute(pb::Sight sight);
 
   std::vector<const pb::Node*> ranked_nodes() const;
   void choose_holders();
   bool may_fill() const;
-  bool may_fill_once_up(const std::function<bool(const pb::Node&)>& comes_up) const;
+  bool may_fill_once_up(const NodeFilter& comes_up) const;
   bool is_copy_coming() const;
   void count();
   size_t domains_of(const std::function<bool(const Holder&)>& counts) const;
+  bool are_enough(const std::function<bool(const Holder&)>& counts) const;
   bool has(const pb::Sight& sight) const;
   bool is_in_leap(const pb::Sight& sight) const;
   void want(Revision revision);
@@ -70,8 +74,11 @@ class History {
   Env& env_;
   std::unique_ptr<Holder::Source> source_;  // for the store's present leap
   std::map<BootId, Holder> holders_;
-  size_t needed_ = 1;     // domains
-  size_t answering_ = 0;  // domains, when the holders were last chosen
+  size_t needed_ = 1;                           // domains
+  size_t voters_needed_ = 0;                    // likewise
+  size_t answering_ = 0;                        // domains, when the holders were last chosen
+  bool enough_answer_ = false;                  // then
+  std::vector<std::string> with_later_copies_;  // nodes
   Revision counted_ = 0;
   bool is_recorded_ = false;  // in the store: see cluster::history_key
   bool is_awaited_ = false;

@@ -1,5 +1,6 @@
 #include "manager/history/holder.h"
 
+#include "manager/store/voters.h"
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/pages.h"
@@ -81,6 +82,7 @@ Task<> Holder::bring_up_to_date() {
     co_await require_continued((co_await call(cluster::kDescribeHistory, {})).sight());
   }
   is_current_ = false;
+  if (state.has_sight()) co_await require_not_passed_over(state.sight());
   answers_ = source_.may_fill();
   is_held_back_ = !answers_;
   if (!answers_) throw Error(Code::kUnavailable, "it has no copy, and those that may are down");
@@ -97,6 +99,17 @@ Task<> Holder::require_continued(pb::Sight sight) {
   throw Error(Code::kUnavailable, "etcd does not continue its copy");
 }
 
+Task<> Holder::require_not_passed_over(pb::Sight sight) {
+  if (sight.leap() == source_.leap) co_return;
+  meta::Reader reader(source_.etcd, meta::Urgency::kUrgent);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  is_spared_ = !cluster || passed_over(cluster->record, sight) != nullptr;
+  if (!is_spared_) co_return;
+  probe("history.spared");
+  note_failure(/*is_lasting=*/true);
+  throw Error(Code::kUnavailable, "it keeps a later copy than the forced recovery took");
+}
+
 // Returns only if etcd no longer has the changes that the node lacks.
 Task<> Holder::follow(pb::Sight from) {
   std::optional<Feed> own;
@@ -104,7 +117,7 @@ Task<> Holder::follow(pb::Sight from) {
     revision_ = from.revision();
     if (revision_ >= goal) {
       is_current_ = true;
-      is_failing_ = false;
+      is_failing_ = is_spared_ = false;
       trouble_.clear();
     }
     source_.on_change();

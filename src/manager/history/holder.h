@@ -42,6 +42,8 @@ class Holder {
   bool is_worth_awaiting() const { return answers_; }
   // It answers, but is not filled until more nodes have been heard.
   bool is_held_back() const { return is_held_back_; }
+  // Its copy is one that a forced recovery has passed over.
+  bool is_spared() const { return is_spared_; }
   // The last error since it was current, the node's or etcd's.
   const std::string& trouble() const { return trouble_; }
 
@@ -52,6 +54,7 @@ class Holder {
   Task<> run();
   Task<> bring_up_to_date();
   Task<> require_continued(pb::Sight sight);
+  Task<> require_not_passed_over(pb::Sight sight);
   Task<> follow(pb::Sight from);
   Task<> fill();
   Task<> send_page(pb::HistoryFill& fill, pb::HistoryPage page, bool more);
@@ -65,6 +68,7 @@ class Holder {
   bool is_failing_ = false;
   bool answers_ = true;
   bool is_held_back_ = false;
+  bool is_spared_ = false;
   std::string trouble_;
   TaskGroup task_;
 };

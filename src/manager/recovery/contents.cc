@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "manager/store/rebased_store.h"
+#include "protocol/cluster/serials.h"
 #include "protocol/meta/keys.h"
+#include "protocol/meta/tenants.h"
 #include "protocol/meta/token_keys.h"
 
 namespace millpond::manager {
@@ -19,6 +21,12 @@ void change_each(Entries& entries, std::string_view prefix,
     change(record);
     entry.set_value(meta::encode_value(meta::commit_of(entry), record));
   }
+}
+
+void store_cluster(Contents& contents) {
+  const auto record =
+      std::ranges::find(contents.entries, meta::cluster_key().text, &pb::Entry::key);
+  record->set_value(meta::encode_value(0, contents.cluster));
 }
 
 }  // namespace
@@ -44,20 +52,23 @@ Contents Contents::of_backup(Entries stored, Revision revision) {
   return of(std::move(stored), revision);
 }
 
-void Contents::end_access(uint64_t now_us) {
+void Contents::end_access(uint32_t leap) {
   std::erase_if(entries, [](const pb::Entry& entry) {
     return entry.key().starts_with(meta::kTokenKeys) ||
-           entry.key().starts_with(meta::allowances().text);
+           entry.key().starts_with(meta::allowances().text) ||
+           entry.key().starts_with(meta::offers().text);
   });
   change_each<pb::Disk>(entries, meta::disks().text, &pb::Disk::clear_given_to);
   change_each<pb::Snapshot>(entries, meta::all_snapshots().text, &pb::Snapshot::clear_given_to);
-  change_each<pb::Host>(entries, meta::hosts().text, [&](const pb::Host& host) {
-    now_us = std::max(now_us, host.credential());
-  });
-  pb::Revocation& all = *cluster.add_revocations();
-  all.set_through(now_us);
-  const auto record = std::ranges::find(entries, meta::cluster_key().text, &pb::Entry::key);
-  record->set_value(meta::encode_value(0, cluster));
+  cluster.add_revocations()->set_through(cluster::first_serial(leap));
+  store_cluster(*this);
+}
+
+void Contents::pass_over(const pb::PassedOver& span) {
+  *cluster.add_passed_over() = span;
+  cluster.clear_voters();
+  cluster.clear_written_off();
+  store_cluster(*this);
 }
 
 }  // namespace millpond::manager

@@ -17,8 +17,11 @@ struct Contents {
   static Contents of_backup(Entries stored, Revision revision);
 
   // For contents that may lack changes, since nothing tells which access has been withdrawn: ends
-  // every token, every host's right to disks, and every credential from before `now_us`.
-  void end_access(uint64_t now_us);
+  // every token, every host's right to disks, every offer, and every credential from before that
+  // leap.
+  void end_access(uint32_t leap);
+  // Likewise. Any node may hold the copy from now on, unless it has one in that span.
+  void pass_over(const pb::PassedOver& span);
 
   Entries entries;
   // The rest is read from those.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "manager/store/voters.h"
 #include "protocol/cluster/history.h"
 #include "protocol/cluster/methods.h"
 #include "protocol/meta/lineage.h"
@@ -16,6 +17,11 @@ namespace {
 
 // A node that has just started reads its whole copy first.
 constexpr Duration kCopyTimeout = 20s;
+
+std::string name_in(const Contents& contents, NodeId id) {
+  const auto node = std::ranges::find(contents.nodes, id, &pb::Node::id);
+  return node == contents.nodes.end() ? fmt::format("{:016x}", id) : node->name();
+}
 
 }  // namespace
 
@@ -42,7 +48,44 @@ Task<> Copies::survey(uint32_t least_leap) {
   co_await run_all(network_.env(), std::move(questions));
   require_one_cluster();
   co_await read_latest();
-  if (!std::ranges::includes(passed_over_, rivals())) co_await choose_branch();
+  if (!std::ranges::includes(ignored_, rivals())) co_await choose_branch();
+  co_await go_forward();
+}
+
+Task<> Copies::go_forward() {
+  uint32_t first = 0;
+  for (const auto& [node, answer] : answers_) {
+    if (const pb::PassedOver* span = passed_over(found_.cluster, answer.state.sight()))
+      first = first == 0 ? span->before_leap() : std::min(first, span->before_leap());
+  }
+  if (first == 0) co_return;
+  const pb::Cluster forced = found_.cluster;
+  first_given_up_ = first;
+  sight_.Clear();
+  source_ = 0;
+  co_await read_latest();
+  if (has_found() && passed_over(forced, sight_) != nullptr) {
+    probe("recovery.later_copy");
+    if (!std::ranges::includes(ignored_, rivals())) co_await choose_branch();
+    co_return;
+  }
+  // It has turned out to be damaged.
+  first_given_up_ = 0;
+  co_await read_latest();
+}
+
+pb::PassedOver Copies::passed_over_by(const Contents& contents, uint32_t leap) const {
+  const pb::Sight taken = contents.standing.sight();
+  if (has_gone_forward()) leap = first_given_up_;
+  for (const auto& [node, answer] : answers_) {
+    const pb::Sight& theirs = answer.state.sight();
+    if (!meta::is_as_late(taken, theirs)) leap = std::min(leap, theirs.leap());
+  }
+  pb::PassedOver span;
+  span.set_leap(taken.leap());
+  span.set_revision(taken.revision());
+  span.set_before_leap(leap);
+  return span;
 }
 
 Task<> Copies::read_latest() {
@@ -82,7 +125,8 @@ void Copies::require_one_cluster() const {
 Copies::Answer* Copies::latest() {
   Answer* best = nullptr;
   for (auto& [node, answer] : answers_) {
-    if (!answer.state.has_sight() || passed_over_.contains(node)) continue;
+    if (!answer.state.has_sight() || ignored_.contains(node)) continue;
+    if (has_gone_forward() && answer.state.sight().leap() >= first_given_up_) continue;
     if (best == nullptr || !meta::is_as_late(best->state.sight(), answer.state.sight())) {
       best = &answer;
     }
@@ -134,15 +178,15 @@ Task<> Copies::choose_branch() {
   const bool shorter_may_count = may_have_counted(shorter);
   const std::string longer_source = source();
   for (const auto& [node, answer] : answers_) {
-    if (!shorter.contains(node)) passed_over_.insert(node);
+    if (!shorter.contains(node)) ignored_.insert(node);
   }
   sight_.Clear();
   source_ = 0;
   co_await read_latest();
-  passed_over_.clear();
+  ignored_.clear();
   if (!has_found()) co_return;
   if (!may_have_counted(rivals())) {
-    passed_over_ = rivals();
+    ignored_ = rivals();
     co_return;
   }
   if (shorter_may_count) {
@@ -151,14 +195,11 @@ Task<> Copies::choose_branch() {
                 "use. Stop the nodes that ran with that copy, and use --force",
                 longer_source, source());
   }
-  passed_over_ = shorter;
+  ignored_ = shorter;
   co_await read_latest();
 }
 
-std::string Copies::source() const {
-  const auto node = std::ranges::find(found_.nodes, source_, &pb::Node::id);
-  return node == found_.nodes.end() ? fmt::format("{:016x}", source_) : node->name();
-}
+std::string Copies::source() const { return name_in(found_, source_); }
 
 uint32_t Copies::last_leap() const {
   uint32_t last = sight_.leap();
@@ -174,12 +215,27 @@ bool Copies::are_strangers_to(uint64_t cluster) const {
   return !clusters.empty() && !clusters.contains(cluster);
 }
 
+// Release 0.9.0 dropped a copy without a trace, so for one of its time the drive's note must do.
+// That is also a little ahead of the last holders, but one failure does not leave so few of them.
+bool Copies::has_seen_later(const Answer& answer, const Contents& contents) const {
+  const pb::HistoryState& state = answer.state;
+  if (state.has_sight() || state.cluster() != contents.cluster.id()) return false;
+  const pb::Sight taken = contents.standing.sight();
+  if (state.has_dropped_for()) return !meta::is_as_late(taken, state.dropped_for());
+  const auto note = liveness_.sights().find(state.node());
+  if (&contents != &found_ || !contents.cluster.voters().empty() || state.damaged() ||
+      note == liveness_.sights().end() || meta::is_as_late(taken, note->second)) {
+    return false;
+  }
+  const auto has_copy = [](const auto& each) { return each.second.state.has_sight(); };
+  return std::cmp_less(std::ranges::count_if(answers_, has_copy), contents.cluster.copies());
+}
+
 Copies::Unheard Copies::unheard(const Contents& contents) const {
   Unheard unheard;
-  std::set<std::string_view> all;
   for (const pb::Node& node : contents.nodes) {
-    all.insert(node.domain());
     const auto answer = answers_.find(node.id());
+    if (is_written_off(contents.cluster, node)) continue;
     if (answer == answers_.end() || answer->second.state.cluster() != contents.cluster.id()) {
       unheard.has_silent = true;
       unheard.nodes[node.name()] = "does not answer, or is blank";
@@ -191,7 +247,14 @@ Copies::Unheard Copies::unheard(const Contents& contents) const {
     unheard.domains.insert(node.domain());
   }
   unheard.may_hide_changes =
-      unheard.domains.size() >= std::min<size_t>(contents.cluster.copies(), all.size());
+      may_hide_changes(contents.cluster, contents.nodes,
+                       [&](const pb::Node& node) { return unheard.nodes.contains(node.name()); });
+  for (const auto& [id, answer] : answers_) {
+    if (!has_seen_later(answer, contents)) continue;
+    probe("recovery.copy_is_behind");
+    unheard.witness = name_in(contents, id);
+    unheard.may_hide_changes = unheard.has_silent = true;
+  }
   return unheard;
 }
 

@@ -21,7 +21,8 @@ class Copies {
       : network_(network), liveness_(liveness), listed_(std::move(listed)) {}
 
   // Asks every node, and reads the latest leap's longest history. With a `least_leap`, each node
-  // first shuts out the earlier ones. Throws kInvalid if the copies are
+  // first shuts out the earlier ones. If that history comes of a forced recovery, and a node has
+  // one that it passed over, it reads that instead. Throws kInvalid if the copies are
   // of different clusters, or of two branches that may both have been in use.
   Task<> survey(uint32_t least_leap);
 
@@ -30,14 +31,20 @@ class Copies {
   // Throws kNotFound unless it has.
   Contents& found();
   std::string source() const;
+  // Whether it is one that a forced recovery has passed over, in place of that recovery's.
+  bool has_gone_forward() const { return first_given_up_ != 0; }
+  // Which copies a forced recovery of `contents` into that leap must spare: those that it has not
+  // seen, and so has not given up.
+  pb::PassedOver passed_over_by(const Contents& contents, uint32_t leap) const;
   // That any node knows of.
   uint32_t last_leap() const;
 
   struct Unheard {
     std::map<std::string, std::string> nodes;  // by name: why
     std::set<std::string> domains;
+    std::string witness;  // a node that has no copy, but has seen a later state
     bool has_silent = false;
-    bool may_hide_changes = false;  // a revision could count on those alone
+    bool may_hide_changes = false;  // a later revision could have counted
   };
   // Of the nodes that `contents` lists.
   Unheard unheard(const Contents& contents) const;
@@ -59,12 +66,15 @@ class Copies {
   std::set<NodeId> rivals() const;
   bool may_have_counted(const std::set<NodeId>& holders) const;
   Task<> choose_branch();
+  Task<> go_forward();
+  bool has_seen_later(const Answer& answer, const Contents& contents) const;
 
   rpc::Network& network_;
   const Liveness& liveness_;
   std::vector<pb::Node> listed_;
   std::map<NodeId, Answer> answers_;
-  std::set<NodeId> passed_over_;  // they hold a branch of the history that never counted
+  std::set<NodeId> ignored_;     // they hold a branch of the history that never counted
+  uint32_t first_given_up_ = 0;  // no copy from this leap on is read, unless it is zero
   pb::Sight sight_;
   NodeId source_ = 0;
   Contents found_;

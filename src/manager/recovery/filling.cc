@@ -170,7 +170,7 @@ Task<> Filling::put_all(Entries entries) {
   co_await run_all(etcd_.env, std::move(commits), kCommitsInFlight);
 }
 
-Task<> Filling::finish(Entries entries, bool may_lack_changes, std::string report) {
+Task<> Filling::fill(Entries entries, bool may_lack_changes) {
   const uint32_t leap = record_.leap();
   pb::Cluster cluster = take(entries, meta::cluster_key());
   const uint32_t former_leap = take(entries, meta::lineage_key()).leap();
@@ -200,14 +200,16 @@ Task<> Filling::finish(Entries entries, bool may_lack_changes, std::string repor
   cluster.set_store_id(store_id_);
   // Older managers would not see that its revisions are rebased.
   cluster.set_level(std::max(cluster.level(), meta::kCopyLevel));
-  pb::CommitRequest last;
-  add_put(last, meta::cluster_key().text, commit, cluster);
-  add_put(last, meta::lineage_key().text, commit, lineage);
-  add_put(last, finished_recovery_key(leap), commit, pb::Ticket());
+  add_put(last_, meta::cluster_key().text, commit, cluster);
+  add_put(last_, meta::lineage_key().text, commit, lineage);
+  add_put(last_, finished_recovery_key(leap), commit, pb::Ticket());
+}
+
+Task<> Filling::finish(std::string report) {
   pb::Recovery done = record_;
   done.set_done(true);
   done.set_report(std::move(report));
-  co_await change_record(std::move(done), std::move(last));
+  co_await change_record(std::move(done), std::move(last_));
 }
 
 }  // namespace millpond::manager

@@ -23,7 +23,9 @@ class Filling {
   // These throw kBusy if another filling has begun since the look.
   Task<> begin(uint64_t command, uint32_t leap);
   // With `may_lack_changes`, managers make the counters leap and stop deletion.
-  Task<> finish(Entries entries, bool may_lack_changes, std::string report);
+  Task<> fill(Entries entries, bool may_lack_changes);
+  // One commit, which puts it to use.
+  Task<> finish(std::string report);
 
  private:
   Task<> change_record(pb::Recovery next, pb::CommitRequest request);
@@ -35,6 +37,7 @@ class Filling {
   meta::Client etcd_;
   pb::Recovery record_;
   Revision recorded_ = 0;
+  pb::CommitRequest last_;
   uint32_t last_leap_ = 0;
   uint64_t store_id_ = 0;
 };

@@ -13,6 +13,7 @@
 #include "protocol/meta/audit.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/retry.h"
+#include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::manager {
@@ -30,6 +31,7 @@ constexpr Duration kNodesPatience = 10s;
 // The copy's new holders must register first, and a blank one writes its whole log before that.
 constexpr Duration kCopyPatience = 2min;
 constexpr Duration kSurveyPause = 250ms;
+constexpr size_t kWithdrawalsKept = 64;
 
 pb::RecoverReply report_of(const Entries& entries, const Copies::Unheard& unheard) {
   pb::RecoverReply report;
@@ -68,10 +70,21 @@ Error too_few(const Copies::Unheard& unheard) {
   std::vector<std::string> nodes;
   nodes.reserve(unheard.nodes.size());
   for (const auto& [name, why] : unheard.nodes) nodes.push_back(fmt::format("{} {}", name, why));
+  if (!unheard.witness.empty()) {
+    nodes.push_back(fmt::format(
+        "those that took over the copy from {}, which has seen later changes", unheard.witness));
+  }
   return Error(Code::kBusy,
                "the metadata's last changes may be only on nodes that cannot give them: {}. Start "
                "them. If they are lost for good, --force goes on without them",
                fmt::join(nodes, "; "));
+}
+
+Error has_later_copy(const Copies& copies) {
+  return Error(Code::kExists,
+               "node {} has a later copy than the forced recovery took. --force takes it, and "
+               "loses what has changed since that recovery. To keep that instead, stop the node",
+               copies.source());
 }
 
 // Unless there is one with that key.
@@ -109,10 +122,13 @@ struct Recovery::Run {
   Copies copies;
   Filling filling;
   Time forced_at;  // from when --force waits for no node
+  bool has_changed_etcd = false;
+  std::optional<std::string> report{};  // once only the last commit is left
 };
 
 void Recovery::route(rpc::Router& router) {
   router.on(admin::kRecover, std::bind_front(&Recovery::recover, this));
+  router.on(admin::kWithdrawRecovery, std::bind_front(&Recovery::withdraw, this));
   router.on(admin::kOfferBackup, std::bind_front(&Recovery::take_offer, this));
   router.on(admin::kFreshStart, std::bind_front(&Recovery::tell_member, this));
 }
@@ -157,36 +173,85 @@ Recovery::Run Recovery::begin(pb::RecoverRequest request) const {
           Filling({env_, etcd_, kEtcdPatience}), env_.now() + kNodesPatience};
 }
 
+Task<pb::AdminDone> Recovery::withdraw(pb::RecoveryWithdrawal withdrawal) {
+  withdrawn_.push_back(withdrawal.command());
+  if (withdrawn_.size() > kWithdrawalsKept) withdrawn_.pop_front();
+  has_withdrawn_.notify_all();
+  co_await running_.acquire();
+  co_return {};
+}
+
+Task<> Recovery::until_withdrawn(const Run& run) {
+  while (std::ranges::count(withdrawn_, run.request.id()) == 0) co_await has_withdrawn_.wait();
+  probe("recovery.withdrawn");
+  throw Error(Code::kBusy, "the recovery has been interrupted");
+}
+
+Task<> Recovery::until_abandoned(const Run& run) {
+  co_await requesters_.until_gone(run.request.id());
+  probe("recovery.abandoned");
+  throw Error(Code::kFenced, "the command was paused for too long; try again");
+}
+
+Task<> Recovery::while_wanted(const Run& run, Task<> work) {
+  const Promise<> ended;
+  TaskGroup rivals(env_);
+  rivals.spawn(relay(until_withdrawn(run), ended));
+  if (run.request.is_watched()) rivals.spawn(relay(until_abandoned(run), ended));
+  rivals.spawn(relay(std::move(work), ended));
+  co_await ended.get();
+}
+
+Task<> Recovery::confirm(const Run& run) {
+  return requesters_.confirm(run.request.is_watched() ? run.request.id() : 0);
+}
+
 Task<pb::RecoverReply> Recovery::recover(pb::RecoverRequest request) {
   const Semaphore::Permit turn = co_await running_.acquire();
-  const absl::Cleanup withdraw = [this] { fresh_start_.Clear(); };
+  const absl::Cleanup end_fresh_start = [this] { fresh_start_.Clear(); };
   Run run = begin(std::move(request));
+  pb::RecoverReply report;
+  try {
+    co_await while_wanted(run, prepare(run));
+    // This is not cancelled, so that it cannot take effect after a withdrawal has been answered.
+    if (run.report) {
+      co_await run.filling.finish(*run.report);
+      probe("recovery.done");
+      spdlog::info("the metadata has been recovered");
+    }
+    if (!report.ParseFromString(run.filling.record().report())) {
+      throw Error(Code::kDamaged, "the record of the recovery cannot be parsed");
+    }
+    // After force, too few nodes may be left for a copy.
+    co_await while_wanted(run, until_served(/*needs_copy=*/!report.forced()));
+  } catch (const Error& error) {
+    throw run.has_changed_etcd ? left_open(error) : error;
+  }
+  co_return report;
+}
+
+Task<> Recovery::prepare(Run& run) {
   if (Filling trial({env_, etcd_, kFirstPatience}); !co_await attempt(trial.look())) {
     co_await start_etcd_afresh(run);
   }
   co_await run.filling.look();
-  if (!run.filling.record().done() || run.filling.record().command() != run.request.id()) {
-    co_await require_need();
-    co_await refill(run);
-  }
-  pb::RecoverReply report;
-  if (!report.ParseFromString(run.filling.record().report())) {
-    throw Error(Code::kDamaged, "the record of the recovery cannot be parsed");
-  }
-  // After force, too few nodes may be left for a copy.
-  co_await until_served(/*needs_copy=*/!report.forced());
-  co_return report;
+  if (run.filling.record().done() && run.filling.record().command() == run.request.id()) co_return;
+  co_await require_need(run);
+  co_await refill(run);
+  co_await confirm(run);
 }
 
 // No member sets its data aside before there is something to take its place.
 Task<> Recovery::start_etcd_afresh(Run& run) {
   co_await hear_enough(run, 0);
+  co_await confirm(run);
   spdlog::warn("etcd cannot be used, so its members are asked to start empty");
   probe("recovery.fresh_start");
   store_.expect_cluster();
   fresh_start_.set_id(meta::new_id(env_));
   Filling trial({env_, etcd_, kMembersPatience});
   const Result<> answered = co_await attempt(trial.look());
+  run.has_changed_etcd = answered.has_value();
   if (answered) co_return;
   throw Error(Code::kBusy,
               "etcd still cannot be used ({}). Start most of its members, see that they and this "
@@ -194,10 +259,11 @@ Task<> Recovery::start_etcd_afresh(Run& run) {
               answered.error().what());
 }
 
-Task<> Recovery::require_need() {
+Task<> Recovery::require_need(Run& run) {
   for (meta::Retry retry({env_, store_, kEtcdPatience}, meta::Urgency::kUrgent);;) {
     const Result<> inspected = co_await attempt(store_.inspect());
     if (inspected) {
+      if (!run.backup && co_await finds_later_copy(run)) co_return;
       throw Error(Code::kExists,
                   "etcd holds metadata that is in use, and no node has shown it to be out of date. "
                   "To replace it all the same, stop every member of etcd, move their folders "
@@ -206,6 +272,15 @@ Task<> Recovery::require_need() {
     if (store_.needs_recovery()) co_return;
     co_await retry.after(inspected.error());
   }
+}
+
+// Than the store that is in use, if that comes of a forced recovery.
+Task<bool> Recovery::finds_later_copy(Run& run) {
+  meta::Reader reader({env_, store_, kEtcdPatience}, meta::Urgency::kUrgent);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  if (!cluster || cluster->record.passed_over().empty()) co_return false;
+  co_await run.copies.survey(0);
+  co_return run.copies.has_gone_forward();
 }
 
 // Until heartbeats have had time to arrive, it waits for every node.
@@ -218,6 +293,7 @@ Task<> Recovery::hear_enough(Run& run, uint32_t least_leap) {
     co_await run.copies.survey(least_leap);
     if (run.backup) require_no_better_copy(run.copies, *run.backup, force);
     if (!run.backup && !run.copies.has_found() && !is_last) continue;
+    if (!run.backup && run.copies.has_gone_forward() && !force) throw has_later_copy(run.copies);
     const Copies::Unheard unheard = run.copies.unheard(run.contents());
     if (!unheard.may_hide_changes && (has_listened || unheard.nodes.empty())) co_return;
     if (!is_last && (unheard.has_silent || !has_listened)) continue;
@@ -235,14 +311,16 @@ Task<> Recovery::refill(Run& run) {
       env_,
       std::max({run.copies.last_leap(), run.filling.last_leap(), store_.last_leap(),
                 run.contents().standing.sight().leap(), last_leap_in(run.contents().entries)}));
+  co_await confirm(run);
   co_await run.filling.begin(run.request.id(), leap);
+  run.has_changed_etcd = true;
   co_await hear_enough(run, leap);
 
   Contents& contents = run.contents();
   pb::RecoverReply report = report_of(contents.entries, run.copies.unheard(contents));
-  if (run.backup) {
-    report.set_forced(true);
-  } else {
+  // Terms of the leap that is given up have been in use.
+  if (run.backup || run.copies.has_gone_forward()) report.set_forced(true);
+  if (!run.backup) {
     report.set_source(run.copies.source());
     // The first copy is made before the record of it, without which managers would await notes.
     add_entry(contents.entries, cluster::history_key().text, meta::encode_value(0, pb::Ticket()),
@@ -251,13 +329,12 @@ Task<> Recovery::refill(Run& run) {
   spdlog::info("recovering {} records, as of revision {}, from {}", report.records(),
                contents.standing.revision, run.backup ? "a backup" : "node " + report.source());
   if (report.forced()) {
-    contents.end_access(std::max<uint64_t>(run.request.now_us(), env_.unix_seconds() * 1'000'000));
+    contents.end_access(leap);
+    contents.pass_over(run.copies.passed_over_by(contents, leap));
   }
   add_audit_entry(env_, contents.entries, run.request, meta::base_of_leap(leap));
-  co_await run.filling.finish(std::move(contents.entries), report.forced(),
-                              report.SerializeAsString());
-  probe("recovery.done");
-  spdlog::info("the metadata has been recovered");
+  co_await run.filling.fill(std::move(contents.entries), report.forced());
+  run.report = report.SerializeAsString();
 }
 
 Task<> Recovery::until_served(bool needs_copy) {

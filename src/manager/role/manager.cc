@@ -22,6 +22,7 @@
 #include "manager/health/status.h"
 #include "manager/health/upgrade.h"
 #include "manager/history/history.h"
+#include "manager/history/voter_upkeep.h"
 #include "manager/images/image_registry.h"
 #include "manager/images/registry_cache.h"
 #include "manager/keys/erasure.h"
@@ -112,6 +113,7 @@ class Manager {
   meta::CopiedStore copied_store_{store_};
   meta::Client copied_{env_, copied_store_};
   Liveness liveness_;
+  Requesters requesters_{{env_, store_, kOperatorPatience}};
   Recovery recovery_;
   Roster roster_;
   Notaries notaries_;
@@ -126,7 +128,6 @@ class Manager {
   LogPlacement log_placement_;
   cleaner::Cleaner cleaner_;
   Context context_;
-  Requesters requesters_{context_.meta};
   Quotas quotas_{context_.meta};
   Billing billing_{context_};
   Erasures erasures_{context_, peers_, keys_.table(),
@@ -161,7 +162,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
       store_(env_, rebased_, options.copies, options.was_founded),
       meta_{env_, store_},
       liveness_(env_),
-      recovery_(network, store, store_, liveness_),
+      recovery_(network, store, store_, liveness_, requesters_),
       roster_(env_, store_),
       notaries_(network, store_, roster_, liveness_),
       peers_(network, options.address, options.managers,
@@ -235,6 +236,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   tasks_.spawn(gather_orphans(meta_, roster_, liveness_, [this] { return leads(kRepairWork); }));
   const auto tends_records = [this] { return leads(kRepairWork); };
   tasks_.spawn(let_orders_lapse(meta_, roster_, liveness_, tends_records));
+  tasks_.spawn(keep_voters(meta_, roster_, liveness_, tends_records));
   tasks_.spawn(keep_pool_limit(meta_, overview_, options.keep_rebuild_room, tends_records));
   if (options.full_etcd_members) tasks_.spawn(watch_etcd_room(options.full_etcd_members));
   tasks_.spawn(checksummed_.protect_old_records(meta_, sweeps));

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "protocol/cluster/level.h"
+#include "manager/store/voters.h"
 
 namespace millpond::manager {
 
@@ -12,22 +12,19 @@ constexpr uint32_t kFirstLevelWithNotes = 5;
 std::vector<std::string> unheard_nodes(const pb::Cluster& cluster, std::span<const pb::Node> nodes,
                                        std::span<const meta::Versioned<pb::Group>> groups,
                                        const Sights& sights, bool by_notes) {
-  std::set<NodeId> members;
-  for (const auto& group : groups) {
-    members.insert(group.record.nodes().begin(), group.record.nodes().end());
-  }
-  std::vector<std::string> names;
-  std::set<std::string_view> domains;
-  for (const pb::Node& node : nodes) {
+  const std::set<NodeId> members = members_of(groups);
+  const auto is_unheard = [&](const pb::Node& node) {
     const auto sight = sights.find(node.id());
     const bool is_heard =
         sight != sights.end() &&
         cluster.id() == (by_notes ? sight->second.cluster() : sight->second.copy_cluster());
-    if (is_heard || !members.contains(node.id()) || node.level() < kFirstLevelWithNotes) continue;
-    names.push_back(node.name());
-    domains.insert(node.domain());
+    return !is_heard && members.contains(node.id()) && node.level() >= kFirstLevelWithNotes;
+  };
+  std::vector<std::string> names;
+  if (!may_hide_changes(cluster, nodes, is_unheard)) return names;
+  for (const pb::Node& node : nodes) {
+    if (is_unheard(node)) names.push_back(node.name());
   }
-  if (domains.size() < cluster.copies()) names.clear();
   return names;
 }
 

@@ -66,6 +66,32 @@ bool has_stamp(const pb::ReadReply& reply, uint64_t stamp) {
   return !entries.empty() && meta::commit_of(entries[0]) == stamp;
 }
 
+bool are_alike(const pb::ReadReply& a, const pb::ReadReply& b) {
+  const auto contents = [](const pb::Entry& entry) {
+    return std::pair<Revision, std::string_view>(entry.revision(), entry.value());
+  };
+  return std::ranges::equal(a.results(), b.results(), [&](const auto& one, const auto& other) {
+    return std::ranges::equal(one.entries(), other.entries(), {}, contents, contents);
+  });
+}
+
+bool finds_nothing(const pb::ReadReply& reply) {
+  return std::ranges::all_of(reply.results(),
+                             [](const pb::RangeResult& each) { return each.entries().empty(); });
+}
+
+// What tells a commit from any other: its first put, which has its id, or else all that it erases.
+pb::ReadRequest traces_of(const pb::CommitRequest& commit) {
+  pb::ReadRequest traces;
+  traces.set_urgent(true);
+  if (!commit.puts().empty()) {
+    traces.add_ranges()->set_begin(commit.puts(0).key());
+  } else {
+    for (const std::string& key : commit.erases()) traces.add_ranges()->set_begin(key);
+  }
+  return traces;
+}
+
 }  // namespace
 
 void WatchedStore::check_may_serve(uint64_t cluster) const {
@@ -87,9 +113,17 @@ Task<pb::ReadReply> WatchedStore::read(pb::ReadRequest request) {
   const bool are_single = reads_single_keys(request);
   pb::Sight sight;
   sight.set_leap(leap());
+  const Revision copied = copied_;
+  // Listings come from the memory that feeds the copy.
+  std::optional<pb::ReadRequest> again =
+      waits && are_single ? std::optional(request) : std::nullopt;
   pb::ReadReply reply = co_await read_through_follower(std::move(request));
   sight.set_revision(are_single ? last_change_in(reply) : reply.revision());
-  if (waits && trusted_ == trusted) co_await await_copy(std::move(sight), needs_copy);
+  const bool has_copy = waits && trusted_ == trusted && co_await await_copy(sight, needs_copy);
+  if (has_copy && again && sight.revision() > copied) {
+    co_await require_copied(std::move(*again), sight.revision(),
+                            [&](const pb::ReadReply& other) { return are_alike(reply, other); });
+  }
   if (trusted_ != trusted) throw Error(Code::kUnavailable, "the metadata has gone back in time");
   co_return reply;
 }
@@ -109,8 +143,10 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   pb::Sight sight;
   sight.set_leap(leap());
   const uint64_t stamp = request.puts().empty() ? 0 : meta::commit_of(request.puts(0));
-  const std::string stamped = stamp == 0 ? "" : request.puts(0).key();
+  const bool only_erases = request.puts().empty() && !request.erases().empty();
+  pb::ReadRequest traces = traces_of(request);
   const Revision floor = highest_;
+  const Revision copied = copied_;
   const Result<pb::CommitReply> reply = co_await attempt(store_.commit(std::move(request)));
   // Commits can bring an old store up to the revision that it had, before any read sees it.
   if (reply && reply->revision() - (reply->makers() != 0 ? 1 : 0) < floor) {
@@ -124,30 +160,37 @@ Task<pb::CommitReply> WatchedStore::commit(pb::CommitRequest request) {
   // Here too a failed comparison counts: it may have failed on an earlier copy of the commit.
   if (reply && !refutes) {
     sight.set_revision(reply->revision());
-    pb::ReadRequest first_put;
-    first_put.set_urgent(true);
-    first_put.set_revision(reply->revision());
-    first_put.add_ranges()->set_begin(stamped);
+    traces.set_revision(reply->revision());
     // A repeat need wait only for the copy of it that was applied. Slow nodes always lag.
     bool is_applied = reply->applied();
     if (waits && !is_applied && stamp != 0) {
-      const Result<pb::ReadReply> found = co_await attempt(read_through_follower(first_put));
+      const Result<pb::ReadReply> found = co_await attempt(read_through_follower(traces));
       is_applied = found && has_stamp(*found, stamp);
       if (is_applied) sight.set_revision(found->results(0).entries(0).revision());
     }
+    // etcd may have forgotten the revision of a repeat's first copy, which had counted already.
+    const bool was_copied = !reply->applied() && sight.revision() <= copied;
     const bool has_copy = waits && co_await await_copy(sight, needs_copy);
-    // If etcd was put back meanwhile, the nodes may have copied another commit with that revision.
-    if (has_copy && is_applied && stamp != 0) {
-      first_put.set_revision(sight.revision());
-      const Result<pb::ReadReply> copied = co_await attempt(read_through_follower(first_put));
-      if (copied ? !has_stamp(*copied, stamp) : !trusted_) {
-        probe("manager.commit_was_replaced");
-        throw Error(Code::kUnavailable, "the metadata has gone back in time");
-      }
+    if (has_copy && is_applied && (stamp != 0 || only_erases) && !was_copied) {
+      co_await require_copied(std::move(traces), sight.revision(), [=](const pb::ReadReply& found) {
+        return only_erases ? finds_nothing(found) : has_stamp(found, stamp);
+      });
     }
     if (changes && !has_copy) co_await have_nodes_remember(std::move(sight));
   }
   co_return unwrap(reply);
+}
+
+// If etcd was put back during the wait, the nodes may have copied another commit with that
+// revision.
+Task<> WatchedStore::require_copied(pb::ReadRequest request, Revision revision,
+                                    std::function<bool(const pb::ReadReply&)> is_same) {
+  request.set_revision(revision);
+  const Result<pb::ReadReply> copied = co_await attempt(read_through_follower(std::move(request)));
+  if (!copied) throw Error(Code::kUnavailable, "etcd: {}", copied.error().what());
+  if (is_same(*copied)) co_return;
+  probe("manager.commit_was_replaced");
+  throw Error(Code::kUnavailable, "the metadata has gone back in time");
 }
 
 // What a process saw before the last leap would keep proving what has been dealt with.

@@ -54,6 +54,8 @@ class WatchedStore : public meta::Store {
   void hear_of_pool(uint64_t cluster) {
     if (cluster != 0) pools_heard_[cluster] = env_.now();
   }
+  // The nodes' copy has that revision.
+  void note_copied(Revision revision) { copied_ = revision; }
   // These two are as of the last inspection.
   uint32_t leap() const { return seen_.leap(); }
   bool needs_recovery() const { return needs_recovery_; }
@@ -108,6 +110,8 @@ class WatchedStore : public meta::Store {
 
   Task<pb::ReadReply> read_through_follower(pb::ReadRequest request);
   Task<pb::ReadReply> read_and_compare(pb::ReadRequest request);
+  Task<> require_copied(pb::ReadRequest request, Revision revision,
+                        std::function<bool(const pb::ReadReply&)> is_same);
   Task<> settle_cluster();
   Task<Found> find();
   Task<bool> has_displaced_a_cluster(const Found& found);
@@ -141,11 +145,12 @@ class WatchedStore : public meta::Store {
   Promise<pb::ReadReply> next_lineage_;  // of the inspection that has yet to ask etcd
   bool started_ = false;                 // the lineage has this manager's start
   Revision highest_ = 0;                 // that the store is known to have reached
-  std::optional<uint32_t> to_pass_;      // it went back, and needs a later leap than this
-  bool store_noticed_ = false;           // ReadReply.went_back, which stays set, has been acted on
-  std::optional<Revision> trusted_;      // reads from here on see the flag if it is due
-  Time last_read_ = Time::min();         // with success
-  Time inspected_ = Time::min();         // likewise
+  Revision copied_ = 0;
+  std::optional<uint32_t> to_pass_;  // it went back, and needs a later leap than this
+  bool store_noticed_ = false;       // ReadReply.went_back, which stays set, has been acted on
+  std::optional<Revision> trusted_;  // reads from here on see the flag if it is due
+  Time last_read_ = Time::min();     // with success
+  Time inspected_ = Time::min();     // likewise
   std::string last_failure_ = "it has not answered yet";
 };
 

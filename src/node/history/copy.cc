@@ -75,6 +75,7 @@ std::optional<Frames::Span> Copy::replay(const std::vector<Outline>& outlines) {
       newest_first, [](const Outline& each) { return each.frame.has_first_block(); });
   if (base == newest_first.end()) return Frames::Span{1, 0};
   is_damaged_ = base->frame.damaged();
+  if (base->frame.has_dropped_for()) dropped_for_ = base->frame.dropped_for();
   if (base->frame.has_fill()) layout_.emplace().sight = base->frame.fill().sight();
   Frames::Span live{base->frame.first_block(), 0};
   for (const Outline& each : outlines) {
@@ -124,6 +125,7 @@ pb::HistoryState Copy::state() const {
   state.set_cluster(pool_.cluster());
   if (layout_) *state.mutable_sight() = layout_->sight;
   state.set_damaged(is_damaged_);
+  if (dropped_for_) *state.mutable_dropped_for() = *dropped_for_;
   state.set_least_leap(least_leap_);
   return state;
 }
@@ -150,6 +152,7 @@ Task<Copy::Outline> Copy::write(pb::HistoryFrame frame) {
     draft_.reset();
     frame.set_first_block(frames_.live().end());
     frame.set_damaged(is_damaged_);
+    if (dropped_for_) *frame.mutable_dropped_for() = *dropped_for_;
   }
   const Frames::Span span = co_await frames_.append(frame.SerializeAsString());
   least_leap_ = frame.least_leap();
@@ -242,6 +245,7 @@ Task<> Copy::write_page(pb::HistoryFill request, std::string last_key, bool is_l
   layout_->pages = std::exchange(draft_, std::nullopt)->pages;
   checkpoint_blocks_ = layout_->checkpoint_blocks();
   is_damaged_ = false;
+  dropped_for_.reset();
 }
 
 Task<> Copy::drop_if_before(pb::Sight counted) {
@@ -249,6 +253,7 @@ Task<> Copy::drop_if_before(pb::Sight counted) {
   if ((!layout_ && !draft_ && !is_damaged_) || env_.now() - added_to_ < kLeastDisuse) co_return;
   if (layout_ && meta::is_as_late(layout_->sight, counted)) co_return;
   probe("history.dropped");
+  if (!dropped_for_ || meta::is_as_late(counted, *dropped_for_)) dropped_for_ = std::move(counted);
   co_await forget(/*is_damaged=*/false);
 }
 

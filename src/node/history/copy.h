@@ -86,6 +86,7 @@ class Copy {
   std::deque<uint32_t> checksums_;  // of the last changes
   uint32_t least_leap_ = 0;
   bool is_damaged_ = false;
+  std::optional<pb::Sight> dropped_for_;  // until it has a copy again
   std::optional<Draft> draft_;
   std::shared_ptr<const State> being_read_;
   Time added_to_;

@@ -63,7 +63,7 @@ class Service::State {
   Storage& storage() const { return *storage_; }
   Task<> catch_up(meta::Client meta);
   Task<> fence_before(uint32_t leap, meta::Client meta);
-  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
+  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta, meta::Client uncopied);
 
  private:
   void append(bool packed, const ConnectionPtr& from, const Bytes& message);
@@ -449,7 +449,8 @@ Task<pb::Leap> Service::State::fence_when_asked(meta::Client meta, pb::Leap leap
   co_return leap;
 }
 
-Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
+Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client meta,
+                             meta::Client uncopied) {
   storage_->device.drive().watch();
   TaskGroup upkeep(env_);
   upkeep.spawn(live_floor_.run());
@@ -462,7 +463,7 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(storage_->overflow.erase_released());
   upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
-  router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, meta));
+  router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, uncopied));
   const rpc::Server server(network_, std::move(listener), router_);
   while (true) {
     co_await env_.sleep(1min);
@@ -509,8 +510,9 @@ Task<> Service::catch_up(meta::Client meta) { return state_->catch_up(meta); }
 Task<> Service::fence_before(uint32_t leap, meta::Client meta) {
   return state_->fence_before(leap, meta);
 }
-Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta) {
-  return state_->serve(std::move(listener), meta);
+Task<> Service::serve(std::unique_ptr<Listener> listener, meta::Client meta,
+                      std::optional<meta::Client> uncopied) {
+  return state_->serve(std::move(listener), meta, uncopied.value_or(meta));
 }
 
 }  // namespace millpond::logstore

@@ -60,7 +60,9 @@ class Service {
   Task<> keep_wiped();
 
   // Serves until cancelled. Appends, leases, surveys and fetches do not depend on `meta`.
-  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta);
+  // A manager's order to fence goes by `uncopied`, if that is given.
+  Task<> serve(std::unique_ptr<Listener> listener, meta::Client meta,
+               std::optional<meta::Client> uncopied = {});
 
  private:
   class State;

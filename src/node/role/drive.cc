@@ -14,6 +14,7 @@
 #include "node/role/witness.h"
 #include "protocol/cluster/level.h"
 #include "protocol/log/protocol.h"
+#include "protocol/meta/removed_nodes.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::node {
@@ -203,7 +204,9 @@ Task<> Drive::serve_log(const Plan& plan, NodeId id, Workplace place) {
   std::unique_ptr<Listener> listener = plan.listen(env, plan.options.log_address, 0);
   OpenLog open{*service, listener->address(), {env, store}};
   const Remote<OpenLog>::Home home(plan.log, env, open);
-  co_await service->serve(std::move(listener), open.meta);
+  // Nodes that keep a later copy of the metadata take no other until `resume-deletion` has fenced.
+  ClearedStore uncopied(place.meta.store, plan.cleared, /*needs_copy=*/false);
+  co_await service->serve(std::move(listener), open.meta, meta::Client{env, uncopied});
 }
 
 Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
@@ -348,7 +351,7 @@ Task<> Drive::announce() {
   record_.set_log_address(
       co_await log_.call_once_served(env_, [](OpenLog& log) { return log.address; }));
   // If the log or the pool ends meanwhile, it is its own error that should stop the drive.
-  const auto cleared = [](OpenPool& pool) { return pool.witness.until_cleared(); };
+  const auto cleared = [](OpenPool& pool) { return pool.witness.until_ready(); };
   while (!co_await attempt(pool_.call_once_served(env_, cleared))) co_await env_.sleep(1s);
   const auto catch_up = [](OpenLog& log) {
     return log.service.catch_up({log.meta.env, log.meta.store, kCatchUpPatience});
@@ -369,6 +372,9 @@ Task<> Drive::register_after_leaps() {
     leap = directory.view().leap();
     const pb::NodeView* listed = directory.node(record_.id());
     if (listed != nullptr && listed->node().boot() == record_.boot()) continue;
+    meta::Reader reader(surroundings_.uplink.meta(), meta::Urgency::kUrgent);
+    const auto removed = co_await reader.get(meta::removed_nodes() / record_.name());
+    if (removed && removed->record.boot() == record_.boot()) continue;
     spdlog::warn("the metadata has gone back, so node {} registers again", record_.name());
     co_await surroundings_.uplink.register_node(record_);
   }

@@ -77,6 +77,7 @@ Task<> give_way(Condition& wanted, const bool& is_wanted, Promise<meta::Standing
 
 Task<> Witness::recall() {
   sight_ = co_await read_note(pool_);
+  was_blank_ = sight_.cluster() == 0;
   co_await copy_.until_loaded();
 }
 
@@ -128,8 +129,9 @@ void Witness::clear() {
   changed_.notify_all();
 }
 
-Task<> Witness::until_cleared() {
+Task<> Witness::until_ready() {
   while (!*cleared_) co_await changed_.wait();
+  while (was_blank_ && !co_await attempt(look())) co_await meta_.env.sleep(kWitnessRetryPause);
 }
 
 void Witness::want_a_look() {
@@ -195,7 +197,7 @@ Task<> Witness::keep(pb::Sight sight, bool is_passing) {
 
 Task<pb::ReadReply> ClearedStore::read(pb::ReadRequest request) {
   if (!*cleared_) throw Error(Code::kUnavailable, "the metadata may have gone back in time");
-  request.set_needs_copy(true);
+  request.set_needs_copy(needs_copy_);
   co_return co_await store_.read(std::move(request));
 }
 

@@ -28,7 +28,9 @@ class Witness {
   pb::Sight sight() const;
   // Until cancelled.
   Task<> run();
-  Task<> until_cleared();
+  // Until it is cleared, and a new drive has its first note, without which it would count as
+  // silent.
+  Task<> until_ready();
   void route(rpc::Router& router);
   // Remembers the store as it is now, or else refutes it.
   Task<> look();
@@ -47,6 +49,7 @@ class Witness {
   Condition changed_;
   Semaphore looking_{1};
   pb::Sight sight_;  // of the note
+  bool was_blank_ = false;
   bool is_running_ = false;
   Semaphore keeping_{1};
   bool is_kept_ = true;
@@ -58,8 +61,8 @@ class Witness {
 // The store for all else that a drive does, which deletes what the store does not name.
 class ClearedStore final : public meta::Store {
  public:
-  ClearedStore(meta::Store& store, Witness::Cleared cleared)
-      : store_(store), cleared_(std::move(cleared)) {}
+  ClearedStore(meta::Store& store, Witness::Cleared cleared, bool needs_copy = true)
+      : store_(store), cleared_(std::move(cleared)), needs_copy_(needs_copy) {}
 
   Task<pb::ReadReply> read(pb::ReadRequest request) override;
   Task<pb::CommitReply> commit(pb::CommitRequest request) override {
@@ -69,6 +72,7 @@ class ClearedStore final : public meta::Store {
  private:
   meta::Store& store_;
   Witness::Cleared cleared_;
+  bool needs_copy_;
 };
 
 }  // namespace millpond::node

@@ -8,6 +8,7 @@
 
 #include "protocol/admin/attaching.h"
 #include "protocol/admin/bulk.h"
+#include "protocol/admin/recovery.h"
 #include "runtime/base/outcome.h"
 #include "runtime/io/sync.h"
 #include "runtime/io/task_group.h"
@@ -75,6 +76,12 @@ Task<> keep_announcing(rpc::Network& network, std::string manager, const pb::Hel
     co_await attempt(network.peer(manager).call(kHello, hello, kPingTimeout));
     co_await network.env().sleep_until(next);
   }
+}
+
+Task<> withdraw_recovery(rpc::Caller& manager, uint64_t command) {
+  pb::RecoveryWithdrawal withdrawal;
+  withdrawal.set_command(command);
+  co_await manager.call(kWithdrawRecovery, withdrawal, kHelloTimeout);
 }
 
 // When a command is tried again, and for how long.
@@ -222,6 +229,11 @@ Task<> Client::announce(pb::AttachRequest request) {
 
 Task<> Client::withdraw() {
   if (last_era_) co_await end_era(*last_era_);
+  // A recovery has no era, since there is no etcd to keep one.
+  std::vector<Task<Result<>>> withdrawals;
+  for (const auto& [manager, command] : std::exchange(recoveries_, {}))
+    withdrawals.push_back(attempt(withdraw_recovery(network_.peer(manager), command)));
+  for (const Result<>& each : co_await gather(env(), std::move(withdrawals))) unwrap(each);
 }
 
 // A manager that was cut off just before its hello, or since, had not yet noticed then.
@@ -292,6 +304,12 @@ Task<Bytes> Client::call_while_alive(std::string manager, uint16_t method, Rope 
   // A check has no intent, and its run tells the manager that it is still wanted.
   ping.set_requester(method == kCheck.id ? rpc::decode<pb::CheckRequest>(flatten(request)).run()
                                          : intent.requester());
+  if (method == kRecover.id) {
+    auto recovery = rpc::decode<pb::RecoverRequest>(flatten(request));
+    recovery.set_is_watched(recovery.id() != 0);
+    ping.set_requester(recoveries_[manager] = recovery.id());
+    request = rpc::encode(recovery);
+  }
   ping.set_clock_ns(intent.clock_ns());
   const Promise<Bytes> answer;
   TaskGroup tasks(network_.env());

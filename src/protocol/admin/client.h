@@ -101,7 +101,8 @@ class Client {
   rpc::Network& network_;
   std::vector<std::string> managers_;
   Duration patience_;
-  std::optional<int64_t> last_era_;  // of an attempt at a change
+  std::optional<int64_t> last_era_;             // of an attempt at a change
+  std::map<std::string, uint64_t> recoveries_;  // the last that each manager was given
   std::map<std::string, Time> late_at_;
 };
 

@@ -65,6 +65,7 @@ inline constexpr auto kProblemKinds = std::to_array<ProblemKind>({
     {"log-damaged"},
     {"destage-stuck"},
     {"takeover-held"},
+    {"later-copy"},
     {"deletion-stopped"},
     {"etcd-too-small"},
     {"pool-nearly-full"},

@@ -52,6 +52,7 @@ class Context {
       // Clones are made all or none, so they go on.
       if (!std::same_as<Request, pb::CloneRequest>) on_signal = OnSignal::kWithdraw;
     }
+    if constexpr (requires { request.backup_records(); }) on_signal = OnSignal::kWithdraw;
     scope.to_full(request);
     Reply reply;
     ask(activity, on_signal,

@@ -1,7 +1,7 @@
 #include "tools/cli/credential_commands.h"
 
 #include "protocol/admin/credentials.h"
-#include "tools/config/secrets.h"
+#include "tools/config/serials.h"
 #include "tools/setup/cluster_key.h"
 
 namespace millpond::cli {
@@ -31,7 +31,7 @@ void add_credential_commands(CLI::App& family, Context& context) {
   revoke.add_flag_callback(
       "--force", [&] { revoking.set_force(true); }, "Even if no host is registered with it");
   revoke.callback([&] {
-    revoking.set_now_us(config::next_serial());
+    revoking.set_now_us(config::clock_serial());
     context.call(admin::kRevokeHost, revoking);
     fmt::print(stderr,
                "A machine that runs a node or a manager also has the cluster's key. If this one "

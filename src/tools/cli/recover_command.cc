@@ -11,7 +11,7 @@
 #include "runtime/base/wording.h"
 #include "runtime/os/descriptor.h"
 #include "tools/cli/output.h"
-#include "tools/config/secrets.h"
+#include "tools/config/serials.h"
 
 namespace millpond::cli {
 namespace {
@@ -62,7 +62,7 @@ void recover_metadata(Context& context, bool force, const std::string& file) {
   request.set_force(force);
   std::random_device chance;
   request.set_id(std::uniform_int_distribution<uint64_t>(1)(chance));
-  request.set_now_us(config::next_serial());
+  request.set_now_us(config::clock_serial());
   if (!file.empty()) {
     const etcd::Stored backup = read_backup(file, context.config().etcd.prefix);
     request.set_backup_records(backup.entries.size());
@@ -73,10 +73,11 @@ void recover_metadata(Context& context, bool force, const std::string& file) {
   const pb::RecoverReply reply = context.call(admin::kRecover, request, "Recovering the metadata");
   const std::vector<std::string> unheard(reply.unheard().begin(), reply.unheard().end());
   if (reply.forced()) {
-    fmt::print(stderr,
-               "The last changes may be missing, so every API token, host's credential and `host "
-               "allow` has ended. Give those anew, run `millpond check`, and then `millpond "
-               "resume-deletion`.\n");
+    fmt::print(
+        stderr,
+        "The last changes may be missing, so every API token, offer, host's credential and `host "
+        "allow` has ended. Give those anew, run `millpond check`, and then `millpond "
+        "resume-deletion`.\n");
   }
   if (context.json) {
     return print_json({{"records", reply.records()},

@@ -74,10 +74,8 @@ fs::path founded_mark(const etcd::Credentials& holder) {
   return fs::path(holder.certificate).replace_extension(".founded");
 }
 
-uint64_t next_serial() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
-
-std::string issue_credential(const Config& config, const std::string& host) {
-  return tls::Credential::issue(tls::Key::load_all(config.key_file), {host, next_serial()}).text();
+std::string issue_credential(const Config& config, const std::string& host, uint64_t serial) {
+  return tls::Credential::issue(tls::Key::load_all(config.key_file), {host, serial}).text();
 }
 
 std::string random_word() { return tls::Key::generate().hex().substr(0, 12); }

@@ -17,10 +17,8 @@ bool renew_certificate(const etcd::MemberOptions& member);
 // Throws if the member's key is open to other users, or its certificate is not for its addresses.
 void require_usable(const etcd::MemberOptions& member);
 
-// Unix microseconds: what a credential that was issued now would have as its serial.
-uint64_t next_serial();
 // The contents of a new credential's file.
-std::string issue_credential(const Config& config, const std::string& host);
+std::string issue_credential(const Config& config, const std::string& host, uint64_t serial);
 
 // Twelve hexadecimal digits.
 std::string random_word();

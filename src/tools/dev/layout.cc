@@ -5,6 +5,7 @@
 #include "tools/config/host_sizes.h"
 #include "tools/config/quantities.h"
 #include "tools/config/secrets.h"
+#include "tools/config/serials.h"
 #include "tools/dev/ports.h"
 #include "tools/dev/processes.h"
 
@@ -225,8 +226,12 @@ config::Config lay_out(const fs::path& dir, const Layout& layout) {
   config::Config config = load(dir);
   config::create_root_secrets(config);
   config::issue_missing_certificates(config);
+  std::optional<uint64_t> serial;
   for (const auto& [host, file] : config.credential_files) {
-    if (!fs::exists(file)) os::write_private_file(file, config::issue_credential(config, host));
+    if (fs::exists(file)) continue;
+    if (!serial && !is_new) serial = config::ask_for_serial(config);
+    if (!serial) serial = config::guess_serial(config);
+    os::write_private_file(file, config::issue_credential(config, host, *serial));
   }
   return config;
 }

@@ -7,6 +7,7 @@
 #include "runtime/base/address.h"
 #include "runtime/os/files.h"
 #include "tools/config/secrets.h"
+#include "tools/config/serials.h"
 #include "tools/setup/cluster_key.h"
 #include "tools/setup/ownership.h"
 
@@ -228,6 +229,17 @@ std::optional<config::Draft> with_own_member(const config::Config& invited) {
   return draft;
 }
 
+uint64_t serial_for(const config::Config& own, const std::string& host) {
+  if (const std::optional<uint64_t> serial = config::ask_for_serial(own)) return *serial;
+  if (fs::exists(config::founded_mark(own.etcd.credentials))) {
+    fmt::print(
+        stderr,
+        "No manager serves. If host {} is refused as revoked, invite it again once one does.\n",
+        host);
+  }
+  return config::guess_serial(own);
+}
+
 }  // namespace
 
 config::Config init(const fs::path& file, const std::vector<std::string>& machines, int copies,
@@ -259,7 +271,7 @@ config::Config init(const fs::path& file, const std::vector<std::string>& machin
   config::create_master_key(config.master_key);
   config::issue_missing_certificates(config);
   for (const auto& [host, path] : config.credential_files)
-    replace_secret(path, config::issue_credential(config, host));
+    replace_secret(path, config::issue_credential(config, host, config::clock_serial()));
   draft.save();
   give_to_folder_owner(config);
   return config;
@@ -272,7 +284,7 @@ std::string invite(const config::Config& own, const std::string& machine, bool h
   const std::string name = give_member(shared, own, machine, host_only);
   const config::Config config = shared.parse();
   Invitation invitation{.name = name, .configuration = shared.text()};
-  invitation.secrets[kCredential] = config::issue_credential(config, name);
+  invitation.secrets[kCredential] = config::issue_credential(config, name, serial_for(own, name));
   if (host_only) {
     require_only_host(config, name);
     invitation.millpond_invitation = kInvitationVersion;

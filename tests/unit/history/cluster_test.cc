@@ -117,6 +117,22 @@ class HistoryTest : public testing::TestWithParam<int> {
     // The first call on a connection from before the cut fails, whatever the manager would say.
     for (size_t i = 0; i < 2; ++i) std::ignore = call(manager(i), admin::kStatus);
   }
+  // Once etcd has served the next request, it goes back and gives its next revision to another.
+  void go_back_soon_to(sim::MemoryStore::Copy old) {
+    store.latency = {10ms, 10ms};
+    world.after(15ms, [this, old = std::move(old)] {
+      store.put_back(old);
+      store.commit_now(change("another"));
+    });
+  }
+  size_t copies_with(const std::string& key) {
+    return std::ranges::count_if(store.records(meta::nodes()), [&](const pb::Node& node) {
+      pb::HistoryRead all;
+      *all.mutable_sight() = unwrap(call(node.pool_address(), cluster::kDescribeHistory)).sight();
+      const auto page = call(node.pool_address(), cluster::kReadHistory, all);
+      return page && std::ranges::count(page->entries(), key, &pb::Entry::key) != 0;
+    });
+  }
   bool is_reported() {
     const pb::ClusterStatus status = unwrap(call(manager(0), admin::kStatus));
     return std::ranges::any_of(status.problems(), [](const pb::Problem& problem) {
@@ -153,6 +169,40 @@ TEST_P(HistoryTest, SoIsAReadThatFindsARecordGone) {
   store.commit_now(erasure);
   EXPECT_EQ(unwrap(read("doomed", false)).results(0).entries_size(), 0);
   EXPECT_GE(drives_with("the last key"), 2);
+}
+
+TEST_P(HistoryTest, AnErasureThatEtcdLosesBeforeItIsCopiedIsNotAnswered) {
+  commit("doomed");
+  world.run_for(2s);
+  ASSERT_EQ(copies_with("doomed"), 3);
+  go_back_soon_to(store.save());
+  pb::CommitRequest erasure;
+  erasure.add_erases("doomed");
+  erasure.set_needs_copy(true);
+  const bool is_answered = call(manager(0), cluster::kCommit, erasure).has_value();
+  EXPECT_TRUE(!is_answered || copies_with("doomed") <= 1);
+}
+
+TEST_P(HistoryTest, NorIsAReadOfSuchAChange) {
+  commit("settled", 1);
+  world.run_for(2s);
+  go_back_soon_to(store.save());
+  store.commit_now(change("undone"));
+  const Result<pb::ReadReply> reply = read("undone", true);
+  EXPECT_TRUE(!reply || reply->results(0).entries().empty() || copies_with("undone") >= 2);
+}
+
+TEST_P(HistoryTest, ARepeatIsAnsweredThoughTheRevisionOfItsFirstCopyIsForgotten) {
+  pb::CommitRequest request = change("once");
+  request.add_compares()->set_key("once");
+  ASSERT_TRUE(unwrap(call(manager(0), cluster::kCommit, request)).applied());
+  store.compact(commit("later"));
+  sim::Member& restarted = *cluster.members(sim::Role::kManager)[0];
+  restarted.process.kill();
+  cluster.start(restarted);
+  world.run_for(5s);
+  std::ignore = call(manager(0), admin::kStatus);
+  EXPECT_TRUE(call(manager(0), cluster::kCommit, request));
 }
 
 TEST_P(HistoryTest, AFrozenHolderDelaysNothing) {

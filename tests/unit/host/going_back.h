@@ -1,6 +1,7 @@
 // Taking a site's metadata back in time, which is allowed only once the nodes' copies are lost.
 #pragma once
 
+#include "protocol/cluster/serials.h"
 #include "sim/cluster/stage.h"
 #include "unit/old_backup.h"
 
@@ -31,8 +32,11 @@ inline Result<pb::RecoverReply> try_recover_from(sim::Stage& stage, sim::MemoryS
 enum class Hosts : uint8_t { kRunOn, kRestart };
 
 inline void renew_credentials(sim::Stage& stage, Hosts hosts) {
+  const uint64_t serial = cluster::present_serial(
+      stage.cluster.store().records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).at(0), 0,
+      0);
   for (sim::Member* host : stage.cluster.members(sim::Role::kHost)) {
-    stage.cluster.issue_credential(host->name(), (stage.env.unix_seconds() + 1) * 1'000'000);
+    stage.cluster.issue_credential(host->name(), serial);
     if (hosts == Hosts::kRunOn) continue;
     host->process.kill();
     stage.cluster.start(*host);

@@ -31,7 +31,11 @@ class Rebased : public testing::Test {
     run(filling.begin(1, leap));
     return filling;
   }
-  void recover(uint32_t leap) { run(begin(leap).finish(records(), false, "")); }
+  void recover(uint32_t leap) {
+    Filling filling = begin(leap);
+    run(filling.fill(records(), false));
+    run(filling.finish(""));
+  }
   pb::Entry get(const std::string& key) {
     meta::Reader reader({process.env(), store});
     return run(reader.get_entries({key}))[0].value_or(pb::Entry());
@@ -78,7 +82,8 @@ TEST_F(Rebased, ARecoveryThatIsOvertakenChangesNothing) {
   Filling overtaken = begin(11);
   recover(13);
   const Revision revision = etcd.revision();
-  EXPECT_THROW(run(overtaken.finish({}, false, "")), Error);
+  EXPECT_THROW(run(overtaken.fill({}, false)), Error);
+  EXPECT_THROW(run(overtaken.finish("")), Error);
   EXPECT_EQ(etcd.revision(), revision);
 }
 

@@ -1,0 +1,367 @@
+// Which copy a recovery takes once the holders have changed, and when it refuses to take any.
+#include "protocol/admin/recovery.h"
+
+#include <gmock/gmock.h>
+
+#include "manager/store/rebased_store.h"
+#include "node/drive/watched_file.h"
+#include "protocol/admin/credentials.h"
+#include "protocol/admin/methods.h"
+#include "protocol/admin/problems.h"
+#include "protocol/cluster/methods.h"
+#include "protocol/cluster/serials.h"
+#include "protocol/meta/tenants.h"
+#include "sim/cluster/stage.h"
+#include "unit/probe_count.h"
+
+namespace millpond::manager {
+namespace {
+
+using testing::HasSubstr;
+
+class ChangedHolders : public testing::TestWithParam<int> {
+ protected:
+  using Members = std::vector<sim::Member*>;
+
+  static sim::Plan three_nodes() {
+    sim::Plan plan{};
+    plan.copies = 2;
+    plan.managers = 1;
+    plan.nodes = 3;
+    plan.log_bytes = 4 * kMiB;
+    plan.pool_bytes = 64 * kMiB;
+    plan.cache_bytes = kMiB;
+    plan.repair_delay = 5s;
+    return plan;
+  }
+
+  ChangedHolders() : world(GetParam()) { world.run_for(5s); }
+
+  template <class Request, class Reply>
+  Result<Reply> call(rpc::Method<Request, Reply> method, Request request = {}) {
+    rpc::Caller& peer = stage.network.peer(cluster.manager_addresses().front());
+    // The first call on a connection from before a cut fails, whatever the manager would say.
+    std::ignore = world.run(stage.process, attempt(peer.call(admin::kHello, {}, 1s)));
+    return world.run(stage.process, attempt(peer.call(method, std::move(request), 5min)), 10min);
+  }
+  Members nodes() { return cluster.members(sim::Role::kNode); }
+  sim::Member* join() {
+    sim::Member& node = cluster.add(sim::Role::kNode);
+    world.run_for(5s);
+    return &node;
+  }
+  bool drain(const sim::Member* node, bool cancel = false) {
+    pb::MemberRequest request;
+    request.set_name(node->name());
+    request.set_cancel(cancel);
+    return world
+        .run(stage.process,
+             attempt(with_timeout(stage.env, 5s, stage.admin.call(admin::kDrainNode, request))))
+        .has_value();
+  }
+  // Whether it counts.
+  bool commit(const std::string& key) {
+    pb::CommitRequest request;
+    request.set_needs_copy(true);
+    pb::Entry& put = *request.add_puts();
+    put.set_key(key);
+    put.set_value(meta::encode_value(1, pb::Ticket()));
+    return call(cluster::kCommit, request).has_value();
+  }
+  bool has(const std::string& key) { return !store.records(meta::Prefix<pb::Ticket>{key}).empty(); }
+  pb::Cluster record() {
+    return store.records(meta::Prefix<pb::Cluster>{meta::cluster_key().text}).at(0);
+  }
+  void cut_power() {
+    for (sim::Member* member : cluster.members()) member->process.cut_power();
+  }
+  void start(const Members& members) {
+    for (sim::Member* member : members) cluster.start(*member);
+    world.run_for(3s);
+  }
+  void lose_etcd_and_start(Members up) {
+    cut_power();
+    store.wipe();
+    up.push_back(cluster.members(sim::Role::kManager)[0]);
+    start(up);
+  }
+  pb::RecoverRequest request_to_recover(bool force) {
+    pb::RecoverRequest request;
+    request.set_id(stage.env.random() | 1);
+    request.set_force(force);
+    return request;
+  }
+  // Its refusal, if any.
+  std::string recover(bool force = false) {
+    const Result<pb::RecoverReply> reply = call(admin::kRecover, request_to_recover(force));
+    return reply ? "" : reply.error().what();
+  }
+  bool reports(admin::ProblemCode code) {
+    return admin::has_problem(unwrap(call(admin::kStatus)), code);
+  }
+  // Only `a` and `b` have the key "late", and only `c` runs.
+  void leave_an_old_copy() {
+    c->process.cut_power();
+    ASSERT_TRUE(commit("late"));
+    lose_etcd_and_start({c});
+  }
+
+  sim::World world;
+  const sim::Plan plan = three_nodes();
+  sim::Stage stage{world, plan};
+  sim::Cluster& cluster = stage.cluster;
+  sim::MemoryStore& store = cluster.store();
+  sim::Member* const a = nodes()[0];
+  sim::Member* const b = nodes()[1];
+  sim::Member* const c = nodes()[2];
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangedHolders, testing::Range(1, 4));
+
+TEST_P(ChangedHolders, AnOldCopyIsRefusedOnTheWordOfANodeThatHasDroppedItsOwn) {
+  c->process.cut_power();
+  sim::Member* d = join();
+  join();
+  ASSERT_TRUE(drain(b));
+  const ProbeCount drops("history.dropped");
+  world.run_for(2min);
+  ASSERT_EQ(drops(), 1);
+  ASSERT_TRUE(commit("late"));
+  lose_etcd_and_start({b, c});
+  EXPECT_THAT(recover(), HasSubstr(b->name() + ", which has seen later changes"));
+  EXPECT_EQ(store.revision(), 1);
+  start({a, d});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+}
+
+TEST_P(ChangedHolders, ANodeThatTheOthersHaveNotHeardOfCountsOnlyOnceTheyAreGivenUp) {
+  for (sim::Member* node : {b, c}) node->process.cut_power();
+  join();
+  EXPECT_FALSE(commit("early"));
+  EXPECT_TRUE(reports("metadata-copy-behind"));
+  for (sim::Member* node : {b, c}) {
+    pb::MemberRequest removal;
+    removal.set_name(node->name());
+    removal.set_force(true);
+    world.run(stage.process, stage.admin.call(admin::kRemoveNode, removal));
+  }
+  world.run_for(2s);
+  EXPECT_TRUE(commit("late"));
+}
+
+TEST_P(ChangedHolders, ABlankDriveCountsInThePlaceOfALostOne) {
+  for (sim::Member* node : {b, c}) node->process.cut_power();
+  for (sim::Drive* file : b->files()) file->wipe();
+  start({b});
+  world.run_for(10s);
+  EXPECT_TRUE(commit("late"));
+}
+
+TEST_P(ChangedHolders, NodesThatWereRebuiltElsewhereHoldUpNoRecovery) {
+  const Members lost{join(), join()};
+  for (sim::Member* node : lost) {
+    node->process.cut_power();
+    world.run_for(1min);
+  }
+  ASSERT_TRUE(commit("late"));
+  lose_etcd_and_start({a, b});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("late"));
+  start(lost);
+  world.run_for(5s);
+  for (const sim::Member* node : lost)
+    EXPECT_THAT(record().voters(), testing::Contains(node->name()));
+}
+
+TEST_P(ChangedHolders, ALaterCopyOutlastsAForcedRecoveryAndIsTakenByAnother) {
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  start({a, b});
+  world.run_for(3min);
+  EXPECT_TRUE(reports("later-copy"));
+  EXPECT_THAT(recover(), HasSubstr("has a later copy"));
+  EXPECT_FALSE(has("late"));
+  EXPECT_EQ(recover(/*force=*/true), "");
+  EXPECT_TRUE(has("late"));
+  world.run_for(5s);
+  EXPECT_FALSE(reports("later-copy"));
+  EXPECT_TRUE(commit("later still"));
+  EXPECT_THAT(recover(/*force=*/true), HasSubstr("in use"));
+}
+
+TEST_P(ChangedHolders, ALaterCopyOutlastsTheNextLossOfEtcdToo) {
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  world.run_for(5s);
+  lose_etcd_and_start({c});
+  ASSERT_EQ(recover(/*force=*/true), "");
+  start({a, b});
+  world.run_for(10s);
+  lose_etcd_and_start({a, b, c});
+  EXPECT_EQ(recover(/*force=*/true), "");
+  EXPECT_TRUE(has("late"));
+}
+
+TEST_P(ChangedHolders, ALaterCopyIsGivenUpWhenDeletionResumes) {
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  start({a, b});
+  world.run(stage.process, stage.admin.call(admin::kResumeDeletion, {}));
+  EXPECT_FALSE(reports("later-copy"));
+  EXPECT_TRUE(commit("afterwards"));
+  lose_etcd_and_start({a, b});
+  EXPECT_EQ(recover(), "");
+  EXPECT_TRUE(has("afterwards"));
+  EXPECT_FALSE(has("late"));
+}
+
+TEST_P(ChangedHolders, AForcedRecoveryEndsEveryOffer) {
+  const std::string offer = (meta::offers() / uint64_t{1}).text;
+  ASSERT_TRUE(commit(offer));
+  world.run_for(1s);
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  EXPECT_FALSE(has(offer));
+}
+
+TEST_P(ChangedHolders, ARecoveryThatIsWithdrawnOrWhoseClientIsGoneChangesNothing) {
+  leave_an_old_copy();
+  for (const bool withdraws : {true, false}) {
+    TaskGroup command(stage.env);
+    const Promise<pb::RecoverReply> unanswered;
+    command.spawn(relay(stage.admin.call(admin::kRecover, request_to_recover(true)), unanswered));
+    world.run_for(withdraws ? 9500ms : 7s);
+    command.cancel();
+    if (withdraws) world.run(stage.process, stage.admin.withdraw());
+    world.run_for(30s);
+    EXPECT_EQ(store.revision(), 1) << withdraws;
+  }
+}
+
+TEST_P(ChangedHolders, ANodeThatWasRemovedWhileItRanIsNotListedAfterARecovery) {
+  const sim::Member* leaver = join();
+  ASSERT_TRUE(drain(leaver));
+  world.run_for(1min);
+  pb::MemberRequest removal;
+  removal.set_name(leaver->name());
+  world.run(stage.process, stage.admin.call(admin::kRemoveNode, removal));
+  store.wipe();
+  ASSERT_EQ(recover(), "");
+  world.run_for(10s);
+  EXPECT_EQ(store.records(meta::nodes()).size(), 3);
+}
+
+using Serials = ChangedHolders;
+INSTANTIATE_TEST_SUITE_P(Seeds, Serials, testing::Values(1));
+
+TEST_P(Serials, AreRevokedAndGivenAgainWhateverTheClocksSay) {
+  const uint64_t now = stage.env.unix_seconds() * 1'000'000;
+  const uint64_t next_year = now + 24h * 365 / 1us;
+  const auto is_revoked = [&](uint64_t serial) {
+    return std::ranges::any_of(record().revocations(), [&](const pb::Revocation& each) {
+      return serial <= each.through();
+    });
+  };
+  const auto invite = [&](uint64_t clock) {
+    const auto lineage = store.records(meta::Prefix<pb::Lineage>{meta::lineage_key().text}).at(0);
+    return cluster::present_serial(record(), lineage.leap(), clock);
+  };
+  for (const auto& [inviter, revoker] : {std::pair{next_year, now}, {now, next_year}, {now, now}}) {
+    const uint64_t serial = invite(inviter);
+    EXPECT_FALSE(is_revoked(serial));
+    pb::RevokeRequest request;
+    request.set_name("h7");
+    request.set_force(true);
+    request.set_now_us(revoker);
+    world.run(stage.process, stage.admin.call(admin::kRevokeHost, request));
+    EXPECT_TRUE(is_revoked(serial));
+    EXPECT_TRUE(is_revoked(next_year));
+  }
+  const uint64_t last = invite(next_year);
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  EXPECT_TRUE(is_revoked(last));
+  EXPECT_FALSE(is_revoked(invite(now)));
+}
+
+using FirstStart = ChangedHolders;
+INSTANTIATE_TEST_SUITE_P(Seeds, FirstStart, testing::Range(1, 4));
+
+TEST_P(FirstStart, ADriveHasItsNoteOnceItIsListed) {
+  sim::Member& node = cluster.add(sim::Role::kNode);
+  node.pool().write_latency = {300ms, 300ms};
+  while (store.records(meta::nodes()).size() == 3) world.run_for(1ms);
+  node.process.cut_power();
+  const sim::Drive::Image image = node.pool().save();
+  ASSERT_TRUE(image.blocks.contains(drive::kNoteBlock));
+  EXPECT_EQ(load<uint64_t>(image.blocks.at(drive::kNoteBlock)), record().id());
+}
+
+// Nodes come, go and are drained at random. Then etcd is lost, and each set of nodes is tried.
+class AnyHolders : public ChangedHolders {
+ protected:
+  static constexpr size_t kMostNodes = 5;
+
+  void change_something() {
+    sim::Member* node = nodes()[stage.random.between(0, std::ssize(nodes()) - 1)];
+    const int64_t lot = stage.random.between(0, 9);
+    if (lot < 2 && nodes().size() < kMostNodes) {
+      join();
+    } else if (lot < 4) {
+      drain(node, /*cancel=*/lot == 3 && stage.random.chance(0.5));
+    } else if (down.erase(node) != 0) {
+      cluster.start(*node);
+    } else if (down.size() + 1 < nodes().size()) {
+      down.insert(node);
+      node->process.cut_power();
+    }
+    world.run_for(stage.random.one_of<Duration>({10ms, 3s, 3s, 95s}));
+  }
+  bool is_recovered() {
+    const auto records = store.records(meta::Prefix<pb::Recovery>{recovery_key().text});
+    return std::ranges::any_of(records, &pb::Recovery::done);
+  }
+
+  std::set<sim::Member*> down;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyHolders, testing::Range(1, 13));
+
+TEST_P(AnyHolders, ARecoveryGivesEveryCommitThatCountedOrElseTwoDomainsAreSilent) {
+  std::vector<std::string> counted;
+  for (int step = 0; step < 10; ++step) {
+    change_something();
+    if (const std::string key = fmt::format("step/{}", step); commit(key)) counted.push_back(key);
+  }
+  const pb::Cluster last = record();
+  cut_power();
+  std::vector<std::pair<sim::Drive*, sim::Drive::Image>> drives;
+  for (sim::Member* node : nodes()) {
+    for (sim::Drive* file : node->files()) drives.emplace_back(file, file->save());
+  }
+  for (uint32_t set = 1; set < 1U << nodes().size(); ++set) {
+    Members up;
+    std::string silent;
+    int awaited = 0;
+    for (size_t i = 0; i < nodes().size(); ++i) {
+      if ((set >> i & 1) != 0) {
+        up.push_back(nodes()[i]);
+      } else {
+        silent += " " + nodes()[i]->name();
+        awaited += std::ranges::count(last.written_off(), nodes()[i]->name()) == 0 ? 1 : 0;
+      }
+    }
+    SCOPED_TRACE("silent:" + silent);
+    cut_power();
+    for (const auto& [file, saved] : drives) file->restore(saved);
+    lose_etcd_and_start(up);
+    TaskGroup command(stage.env);
+    const Promise<pb::RecoverReply> reply;
+    command.spawn(relay(stage.admin.call(admin::kRecover, request_to_recover(false)), reply));
+    while (!reply.is_ready() && !is_recovered()) world.run_for(250ms);
+    EXPECT_TRUE(is_recovered() || awaited >= 2);
+    for (const std::string& key : counted) EXPECT_TRUE(!is_recovered() || has(key)) << key;
+  }
+}
+
+}  // namespace
+}  // namespace millpond::manager
