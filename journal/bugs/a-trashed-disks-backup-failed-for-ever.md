@@ -10,4 +10,4 @@
 
 **Cost.** A disk that is restored from the trash lacks that one point.
 
-**Test.** `test_a_job_ends_when_its_disk_goes_to_the_trash`.
+**Test.** `test_a_disk_in_the_trash_is_neither_backed_up_nor_read`.

@@ -11,7 +11,7 @@ import threading
 from typing import Any, Iterator
 
 import pytest
-from cluster import KIB, MIB, PATIENCE, Cluster, assert_same, wait_until
+from cluster import KIB, MIB, PATIENCE, Cluster, assert_same, run, wait_until
 from conftest import SMALL
 from s3 import Server
 
@@ -247,20 +247,25 @@ def test_a_job_ends_if_it_is_cancelled_or_its_snapshot_removed(site: Site) -> No
     assert site.back_up(first) == 24 * MIB // BLOCK and len(site.points("dropped")) == 1
 
 
-def test_a_job_ends_when_its_disk_goes_to_the_trash(site: Site) -> None:
+def test_a_disk_in_the_trash_is_neither_backed_up_nor_read(site: Site) -> None:
     site.fill("binned", MIB)
     file = site.config.with_name("backup.secret")
     secret = file.read_text()
     site.cli("trash", "keep", "1d")
     site.back_up("binned")
+    (snapshot,) = site.snapshots("binned")
+    printed = site.uri(snapshot)
     file.write_text("wrong\n")
     try:
-        site.begin(*site.snapshots("binned"))
+        site.begin(snapshot)
         site.cli("disk", "rm", "binned")
     finally:
         file.write_text(secret)
     wait_until(lambda: not site.jobs() and not site.warnings(), "the job's end")
     site.cli("trash", "keep", "0s")
+    run("nbdinfo", printed, status=1)
+    site.cli("trash", "restore", "binned")
+    run("nbdinfo", printed)
 
 
 @pytest.mark.parametrize("role", ["manager", "host"])

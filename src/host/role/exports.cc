@@ -5,6 +5,7 @@
 #include "host/role/pins.h"
 #include "host/role/snapshot_export.h"
 #include "host/role/visit.h"
+#include "protocol/meta/lifecycle.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/probe.h"
@@ -60,6 +61,11 @@ Task<bool> is_of_tenant(meta::Reader& reader, pb::Snapshot snapshot, std::string
   const pb::Tenant tenant = (co_await meta::find_tenant(reader, std::move(name))).record;
   const auto layer = co_await reader.get(meta::layers() / snapshot.layer());
   co_return layer && layer->record.tenant() == tenant.number();
+}
+
+Task<bool> has_live_disk(meta::Reader& reader, pb::Snapshot snapshot) {
+  const auto disk = co_await reader.get(meta::disks() / snapshot.disk());
+  co_return disk && !meta::is_gone(disk->record);
 }
 
 }  // namespace
@@ -232,6 +238,9 @@ Task<pb::Snapshot> Exports::find_snapshot_though_renamed(meta::ExportName name) 
     // No disk changes its tenant, whose limits hold the reader.
     if (found &&
         !co_await is_of_tenant(reader, *found, std::string(meta::tenant_of(name.path.disk))))
+      throw not_that_snapshot(name.path);
+    if (found &&
+        !co_await from_metadata(context_.env, kLongPatience, has_live_disk(reader, *found)))
       throw not_that_snapshot(name.path);
   }
   co_return unwrap(std::move(found));

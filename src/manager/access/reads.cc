@@ -57,6 +57,7 @@ pb::Disk public_part(const pb::Disk& disk) {
   part.set_id(disk.id());
   part.set_name(disk.name());
   part.set_removed(disk.removed());
+  part.set_trashed(disk.trashed());
   part.set_term(disk.term());
   part.set_owner(disk.owner());
   part.set_owner_session(disk.owner_session());
