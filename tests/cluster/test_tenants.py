@@ -143,6 +143,16 @@ def test_a_backup_by_full_name_takes_no_namesake_for_its_base(
     assert shared_cluster.read("full:restored", 0, 8192) == bytes(4096) + b"t" * 4096
 
 
+def test_a_host_is_allowed_a_tenants_disks_by_their_local_names(shared_cluster: Cluster) -> None:
+    lab = Tenant(shared_cluster, "lab")
+    assert lab.cli("host", "allow", "spare", "desk-*").split() == ["lab:desk-*"]
+    assert "not tenant lab's" in lab.refused("host", "allow", "spare", "default:desk-*")
+    assert "every tenant" in shared_cluster.refused(
+        "--tenant", "default", "host", "allow", "spare", "*"
+    )
+    assert "is no registered host" in lab.refused("host", "revoke", "spare")
+
+
 def test_racing_snapshots_of_a_running_disk_meet_the_limit(shared_cluster: Cluster) -> None:
     tenant = Tenant(shared_cluster, "keeper", "--max-snapshots", 2)
     tenant.make("d", bytes(512))

@@ -76,7 +76,10 @@ void Scope::to_full(google::protobuf::Message& request) const {
       const bool selects = field.containing_type()->FindFieldByName("prefix") != nullptr;
       return selects && tenant.empty() ? std::string(meta::tenant_of(prefix)) : tenant;
     }
-    if (tenant.empty() || value.empty() || message == "MemberRequest" ||
+    // These name even the tenant `default`, since a star alone covers every tenant.
+    if (name == "patterns" && !tenant.empty()) return tenant + ":" + local(full(value));
+    if (tenant.empty() || value.empty() ||
+        is_among(message, {"MemberRequest", "AllowRequest", "RevokeRequest"}) ||
         message.contains("Tenant") || message.contains("Token")) {
       return value;
     }
