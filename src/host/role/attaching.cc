@@ -1,5 +1,7 @@
 #include "host/role/attaching.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "host/role/pins.h"
 #include "protocol/admin/client.h"
 #include "protocol/admin/lifecycle_methods.h"
@@ -226,14 +228,21 @@ std::shared_ptr<const Attaching::Arrival> Attaching::note_arrival(const pb::VmOr
   return arrival;
 }
 
+bool Attaching::has_exited(const pb::Process& requester) const {
+  return requester.boot() == context_.env.boot() &&
+         !context_.env.age_of(meta::from_record(requester));
+}
+
+// Every run of a VM has the same pid file, so the last one's release would undo this start.
+Task<> Attaching::outlast_releases(const Arrival& arrival) {
+  while (releases_.contains({arrival.name, arrival.pid_file})) co_await release_ended_.wait();
+}
+
 // libvirt starts a VM only once its hook has the answer. If one has started meanwhile, this order
 // is an earlier hook's, and could give that VM back a disk that has been taken from it since.
 void Attaching::check_in_time(const Arrival& arrival) const {
-  const auto has_exited = [this](const pb::Process& requester) {
-    return requester.boot() == context_.env.boot() &&
-           !context_.env.age_of(meta::from_record(requester));
-  };
-  if (arrival.is_released || std::ranges::any_of(arrival.requesters, has_exited)) {
+  if (arrival.is_released ||
+      std::ranges::any_of(arrival.requesters, std::bind_front(&Attaching::has_exited, this))) {
     throw Error(Code::kBusy, "this start of the VM has been given up");
   }
   const uint32_t pid = context_.env.read_pid_file(arrival.pid_file);
@@ -278,6 +287,7 @@ Task<> Attaching::end_last_run(const pb::VmOrder& order, const Arrival& arrival)
 
 Task<pb::VmAttached> Attaching::attach_vm(pb::VmOrder order, const Arrival& arrival) {
   check_order(order);
+  co_await outlast_releases(arrival);
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
     const pb::Disk disk = co_await read_disk(context_.meta, path.disk);
@@ -503,12 +513,25 @@ Task<pb::Done> Attaching::unplug_from_vm(pb::VmOrder order) {
 
 Task<> Attaching::release_vm(pb::VmOrder order) {
   check_order(order);
+  // Once its hook has gone, the next start may have come before it.
+  if (std::ranges::any_of(order.requesters(), std::bind_front(&Attaching::has_exited, this))) {
+    co_return;
+  }
   for (const auto& each : arrivals_) {
     const std::shared_ptr<Arrival> arrival = each.lock();
     if (arrival && arrival->name == order.name() && arrival->pid_file == order.pid_file()) {
       arrival->is_released = true;
     }
   }
+  const auto entry = releases_.emplace(order.name(), order.pid_file());
+  const absl::Cleanup ended = [&] {
+    releases_.erase(entry);
+    release_ended_.notify_all();
+  };
+  co_await despite_lost_races([&] { return try_release_vm(order); });
+}
+
+Task<> Attaching::try_release_vm(pb::VmOrder order) {
   const meta::Path path = meta::parse_path(order.name());
   if (!path.snapshot.empty()) {
     co_return co_await unpin_for_vm(context_.meta, context_.host, path, order.pid_file());

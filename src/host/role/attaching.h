@@ -2,6 +2,9 @@
 // the host's thread.
 #pragma once
 
+#include <set>
+#include <utility>
+
 #include "host/role/clients.h"
 
 namespace millpond::host {
@@ -30,6 +33,7 @@ class Attaching {
   Task<> vouch_for_vm(pb::VmOrder order);
   Task<pb::Done> unplug_from_vm(pb::VmOrder order);
   Task<pb::Done> end_vm(pb::VmOrder order);
+  // It is for the runs before it, however long it takes: a later start waits for it.
   Task<> release_vm(pb::VmOrder order);
 
  private:
@@ -40,6 +44,9 @@ class Attaching {
                    const Arrival& arrival);
   Task<> end_last_run(const pb::VmOrder& order, const Arrival& arrival);
   Task<> report_stop(const pb::VmOrder& order, Revision revision);
+  Task<> try_release_vm(pb::VmOrder order);
+  Task<> outlast_releases(const Arrival& arrival);
+  bool has_exited(const pb::Process& requester) const;
   void check_in_time(const Arrival& arrival) const;
 
   rpc::Network& network_;
@@ -48,6 +55,8 @@ class Attaching {
   OwnedDisks& disks_;
   Clients& clients_;
   std::vector<std::weak_ptr<Arrival>> arrivals_;
+  std::multiset<std::pair<std::string, std::string>> releases_;  // under way, by name and pid file
+  Condition release_ended_;
 };
 
 }  // namespace millpond::host

@@ -150,7 +150,7 @@ Task<pb::Done> Orders::vouch_for_vm(pb::VmOrder order) {
 }
 
 Task<pb::Done> Orders::release_vm(pb::VmOrder order) {
-  co_await despite_lost_races([&] { return attaching_.release_vm(order); });
+  co_await attaching_.release_vm(std::move(order));
   co_return {};
 }
 
