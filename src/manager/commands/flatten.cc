@@ -3,6 +3,7 @@
 #include "manager/commands/converge.h"
 #include "manager/commands/level.h"
 #include "manager/commands/lookup.h"
+#include "manager/commands/repeats.h"
 #include "protocol/meta/flattening.h"
 
 namespace millpond::manager {
@@ -13,8 +14,13 @@ Task<bool> try_flatten(Context& context, pb::Disk seen, bool cancel) {
   const meta::Versioned<pb::Disk> disk = co_await reread(reader, seen);
   const meta::Key<pb::Flattening> key = meta::flattenings() / seen.id();
   const auto running = co_await reader.get(key);
-  if (cancel && running) co_return co_await meta::end_flattening(context.meta, *running);
-  if (cancel || running) co_return true;
+  if (cancel && running && !co_await was_erased_before(context, key, running->revision)) {
+    co_return co_await meta::end_flattening(context.meta, *running);
+  }
+  meta::Transaction transaction(context.meta);
+  if (cancel || running || co_await has_receipt(context, reader, transaction, seen.id())) {
+    co_return true;
+  }
   if ((co_await meta::read_ties(reader, disk)).is_flat()) co_return true;
   if (disk.record.has_on_stop()) {
     throw Error(Code::kBusy, "disk {} is to be reset when its VM stops, and so needs an image",
@@ -22,7 +28,6 @@ Task<bool> try_flatten(Context& context, pb::Disk seen, bool cancel) {
   }
   pb::Flattening record;
   record.set_disk(seen.id());
-  meta::Transaction transaction(context.meta);
   transaction.expect(key, 0);
   transaction.put(key, record);
   co_return (co_await transaction.commit()).has_value();

@@ -12,20 +12,35 @@
 
 namespace millpond::manager {
 
-// Whether the attempt is a repeat, and the record has been as wanted since the command began.
-// `changed` is its present revision, which is not looked at.
+// For a repeat, whether `holds` of an earlier state of the record since the command began. It is
+// null where the record was absent. `changed` is the record's present revision.
 template <class Record>
-Task<bool> was_done_before(Context& context, meta::Key<Record> key, Revision changed,
-                           std::type_identity_t<std::function<bool(const Record&)>> is_as_wanted) {
+Task<bool> was_ever(Context& context, meta::Key<Record> key, Revision changed,
+                    std::type_identity_t<std::function<bool(const Record*)>> holds) {
   const Revision began = context.attempt.repeats_since;
   while (began != 0 && changed > began) {
     meta::Reader reader(context.meta, meta::Urgency::kNormal, changed - 1);
     const auto earlier = co_await reader.get(key);
-    if (!earlier) break;
-    if (is_as_wanted(earlier->record)) co_return true;
-    changed = earlier->revision;
+    if (holds(earlier ? &earlier->record : nullptr)) co_return true;
+    changed = earlier ? earlier->revision : 0;
   }
   co_return false;
+}
+
+// Whether the attempt is a repeat, and the record has been as wanted since the command began.
+template <class Record>
+Task<bool> was_done_before(Context& context, meta::Key<Record> key, Revision changed,
+                           std::type_identity_t<std::function<bool(const Record&)>> is_as_wanted) {
+  return was_ever(context, std::move(key), changed, [=](const Record* earlier) {
+    return earlier != nullptr && is_as_wanted(*earlier);
+  });
+}
+
+// Likewise, for a command that erases the record: whether it has been absent since.
+template <class Record>
+Task<bool> was_erased_before(Context& context, meta::Key<Record> key, Revision changed) {
+  return was_ever(context, std::move(key), changed,
+                  [](const Record* earlier) { return earlier == nullptr; });
 }
 
 // Whether the command has a receipt for `subject`, such as a disk's id. If not, `transaction`

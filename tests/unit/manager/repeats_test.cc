@@ -1,12 +1,15 @@
 // A keyed call has one attempt that may commit, and none once it has an answer.
 #include <gmock/gmock.h>
 
+#include "protocol/admin/flatten.h"
 #include "protocol/admin/keyed_attempt.h"
 #include "protocol/admin/labels.h"
 #include "protocol/admin/lifecycle_methods.h"
 #include "protocol/admin/tenants.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/tenants.h"
+#include "unit/known_bug.h"
 #include "unit/manager/site.h"
 
 namespace millpond::manager {
@@ -169,6 +172,43 @@ TEST_F(Repeats, NeverUndoALaterCall) {
   }
   EXPECT_GT(cut_short_before, 20);
   EXPECT_GT(cut_short_after_its_commit, 20);
+}
+
+// The first attempt has done its work, and has gone with no answer.
+template <class Request>
+Request as_repeat(Request request, Revision began) {
+  request.mutable_intent()->set_id(77);
+  request.mutable_intent()->set_revision(began);
+  request.mutable_intent()->set_is_repeat(true);
+  return request;
+}
+
+TEST_F(Repeats, NeitherRenewNorCancelAFlatteningAgain) {
+  const auto flattening = about<pb::FlattenRequest>(desktops(1).front());
+  pb::FlattenRequest cancelling = flattening;
+  cancelling.set_cancel(true);
+  const auto is_running = [&] { return !records(meta::flattenings()).empty(); };
+  const Revision began = store.revision();
+  ask(admin::kFlatten, as_repeat(flattening, began));
+  const Revision running = store.revision();
+  ASSERT_TRUE(is_running());
+  ask(admin::kFlatten, cancelling);
+  ask(admin::kFlatten, as_repeat(flattening, began));
+  EXPECT_FALSE(is_running());
+  ask(admin::kFlatten, flattening);
+  ask(admin::kFlatten, as_repeat(cancelling, running));
+  EXPECT_TRUE(is_running());
+}
+
+TEST_F(Repeats, LeaveDetachedWhatAnotherHasDetachedSince) {
+  create("d");
+  const auto attaching = as_repeat(about<pb::AttachRequest>("d"), store.revision());
+  ask(admin::kAttach, attaching);
+  ASSERT_EQ(disk("d").owner(), "h0");
+  ask(admin::kDetach, about<pb::DetachRequest>("d"));
+  ASSERT_EQ(disk("d").owner(), "");
+  ask(admin::kAttach, attaching);
+  expect_to_fail("a repeated attach takes effect once", disk("d").owner().empty());
 }
 
 Task<> take_long(int& runs, admin::Client& client, pb::Intent intent,
