@@ -45,7 +45,7 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request);
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request);
 // To the snapshot, or else to its removed origin. The disk does not shrink.
 Task<> reset_at_stop(Context& context, pb::Disk seen, std::optional<SeenSnapshot> to,
-                     uint64_t intent);
+                     uint64_t intent, std::string token);
 // A disk becomes a clone of another's snapshot, and at one of its own is again what it was then.
 Task<> set_origin(meta::Reader& reader, pb::Disk& disk, const SeenSnapshot& target);
 

@@ -100,7 +100,7 @@ Task<bool> try_rename(Context& context, pb::Disk& disk, const pb::RenameRequest&
   // A saved VM knows its disks by name, and the new one may be another of them.
   co_await meta::forget_stops_in_snapshots(context.meta, disk.id());
   meta::end_attachments(disk);
-  disk.clear_stopped_vms();
+  meta::forget_stops(disk);
   meta::cancel_migration(disk);
   meta::give_up_name(transaction, disk);
   disk.set_name(request.new_name());

@@ -24,6 +24,18 @@ pb::OnStop with_changes(pb::OnStop setting, const pb::OnStopRequest& request,
   return setting;
 }
 
+// An image that is removed later stays whole, but one that has been removed may be so no more.
+Task<> require_whole_image(meta::Reader& reader, pb::Disk disk) {
+  const auto layer = co_await reader.get(meta::layers() / disk.origin_layer());
+  if (layer && (layer->record.whole_size() != 0 || layer->record.disk() != 0)) co_return;
+  if (co_await find_origin(reader, disk)) co_return;
+  throw Error(
+      Code::kNotFound,
+      "disk {} cannot be reset, since its image {} has been removed, and what no clone read "
+      "of it may have been freed: name another with --to",
+      disk.name(), disk.origin());
+}
+
 Task<bool> try_set_on_stop(Context& context, const pb::Disk& seen, const pb::OnStop& wanted) {
   meta::Reader reader(context.meta);
   const meta::Versioned<pb::Disk> present = co_await reread(reader, seen);
@@ -34,6 +46,8 @@ Task<bool> try_set_on_stop(Context& context, const pb::Disk& seen, const pb::OnS
   if (present.record.origin().empty()) {
     throw Error(Code::kInvalid, "disk {} is not a clone", seen.name());
   }
+  if (wanted.reset() && !wanted.has_next_image())
+    co_await require_whole_image(reader, present.record);
   co_return co_await try_set(context, present,
                              [&](pb::Disk& disk) { *disk.mutable_on_stop() = wanted; });
 }
@@ -52,17 +66,19 @@ Task<> set_one_on_stop(Context& context, const pb::OnStopRequest& request, pb::D
   co_await converge(context, [&] { return try_set_on_stop(context, seen, wanted); });
 }
 
-Task<> take_next_image(Context& context, const pb::Disk& seen, uint64_t intent) {
+Task<> take_next_image(Context& context, const pb::Disk& seen,
+                       const pb::VmStoppedRequest& request) {
   const pb::Origin& next = seen.on_stop().next_image();
   meta::Reader reader(context.meta);
   const auto image = co_await find_snapshot_of_layer(reader, next.disk(), next.layer());
   if (!image) throw Error(Code::kNotFound, "it has been removed");
-  co_await reset_at_stop(context, seen, image, intent);
+  co_await reset_at_stop(context, seen, image, request.intent().id(), request.token());
 }
 
-Task<> reset_one_stopped(Context& context, pb::Disk seen, uint64_t intent, pb::Outcome& outcome) {
+Task<> reset_one_stopped(Context& context, pb::Disk seen, const pb::VmStoppedRequest& request,
+                         pb::Outcome& outcome) {
   if (seen.on_stop().has_next_image()) {
-    const Result<> taken = co_await attempt(take_next_image(context, seen, intent));
+    const Result<> taken = co_await attempt(take_next_image(context, seen, request));
     if (taken) co_return;
     const Error& error = taken.error();
     if ((error.code() != Code::kNotFound && error.code() != Code::kOverQuota) ||
@@ -74,7 +90,8 @@ Task<> reset_one_stopped(Context& context, pb::Disk seen, uint64_t intent, pb::O
   }
   if (!seen.on_stop().reset()) co_return;
   meta::Reader reader(context.meta);
-  co_await reset_at_stop(context, seen, co_await find_origin(reader, seen), intent);
+  co_await reset_at_stop(context, seen, co_await find_origin(reader, seen), request.intent().id(),
+                         request.token());
 }
 
 }  // namespace
@@ -96,8 +113,24 @@ Task<pb::Outcomes> reset_stopped(Context& context, pb::VmStoppedRequest request)
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
   co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
-    return reset_one_stopped(context, unwrap(disks[i]), request.intent().id(), outcome);
+    return reset_one_stopped(context, unwrap(disks[i]), request, outcome);
   });
+}
+
+std::optional<pb::Attachment> renewal_of(const pb::Disk& disk, const std::string& token) {
+  for (const pb::Attachment& old : disk.attachments()) {
+    if (token.empty() || old.client().id() != token || old.client().has_process() ||
+        old.migration() != 0 || meta::state_of(disk, old) != pb::Attachment::IDLE) {
+      continue;
+    }
+    pb::Attachment renewed;
+    *renewed.mutable_client() = old.client();
+    renewed.set_kind(old.kind());
+    renewed.set_state(pb::Attachment::IDLE);
+    renewed.set_route(old.route());
+    return renewed;
+  }
+  return std::nullopt;
 }
 
 void require_still_stopped(const pb::Disk& disk, const pb::Disk& seen) {

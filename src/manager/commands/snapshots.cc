@@ -205,7 +205,8 @@ enum class Repointing : uint8_t { kRollback, kReset, kForcedReset, kAtStop };
 // Puts a new, empty layer on the snapshot, or else on the disk's removed origin. The old one is
 // left to the cleaner.
 Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Target> to,
-                       uint64_t intent, Repointing how, Discarding& discarding, bool& begun) {
+                       uint64_t intent, Repointing how, const std::string& token,
+                       Discarding& discarding, bool& begun) {
   meta::Reader reader(context.meta);
   auto [disk, revision] = co_await reread(reader, seen);
   if (intent != 0 && disk.intent() == intent) co_return true;
@@ -254,7 +255,9 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
   transaction.put(meta::layers() / top.id(), top);
   disk.set_layer(top.id());
   disk.set_size(target.snapshot.size());
+  const std::optional<pb::Attachment> kept = renewal_of(disk, token);
   begin_incarnation(disk, intent);
+  if (kept) meta::add_attachment(disk, *kept);
   if (target.snapshot.disk() == disk.id()) meta::roll_back_stops(disk, target.snapshot);
   co_await set_origin(reader, disk, target);
   if (disk.on_stop().next_image().layer() == parent.id())
@@ -266,10 +269,10 @@ Task<bool> try_repoint(Context& context, const pb::Disk& seen, std::optional<Tar
 }
 
 Task<> repoint(Context& context, pb::Disk seen, std::optional<Target> target, uint64_t intent,
-               Repointing how) {
+               Repointing how, std::string token = {}) {
   Discarding discarding;
   co_await converge(context, [&](bool& begun) {
-    return try_repoint(context, seen, target, intent, how, discarding, begun);
+    return try_repoint(context, seen, target, intent, how, token, discarding, begun);
   });
 }
 
@@ -360,8 +363,9 @@ Task<pb::AdminDone> rollback(Context& context, pb::SnapshotRequest request) {
 }
 
 Task<> reset_at_stop(Context& context, pb::Disk seen, std::optional<SeenSnapshot> to,
-                     uint64_t intent) {
-  return repoint(context, std::move(seen), std::move(to), intent, Repointing::kAtStop);
+                     uint64_t intent, std::string token) {
+  return repoint(context, std::move(seen), std::move(to), intent, Repointing::kAtStop,
+                 std::move(token));
 }
 
 Task<pb::Outcomes> reset(Context& context, pb::ResetRequest request) {

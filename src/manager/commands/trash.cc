@@ -74,7 +74,7 @@ Task<bool> try_restore(Context& context, const Trashed& seen, const std::string&
   // A saved VM knows its disks by name.
   if (name != seen.record.name()) {
     co_await meta::forget_stops_in_snapshots(context.meta, disk->record.id());
-    disk->record.clear_stopped_vms();
+    meta::forget_stops(disk->record);
   }
   meta::take_name(transaction, disk->record);
   transaction.put(meta::receipt(intent), {});

@@ -1,4 +1,5 @@
 // Clones that are reset after the removal of their image, while the cleaner is at work on it.
+#include "protocol/admin/lifecycle_methods.h"
 #include "unit/host/site.h"
 
 namespace millpond::host {
@@ -56,6 +57,11 @@ TEST_P(RemovedImages, ALastCloneIsResetUntilItHasOverwrittenSomeOfItsImage) {
     overwrite(image + "-clone", block);
     world.run_for(20s);
     EXPECT_FALSE(reset(image + "-clone"));
+    pb::OnStopRequest request;
+    request.add_names(image + "-clone");
+    request.set_reset(true);
+    EXPECT_TRUE(
+        command(admin::kSetOnStop, request).outcomes(0).error().contains("cannot be reset"));
   }
 }
 

@@ -441,6 +441,20 @@ TEST_P(VmOrders, NorFromOneWhoseHostIsSilent) {
   open(0, "d", source.process->name())->write(0, 3);
 }
 
+TEST_P(VmOrders, NorIfAFailoverHasGivenTheDiskToAThirdHost) {
+  const Vm source = boot(0);
+  restart_host(0, 10s);
+  const size_t next = record().owner() == host(1).name() ? 2 : 1;
+  ASSERT_NE(record().owner(), host(0).name());
+  const Vm stale = migrate_in(next, source);
+  host(0).kill();
+  world.run_for(10s);
+  EXPECT_FALSE(tell(next, control::kConfirmVm, order_for(next)));
+  EXPECT_FALSE(stale.disk->succeeds(stale.disk->send_write(0, 9)));
+  restart_host(0);
+  open(0, "d", source.process->name())->write(0, 3);
+}
+
 TEST_P(VmOrders, NorFromOneThatStayedAndExitedWhileItsHostWasDown) {
   Vm source = boot(0);
   const Vm stale = migrate_in(1, source);
@@ -954,12 +968,46 @@ TEST_P(OnStop, AStopThatNobodyReportedResetsAtTheNextBootAndKeepsTheSize) {
   EXPECT_EQ(record("c").size(), kGiB);
 }
 
+TEST_P(OnStop, NeitherAToolsWriteNorARenameHidesAMissedStop) {
+  running = {};
+  const auto tool = open_as_tool(0, "c", newcomer());
+  tool->write(1, 4);
+  tool->say_goodbye();
+  running = launch(0, booting(0));
+  ASSERT_TRUE(running.disk) << refusal;
+  EXPECT_EQ(running.disk->read(0), 1);
+
+  running.disk->write(0, 3);
+  running = {};
+  ASSERT_EQ(rename("c", "renamed"), "");
+  pb::VmOrder order = booting(0);
+  order.set_name("renamed");
+  running = launch(0, order);
+  ASSERT_TRUE(running.disk) << refusal;
+  EXPECT_EQ(running.disk->read(0), 1);
+}
+
 TEST_P(OnStop, WhatAToolPreparesAfterTheResetIsBooted) {
   stop(0);
   const auto tool = open_as_tool(0, "c", newcomer());
   tool->write(0, 4);
   tool->say_goodbye();
   EXPECT_EQ(launch(0, booting(0)).disk->read(0), 4);
+}
+
+TEST_P(OnStop, AVmWithATokenIsResetAtEachBootAndKeepsItsToken) {
+  stop(0);
+  const std::string name = name_with_token(0, "c");
+  pb::VmOrder order = booting(0);
+  order.set_id(record("c").attachments(0).client().id());
+  for (int boot = 0; boot < 3; ++boot) {
+    ASSERT_TRUE(tell(0, control::kExpectVm, order)) << refusal;
+    const auto guest = open(0, name, newcomer({.program = "socat"}));
+    EXPECT_EQ(guest->read(0), 1);
+    guest->write(0, 3);
+    guest->say_goodbye();
+    world.run_for(1s);
+  }
 }
 
 TEST_P(OnStop, ABootThatWasTakenForAResumeReadsNothing) {
