@@ -104,6 +104,7 @@ class Task:
         link.unlink(missing_ok=True)
         link.symlink_to(monitor)
         machine = ["-machine", "accel=tcg", "-m", "32", "-qmp", f"unix:{monitor},server,nowait"]
+        machine += ["-pidfile", str(link.with_suffix(".pid"))]
         return self.site.clients.keep(Qemu(*machine, *options, drive="-d disk/virtio-backend"))
 
 
@@ -253,6 +254,51 @@ def test_a_tpm_keeps_its_state_from_node_to_node(site: Site) -> None:
     a("deactivate_volume", volume)
     b("free_image", volume)
     assert mapped(site.cluster) == {}
+
+
+def test_a_destinations_tpm_takes_its_disk_only_once_its_vm_runs(site: Site) -> None:
+    def load_state() -> tuple[Task, Qemu, str]:
+        b = site.task("host1", PVE_MIGRATED_FROM="host0")
+        b("activate_volume", volume)
+        device = b.outside(b("map_volume", volume))
+        vm = b.run(350, "-S")
+        write(device, b"loaded")
+        assert Path(device).read_bytes().startswith(b"loaded")
+        return b, vm, device
+
+    a = site.task()
+    volume = a.alloc(350)
+    a("activate_volume", volume)
+    source = a.outside(a("map_volume", volume))
+
+    b, vm, _ = load_state()
+    vm.kill()
+    b("deactivate_volume", volume)
+    write(source, b"stayed")
+
+    b, vm, device = load_state()
+    vm.command("cont")
+    wait_until(lambda: site.cluster.owner(f"{TENANT}:{volume}") == "host1", "the TPM's move")
+    vm.quit()
+    for task in (a, b):
+        task("deactivate_volume", volume)
+    assert site.cluster.read(f"{TENANT}:{volume}").startswith(b"loaded")
+
+
+def test_a_device_goes_with_a_destination_that_nobody_clears_up(site: Site) -> None:
+    a, b = site.task(), site.task("host1", PVE_MIGRATED_FROM="host0")
+    volume = a.alloc(380, "vm-380-cloudinit")
+    for task in (a, b):
+        task("activate_volume", volume)
+    vm = b.run(380, "-S")
+    b.service.close()
+    link = site.folder / "host1" / STORE / volume
+    assert link.is_symlink()
+    vm.kill()
+    wait_until(lambda: not link.is_symlink(), "the end of the destination's device")
+    a("deactivate_volume", volume)
+    a("activate_volume", volume)
+    a("deactivate_volume", volume)
 
 
 def test_a_cloud_init_drive_is_rewritten_under_its_vm(site: Site) -> None:

@@ -15,6 +15,7 @@ struct MapArguments {
   std::string operand;
   std::string host;
   bool force = false;
+  pid_t holder = 0;
 };
 
 Json mapping_json(const device::Mapping& mapping) {
@@ -54,12 +55,14 @@ device::Mapping map_operand(Context& context, const MapArguments& arguments) {
   device::require_root();
   if (is_uri(arguments.operand)) {
     const admin::NbdAddress address = admin::parse_nbd_uri(arguments.operand);
-    return device::map(mapped_name(address.name), address.socket, [&] { return address.name; });
+    return device::map(
+        mapped_name(address.name), address.socket, [&] { return address.name; }, arguments.holder);
   }
   const host::Options& host = host_for_mapping(context.config(), arguments.host);
   const std::string name = mapped_name(context.scope.full(arguments.operand));
-  return device::map(name, host.socket,
-                     [&] { return attach_for_mapping(context, arguments.operand, host.name); });
+  return device::map(
+      name, host.socket, [&] { return attach_for_mapping(context, arguments.operand, host.name); },
+      arguments.holder);
 }
 
 void unmap_operand(Context& context, const MapArguments& arguments) {
@@ -118,6 +121,8 @@ void add_map_commands(CLI::App& family, Context& context) {
               "The disk, NAME@SNAP to read a snapshot, or the NBD URI of an attachment");
   map.add_option("--host", arguments.host, "By default the one named as this machine is")
       ->type_name("HOST");
+  // For the Proxmox plugin alone.
+  map.add_option("--hold-writes-for", arguments.holder)->group("");
   add_json(map, context);
   map.callback([&] {
     const device::Mapping mapping = map_operand(context, arguments);

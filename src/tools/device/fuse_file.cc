@@ -33,7 +33,7 @@ struct FuseFile::Operations {
       if (error == 0 && kind == Kind::kWrite) return fuse_reply_write(call, length);
       return fuse_reply_err(call, error);
     };
-    file(call).link_.submit({kind, offset, length, std::move(data), answer});
+    file(call).way_in_.submit({kind, offset, length, std::move(data), answer});
   }
 
   static void describe(fuse_req_t call, fuse_ino_t /*inode*/, fuse_file_info* /*info*/) {
@@ -78,8 +78,8 @@ struct FuseFile::Operations {
   }
 };
 
-FuseFile::FuseFile(Link& link, const std::filesystem::path& path)
-    : link_(link), buffer_(nullptr, std::free), session_(nullptr, end_session) {
+FuseFile::FuseFile(const Link& link, HeldWrites& way_in, const std::filesystem::path& path)
+    : link_(link), way_in_(way_in), buffer_(nullptr, std::free), session_(nullptr, end_session) {
   fuse_args arguments{};
   fuse_opt_add_arg(&arguments, "millpond");
   fuse_opt_add_arg(&arguments, "-ofsname=millpond,subtype=millpond");

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "tools/device/link.h"
+#include "tools/device/held_writes.h"
 
 struct fuse_session;
 
@@ -14,7 +14,7 @@ namespace millpond::device {
 class FuseFile {
  public:
   // Mounts it over the file `path`, until this is destroyed. Throws kIo.
-  FuseFile(Link& link, const std::filesystem::path& path);
+  FuseFile(const Link& link, HeldWrites& way_in, const std::filesystem::path& path);
 
   // It can be opened once, and is of no use after it has been closed.
   bool was_opened() const { return state_ != State::kNew; }
@@ -28,7 +28,8 @@ class FuseFile {
   enum class State : uint8_t { kNew, kOpen, kClosed };
   struct Operations;
 
-  Link& link_;
+  const Link& link_;
+  HeldWrites& way_in_;
   State state_ = State::kNew;
   std::unique_ptr<void, void (*)(void*)> buffer_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_;

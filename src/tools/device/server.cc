@@ -41,19 +41,20 @@ void leave_parent(int socket) {
   std::ofstream("/proc/self/oom_score_adj") << -1000;
 }
 
-void serve(const Export& from, const std::filesystem::path& path) {
+void serve(const Export& from, const std::filesystem::path& path, pid_t holder) {
   Link link(from);
   close(os::must(open(path.c_str(), O_CREAT | O_CLOEXEC, 0600), "create", path.native()));
   const absl::Cleanup removal = [&] { unlink(path.c_str()); };
-  FuseFile file(link, path);
+  HeldWrites way_in(link, holder);
+  FuseFile file(link, way_in, path);
   tell_parent(link.is_read_only() ? kServesReadOnly : kServesDisk);
   while (!file.is_closed()) {
     std::array fds{link.interest(), pollfd{.fd = file.fd(), .events = POLLIN},
                    pollfd{.fd = file.was_opened() ? -1 : kParent, .events = POLLIN}};
-    poll(fds.data(), fds.size(), link.timeout_ms());
+    poll(fds.data(), fds.size(), way_in.timeout_ms());
     if (fds[2].revents != 0) return;
     if (fds[1].revents != 0) file.take_request();
-    link.advance(fds[0].revents);
+    way_in.advance(fds[0].revents);
   }
 }
 
@@ -71,7 +72,7 @@ void give_own_scope(pid_t pid) try {
 
 }  // namespace
 
-Served start_server(const Export& from, const std::filesystem::path& path,
+Served start_server(const Export& from, const std::filesystem::path& path, pid_t holder,
                     const std::function<void()>& prepare) {
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make", "a socket");
@@ -81,7 +82,7 @@ Served start_server(const Export& from, const std::filesystem::path& path,
     leave_parent(ends[1]);
     try {
       prepare();
-      serve(from, path);
+      serve(from, path, holder);
     } catch (const std::exception& error) {
       tell_parent(error.what());
     }

@@ -15,8 +15,8 @@ struct Served {
 };
 
 // Leaves a process behind that serves `from` as the new file `path`, and first calls `prepare`
-// there. Call it while this process has one thread.
-Served start_server(const Export& from, const std::filesystem::path& path,
+// there. Call it while this process has one thread. `holder` is the process of HeldWrites.
+Served start_server(const Export& from, const std::filesystem::path& path, pid_t holder,
                     const std::function<void()>& prepare);
 
 }  // namespace millpond::device

@@ -65,13 +65,21 @@ package PVE::QemuServer::Monitor {
     }
 }
 
+package PVE::QemuServer::Helpers {
+    sub vm_running_locally ($vmid) {
+        my ($pid) = (PVE::Tools::file_read_firstline("/run/millpond-pve/$vmid.pid") // q{}) =~ /(\d+)/;
+        return $pid && -e "/proc/$pid/exe";
+    }
+}
+
 package PVE::QemuServer::BlockJob {
     sub qemu_drive_mirror (@arguments) {
         return PVE::Storage::Custom::MillpondPlugin->path(@arguments);
     }
 }
 
-my @modules = map {"PVE/$_.pm"} qw(Storage/Plugin INotify Tools QemuServer/Monitor);
+my @modules =
+    map {"PVE/$_.pm"} qw(Storage/Plugin INotify Tools QemuServer/Helpers QemuServer/Monitor);
 local @INC{@modules} = (__FILE__) x @modules;
 require PVE::Storage::Custom::MillpondPlugin;
 

@@ -256,8 +256,14 @@ sub deactivate_volume ($class, $storeid, $scfg, $volname, $snap = undef, @) {
 }
 
 sub map_volume ($class, $storeid, $scfg, $volname, $snap = undef, @) {
-    return _device($storeid, $volname, $snap)
-        ->map_with(sub () { _attach($storeid, $scfg, $volname, $snap, 'vm')->{uri} });
+    my %destination = (
+        vmid => ($class->parse_volname($volname))[2],
+        holds_writes => !_is_cloud_init($volname, $snap), # swtpm stores its state as it loads it
+    );
+    return _device($storeid, $volname, $snap)->map_with(
+        sub () { _attach($storeid, $scfg, $volname, $snap, 'vm')->{uri} },
+        $incoming{ "$storeid:" . _route($volname, $snap) } ? %destination : (),
+    );
 }
 
 sub unmap_volume ($class, $storeid, $scfg, $volname, $snap = undef, @) {
