@@ -1,13 +1,15 @@
 """Schedules that freeze guests, under the real libvirt. These guests have no agent, so a script in
 the place of `virsh` answers for one, and passes all else on."""
 
+import itertools
+import re
 from pathlib import Path
 from typing import Any, Iterator
 
 import pytest
 import test_libvirt
 from cluster import Cluster, wait_until
-from libvirt_machine import Machine
+from libvirt_machine import Machine, create_guest, device_xml, domain_xml
 from test_libvirt import Machines
 from test_schedules import only_schedule, restart_ahead
 
@@ -82,6 +84,32 @@ def test_the_snapshot_is_taken_while_the_guest_is_frozen_or_status_says_that_it_
     assert runs.end()["unfrozen_disks"] == 0
     wait_until(lambda: not is_marked(machines[0]) and not warnings(), "the thaw")
     assert runs.agent_log() == ["domfsfreeze 1", "domfsthaw 2"]
+
+
+def test_guests_that_are_slow_to_freeze_leave_libvirt_most_of_its_workers(
+    shared_cluster: Cluster, machines: Machines, runs: Runs
+) -> None:
+    a, names = machines[0], [f"slow{number}" for number in range(9)]
+    create_guest(shared_cluster, "slow", runs.folder)
+    shared_cluster.cli("snapshot", "create", "slow@new")
+    try:
+        for name in names:
+            shared_cluster.cli("clone", "slow@new", name)
+            xml = domain_xml(device_xml(shared_cluster, name)).replace(">vm<", f">{name}<")
+            (runs.folder / "slow.xml").write_text(re.sub("<uuid>.*</uuid>", "", xml))
+            a.virsh("create", "--paused", runs.folder / "slow.xml")
+        runs.give_agent(a)
+        (hang := runs.folder / "hang").touch()
+        runs.begin()
+        wait_until(lambda: len(runs.agent_log()) >= 8, "the first freezes")
+        hang.unlink()
+        assert runs.end()["unfrozen_disks"] == 0
+        wait_until(lambda: len(runs.agent_log()) == 2 * 10, "the thaws")
+        steps = [1 if line.startswith("domfsfreeze") else -1 for line in runs.agent_log()]
+        assert max(itertools.accumulate(steps)) == 8
+    finally:
+        for name in names:
+            a.virsh("destroy", name, status=None)
 
 
 @pytest.mark.parametrize("lost", ["manager", "service", "service and machine"])

@@ -1,9 +1,11 @@
 #include "tools/libvirt/freezer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
 #include <mutex>
+#include <semaphore>
 
 #include "protocol/control/freezes.h"
 #include "runtime/io/task_group.h"
@@ -13,6 +15,13 @@
 
 namespace millpond::libvirt {
 namespace {
+
+// libvirtd waits for an agent without end, on one of its 20 workers. The agent of a paused guest
+// answers only after a resume, which needs a worker too. So agents get 12 of them at most.
+constexpr int kFreezesAtOnce = 8;
+constexpr int kLateThawsAtOnce = 4;
+// A manager must still be waiting when the guest is frozen.
+constexpr Duration kPatienceWithOtherGuests = control::kPatienceWithAgent - 10s;
 
 // One thread at a time freezes or thaws a VM.
 class FreezeTurn {
@@ -61,11 +70,6 @@ void remove_freeze_mark(const Domain& vm) {
   ask({"metadata", vm.uuid, kFreezeNamespace, "--live", "--remove"});
 }
 
-void thaw(const Domain& vm) {
-  ask({"domfsthaw", vm.uuid});
-  remove_freeze_mark(vm);
-}
-
 // virsh has no other way to say that the agent never began. It disables the command while another
 // program has the guest frozen, which is that one's to thaw. A guest that is in doubt is thawed.
 bool froze_nothing(const Error& error) {
@@ -76,22 +80,31 @@ bool froze_nothing(const Error& error) {
       [&](const char* words) { return text.contains(words); });
 }
 
-// `hold` tells the host, and returns when the guest is to be thawed.
-void freeze_while(const pb::Process& process, const std::function<void()>& hold) {
+// `hold` tells the host, and returns when the guest is to be thawed. The VM keeps its turn and its
+// place until its agent has answered, though the snapshots have long been taken without it.
+void freeze_while(const pb::Process& process, const std::stop_token& stop,
+                  const std::function<void()>& hold) {
+  static std::counting_semaphore<> places(kFreezesAtOnce);
   const Domain vm = domain_of_process(process);
   const FreezeTurn turn(vm.name, control::kLongestFreeze);  // two schedules may have one time
+  if (!places.try_acquire_for(kPatienceWithOtherGuests)) {
+    throw Error(Code::kBusy, "the agents of {} other guests on its machine have yet to answer",
+                kFreezesAtOnce);
+  }
+  const absl::Cleanup leave = [] { places.release(); };
   const Status status = find_running(vm.name).value_or(Status());
   if (status.job != Job::kNone) throw Error(Code::kBusy, "libvirt is moving or saving its VM");
   if (status.domain.may_be_frozen) throw Error(Code::kBusy, "its guest has yet to be thawed");
   ask({"metadata", vm.uuid, kFreezeNamespace, "--live", "--key", "freeze", "--set", "<frozen/>"});
   try {
-    ask({"domfsfreeze", vm.uuid});
+    ask_patiently({"domfsfreeze", vm.uuid}, stop);
   } catch (const Error& error) {
     if (froze_nothing(error)) remove_freeze_mark(vm);
     throw;  // the watcher sees to a mark that is left
   }
   hold();
-  thaw(vm);
+  ask_patiently({"domfsthaw", vm.uuid}, stop);
+  remove_freeze_mark(vm);
 }
 
 class Freezer {
@@ -122,7 +135,7 @@ class Freezer {
 
   Task<> carry_out(pb::Freeze order) {
     const auto work = [order, remote = remote_](const std::stop_token& stop) {
-      freeze_while(order.vm(), [&] {
+      freeze_while(order.vm(), stop, [&] {
         call_and_block(remote, stop, [order](Freezer& freezer) { return freezer.report(order); });
       });
     };
@@ -166,9 +179,13 @@ void thaw_if_left_frozen(const std::string& vm) {
   } catch (const Error&) {
     return;
   }
+  static std::counting_semaphore<> places(kLateThawsAtOnce);
+  places.acquire();
+  const absl::Cleanup leave = [] { places.release(); };
   const std::optional<Status> status = find_running(vm);
   if (!status || !status->domain.may_be_frozen) return;
-  thaw(status->domain);
+  ask({"domfsthaw", status->domain.uuid});
+  remove_freeze_mark(status->domain);
   spdlog::info("thawed the guest of the VM {}", vm);
 }
 

@@ -24,4 +24,10 @@ std::string ask(std::initializer_list<std::string> words) {
   return answer;
 }
 
+void ask_patiently(std::initializer_list<std::string> words, const std::stop_token& stop) {
+  process::run(virsh(words), [&](std::string_view /*piece*/) {
+    if (stop.stop_requested()) throw Error(Code::kUnavailable, "the work was stopped");
+  });
+}
+
 }  // namespace millpond::libvirt
