@@ -2,13 +2,14 @@
 
 import copy
 import os
+import re
 from pathlib import Path
 
 import pytest
 
 from cluster import MIB, PATIENCE, Cluster
 from conftest import SMALL
-from libvirt_machine import Machine, create_guest, device_xml, domain_xml
+from libvirt_machine import Machine, create_guest, device_xml, domain_xml, made_to_pause
 from test_libvirt import boot
 from test_map import map_disk, needs_devices, opened, unmap_all
 
@@ -17,8 +18,9 @@ def machine_of(cluster: Cluster, host: str) -> Cluster:
     """The cluster as that host's machine sees it."""
     alone = copy.copy(cluster)
     alone.config = cluster.dir / f"{host}.toml"
-    lines = [line for line in cluster.config.read_text().splitlines(keepends=True)
-             if not line.startswith("key_file")]
+    others = rf"(?ms)^\[host\.(?!{host}\]).*?(?=^\[|\Z)"
+    text = re.sub(others, "", cluster.config.read_text())
+    lines = [line for line in text.splitlines(keepends=True) if not line.startswith("key_file")]
     own = f'[cluster]\nmachine = "{host}"\nkey_file = "absent.key"\n'
     alone.config.write_text("".join(lines).replace("[cluster]\n", own))
     alone.env = dict(cluster.env, MILLPOND_CONFIG=str(alone.config))
@@ -64,6 +66,28 @@ def test_its_vms_start_migrate_and_resume_once_it_is_allowed_their_disks(tmp_pat
             b.wait_for_work()
             b.virsh("managedsave", "vm")
             b.virsh("start", "vm")
+            b.wait_for_work()
+    finally:
+        cluster.destroy()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a libvirt with hooks needs root")
+def test_its_vm_migrates_away_while_its_host_is_down(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "pond", lifetime=10 * PATIENCE)
+    try:
+        cluster.up(**SMALL)
+        create_guest(cluster, "vm", tmp_path)
+        a, b = (Machine(machine_of(cluster, host), host, tmp_path / host)
+                for host in ("host0", "host1"))
+        xml = domain_xml(made_to_pause(device_xml(cluster, "vm")))
+        for machine in (a, b):
+            cluster.cli("host", "allow", machine.host, "vm")
+        with a.running(), b.running():
+            boot((a, b), xml, tmp_path)
+            cluster.kill("host0")
+            a.wait_for_state("paused (I/O error)")
+            cluster.wait_for_member("host0", up=False)
+            a.migrate(b)
             b.wait_for_work()
     finally:
         cluster.destroy()

@@ -239,7 +239,8 @@ Task<> OwnedDisks::ask_absent_source(DiskId disk, uint64_t migration) {
     unwrap(answer);
     answer = co_await attempt(
         ask_about_clients(network_, uplink_, seen->record, {source->client().host()}, question));
-    if (answer) co_return;
+    // The present owner would give way without looking.
+    if (answer) throw source_is_silent(source->client().host());
   }
 }
 

@@ -1,13 +1,17 @@
 #include "tools/libvirt/vm_disks.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 #include <thread>
 
 #include "protocol/admin/client.h"
+#include "protocol/cluster/methods.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/address.h"
 #include "runtime/base/checksum.h"
 #include "runtime/io/backoff.h"
@@ -146,16 +150,53 @@ Task<> tell_once(rpc::Network& network, const host::Options& host,
   co_await attempt(network.peer(host.address).call(method, order, kReleaseTimeout));
 }
 
-Task<> leave_one(rpc::Network& network, const host::Options& host, const host::Options& another,
-                 pb::VmOrder order, pb::Process process) {
+// The records, as far as this machine's key or credential reaches them.
+class ManagersStore : public meta::Store {
+ public:
+  ManagersStore(rpc::Network& network, const host::Options& host)
+      : client_(network, host.managers) {}
+
+  Task<pb::ReadReply> read(pb::ReadRequest request) override {
+    return client_.call(cluster::kRead, std::move(request));
+  }
+  Task<pb::CommitReply> commit(pb::CommitRequest request) override {
+    return client_.call(cluster::kCommit, std::move(request));
+  }
+
+ private:
+  admin::Client client_;
+};
+
+// What its host would do, for which that host's credential is enough.
+Task<> erase_attachments_of(meta::Client meta, std::string name, pb::Process vm) {
+  const auto is_its = [&](const pb::Attachment& each) {
+    return meta::is_same_process(meta::vm_of(each), vm);
+  };
+  for (Backoff backoff(20ms, 200ms);; co_await backoff.wait(meta.env)) {
+    meta::Reader reader(meta, meta::Urgency::kUrgent);
+    std::vector disks{co_await meta::find_disk(reader, name)};
+    if (std::ranges::none_of(disks[0].record.attachments(), is_its)) co_return;
+    meta::erase_attachments(disks[0].record, is_its);
+    const Result<bool> done = co_await attempt(meta::commit_together(meta, std::move(disks)));
+    if (!done && done.error().code() != Code::kUndecided) throw Error(done.error());
+  }
+}
+
+Task<> leave_one(rpc::Network& network, const host::Options& host, pb::VmOrder order,
+                 pb::Process process) {
   if (!order.id().empty() || order.name().contains('@') ||
       co_await attempt(
           network.peer(host.address).call(control::kFindClients, {}, kReleaseTimeout))) {
     co_return;
   }
-  *order.mutable_running() = process;
-  co_await attempt(with_timeout(network.env(), kRestartWait,
-                                send_patiently(network, another, control::kReleaseVm, order)));
+  ManagersStore store(network, host);
+  const Result<> left = co_await attempt(
+      with_timeout(network.env(), kRestartWait,
+                   erase_attachments_of({network.env(), store}, order.name(), process)));
+  if (!left) {
+    spdlog::warn("disk {} follows its VM only once the host {} is back: {}", order.name(),
+                 host.name, left.error().what());
+  }
 }
 
 Error stale_xml(const std::string& given) {
@@ -422,7 +463,7 @@ void VmDisks::note_drives(const Stamp& fresh) const {
 
 void VmDisks::leave(const pb::Process& process) const {
   for_each([&](rpc::Network& network, const Disk& disk) {
-    return leave_one(network, *disk.host, *elsewhere_, disk.order, process);
+    return leave_one(network, *disk.host, disk.order, process);
   });
 }
 

@@ -64,7 +64,7 @@ class VmDisks {
   void unplug(const pb::Process& process) const;
   // As keep, for a VM that has stopped. False if its host is away.
   bool keep_stopped(const pb::Process& process) const;
-  // For a VM that has migrated away. If its host is down, another lets the destination go on.
+  // For a VM that has migrated away. If its host is down, this ends its attachments itself.
   void leave(const pb::Process& process) const;
   // For a VM that has stopped with no save. If a host misses this, the next boot tells it.
   void end(const pb::Process& process) const;
