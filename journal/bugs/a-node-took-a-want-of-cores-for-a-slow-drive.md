@@ -18,6 +18,18 @@ The threads' wait is also taken off the drive's burden, since timing a drive inc
 
 **A wrong first try.** I took off the threads' present wait. When cores came free, that fell sooner than the drive's median did, and the node gave up just then. It now uses a peak that decays over 2 s.
 
+**Measured.** `bench/storms --seconds 15`, synthetic, on eight cores of an otherwise idle 32-core EPYC VM, with files in memory and the set-up of docs/performance.md. Idle cores were not filled.
+83b3fc83 and 94a96cf4 took turns, three times each, and every read was checked. Each cell has the three runs in order.
+
+| | Before | After |
+|---|---|---|
+| 840 desktops: write p99, ms | 8,520; 1,262; 1,655 | 35; 77; 83 |
+| Read p99, ms | 8,389; 1,130; 1,507 | 34; 55; 56 |
+| Sent for each byte written | 3.8; 3.7; 3.6 | 2.3 in each |
+| 480 desktops: write p99, ms | 13; 6.8; 5.3 | 7.3; 5.6; 5.1 |
+
+Below the knee the two are level. Twice the load that the cores carry was not run.
+
 **Tests.** The simulator's threads can now wait for cores. In the drill `wrap-few-cores` they wait 8 ms before each turn:
 
 | | Sent for each byte written | Nodes that gave up |
