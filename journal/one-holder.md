@@ -8,7 +8,7 @@ Now a copy makes no backups, and one function (`restore/judge.cc`) gives the ver
 | Choice | Taken | Why not the other |
 |---|---|---|
 | Where a notice names the point that was taken | In `OVER`, which 0.9.0 reads as true | 0.9.0 skips a name with an eighth number, and sites upgrade one by one |
-| Where a disk keeps its generation | In its own site's entry of its ancestry | A new field of disks and snapshots would have to be written by hosts |
+| Where a disk keeps its generation | In its own site's entry of its ancestry | A new field of disks and snapshots would have to be written by hosts. A site of 0.9.0 does not read that entry, so it may tie with one that has given the disk up, and then wins |
 | One disk, restored under its name at another site | A copy with the same id, which `promote DISK` takes over | With a new id, whoever restores the most urgent disk first and the tenant next would have two disks in the bucket for ever. The API gives a new id, since a tenant cannot take over |
 | A promotion by mistake | A demotion withdraws it, if the earlier site still holds the disk | Every later backup of the first site would have asked for `--site` |
 | A copy that was removed before a late takeover | Stays removed, as in 0.9.0 | The design dropped this. But the late takeover is now the upgrade step, and would have brought those disks back |
@@ -22,4 +22,4 @@ The site that has taken over no longer prefers its own history when it restores:
 ## What is left
 
 A takeover counts once its notice is in the bucket, which takes seconds. `promote --as-is` and `promote DISK` read no bucket, so they can tie with a takeover that has no point yet. Readers then ask.
-The random test does not run the managers' transactions or the receiver. `test_holders.py` stages those one by one.
+That random test does not run the managers' transactions or the receiver. `test_random_sites.py` does, on two real sites, with no images or wrong clocks.

@@ -216,6 +216,21 @@ def test_a_follower_brings_and_keeps_the_image_of_a_tenant_that_is_new(pair: Pai
     assert_same(second.read("maker:golden@v1"), image)
 
 
+def test_the_standby_of_an_image_goes_with_its_disk(pair: Pair) -> None:
+    first = pair.first
+    new_tenant(pair, "old")
+    first.create("old:golden", SIZE)
+    pair.snapshot("old:golden@v1")
+    first.cli("clone", "old:golden@v1", "old:desk")
+    point = first.cli("backup", "create", "old:desk").stdout.strip().split("@")[1]
+    pair.second.cli(*backup("old"), "follow", *pair.key)
+    pair.wait_for_standbys("old", golden="v1", desk=point)
+    first.cli("disk", "rm", "old:desk")
+    first.cli("snapshot", "rm", "old:golden@v1")
+    first.cli("disk", "rm", "old:golden")
+    pair.wait_for_standbys("old")
+
+
 def test_clones_stay_clones_through_two_sites_restores(pair: Pair) -> None:
     first, second = pair.first, pair.second
     for tenant in ("base", "sales"):

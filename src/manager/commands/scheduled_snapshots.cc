@@ -32,8 +32,10 @@ Task<std::vector<std::string>> snapshots_in_the_way(Context& context, meta::Read
     const bool is_backups =
         last && ((last->record.owns_snapshot() && last->record.layer() == snapshot.layer()) ||
                  std::ranges::count(last->record.overtaken(), snapshot.layer()) != 0);
-    const bool is_standbys =
-        disk.standby().was_received() && disk.standby().snapshot() == snapshot.name();
+    // An image that came from the bucket outlasts the next point, but not its disk.
+    const bool was_received = disk.standby().was_received() ||
+                              (!snapshot.backed_up_as().empty() && snapshot.backed_up() == 0);
+    const bool is_standbys = was_received && disk.standby().snapshot() == snapshot.name();
     if (is_scheduled(snapshot) || is_backups || is_standbys) {
       const LayerId layer = snapshot.layer();
       const auto keepers = co_await reader.get_entries(

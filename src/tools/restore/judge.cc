@@ -138,9 +138,12 @@ class Judge {
   const pb::RestorePoint* point_taken(const bucket::Notice& notice) const {
     const pb::RestorePoint* taken = nullptr;
     for (const pb::RestorePoint& point : history_) {
-      const bool is_it = notice.taken != 0 ? point.name().identity() == notice.taken
-                                           : point.position().number() == notice.taken_at &&
-                                                 generation_of(point) + 1 == notice.generation;
+      // 0.9.0 does not see that a generation has been raised, and may come out level with it.
+      const bool is_before = generation_of(point) + 1 == notice.generation ||
+                             (point.took_over() && generation_of(point) == notice.generation);
+      const bool is_it = notice.taken != 0
+                             ? point.name().identity() == notice.taken
+                             : point.position().number() == notice.taken_at && is_before;
       if (is_it && (taken == nullptr || is_holders(point))) taken = &point;
     }
     return taken;

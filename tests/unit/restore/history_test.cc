@@ -92,6 +92,15 @@ TEST(History, AsksAboutTheBackupOfACopyThatAnEarlierVersionMade) {
   EXPECT_EQ(judge(points, {}, kA).generation_at(kB), 2U) << "past the copy's own points";
 }
 
+TEST(History, KnowsThePointThatAnEarlierVersionHasTakenBack) {
+  meta::Ancestry ancestry = ancestry_after(point(kA, 5));
+  meta::raise_generation(ancestry, kB, 2);
+  const Points points{point(kA, 5), point(kB, 6, ancestry)};
+  bucket::Notice back = taking(points[1], notice(kA, kHeld, 2));
+  back.taken = 0;
+  EXPECT_EQ(newest(points, notices({back, taking(points[0], notice(kB, kGivenUp, 2))})), "b6");
+}
+
 TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
   const Points points{point(kA, 5), point(kA, 7)};
   const bucket::Notice taken = taking(points[0], notice(kB, kHeld, 1));
