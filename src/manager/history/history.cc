@@ -8,6 +8,7 @@
 #include "protocol/cluster/methods.h"
 #include "runtime/base/mix.h"
 #include "runtime/base/probe.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {
@@ -186,6 +187,7 @@ void History::choose_holders() {
     const Holder& holder = holders_.try_emplace(node->boot(), *source_, *node).first->second;
     const bool may_be_up = parts_.liveness.node_up(node->boot()) || !parts_.liveness.settled();
     if (holder.is_failing() || !may_be_up) continue;
+    if (holder.is_cramped() && !is_pool_spent()) continue;
     served.insert(node->domain());
     are_current &= holder.is_current();
   }
@@ -228,6 +230,25 @@ bool History::is_copy_coming() const {
     return found == holders_.end() || answers(found->second);
   };
   return !source_ || (are_enough(answers) && may_fill_once_up(comes_up));
+}
+
+// Then no other node could take a cramped one's place.
+bool History::is_pool_spent() const {
+  const std::optional<admission::Room> room = admission::Room::of(parts_.directory.view());
+  return room && room->is_spent();
+}
+
+void History::require_room() const {
+  const auto has_room = [](const Holder& each) { return !each.is_cramped() && !each.is_failing(); };
+  for (const auto& [boot, holder] : holders_) {
+    if (!holder.is_cramped()) continue;
+    if (are_enough(has_room) && !is_pool_spent()) return;
+    probe("history.no_room");
+    throw Error(Code::kNoSpace,
+                "node {} has no room for its copy of more metadata: remove disks or snapshots, "
+                "purge any trash, or add a node",
+                holder.node().name());
+  }
 }
 
 size_t History::domains_of(const std::function<bool(const Holder&)>& counts) const {

@@ -43,6 +43,9 @@ class History {
   // one. Nodes that are slow, or have yet to register, are waited for.
   Task<> await_unless_nodes_are_down(pb::Sight sight);
 
+  // Throws kNoSpace unless the copy has room for more records. Every removal must pass through it.
+  void require_room() const;
+
   uint32_t leap() const { return parts_.store.leap(); }
 
   // Adds a problem while the copy lacks a domain, or a node keeps one that was passed over.
@@ -63,6 +66,7 @@ class History {
   bool may_fill() const;
   bool may_fill_once_up(const NodeFilter& comes_up) const;
   bool is_copy_coming() const;
+  bool is_pool_spent() const;
   void count();
   size_t domains_of(const std::function<bool(const Holder&)>& counts) const;
   bool are_enough(const std::function<bool(const Holder&)>& counts) const;

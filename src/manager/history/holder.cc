@@ -18,6 +18,9 @@ constexpr Duration kFailingHolderPause = 200ms;
 // Whoever has waited for a slow write mostly commits again at once. Without this pause that would
 // just miss the next write, and wait for two.
 constexpr Duration kGathering = 400ms;
+// etcd sends all that follows a watch's start at once, to every manager, and takes no commit while
+// it gathers that. A fill is one manager's work, and goes a page at a time.
+constexpr Revision kMostReplayed = 200;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ Task<pb::HistoryState> Holder::call(rpc::Method<Request, pb::HistoryState> metho
   Result<pb::HistoryState> state =
       co_await attempt(source_.network.peer(node_.pool_address(), cluster::kQuietLane)
                            .call(method, request, kHolderTimeout));
+  is_cramped_ = state ? state->cramped() : state.error().code() == Code::kNoSpace;
   if (state && state->node() == node_.id()) co_return std::move(*state);
   if (state) state = std::unexpected(Error(Code::kNotFound, "another node has its address"));
   const Code code = state.error().code();
@@ -110,7 +114,7 @@ Task<> Holder::require_not_passed_over(pb::Sight sight) {
   throw Error(Code::kUnavailable, "it keeps a later copy than the forced recovery took");
 }
 
-// Returns only if etcd no longer has the changes that the node lacks.
+// Returns only if etcd no longer has the changes that the node lacks, or they are too many.
 Task<> Holder::follow(pb::Sight from) {
   std::optional<Feed> own;
   for (const Revision goal = source_.wanted;;) {
@@ -137,6 +141,8 @@ Task<> Holder::follow(pb::Sight from) {
     if (source_.feed.covers(revision_)) {
       own.reset();
     } else if (!own) {
+      // Otherwise fills that are slower than the changes would never end.
+      if (revision_ != filled_at_ && source_.wanted - revision_ > kMostReplayed) co_return;
       own.emplace(source_.etcd, source_.etcd.store, from);
     }
     Result<pb::HistoryAppend> append =
@@ -184,6 +190,7 @@ Task<> Holder::fill() {
   }
   co_await require_continued(fill.sight());
   co_await send_page(fill, std::move(page), /*more=*/false);
+  filled_at_ = fill.sight().revision();
 }
 
 }  // namespace millpond::manager

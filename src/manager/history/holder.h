@@ -44,6 +44,8 @@ class Holder {
   bool is_held_back() const { return is_held_back_; }
   // Its copy is one that a forced recovery has passed over.
   bool is_spared() const { return is_spared_; }
+  // Its pool has room for the changes of the present records, but not for more records.
+  bool is_cramped() const { return is_cramped_; }
   // The last error since it was current, the node's or etcd's.
   const std::string& trouble() const { return trouble_; }
 
@@ -64,6 +66,8 @@ class Holder {
   pb::Node node_;
   Revision revision_ = 0;
   Revision late_write_ = 0;  // that an append was to bring which has timed out
+  Revision filled_at_ = 0;   // by this manager
+  bool is_cramped_ = false;
   bool is_current_ = false;
   bool is_failing_ = false;
   bool answers_ = true;

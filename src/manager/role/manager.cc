@@ -221,6 +221,7 @@ Manager::Manager(rpc::Network& network, meta::Store& store, const Options& optio
   status_.complete = std::bind_front(&Manager::complete, this);
   peers_.self().copies = options.copies;
   context_.has_bucket = options.has_bucket;
+  context_.require_room = std::bind_front(&History::require_room, &history_);
   if (!options.was_founded && options.note_founded)
     tasks_.spawn(once_founded(options.note_founded));
   add_routes();

@@ -14,8 +14,6 @@ namespace {
 
 // More revisions than one manager is ever behind another.
 constexpr size_t kChecksumsKept = 16384;
-// On every node, so that any can take a small copy however full it is.
-constexpr uint64_t kExtentsSetAside = 10;
 // By then its manager has stopped.
 constexpr Duration kDraftLife = 5s;
 // Changes wait this long for a checkpoint that they have outrun.
@@ -125,6 +123,7 @@ pb::HistoryState Copy::state() const {
   state.set_cluster(pool_.cluster());
   if (layout_) *state.mutable_sight() = layout_->sight;
   state.set_damaged(is_damaged_);
+  state.set_cramped(is_cramped());
   if (dropped_for_) *state.mutable_dropped_for() = *dropped_for_;
   state.set_least_leap(least_leap_);
   return state;
@@ -198,6 +197,12 @@ Task<> Copy::write_changes(pb::HistoryAppend request) {
   if (known >= request.changes_size()) co_return;
   request.mutable_changes()->DeleteSubrange(0, static_cast<int>(known));
   request.clear_previous();
+  // The pages of a checkpoint that fails keep their room, so the next would fail too.
+  if (is_drafting() && draft_->is_own &&
+      blocks_within_reach() < blocks_at_next_checkpoint() + request.ByteSizeLong() / kBlockBytes) {
+    probe("history.yielded_room");
+    throw Error(Code::kBusy, "its copy's checkpoint needs the rest of its room");
+  }
   pb::HistoryFrame frame;
   *frame.mutable_append() = std::move(request);
   note_changes(co_await write(std::move(frame)));

@@ -2,7 +2,8 @@
 // thread, and needs no manager. protocol/cluster/history.h says what each call does.
 //
 // Once the changes take as much room as the checkpoint, the node merges them into a new one by
-// itself. It keeps the room for that, so a full pool stops neither.
+// itself. It keeps the room for that, so a full pool stops neither. Where it could not keep that
+// for more records it is *cramped*, and managers admit none, so that removals still fit.
 #pragma once
 
 #include "node/history/frame.pb.h"
@@ -31,6 +32,9 @@ class Copy {
   Task<> scrub();
 
  private:
+  // On every node, so that any can take a small copy however full it is.
+  static constexpr uint64_t kExtentsSetAside = 10;
+
   // A checkpoint that is being written.
   struct Draft {
     uint64_t id = 0;
@@ -67,6 +71,12 @@ class Copy {
 
   Task<> tend();
   uint64_t most_change_blocks() const;
+  uint64_t next_checkpoint_blocks() const;
+  uint64_t blocks_at_next_checkpoint() const;
+  uint64_t blocks_for_more_records() const;
+  uint64_t most_extent_blocks() const;
+  uint64_t blocks_within_reach() const;
+  bool is_cramped() const { return layout_ && blocks_within_reach() < blocks_for_more_records(); }
   bool needs_checkpoint() const;
   bool is_overgrown() const;
   Task<> keep_room();
@@ -87,6 +97,7 @@ class Copy {
   uint32_t least_leap_ = 0;
   bool is_damaged_ = false;
   std::optional<pb::Sight> dropped_for_;  // until it has a copy again
+  bool was_refused_room_ = false;         // though the pool seemed to have it
   std::optional<Draft> draft_;
   std::shared_ptr<const State> being_read_;
   Time added_to_;

@@ -1,6 +1,7 @@
 // What a copy does by itself: checkpoints, keeping room for them, and scrubs.
 #include "node/history/copy.h"
 #include "protocol/cluster/history.h"
+#include "protocol/pool/space.h"
 #include "runtime/base/probe.h"
 
 namespace millpond::history {
@@ -40,9 +41,44 @@ uint64_t Copy::most_change_blocks() const {
          (64 - pool_.id() % 16) / 64;
 }
 
+// Every change may have added a record.
+uint64_t Copy::next_checkpoint_blocks() const {
+  uint64_t blocks = checkpoint_blocks_;
+  for (const Frames::Span span : layout_->changes) blocks += span.count;
+  return blocks;
+}
+
+uint64_t Copy::blocks_at_next_checkpoint() const {
+  uint64_t unwritten = next_checkpoint_blocks();
+  if (is_drafting()) {
+    for (const Layout::Page& page : draft_->pages)
+      unwritten -= std::min(unwritten, page.span.count);
+  }
+  return frames_.live().count + unwritten;
+}
+
+// The rest is for the commits that are under way, and for the changes that remove the records.
+uint64_t Copy::blocks_for_more_records() const {
+  return blocks_at_next_checkpoint() + next_checkpoint_blocks() / 2 + 2 * frames_.extent_blocks();
+}
+
+// Without the cleaner's reserve, which is taken only for a frame that cannot be written otherwise.
+uint64_t Copy::most_extent_blocks() const {
+  const uint64_t limit = pool::fill_limit(pool_.capacity_bytes(), pool::Purpose::kDestage);
+  const uint64_t free = (limit - std::min(limit, pool_.used_bytes())) / kBlockBytes;
+  return std::max(pool_.extent_blocks(), kExtentsSetAside * frames_.extent_blocks()) + free;
+}
+
+uint64_t Copy::blocks_within_reach() const {
+  return was_refused_room_ ? pool_.extent_blocks() : most_extent_blocks();
+}
+
+// Changes take their room twice at a checkpoint, and half of what is left is for those that follow.
 bool Copy::needs_checkpoint() const {
-  return layout_ && !is_drafting() &&
-         frames_.live().count > checkpoint_blocks_ + most_change_blocks();
+  const uint64_t room = blocks_within_reach();
+  const uint64_t fitting = (room - std::min(room, 2 * checkpoint_blocks_)) / 4;
+  const uint64_t most = std::min(most_change_blocks(), std::max(fitting, frames_.extent_blocks()));
+  return layout_ && !is_drafting() && frames_.live().count > checkpoint_blocks_ + most;
 }
 
 bool Copy::is_overgrown() const {
@@ -55,9 +91,15 @@ Task<> Copy::keep_room() {
   const uint64_t spare = most_change_blocks() / 2 + 2 * frames_.extent_blocks();
   const uint64_t live = frames_.live().count;
   const uint64_t wanted =
-      std::max(2 * checkpoint_blocks_ + most_change_blocks(), live + live / 4) + spare;
+      std::max(std::max(2 * checkpoint_blocks_ + most_change_blocks(), live + live / 4) + spare,
+               layout_ ? blocks_for_more_records() : 0);
   frames_.shrink_to(2 * wanted);
-  while (!co_await frames_.grow_towards(wanted)) co_await env_.sleep(kLongestRest);
+  for (;; co_await env_.sleep(kLongestRest)) {
+    const Result<bool> grown =
+        co_await attempt(frames_.grow_towards(std::min(wanted, most_extent_blocks())));
+    was_refused_room_ = !grown;
+    if (unwrap(grown)) co_return;
+  }
 }
 
 // Its empty frame keeps the changes before the checkpoint apart from those after it.

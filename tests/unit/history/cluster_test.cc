@@ -270,6 +270,26 @@ TEST_P(HistoryTest, ARestartOfTheManagersCopiesOnlyWhatIsMissing) {
   EXPECT_EQ(fills(), 0);
 }
 
+TEST_P(HistoryTest, AHolderThatReturnsHasEtcdReplayNoMoreHoweverMuchItHasMissed) {
+  for (const int missed : {300, 3000}) {
+    const Members first = holders();
+    first[0]->process.kill();
+    for (int i = 0; i < missed; ++i) store.commit_now(change(fmt::format("key/{}", i % 100)));
+    world.run_for(10s);
+    // Their feeds then lack those changes, as they would after some megabytes.
+    for (sim::Member* member : cluster.members(sim::Role::kManager)) {
+      member->process.kill();
+      cluster.start(*member);
+    }
+    world.run_for(10s);
+    store.changes_told = 0;
+    cluster.start(*first[0]);
+    world.run_for(10s);
+    EXPECT_LT(store.changes_told, 100) << missed;
+    EXPECT_EQ(holders(), first);
+  }
+}
+
 TEST_P(HistoryTest, AHolderThatMissedACompactionIsFilledAgain) {
   const Members first = holders();
   for (sim::Member* member : cluster.members(sim::Role::kManager)) member->process.kill();

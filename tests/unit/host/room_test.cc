@@ -409,5 +409,72 @@ TEST_P(TrueRoom, SlowLargeWritesDoNotOverrunThePool) {
   for (size_t i = 0; i < 3; ++i) expect_detaches(fmt::format("slow{}", i));
 }
 
+// Every removal must pass through the nodes' copy of the metadata, which lies in the same pools.
+class RecordsInAFullPool : public Site {
+ protected:
+  RecordsInAFullPool() : Site(Pools{.bytes = 16 * kMiB, .keep_rebuild_room = GetParam() % 2 == 0}) {
+    create("image");
+    snapshot("image@1");
+    create("big", 1 << 20);
+    const auto big = open(0, "big");
+    for (uint64_t block = 0; big->succeeds(big->send_write(block, 1, 64), 20s);) block += 64;
+  }
+
+  // Gives the refusal.
+  Error clone_until_refused(uint32_t at_once) {
+    for (;;) {
+      pb::CloneRequest request;
+      request.set_snapshot("image@1");
+      request.set_name(fmt::format("desk{}", clones.size()));
+      request.set_count(at_once);
+      const Result<pb::CloneReply> made = try_command(admin::kClone, request);
+      if (!made) return made.error();
+      clones.insert(clones.end(), made->names().begin(), made->names().end());
+      if (clones.size() > 20'000) return {Code::kInvalid, "no clone was refused"};
+    }
+  }
+  void remove(std::span<const std::string> names) {
+    pb::RemoveRequest removal;
+    removal.mutable_names()->Add(names.begin(), names.end());
+    admin::require_success(unwrap(try_command(admin::kRemoveDisks, removal)));
+  }
+  uint64_t used_bytes_soon() {
+    world.run_for(1s);
+    return command(admin::kStatus, {}).pool().used_bytes();
+  }
+
+  std::vector<std::string> clones;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RecordsInAFullPool, testing::Range(1, 3));
+
+TEST_P(RecordsInAFullPool, AreRefusedWhileItCanStillBeEmptied) {
+  for (const uint32_t at_once : {1000, 100, 10}) {
+    const Error refusal = clone_until_refused(at_once);
+    ASSERT_EQ(refusal.code(), Code::kNoSpace) << refusal.what();
+    world.run_for(10s);
+  }
+  EXPECT_GT(clones.size(), 100);
+  EXPECT_EQ(cluster.store().records(meta::disks()).size(), clones.size() + 3) << "all or none";
+  pb::SnapshotRequest request;
+  Result<pb::AdminDone> taken;
+  for (size_t i = 0; taken && i < clones.size(); ++i) {
+    request.set_snapshot(clones[i] + "@night");
+    taken = try_command(admin::kCreateSnapshot, request);
+  }
+  ASSERT_EQ(taken ? Code{} : taken.error().code(), Code::kNoSpace);
+  EXPECT_TRUE(try_open(1, clones.back()));
+
+  // The worst order: these free no guests' data.
+  clones.pop_back();
+  remove(clones);
+  remove({{"big"}});
+  EXPECT_TRUE(eventually([&] { return used_bytes_soon() < kMiB; }, 5min));
+  request.set_snapshot("image@2");
+  EXPECT_TRUE(eventually([&] {
+    world.run_for(1s);
+    return taken || (taken = try_command(admin::kCreateSnapshot, request));
+  }));
+}
+
 }  // namespace
 }  // namespace millpond::host
