@@ -13,7 +13,9 @@ from typing import Iterator
 sys.path.append(str(Path(__file__).parents[1] / "tests" / "cluster"))
 from cluster import KIB, MIB, MILLPOND, Cluster, assert_same, wait_until  # noqa: E402
 
-__all__ = ["BUILD", "KIB", "MIB", "Cluster", "assert_same", "scratch_cluster", "wait_until"]
+__all__ = [
+    "BUILD", "KIB", "MIB", "MILLPOND", "Cluster", "assert_same", "scratch_cluster", "wait_until"
+]
 
 BUILD = Path(MILLPOND).parent
 
