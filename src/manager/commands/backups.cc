@@ -5,6 +5,7 @@
 #include "manager/commands/disk_pages.h"
 #include "manager/commands/level.h"
 #include "manager/commands/lookup.h"
+#include "manager/commands/repeats.h"
 #include "manager/commands/sites.h"
 #include "protocol/admin/backups.h"
 #include "protocol/meta/labels.h"
@@ -43,6 +44,8 @@ Task<std::vector<std::string>> choose_for_backup(Context& context,
 // A job that is failing is tried again at once.
 Task<bool> try_add_backup_job(Context& context, const SeenSnapshot& seen, bool owns_snapshot) {
   meta::Reader reader(context.meta);
+  meta::Transaction transaction(context.meta);
+  if (co_await has_receipt(context, reader, transaction, seen.snapshot.layer())) co_return true;
   auto snapshot = co_await reader.get(key_of(seen.snapshot));
   if (!snapshot || snapshot->record.layer() != seen.snapshot.layer()) {
     throw Error(Code::kNotFound, "{} has been removed", seen.path);
@@ -56,7 +59,6 @@ Task<bool> try_add_backup_job(Context& context, const SeenSnapshot& seen, bool o
       present ? present->record : meta::backup_job_for(context.env(), seen.snapshot);
   job.clear_trouble();
   if (owns_snapshot) job.set_owns_snapshot(true);
-  meta::Transaction transaction(context.meta);
   transaction.expect(key, present ? present->revision : 0);
   transaction.put(key, job);
   transaction.expect(key_of(seen.snapshot), snapshot->revision);
@@ -123,7 +125,9 @@ Task<std::vector<NamedJob>> list_backup_jobs(meta::Reader& reader, std::string t
 Task<bool> try_cancel_backup(Context& context, LayerId layer) {
   meta::Reader reader(context.meta);
   const auto job = co_await reader.get(meta::backup_jobs() / layer);
-  if (!job) co_return true;
+  if (!job || co_await was_erased_before(context, meta::backup_jobs() / layer, job->revision)) {
+    co_return true;
+  }
   meta::Transaction transaction(context.meta);
   transaction.expect(meta::backup_jobs() / layer, job->revision);
   transaction.erase(meta::backup_jobs() / layer);

@@ -1,6 +1,8 @@
 // A keyed call has one attempt that may commit, and none once it has an answer.
 #include <gmock/gmock.h>
 
+#include "protocol/admin/backup_commands.h"
+#include "protocol/admin/backups.h"
 #include "protocol/admin/flatten.h"
 #include "protocol/admin/keyed_attempt.h"
 #include "protocol/admin/labels.h"
@@ -198,6 +200,24 @@ TEST_F(Repeats, NeitherRenewNorCancelAFlatteningAgain) {
   ask(admin::kFlatten, flattening);
   ask(admin::kFlatten, as_repeat(cancelling, running));
   EXPECT_TRUE(is_running());
+}
+
+TEST_F(Repeats, DoNotCancelABackupThatWasAskedForSince) {
+  create("d");
+  snapshot("d@s");
+  const pb::BackupJob job =
+      meta::backup_job_for(process("operator").env(), records(meta::all_snapshots()).front());
+  pb::CommitRequest asking;
+  pb::Entry& put = *asking.add_puts();
+  put.set_key((meta::backup_jobs() / job.layer()).text);
+  put.set_value(meta::encode_value(0, job));
+  const Revision began = store.commit_now(asking).revision();
+  const auto cancelling = as_repeat(about<pb::BackupRequest>("d"), began);
+  ask(admin::kCancelBackups, cancelling);
+  ASSERT_TRUE(records(meta::backup_jobs()).empty());
+  store.commit_now(asking);
+  ask(admin::kCancelBackups, cancelling);
+  EXPECT_EQ(records(meta::backup_jobs()).size(), 1);
 }
 
 TEST_F(Repeats, LeaveDetachedWhatAnotherHasDetachedSince) {
