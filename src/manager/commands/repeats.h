@@ -31,9 +31,10 @@ Task<bool> was_ever(Context& context, meta::Key<Record> key, Revision changed,
 template <class Record>
 Task<bool> was_done_before(Context& context, meta::Key<Record> key, Revision changed,
                            std::type_identity_t<std::function<bool(const Record&)>> is_as_wanted) {
-  return was_ever(context, std::move(key), changed, [=](const Record* earlier) {
-    return earlier != nullptr && is_as_wanted(*earlier);
-  });
+  return was_ever(context, std::move(key), changed,
+                  [fits = std::move(is_as_wanted)](const Record* earlier) {
+                    return earlier != nullptr && fits(*earlier);
+                  });
 }
 
 // Likewise, for a command that erases the record: whether it has been absent since.

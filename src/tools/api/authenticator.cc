@@ -55,7 +55,8 @@ Task<std::optional<pb::Token>> Authenticator::look_up(std::string text, std::str
   }
   const pb::TokenList found = co_await known->second.answer.get();
   const bool is_valid = !found.tokens().empty() && admin::is_text_of(found.tokens(0), text);
-  if (known = look_ups_.find(digest); known != look_ups_.end()) {
+  known = look_ups_.find(digest);
+  if (known != look_ups_.end()) {
     if (known->second.is_wrong) co_return std::nullopt;
     known->second.valid = is_valid ? std::optional(found.tokens(0)) : std::nullopt;
     known->second.is_wrong = !is_valid;

@@ -503,7 +503,8 @@ void VmDisks::unplug(const pb::Process& process) const {
 }
 
 void VmDisks::release() const {
-  for_each([&](rpc::Network& network, const Disk& disk) {
+  for_each([&](rpc::Network& network, Disk disk) {
+    *disk.order.add_requesters() = requesters().at(0);
     return tell_once(network, *disk.host, control::kReleaseVm, disk.order);
   });
 }
