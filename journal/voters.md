@@ -20,8 +20,13 @@ A recovery has only some copy, at revision r, and must tell from it whether a la
 **What it costs.** One commit when a node joins or leaves, and one more for a return. If nodes are down until fewer than `copies` domains are left, a new node no longer lets the cluster go on by itself:
 the lost ones must be removed first, and `status` says so. A dead node is not written off if that would leave no spare domain.
 
+**What failed.** The rule stopped a cluster of two nodes for good when one died and others were added: `LargeGroups.AreRebuiltThoughAMemberIsLostAlready` showed it.
+So where the voters have no domain to spare, one that is down is not waited for. Whether it is overdue cannot decide that, since repair itself waits for the copy.
+Nor are voters whose pools are blank: `AbsentPatches.AreKeptWhileThePoolsAreNotMounted` writes on through two new nodes while all three old pools are.
+
 **What stays.**
 
+- Both exceptions are unsound. If the dead node, or the old pools, return alone and etcd is lost, their copy lists at most one silent node. It cannot be told from the loss of that node, which a recovery must accept. It is known issue 91.
 - A manager counts by its roster, which follows a commit by milliseconds, or by some seconds if word of it is lost. A node that returns just as it is written off can count for that long.
 - A pool that is put back to an old image, or loses every block of its copy, passes for one that knows nothing. That is a lost node.
 - A manager's start still leaves out nodes that are in no group. Every running node's note stands behind it there.

@@ -22,6 +22,26 @@ constexpr Duration kSecondLook = 600ms;
 constexpr Duration kBetweenDrops = 5s;
 constexpr Duration kBetweenSearches = 1s;
 
+// New nodes stand in for voters whose pools are blank, and for one that is down where the voters
+// have no domain to spare. Otherwise a single loss would stop such a cluster for good.
+size_t voters_to_await(const Roster::Records& records, const Liveness& liveness) {
+  const auto stopped = liveness.stopped_drives();
+  std::set<std::string_view> all;
+  std::set<std::string_view> with_pools;
+  std::set<std::string_view> up;
+  for (const pb::Node& node : records.nodes) {
+    if (!is_voter(records.cluster, node)) continue;
+    all.insert(node.domain());
+    const auto drive = stopped.find(node.name());
+    if (drive == stopped.end() || drive->second.awaited() != pb::StoppedDrive::POOL)
+      with_pools.insert(node.domain());
+    if (!liveness.settled() || liveness.node_up(node.boot())) up.insert(node.domain());
+  }
+  size_t needed = voters_needed(records.cluster, records.nodes);
+  if (needed > 1 && all.size() == needed && up.size() < needed) --needed;
+  return std::min(needed, with_pools.size());
+}
+
 }  // namespace
 
 // A disk that is given up has been destaged, by an earlier commit.
@@ -198,7 +218,7 @@ void History::choose_holders() {
   }
   std::erase_if(holders_, [&](const auto& each) { return !kept.contains(each.first); });
   needed_ = std::max<size_t>(std::min(copies, domains.size()), 1);
-  voters_needed_ = voters_needed(parts_.roster.records().cluster, parts_.roster.records().nodes);
+  voters_needed_ = voters_to_await(parts_.roster.records(), parts_.liveness);
   if (domains.empty() || are_enough(&Holder::is_current)) enough_at_ = env_.now();
   enough_answer_ = are_enough(&Holder::is_worth_awaiting);
   answering_ = domains_of(&Holder::is_worth_awaiting);
