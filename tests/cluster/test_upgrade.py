@@ -1,4 +1,4 @@
-"""From the last release, which scripts/build-release builds, to this version."""
+"""From the last two releases, which scripts/build-release builds, to this version."""
 
 import base64
 import json
@@ -19,7 +19,10 @@ from moving_vm import MovingVm
 from ports import free_ports
 from stored import SHAPE, become_one_before_encryption
 
-RELEASE = Path(__file__).parents[2] / "build" / "release" / "0.8.4" / "millpond"
+RELEASES = {version: Path(__file__).parents[2] / "build" / "release" / version / "millpond"
+            for version in ("0.8.4", "0.9.0")}
+RELEASE = RELEASES["0.8.4"]
+from_each_release = pytest.mark.parametrize("release", RELEASES.values(), ids=list(RELEASES))
 MACHINES = 3
 HOSTS = [f"host{number}" for number in range(MACHINES)]
 LEVEL = ("get", "millpond/cluster", "--hex", "--print-value-only")
@@ -32,12 +35,17 @@ def sizes() -> dict[str, str]:
 
 
 @pytest.fixture
-def old(tmp_path: Path, sizes: dict[str, str]) -> Iterator[Cluster]:
+def release() -> Path:
+    return RELEASE
+
+
+@pytest.fixture
+def old(tmp_path: Path, sizes: dict[str, str], release: Path) -> Iterator[Cluster]:
     """Machine N is etcdN, managerN, nodeN and hostN."""
-    if not RELEASE.exists():
+    if not release.exists():
         pytest.skip("run scripts/build-release")
     cluster = Cluster(tmp_path / "pond")
-    cluster.program = str(RELEASE)
+    cluster.program = str(release)
     try:
         counts = {role: MACHINES for role in ("etcd", "managers", "nodes", "hosts")}
         cluster.up(**counts, **sizes, node_cache="8M")
@@ -94,7 +102,7 @@ def restart_as(program: object, cluster: Cluster, *names: str) -> None:
 
 
 def wait_for_the_new_level(cluster: Cluster) -> None:
-    wait_until(lambda: cluster.etcdctl(*LEVEL).startswith(r"\x0B"), "the level being recorded")
+    wait_until(lambda: cluster.etcdctl(*LEVEL).startswith(r"\x0b"), "the level being recorded")
 
 
 def replace_master_key(cluster: Cluster) -> None:
@@ -114,6 +122,7 @@ def replace_master_key(cluster: Cluster) -> None:
                and shows_the_new_key(), "the new key")
 
 
+@from_each_release
 def test_what_the_release_stored_opens_whole(old: Cluster) -> None:
     stored = store_a_family(old)
     guests = start_guests(old, 2)
@@ -146,6 +155,7 @@ def upgrade_under_load(old: Cluster, guests: list[Guest]) -> Iterator[int]:
     advance(guests)
 
 
+@from_each_release
 def test_one_machine_at_a_time_under_load_with_a_replaced_key(old: Cluster) -> None:
     stored = store_a_family(old)
     old.cli("disk", "detach", "base", "child", "grandchild")
@@ -208,13 +218,16 @@ def test_no_guest_is_refused_room_that_the_release_gave(old: Cluster) -> None:
 
 
 @pytest.mark.parametrize("role", ["node", "host"])
-def test_the_release_cannot_rejoin_once_all_are_upgraded(old: Cluster, role: str) -> None:
+@from_each_release
+def test_the_release_cannot_rejoin_once_all_are_upgraded(
+    old: Cluster, release: Path, role: str
+) -> None:
     old.kill_all()
     old.program = MILLPOND
     old.up()
     wait_for_the_new_level(old)
     old.kill(f"{role}0")
-    error = run(RELEASE, "--config", old.config, role, f"--name={role}0", status=1).stderr
+    error = run(release, "--config", old.config, role, f"--name={role}0", status=1).stderr
     refusals = (f"{role} {role}0 runs an older millpond", "format 5")
     assert any(each in error for each in refusals), error
     old.start(f"{role}0")
@@ -332,20 +345,23 @@ def test_an_upgraded_manager_lets_no_host_start_that_opens_by_name(old: Cluster)
     assert "host host2 runs with `open_by_name`" in verdict
 
 
-def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(old: Cluster) -> None:
+@from_each_release
+def test_a_manager_of_the_release_cannot_serve_once_all_are_upgraded(
+    old: Cluster, release: Path
+) -> None:
     def problems() -> str:
         return str(old.status()["problems"])
 
     upgrade(old, *(name for name in old.processes() if "etcd" not in name))
     wait_for_the_new_level(old)
     old.kill("manager0")
-    old.program = str(RELEASE)
+    old.program = str(release)
     old.start("manager0")
     old.program = MILLPOND
     wait_until(lambda: "cannot read" in old.log("manager0"), "the refusal")
     wait_until(lambda: "runs an older millpond" in problems(), problems)
     old.kill("manager1", "manager2")
-    assert run(RELEASE, "disk", "ls", env=old.env, status=None).returncode != 0
+    assert run(release, "disk", "ls", env=old.env, status=None).returncode != 0
 
 
 def test_nothing_new_is_stored_until_the_last_machine_is_upgraded(old: Cluster) -> None:
@@ -359,14 +375,15 @@ def test_nothing_new_is_stored_until_the_last_machine_is_upgraded(old: Cluster) 
     assert old.etcdctl(*LEVEL).startswith(r"\x07")
 
 
+@from_each_release
 def test_an_upgraded_machine_goes_back_until_the_last_is_upgraded(
-    old: Cluster, clients: Clients
+    old: Cluster, release: Path, clients: Clients
 ) -> None:
     old.create("d", "1M")
     upgrade(old, *processes_of(0))
     vm = clients.vm(old.attach("d", "host0", "--qemu"), delay=60)
     assert vm.does("write -P 1")
-    restart_as(RELEASE, old, *processes_of(0))
+    restart_as(release, old, *processes_of(0))
     assert vm.does("read -P 1") and vm.does("write -P 2")
     assert old.json("check")["faults"] == []
 
@@ -419,6 +436,7 @@ def write_in_every_way(cluster: Cluster, stored: dict[str, bytes]) -> None:
 
 @pytest.mark.parametrize("sizes", [{"log_size": "256M", "host_memory": "512M", "pool_size": "1G"}],
                          ids=["roomy"])
+@from_each_release
 def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
     stored = store_a_family(old)
     old.cli("disk", "detach", "base", "child", "grandchild")
@@ -432,6 +450,7 @@ def test_the_last_old_host_takes_over_what_new_ones_wrote(old: Cluster) -> None:
 
 @pytest.mark.parametrize("flags", [[], ["--token"]], ids=["local", "token"])
 @pytest.mark.parametrize("managers", ["old", "new"])
+@from_each_release
 def test_a_vm_migrates_between_old_and_new_hosts(
     old: Cluster, clients: Clients, managers: str, flags: list[str]
 ) -> None:

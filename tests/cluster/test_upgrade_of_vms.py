@@ -1,4 +1,4 @@
-"""VMs under libvirt, running and saved, while the last release becomes this version."""
+"""VMs under libvirt, running and saved, while a release becomes this version."""
 
 from pathlib import Path
 
@@ -9,7 +9,7 @@ from guest import advance, finish, start_guests
 from libvirt_machine import Machine, create_guest, device_xml, domain_xml
 from test_libvirt import boot, site
 from test_libvirt_memory import slow_saves
-from test_upgrade import RELEASE, replace_master_key, upgrade, wait_for_the_new_level
+from test_upgrade import from_each_release, replace_master_key, upgrade, wait_for_the_new_level
 
 
 def install(machine: Machine, former: object, program: object) -> None:
@@ -20,11 +20,13 @@ def install(machine: Machine, former: object, program: object) -> None:
     machine.start_service()
 
 
-@pytest.mark.skipif(not RELEASE.exists(), reason="run scripts/build-release")
-def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path) -> None:
-    with site(tmp_path, str(RELEASE)) as (cluster, (a, b)):
+@from_each_release
+def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path, release: Path) -> None:
+    if not release.exists():
+        pytest.skip("run scripts/build-release")
+    with site(tmp_path, str(release)) as (cluster, (a, b)):
         for machine in (a, b):
-            install(machine, MILLPOND, RELEASE)
+            install(machine, MILLPOND, release)
         xml = {}
         for disk in ("saved", "running"):
             create_guest(cluster, disk, tmp_path)
@@ -36,7 +38,7 @@ def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path) -> None:
         guests = start_guests(cluster, 1, "host1", reconnects=True)
         replace_master_key(cluster)
 
-        install(b, RELEASE, MILLPOND)
+        install(b, release, MILLPOND)
         upgrade(cluster, "manager0")
         upgrade(cluster, "node1", "host1")
         assert "in use on host0" in b.virsh("start", "vm", status=1)
@@ -45,7 +47,7 @@ def test_running_and_saved_vms_outlast_an_upgrade(tmp_path: Path) -> None:
             destination.wait_for_work()
         advance(guests)
 
-        install(a, RELEASE, MILLPOND)
+        install(a, release, MILLPOND)
         upgrade(cluster, "node0", "host0")
         a.wait_for_work()
         upgrade(cluster, "node2")
