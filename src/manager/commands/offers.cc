@@ -153,6 +153,11 @@ Task<> expect_offered(meta::Reader& reader, meta::Transaction& transaction, Seen
   const auto [offer, revision] = co_await read_offer(reader, seen.snapshot);
   if (!is_offered_to(offer, number)) throw not_offered(seen.path);
   transaction.expect(meta::offers() / offer.layer(), revision);
+  const std::string maker(meta::tenant_of(seen.path));
+  if (maker == meta::kDefaultTenantName) co_return;  // it is never erased
+  const auto owner = co_await meta::find_tenant(reader, maker);
+  if (owner.record.closed()) throw not_offered(seen.path);
+  transaction.expect(meta::tenants() / maker, owner.revision);
 }
 
 }  // namespace millpond::manager

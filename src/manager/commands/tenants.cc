@@ -61,8 +61,14 @@ Task<bool> try_create_tenant(Context& context, pb::Tenant& tenant) {
     throw Error(Code::kExists, "a tenant named {} exists", tenant.name());
   }
   if (tenant.number() == 0) tenant.set_number(co_await context.make_tenant_key());
+  const auto unused = meta::former_tenants(kNoTenantName) / tenant.number();
+  if (co_await reader.get(unused)) {
+    tenant.clear_number();
+    co_return false;
+  }
   meta::Transaction transaction(context.meta);
   put_tenant(transaction, {tenant});
+  transaction.expect(unused, 0);
   transaction.expect(meta::receipt(tenant.intent()), 0);
   transaction.put(meta::receipt(tenant.intent()), {});
   co_return (co_await transaction.commit()).has_value();
@@ -84,6 +90,16 @@ Task<bool> try_set_tenant(Context& context, const pb::Tenant& seen, const pb::Te
                 seen.name());
   }
   co_return co_await try_store_tenant(context, {wanted, revision});
+}
+
+Task<bool> try_set_closed(Context& context, std::string name, uint32_t number, bool is_closed) {
+  meta::Reader reader(context.meta);
+  std::optional<VersionedTenant> tenant = co_await reader.get(meta::tenants() / name);
+  if (!tenant || tenant->record.number() != number || tenant->record.closed() == is_closed) {
+    co_return true;
+  }
+  tenant->record.set_closed(is_closed);
+  co_return co_await try_store_tenant(context, *tenant);
 }
 
 // Only a count from after the closing is final.
@@ -135,6 +151,10 @@ pb::TenantInfo describe_tenant(const pb::Tenant& tenant, Amount held) {
 }
 
 }  // namespace
+
+Task<> set_closed(Context& context, std::string name, uint32_t number, bool is_closed) {
+  co_await converge(context, [&] { return try_set_closed(context, name, number, is_closed); });
+}
 
 Task<pb::AdminDone> create_tenant(Context& context, pb::TenantRequest request) {
   check_tenant_request(context, request);

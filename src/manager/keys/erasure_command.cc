@@ -175,13 +175,31 @@ Task<pb::ErasureReport> erase_tenant_assets(Context& context, pb::Intent intent,
                                             TenantAssets& tenant_assets) {
   if (tenant_assets.is_present) {
     co_await remove_tenant_assets(context, std::move(intent), tenant_assets);
-    // A clone may have been made since the first survey. None can be now.
+    // A manager of 0.9.0 clones a closed tenant's images.
     co_await survey_tenant_assets(context, tenant_assets);
   }
   for (pb::FormerTenant& tenant : tenant_assets.tenants) {
     co_await converge(context, [&] { return try_condemn(context, tenant); });
   }
   co_return co_await context.erasures->pursue(tenant_assets.tenants);
+}
+
+Task<> require_erasable(Context& context, TenantAssets& tenant_assets) {
+  co_await survey_tenant_assets(context, tenant_assets);
+  std::vector<Task<>> checks;
+  checks.reserve(tenant_assets.disks.size());
+  for (const pb::Disk& disk : tenant_assets.disks)
+    checks.push_back(require_no_client(context, disk));
+  co_await run_all(context.env(), std::move(checks), kDisksAtOnce);
+}
+
+// A clone may have been made since the first survey. None can be after this one.
+Task<> close_and_survey(Context& context, TenantAssets& tenant_assets) {
+  const uint32_t number = tenant_assets.tenants.back().number();
+  co_await set_closed(context, tenant_assets.name, number, true);
+  const Result<> surveyed = co_await attempt(survey_tenant_assets(context, tenant_assets));
+  if (!surveyed) co_await set_closed(context, tenant_assets.name, number, false);
+  unwrap(surveyed);
 }
 
 }  // namespace
@@ -192,12 +210,8 @@ Task<pb::ErasureReport> remove_and_erase_tenant(Context& context, pb::EraseTenan
   if (context.roster.records().cluster.deletion_stopped()) {
     throw Error(Code::kBusy, "nothing is erased after a restore until `millpond resume-deletion`");
   }
-  co_await survey_tenant_assets(context, tenant_assets);
-  std::vector<Task<>> checks;
-  checks.reserve(tenant_assets.disks.size());
-  for (const pb::Disk& disk : tenant_assets.disks)
-    checks.push_back(require_no_client(context, disk));
-  co_await run_all(context.env(), std::move(checks), kDisksAtOnce);
+  co_await require_erasable(context, tenant_assets);
+  if (tenant_assets.is_present) co_await close_and_survey(context, tenant_assets);
   Result<pb::ErasureReport> report =
       co_await attempt(erase_tenant_assets(context, request.intent(), tenant_assets));
   if (!report) throw left_open(report.error());

@@ -3,6 +3,7 @@
 // master key is in use opens every entry.
 #include "manager/health/problems.h"
 #include "manager/keys/key_service.h"
+#include "manager/keys/unused_keys.h"
 #include "protocol/keys/methods.h"
 #include "runtime/base/wording.h"
 
@@ -19,7 +20,18 @@ bool KeyService::has_customers() const {
   return !std::ranges::all_of(table_.table().entries(), &keys::TableEntry::is_erased);
 }
 
-Task<> KeyService::look_for_customers() { co_await table_.spread({}, kSearchTime); }
+Task<> KeyService::look_for_customers() {
+  co_await table_.spread({}, kSearchTime);
+  std::set<uint32_t> numbers;
+  std::vector<keys::TableEntry> erasures;
+  for (const keys::TableEntry& entry : table_.table().entries()) {
+    if (entry.is_erased()) continue;
+    numbers.insert(entry.tenant);
+    erasures.push_back(keys::TableEntry::erasure(entry.tenant));
+  }
+  if (numbers.empty() || !co_await condemn_keys_if_unused(meta_, std::move(numbers))) co_return;
+  co_await make_durable(keys::Table(std::move(erasures)));
+}
 
 // Another manager may have made their keys.
 Task<> KeyService::look_for_tenants(const pb::KeyNames& names) {

@@ -46,8 +46,7 @@ void add_cluster_key_commands(CLI::App& app, Context& context) {
     add_command(family, name, help, {"cluster-key " + name}).callback([&context, step] {
       step(context.config());
       fmt::print(
-          "Restart this machine's roles. Then, one machine at a time, those that only run a host "
-          "last:\n"
+          "Restart this machine's roles. Then, for each other machine in turn:\n"
           "  millpond invite NAME | ssh NAME sudo millpond join --keys\n"
           "and restart its roles. Take the next step only once every machine has had this one.\n");
     });

@@ -3,7 +3,9 @@
 
 #include "protocol/admin/lifecycle_methods.h"
 #include "protocol/admin/tenants.h"
+#include "protocol/keys/methods.h"
 #include "protocol/keys/table.h"
+#include "protocol/meta/tenants.h"
 #include "unit/host/clients_site.h"
 
 namespace millpond::host {
@@ -63,6 +65,29 @@ class Lifecycle : public ClientsSite {
         return block.second.text().contains(bytes);
       });
     });
+  }
+  Task<bool> clone_golden_after(Duration delay) {
+    co_await stage.env.sleep(delay);
+    pb::CloneRequest request;
+    request.set_snapshot("acme:golden@v1");
+    request.set_name("late");
+    co_return (co_await attempt(stage.admin.call(admin::kClone, request))).has_value();
+  }
+  Task<bool> erase_acme_after(Duration delay) {
+    co_await stage.env.sleep(delay);
+    pb::EraseTenantRequest request;
+    request.set_name("acme");
+    co_return (co_await attempt(stage.admin.call(admin::kEraseTenant, request))).has_value();
+  }
+  bool bar_key_replacement() {
+    pb::MasterKeyCheck question;
+    question.set_master(cluster.store()
+                            .records(meta::Prefix<pb::Cluster>{meta::cluster_key().text})
+                            .front()
+                            .keystore()
+                            .master());
+    question.set_asks_for_tenants(true);
+    return command(keys::kCheckMasterKey, question).has_tenants();
   }
   Result<pb::ErasureReport> erase_acme() {
     pb::EraseTenantRequest request;
@@ -191,6 +216,45 @@ TEST_P(Lifecycle, AnErasureNamesWhoIsAwayAndReachesThemLater) {
   EXPECT_EQ(unwrap(erase_acme()).completed(),
             cluster.store().records(meta::all_former_tenants()).front().erased());
   EXPECT_NE(erase_acme()->completed(), 0);
+}
+
+TEST_P(Lifecycle, AnErasureThatLosesARaceToACloneChangesNothing) {
+  constexpr Duration kLead = 60ms;
+  int clones = 0;
+  int erasures = 0;
+  for (Duration delay = 0ms; delay < 3 * kLead; delay += 4ms) {
+    if (cluster.store().records(meta::tenants()).empty()) add_acme();
+    std::vector<Task<bool>> both;
+    both.push_back(erase_acme_after(kLead));
+    both.push_back(clone_golden_after(delay));
+    const std::vector<bool> done = world.run(stage.process, gather(stage.env, std::move(both)));
+    ASSERT_NE(done[0], done[1]) << in_ms(delay);
+    ++(done[0] ? erasures : clones);
+    if (done[0]) continue;
+    make_clone("acme:golden@v1", "acme:own");
+    for (const char* name : {"late", "acme:own"}) ASSERT_EQ(run(admin::kRemoveDisks, {}, name), "");
+  }
+  EXPECT_GT(clones, 0);
+  EXPECT_GT(erasures, 0);
+}
+
+TEST_P(Lifecycle, OnlyAKeyThatNoTenantHasHadGivesWayToAReplacementOfTheMasterKey) {
+  pb::TenantRequest request;
+  request.set_name("acme");
+  command(admin::kCreateTenant, request);
+  EXPECT_TRUE(bar_key_replacement());
+  pb::RemoveTenantRequest removal;
+  removal.set_name("acme");
+  command(admin::kRemoveTenant, removal);
+  EXPECT_TRUE(bar_key_replacement());
+  EXPECT_TRUE(erase_acme());
+
+  // As if its commit had been interrupted.
+  command(admin::kCreateTenant, request);
+  pb::CommitRequest commit;
+  commit.add_erases((meta::tenants() / "acme").text);
+  cluster.store().commit_now(commit);
+  EXPECT_FALSE(bar_key_replacement());
 }
 
 TEST_P(Lifecycle, AnErasureIsRefusedWhileAnotherTenantReadsItsImage) {

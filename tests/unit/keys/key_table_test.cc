@@ -1,4 +1,6 @@
 #include "unit/keys/key_table_test.h"
+#include "protocol/admin/tenants.h"
+#include "protocol/meta/tenants.h"
 
 #include "node/pool/format.h"
 
@@ -119,7 +121,10 @@ TEST_P(KeyTableTest, OnlyTheNewMasterKeyOpensATenantMadeAfterAReplacement) {
 }
 
 TEST_P(KeyTableTest, TheMasterKeyIsNotReplacedUntilEveryTenantIsErased) {
-  const uint32_t tenant = make();
+  pb::TenantRequest request;
+  request.set_name("acme");
+  world.run(stage.process, stage.admin.call(admin::kCreateTenant, request));
+  const uint32_t tenant = stage.cluster.store().records(meta::tenants()).front().number();
   pb::MasterKeyCheck question;
   question.set_master(fingerprint_of(master));
   question.set_asks_for_tenants(true);
