@@ -147,8 +147,11 @@ TEST_P(MigratingWholeVms, OneProcessHasAllThree) {
     restart_host(0, fault == 2 ? 0s : 10s);
   }
   const bool has_written = next.drives[0]->succeeds(first);
-  ASSERT_TRUE(eventually([&] { return !cancels || said; }));
+  // Each lost reply costs the command seconds, so it is sure to end only once the fault has.
+  const auto has_ended = [&] { return !cancels || said; };
+  eventually(has_ended);
   cluster.store().lost_reply_rate = 0;
+  ASSERT_TRUE(eventually(has_ended));
 
   const int sources = disks_of(source);
   const int nexts = disks_of(next);
