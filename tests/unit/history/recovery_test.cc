@@ -304,7 +304,7 @@ class AnyHolders : public ChangedHolders {
 
   void change_something() {
     sim::Member* node = nodes()[stage.random.between(0, std::ssize(nodes()) - 1)];
-    const int64_t lot = stage.random.between(0, 9);
+    const uint64_t lot = stage.random.between(0, 9);
     if (lot < 2 && nodes().size() < kMostNodes) {
       join();
     } else if (lot < 4) {
