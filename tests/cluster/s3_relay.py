@@ -8,7 +8,7 @@ import http.server
 import ssl
 import threading
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from s3 import Server
@@ -30,6 +30,7 @@ class S3Relay(http.server.ThreadingHTTPServer):
         self.faults = faults
         self.denials: dict[str, str] = {}  # by method, the code with which it is always refused
         self.rot: dict[str, str] = {}  # by object, how each get of it fails: a fault, or "archived"
+        self.before: Callable[[str], object] = len  # is called with each request's path
         self.address = f"127.0.0.1:{self.server_port}"
         self.requests: Counter[str] = Counter()
         self.connections: set[object] = set()
@@ -54,6 +55,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def relay(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.before(self.path)
         fault = self.server.fault_for(self)
         digest = base64.b64encode(hashlib.md5(body).digest()).decode()
         if self.command == "PUT" and self.headers["Content-MD5"] != digest:

@@ -4,16 +4,18 @@ import base64
 import hashlib
 import json
 import os
+import re
 import socket
 import ssl
 import subprocess
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable
 
 import pytest
 from cluster import MIB, MILLPOND, Cluster, run, wait_until
 from s3 import Bucket, Server
 from s3_relay import FAULTS, relay_to
+from test_schedules import restart_ahead
 
 STORED = Path(__file__).parents[1] / "fixtures" / "bucket-1"
 POINTS = ["acme:desk@s3", "acme:desk@s4", "acme:desk@s5", "acme:desk@s6", "golden@s1"]
@@ -203,6 +205,100 @@ def test_a_new_master_key_opens_the_bucket_before_the_next_backup(
     site.cli("key", "replace", key)
     listing = ("backup", "ls", "--recovery-key", key)
     wait_until(lambda: point in site.cli(*listing, status=None).stdout, "the new key opening it")
+
+
+def test_a_damaged_record_hides_no_other_disk_of_its_tenant(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    site = site_with(make_cluster, bucket)
+    site.cli("tenant", "create", "acme")
+    for disk in ("acme:app", "acme:db"):
+        site.create(disk, MIB)
+        site.cli("backup", "create", disk)
+    (first,) = bucket.objects("points/acme/app/")
+    bucket.put(first, bucket.get(first)[:-1])
+    site.cli("backup", "restore", "acme:db", "acme:copy")
+
+
+def test_a_lost_newest_record_fails_the_verification(operator: Operator, bucket: Bucket) -> None:
+    operator.backup("rm", POINTS[2])  # which leaves a merged layer: the stored ones had no markers
+    bucket.delete(record := max(bucket.objects("site/a/points/acme/")))
+    complaint = operator.backup("verify", status=1).stderr
+    assert f"{record.removeprefix('site/a/')} is missing; needed by acme:desk@" in complaint
+    operator.backup("rm", complaint.split()[-1])
+    operator.backup("verify")
+
+
+def test_a_lag_counts_from_the_newest_point_that_is_left(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    def lag(disk: str) -> Any:
+        return site.json("disk", "info", disk)["lag_seconds"]
+
+    site = site_with(make_cluster, bucket)
+    for disk in ("d", "e", "kept"):
+        site.create(disk, MIB)
+    site.cli("backup", "create", "d", "kept")
+    restart_ahead(site, "manager0", 10)  # the bucket allows for a quarter of an hour
+    later = site.cli("backup", "create", "d", "e", "kept").stdout.split()
+    assert lag("d") < 600
+    site.cli("backup", "rm", *(each for each in later if not each.startswith("kept")))
+    wait_until(lambda: lag("d") >= 600 and lag("e") is None, "the lags to change")
+    assert lag("kept") < 600
+
+
+def test_erasure_destroys_earlier_versions_or_says_that_they_are_left(
+    make_cluster: Callable[..., Cluster], s3_server: Server
+) -> None:
+    def versions() -> list[str]:
+        listing = s3_server.request("GET", f"/{bucket.name}?versions=")[1].decode()
+        return re.findall(r"<Key>((?:keys|points|layers|packs|uploads)/acme/[^<]*)", listing)
+
+    def hold(name: str, state: str) -> None:
+        listing = s3_server.request("GET", f"/{bucket.name}?versions=")[1].decode()
+        found = re.search(f"<Version><Key>{name}</Key>.*?<VersionId>([^<]*)", listing)
+        assert found
+        body = f"<LegalHold><Status>{state}</Status></LegalHold>".encode()
+        digest = "Content-MD5: " + base64.b64encode(hashlib.md5(body).digest()).decode()
+        path = f"/{bucket.name}/{name}?legal-hold=&versionId={found[1]}"
+        assert s3_server.request("PUT", path, body, digest)[0] == 200
+
+    bucket = s3_server.new_bucket("x-amz-bucket-object-lock-enabled: true")
+    with relay_to(s3_server) as relay:
+        site = site_with(make_cluster, bucket, endpoint=f"http://{relay.address}")
+        site.cli("tenant", "create", "acme")
+        site.create("acme:db", MIB)
+        site.write("acme:db", 0, os.urandom(MIB))
+        site.cli("backup", "create", "acme:db")
+        (pack,) = bucket.objects("packs/")
+        hold(pack, "ON")
+        site.cli("tenant", "rm", "acme", "--erase")
+        site.cli("tenant", "create", "acme")
+        site.create("acme:later", MIB)
+        site.cli("backup", "create", "acme:later")
+        assert "keeps 1 earlier version" in site.cli("backup", "erase", "acme", status=3).stderr
+        assert not bucket.objects("packs/")
+        hold(pack, "OFF")
+        site.cli("backup", "erase", "acme")
+        site.cli("backup", "verify")
+    left = [name for name in versions() if not name.startswith("uploads/acme/later/")]
+    assert sorted(left) == sorted(name for name in bucket.objects() if name in left)
+    assert len(left) == 3  # the later tenant's key, record and layer
+
+
+def test_a_full_bucket_is_freed_of_a_tenant_that_is_then_erased(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    with relay_to(bucket.server) as relay:
+        site = site_with(make_cluster, bucket, endpoint=f"http://{relay.address}")
+        site.cli("tenant", "create", "acme")
+        site.create("acme:db", MIB)
+        site.cli("backup", "create", "acme:db")
+        relay.denials["PUT"] = "QuotaExceeded"
+        site.cli("backup", "erase", "acme", status=1)
+        site.cli("tenant", "rm", "acme", "--erase")
+        site.cli("backup", "erase", "acme")
+    assert not [name for name in bucket.objects() if "/acme/" in name and "notices" not in name]
 
 
 def test_a_wrong_setting_is_named(operator: Operator) -> None:

@@ -1,6 +1,7 @@
 """Schedules on real processes. Their managers' clocks are set ahead, so that no test waits."""
 
 import os
+import threading
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -69,6 +70,36 @@ def test_its_restore_points_expire_and_no_others(
     wait_until(lambda: points()[:-1] == ["by-hand"], "expiry")
     cluster.cli("backup", "verify")
     wait_until(lambda: cluster.status()["backup"]["disks"] == 1, "the disk's lag")
+
+
+def test_their_room_is_freed_though_the_manager_restarts_before_it_prunes(
+    make_cluster: Callable[..., Cluster], bucket: Bucket
+) -> None:
+    def stall_pruning(path: str) -> None:
+        if path.endswith("/probe"):
+            has_begun.set()
+            may_go_on.wait()
+
+    has_begun, may_go_on = threading.Event(), threading.Event()
+    cluster = make_cluster(hosts=1)
+    with relay_to(bucket.server) as relay:
+        relay.before = stall_pruning
+        bucket.configure(cluster.config, endpoint=f"http://{relay.address}")
+        restart_ahead(cluster, "manager0", 0)
+        cluster.create("d")
+        soon = time.strftime("--at=%H:%M", time.gmtime(time.time() + 3 * 60))
+        cluster.cli("schedule", "create", "s", "--every=5m", soon, "--keep-last=1", "--backup")
+        try:
+            for minutes in (3, 8):
+                before = bucket.objects("points/")
+                restart_ahead(cluster, "manager0", minutes)
+                wait_until(lambda: bucket.objects("points/").keys() > before.keys(), "a backup")
+            wait_until(has_begun.is_set, "an expiry")
+            cluster.kill("manager0")
+        finally:
+            may_go_on.set()
+        restart_ahead(cluster, "manager0", 8)
+        wait_until(lambda: len(bucket.objects("layers/")) == 1, "the pruning")
 
 
 def test_status_says_if_their_room_cannot_be_freed(

@@ -95,7 +95,7 @@ Task<bool> has_any_backup(meta::Reader& reader) {
 
 void set_lag(pb::DiskInfo& info, const pb::Disk& disk,
              const std::optional<meta::Versioned<pb::DiskBackup>>& backup, int64_t now) {
-  int64_t time = backup ? backup->record.created() : 0;
+  int64_t time = backup ? meta::restore_point_time(backup->record) : 0;
   if (disk.has_standby()) time = disk.standby().created();
   info.set_restore_point_time(time);
   if (time != 0) info.set_lag_seconds(std::max<int64_t>(now - time, 0));

@@ -14,6 +14,7 @@
 #include "protocol/meta/lifecycle.h"
 #include "protocol/meta/receipts.h"
 #include "protocol/meta/standby.h"
+#include "storage/admission/room.h"
 
 namespace millpond::manager {
 namespace {
@@ -40,6 +41,9 @@ pb::HeldDisk describe_briefly(const pb::Disk& disk) {
 
 Task<> describe_held_tenant(meta::Reader& reader, std::string name, pb::HeldDisks& reply) {
   const auto tenant = co_await attempt(meta::find_tenant(reader, name));
+  co_await reader.scan<pb::DiskNotice>(meta::disk_notices(), [&](const pb::DiskNotice& notice) {
+    if (notice.tenant() == name) *reply.add_notices() = notice;
+  });
   if (!tenant && tenant.error().code() == Code::kNotFound) co_return;
   *reply.mutable_tenant() = unwrap(tenant).record;
   pb::ListDisksRequest listing;
@@ -47,9 +51,6 @@ Task<> describe_held_tenant(meta::Reader& reader, std::string name, pb::HeldDisk
   for (const pb::Disk& disk : co_await lasting_disks(reader, std::move(listing))) {
     *reply.add_disks() = describe_briefly(disk);
   }
-  co_await reader.scan<pb::DiskNotice>(meta::disk_notices(), [&](const pb::DiskNotice& notice) {
-    if (notice.tenant() == name) *reply.add_notices() = notice;
-  });
 }
 
 Task<pb::HeldDisk> describe_held(meta::Reader& reader, pb::Disk disk) {
@@ -67,9 +68,10 @@ Task<pb::HeldDisk> describe_held(meta::Reader& reader, pb::Disk disk) {
 }
 
 Task<std::optional<SeenSnapshot>> snapshot_with_identity(meta::Reader& reader, pb::Disk disk,
-                                                         uint64_t identity) {
+                                                         uint64_t identity,
+                                                         std::optional<LayerId> layer = {}) {
   for (const auto& [snapshot, revision] : co_await reader.list(meta::snapshots(disk.id()))) {
-    if (meta::identity_of(snapshot) != identity) continue;
+    if (meta::identity_of(snapshot) != identity || (layer && *layer != snapshot.layer())) continue;
     co_return SeenSnapshot{disk.name() + "@" + snapshot.name(), snapshot};
   }
   co_return std::nullopt;
@@ -179,6 +181,13 @@ Task<> keep_image(meta::Reader& reader, meta::Transaction& transaction, const pb
   transaction.put(meta::disks() / disk.id(), disk);
 }
 
+// What standbys may yet take. They stop well after `status` has warned, and well before guests do.
+std::optional<uint64_t> room_for_standbys(Context& context) {
+  const auto room = admission::Room::of(context.overview.directory().view());
+  if (!room) return std::nullopt;
+  return std::max<int64_t>(room->slack() - room->little() / 2, 0);
+}
+
 Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
                      Discarding& discarding, pb::Disk& disk, uint64_t& earlier_through) {
   meta::Reader reader(context.meta);
@@ -210,6 +219,12 @@ Task<bool> try_begin(Context& context, const pb::BeginReceivingRequest& request,
   const bool resumes = (is_same || goes_on) && partial.base() == base_layer &&
                        partial.through() != 0 && !may_have_lost_writes(disk);
   earlier_through = resumes && !is_same ? partial.through() : 0;
+  // A difference is begun all the same, since a small one frees as much as it takes.
+  if (!request.follows().empty() && (resumes || !base) && room_for_standbys(context) == 0) {
+    throw Error(
+        Code::kNoSpace,
+        "the pool is nearly full, and the rest is kept for guests. Make room, or add a node");
+  }
   if (resumes && !disk.owner().empty()) {
     co_await release(context, disk, Clients::kEnd);
     co_return false;
@@ -356,8 +371,9 @@ Task<bool> try_finish(Context& context, const pb::FinishReceivingRequest& reques
   }
   const meta::Versioned<pb::Layer> top = co_await read_layer(reader, disk.layer());
   finish_layer(transaction, top);
-  const std::optional<SeenSnapshot> held =
-      co_await snapshot_with_identity(reader, disk, disk.standby().receiving().identity());
+  const std::optional<SeenSnapshot> held = co_await snapshot_with_identity(
+      reader, disk, disk.standby().receiving().identity(),
+      request.replaces_lost() ? std::optional(disk.standby().receiving().base()) : std::nullopt);
   pb::Snapshot point;
   if (held) {
     point = held->snapshot;
@@ -521,6 +537,10 @@ Task<pb::BeginReceivingReply> begin_receiving(Context& context, pb::BeginReceivi
   reply.set_through(disk.standby().receiving().through());
   reply.set_earlier_through(earlier_through);
   reply.set_incarnation(disk.intent());
+  // Half, since other tenants' followers write too.
+  if (const auto room = room_for_standbys(context); room && !request.follows().empty()) {
+    reply.set_room_bytes(*room / 2);
+  }
   co_return reply;
 }
 

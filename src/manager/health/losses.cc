@@ -105,6 +105,7 @@ Task<> Losses::keep_looking_for_missing() {
     const Time began = env.now();
     if (began < rested && !is_awaited()) continue;
     const Result<bool> stands = co_await attempt(look_for_missing());
+    if (stands) tried_leap_ = present;
     if (stands.value_or(false)) examined_leap_ = present;
     const Duration usual = looking.after(env.now() - began);
     rested = env.now() + kLeastBetweenLooks + std::min(kRestPerLook * usual, kLongestRest);
@@ -143,6 +144,19 @@ std::set<std::string> Losses::victims() const {
   note(context_.cleaner.last_victims());
   if (!reported().empty()) note(found_.victims);
   return lost;
+}
+
+Task<pb::LostSnapshots> Losses::lost_snapshots(pb::AdminDone /*request*/) const {
+  constexpr std::string_view kKind = "snapshot ";
+  pb::LostSnapshots lost;
+  for (const std::string& name : victims()) {
+    if (name.starts_with(kKind)) lost.add_names(name.substr(kKind.size()));
+  }
+  const bool is_on_trial = context_.roster.records().cluster.deletion_stopped();
+  lost.set_may_be_more(leap() != (is_on_trial ? tried_leap_ : examined_leap_) ||
+                       !std::ranges::includes(examined_, reported()) ||
+                       (finding() != 0 && finding() != examined_finding_));
+  co_return lost;
 }
 
 bool Losses::are_ruled_out() const {

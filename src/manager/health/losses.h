@@ -4,6 +4,7 @@
 #include <set>
 
 #include "manager/commands/context.h"
+#include "protocol/admin/receiving.pb.h"
 #include "runtime/io/task_group.h"
 
 namespace millpond::manager {
@@ -22,6 +23,7 @@ class Losses {
   void judge(pb::ClusterStatus& status) const;
   // Those that are known to have lost data.
   std::set<std::string> victims() const;
+  Task<pb::LostSnapshots> lost_snapshots(pb::AdminDone request) const;
   // Whether no disk has lost data, and none may have.
   bool are_ruled_out() const;
 
@@ -43,6 +45,7 @@ class Losses {
   cleaner::MapReport found_;       // in those
   uint32_t examined_leap_ = 0;     // the last after which all maps were read
   uint64_t examined_finding_ = 0;  // likewise
+  uint32_t tried_leap_ = 0;        // likewise, though deletion was stopped
   Unheard examined_unheard_;
   TaskGroup tasks_;
 };

@@ -44,6 +44,7 @@
 #include "manager/store/checksums.h"
 #include "manager/store/rebased_store.h"
 #include "protocol/admin/methods.h"
+#include "protocol/admin/receiving.h"
 #include "protocol/admin/tenants.h"
 #include "protocol/cluster/figures.h"
 #include "protocol/cluster/level.h"
@@ -314,6 +315,7 @@ void Manager::add_routes() {
              [this](const pb::FiguresRequest& /*request*/) { return cluster::stamped(env_, {}); });
   router_.on(cluster::kFormerPool,
              std::bind_front(judge_former_pool, std::ref(context_), std::cref(status_.losses())));
+  router_.on(admin::kLostSnapshots, std::bind_front(&Losses::lost_snapshots, &status_.losses()));
 
   route_commands(commands_);
   on(admin::kHello, &Manager::hello);

@@ -67,7 +67,7 @@ Task<> Lags::follow(meta::Reader& reader) {
     backups_.erase(entry.key());
     if (entry.revision() == 0) return;
     meta::decode_value(entry, backup);
-    backups_[entry.key()] = backup.created();
+    if (const int64_t time = meta::restore_point_time(backup)) backups_[entry.key()] = time;
   };
   co_await reader.follow(
       meta::last_backups().text, backups_read_at_, [this] { backups_.clear(); }, take_backup);

@@ -148,6 +148,9 @@ class Run {
                                       : each.disk.name() + "@" + each.being_backed_up;
       if (const auto refusal = co_await refusal_of_copy(reader, each.disk)) {
         failures_[each.disk.id()] = refusal->what();
+      } else if (context.roster.records().cluster.deletion_stopped()) {
+        // Its point would be the disk's newest, and the metadata may yet go forward again.
+        failures_[each.disk.id()] = "its backup waits for `millpond resume-deletion`";
       } else if (!awaited.empty()) {
         failures_[each.disk.id()] = "its backup waits for that of " + awaited;
       } else {

@@ -14,6 +14,11 @@ inline Key<pb::ExpiryTrouble> expiry_trouble_key() { return {"expiry-trouble"}; 
 inline Key<pb::BucketUsage> bucket_usage_key() { return {"bucket-usage"}; }
 inline Key<pb::Verification> verification_key() { return {"verification"}; }
 
+// From which the disk's lag counts. Zero if it has no point any more.
+inline int64_t restore_point_time(const pb::DiskBackup& last) {
+  return last.has_created_of_rest() ? last.created_of_rest() : last.created();
+}
+
 inline pb::BackupJob backup_job_for(const Env& env, const pb::Snapshot& snapshot) {
   pb::BackupJob job;
   job.set_disk(snapshot.disk());

@@ -7,6 +7,7 @@
 namespace millpond::admin {
 
 inline constexpr rpc::Method<pb::HeldDisksRequest, pb::HeldDisks> kHeldDisks{0x0b80};
+inline constexpr rpc::Method<pb::AdminDone, pb::LostSnapshots> kLostSnapshots{0x0b98};
 
 // Readies a standby disk for a point, or makes one, and cuts off whoever was writing it. Throws
 // kExists for any other disk, and kBusy if it is at another point than the caller has seen.

@@ -19,6 +19,7 @@ pb::BucketLayer encode(const Layer& layer) {
   stored.set_disk(layer.point.disk());
   stored.set_identity(layer.point.identity());
   stored.set_size(layer.size);
+  stored.set_had_marker(layer.had_marker);
   stored.mutable_bases()->Add(layer.bases.begin(), layer.bases.end());
   const auto add_source = [&](const Pack& pack) {
     if (pack.name.empty()) {
@@ -60,6 +61,7 @@ SharedLayer decode(const pb::BucketLayer& stored, const LayerObject& object, con
   layer->point.set_disk(stored.disk());
   layer->point.set_identity(stored.identity());
   layer->size = stored.size();
+  layer->had_marker = stored.had_marker() || object.packs != 0;
   layer->bases.assign(stored.bases().begin(), stored.bases().end());
   layer->packs.push_back({.bytes = stored.data().size(), .data = Bytes::copy(stored.data())});
   for (const pb::BucketPack& each : stored.packs()) {

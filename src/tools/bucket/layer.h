@@ -20,6 +20,7 @@ struct Layer {
   DiskKey key;
   pb::PointName point;
   uint64_t size = 0;
+  bool had_marker = false;  // that of its backup, which goes only once its record's name is taken
   // The identities of the point that it was written on, and then of that one's base if it has been
   // merged in, and so on. The extents up to age N are the difference from bases[N].
   std::vector<uint64_t> bases;

@@ -144,6 +144,20 @@ std::string notice_name(const TenantNotice& notice) {
 
 std::string round_name(uint64_t number) { return fmt::format("rounds/{:016x}", number); }
 
+std::optional<uint64_t> key_number_in(const std::string& name) {
+  const std::vector<std::string> path = absl::StrSplit(name, '/');
+  std::vector<uint64_t> numbers;
+  if (path[0] == "keys" && path.size() == 3 && parse_numbers(path[2], 3, numbers))
+    return numbers[0];
+  if (path.size() != 4) return std::nullopt;
+  if ((path[0] == "layers" || path[0] == "packs") && parse_numbers(path[2], 3, numbers)) {
+    return numbers[2];
+  }
+  if (path[0] != "points" && path[0] != "uploads") return std::nullopt;
+  const std::vector<PointObject> points = parse_points({{name}}, path[0] == "points" ? 0 : 1);
+  return points.empty() ? std::nullopt : std::optional(points[0].series.key);
+}
+
 std::vector<PointObject> list_records(Store& store, const std::string& stem) {
   return records_among(store.list("points/" + stem));
 }

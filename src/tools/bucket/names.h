@@ -16,6 +16,9 @@ namespace millpond::bucket {
 using Id = uint64_t;
 Id random_id();
 
+// The object with which the server is tested.
+inline constexpr const char* kProbe = "probe";
+
 // What takes the place of a record. Every record is longer.
 inline constexpr std::string_view kRemoved = "removed\n";
 inline constexpr std::string_view kAbandoned = "abandoned\n";
@@ -77,6 +80,9 @@ std::string key_name(std::string_view tenant, uint32_t number, uint64_t key, uin
 std::string notice_name(const Notice& notice);
 std::string notice_name(const TenantNotice& notice);
 std::string round_name(uint64_t number);
+
+// That of the key which opens the object, or which it is. Nothing for other objects.
+std::optional<uint64_t> key_number_in(const std::string& name);
 
 // Those of one kind whose names go on with `stem`. Objects with other names are left out.
 std::vector<PointObject> list_records(Store& store, const std::string& stem = {});

@@ -249,7 +249,7 @@ void forget_missing_suspects(Store& store) {
 Pruned prune_bucket(Catalog& catalog) {
   for (uint64_t shed_bytes = 0;;) {
     try {
-      require_conditions(catalog.store, "probe", {});
+      require_conditions(catalog.store, kProbe, {});
       Pruned pruned = Pruner(catalog).prune();
       pruned.deleted_bytes += shed_bytes;
       return pruned;

@@ -6,6 +6,8 @@
 #include "tools/bucket/expiry.h"
 #include "tools/bucket/operations.h"
 #include "tools/bucket/parallel.h"
+#include "tools/bucket/unrecorded.h"
+#include "tools/bucket/versions.h"
 
 namespace millpond::bucket {
 namespace {
@@ -22,12 +24,23 @@ void put_tombstones(Store& store, const std::vector<PointObject>& records) {
               [&](size_t index) { store.put(records[index].name, bytes_in(kRemoved)); });
 }
 
-// `find` gives the records of each of `count` points.
+std::vector<PointObject> lost_among(Catalog& catalog, const std::vector<pb::PointName>& points) {
+  if (points.empty()) return {};
+  std::set<std::string> stems;
+  for (const pb::PointName& point : points) stems.insert(stem_of(point));
+  std::vector<PointObject> lost = lost_records(catalog, {});
+  std::erase_if(lost, [&](const auto& each) { return !stems.contains(stem_of(each.point())); });
+  return lost;
+}
+
+// `find` gives the records of each of `count` points. Those that are `lost` go too.
 void remove_found(Store& store, size_t count,
-                  const std::function<std::vector<PointObject>(size_t)>& find) {
+                  const std::function<std::vector<PointObject>(size_t)>& find,
+                  std::vector<PointObject> lost = {}) {
   std::vector<std::vector<PointObject>> found(count);
   in_parallel(count, kSmallRequestThreads,
               [&](size_t index) { found[index] = whole_ones(find(index)); });
+  found.push_back(std::move(lost));
   const auto joined = std::views::join(found);
   const std::vector<PointObject> records(joined.begin(), joined.end());
   try {
@@ -130,6 +143,16 @@ pb::RestorePoint Repository::write(pb::RestorePoint point, const packing::Key& k
   return write_point(parts_->catalog, std::move(point), key, source);
 }
 
+bool Repository::is_full() {
+  try {
+    parts_->store->put(kProbe, bytes_in("?"));
+    return false;
+  } catch (const Error& error) {
+    if (error.code() == Code::kUnavailable) throw;
+    return error.code() == Code::kNoSpace;
+  }
+}
+
 bool Repository::is_whole(const pb::PointName& point) {
   const std::optional<PointObject> record = parts_->catalog.find(point);
   return record && !fault_in([&] { parts_->catalog.require_whole(*record); });
@@ -192,6 +215,13 @@ std::vector<pb::PointName> Repository::names(const Selection& selection) {
   records.erase(std::ranges::unique(records, {}, point).begin(), records.end());
   std::vector<pb::PointName> names;
   std::ranges::transform(records, std::back_inserter(names), &PointObject::point);
+  return names;
+}
+
+std::vector<pb::PointName> Repository::lost_names(const Selection& selection) {
+  std::vector<pb::PointName> names;
+  std::ranges::transform(lost_records(parts_->catalog, selection), std::back_inserter(names),
+                         &PointObject::point);
   return names;
 }
 
@@ -311,18 +341,25 @@ Verified Repository::verify(const Selection& selection, uint64_t bytes_per_secon
 }
 
 void Repository::remove(const std::vector<pb::PointName>& points) {
-  remove_found(*parts_->store, points.size(),
-               [&](size_t index) { return list_records(*parts_->store, stem_of(points[index])); });
+  remove_found(
+      *parts_->store, points.size(),
+      [&](size_t index) { return list_records(*parts_->store, stem_of(points[index])); },
+      lost_among(parts_->catalog, points));
 }
 
-void Repository::remove_records(const std::vector<pb::RestorePoint>& points) {
-  remove_found(*parts_->store, points.size(), [&](size_t index) {
-    std::vector<PointObject> records = list_records(*parts_->store, stem_of(points[index].name()));
-    std::erase_if(records, [&](const PointObject& each) {
-      return each.series.disk != points[index].disk_id();
-    });
-    return records;
-  });
+void Repository::remove_records(const std::vector<pb::RestorePoint>& points,
+                                const std::vector<pb::PointName>& lost) {
+  remove_found(
+      *parts_->store, points.size(),
+      [&](size_t index) {
+        std::vector<PointObject> records =
+            list_records(*parts_->store, stem_of(points[index].name()));
+        std::erase_if(records, [&](const PointObject& each) {
+          return each.series.disk != points[index].disk_id();
+        });
+        return records;
+      },
+      lost_among(parts_->catalog, lost));
 }
 
 Pruned Repository::prune() {
@@ -337,7 +374,9 @@ void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>&
     return series.tenant == tenant && numbers.contains(series.key);
   };
   require_needed_by_no_other(parts_->catalog, goes);
-  put_tombstones(store, parts_->catalog.records({.tenant = tenant, .takes = goes}));
+  remove_found(store, 1, [&](size_t /*index*/) {
+    return parts_->catalog.records({.tenant = tenant, .takes = goes});
+  });
   // Only now can no more be written on them.
   require_needed_by_no_other(parts_->catalog, goes);
   const auto remove_all = [&](auto objects, const auto& is_chosen) {
@@ -354,6 +393,11 @@ void Repository::erase_keys(const std::string& tenant, const std::set<uint64_t>&
   remove_all(list_packs(store, stem), is_of_series);
   remove_all(list_records(store, stem), is_of_series);
   forget_missing_suspects(store);
+  destroy_versions(store, tenant, numbers);
+}
+
+std::set<uint64_t> Repository::half_erased_keys(const std::string& tenant) {
+  return keys_left_as_versions(*parts_->store, tenant);
 }
 
 }  // namespace millpond::bucket

@@ -113,6 +113,9 @@ class Repository {
   // machine. If the point is there, it writes only what is lost or damaged of it.
   pb::RestorePoint write(pb::RestorePoint point, const packing::Key& key, const Source& source);
 
+  // Whether it refuses puts for want of room. It tries one.
+  bool is_full();
+
   // As `write` judges a base.
   bool is_whole(const pb::PointName& point);
 
@@ -129,6 +132,8 @@ class Repository {
   // Whole points only. These two need no key, and cost one listing.
   bool has(const pb::PointName& point);
   std::vector<pb::PointName> names(const Selection& selection = {});
+  // The points that were finished, and have lost their records. It opens their layers.
+  std::vector<pb::PointName> lost_names(const Selection& selection);
   std::optional<pb::RestorePoint> find(const pb::PointName& point);
   // By disk, and then oldest first. With `faults`, it notes there those that it cannot open.
   std::vector<pb::RestorePoint> list(const Selection& selection = {},
@@ -153,16 +158,20 @@ class Repository {
 
   // Other points lose nothing. It needs no key, and frees no room. They need not exist. In a full
   // bucket it deletes the disks that lose all their points, which makes room to remove the rest.
+  // With keys, it also takes what is left of those that have lost their records.
   void remove(const std::vector<pb::PointName>& points);
   // The same, for just these records: a restored copy of a disk may have a point of the same name.
-  void remove_records(const std::vector<pb::RestorePoint>& points);
+  void remove_records(const std::vector<pb::RestorePoint>& points,
+                      const std::vector<pb::PointName>& lost = {});
   // Frees the room of removed points, and of backups that were interrupted a week ago. It lists the
   // whole bucket, so call it once after many removals. Throws kBusy if a later call has taken over,
   // and kInvalid if the server could not keep two calls apart.
   Pruned prune();
   // Destroys the tenant's keys that have those numbers, and all that they open. It needs no key.
-  // Throws kBusy, and changes nothing, if a point with another key needs some of that.
+  // Throws kBusy, and changes nothing, if a point with another key needs some of that. Throws that
+  // too if the server keeps earlier versions. Then these keys are half erased.
   void erase_keys(const std::string& tenant, const std::set<uint64_t>& numbers);
+  std::set<uint64_t> half_erased_keys(const std::string& tenant);
 
  private:
   struct Parts;

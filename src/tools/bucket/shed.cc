@@ -68,6 +68,10 @@ Shed shed_series(Store& store, const std::set<Id>& going) {
     chosen.contains(record.series) ? void(shed.records.insert(record.id))
                                    : void(gone.erase(record.id));
   }
+  // Those that had no record left.
+  for (const LayerObject& layer : layers) {
+    if (going.contains(layer.id) && chosen.contains(layer.series)) shed.records.insert(layer.id);
+  }
   shed.bytes += delete_if(store, records,
                           [&](const PointObject& each) { return shed.records.contains(each.id); });
 

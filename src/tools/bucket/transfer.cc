@@ -148,6 +148,7 @@ uint64_t store_layer(Catalog& catalog, Layer& layer, const Upload& upload) {
   layer.object.packs = encoded.packs_size();
   layer.object.name = layer_name(layer.object);
   const Bytes content = seal_message(layer.key, layer.object.name, encoded);
+  if (upload.before_layer) upload.before_layer();
   if (upload.present) {
     store.put(layer.object.name, content);
   } else {

@@ -41,6 +41,7 @@ struct Upload {
   size_t threads = 1;
   // Of a backup that was begun before: the packs that it left. What is damaged is replaced.
   std::optional<std::map<std::string, Listed>> present{};
+  std::function<void()> before_layer{};  // is called once the data has been stored
 };
 
 // Whether so much data goes into objects of its own.

@@ -1,9 +1,9 @@
 #include <set>
 #include <thread>
 
-#include "protocol/meta/tenants.h"
 #include "tools/bucket/operations.h"
 #include "tools/bucket/parallel.h"
+#include "tools/bucket/unrecorded.h"
 
 namespace millpond::bucket {
 namespace {
@@ -71,17 +71,18 @@ class Verifier {
       if (record.is_whole()) points.emplace(record.disk, record.identity);
     }
     if (const auto fault = fault_in([&] { latest_round(catalog_.store); })) harmed[*fault];
-    const std::map<std::string, Id> unrecorded = missing_records(records, view);
-    for (const auto& [name, id] : unrecorded) {
-      // One that a point lies on was finished.
-      if (!of_layers.contains(id) || catalog_.store.get(name, {})) continue;
-      harmed[missing_object(name).what()];
-      ++harmed_points[view.layers.at(id).series.disk];
+    const std::vector<Unrecorded> unrecorded = missing_records(records, view);
+    for (const auto& [record, was_finished] : unrecorded) {
+      // One that a point lies on was finished too.
+      if (!was_finished && !of_layers.contains(record.id)) continue;
+      if (!catalog_.store.list(record.name).empty()) continue;
+      harmed[missing_object(record.name).what()].push_back(record.point());
+      ++harmed_points[record.series.disk];
     }
     Verified result{.points = points.size(), .objects = sound_.size(), .bytes = bytes_};
     result.harmed_points = std::move(harmed_points);
     for (auto& [what, names] : harmed) result.faults.push_back({what, std::move(names)});
-    for (const auto& [name, id] : unrecorded) result.missing_records.push_back(name);
+    for (const Unrecorded& each : unrecorded) result.missing_records.push_back(each.record.name);
     return result;
   }
 
@@ -109,30 +110,11 @@ class Verifier {
     });
   }
 
-  std::map<std::string, Id> missing_records(const std::vector<PointObject>& records,
-                                            const View& view) {
-    const std::string tenant(selection_.disk.empty() ? selection_.tenant
-                                                     : meta::tenant_of(selection_.disk));
-    std::set<Id> recorded;
+  std::vector<Unrecorded> missing_records(const std::vector<PointObject>& records,
+                                          const View& view) {
     const bool has_all = selection_.disk.empty() && !selection_.takes;
-    for (const PointObject& each : has_all ? records : catalog_.records({tenant})) {
-      recorded.insert(each.id);
-    }
-    std::map<std::string, Id> names;
-    const auto add = [&](const pb::PointName& point, const Series& series, Id id) {
-      const bool is_chosen = (selection_.disk.empty() || selection_.disk == point.disk()) &&
-                             (!selection_.takes || selection_.takes(series));
-      if (is_chosen && !recorded.contains(id)) names[record_name(point, series, id)] = id;
-    };
-    for (const PointObject& each :
-         list_uploads(catalog_.store, tenant.empty() ? "" : tenant + "/")) {
-      add(each.point(), each.series, each.id);
-    }
-    for (const auto& [id, layer] : view.layers) {
-      if (recorded.contains(id) || (!tenant.empty() && layer.series.tenant != tenant)) continue;
-      fault_in([&] { add(catalog_.open(layer)->point, layer.series, id); });
-    }
-    return names;
+    return find_unrecorded(catalog_, selection_,
+                           has_all ? records : catalog_.records({tenant_chosen(selection_)}), view);
   }
 
   void note(Faults& faults, const std::function<void()>& check) {

@@ -47,7 +47,8 @@ class PointWriter {
     point_.set_changed_bytes(data_bytes(upload_.extents));
     take_base();
     point_.set_plan(plan());
-    if (!mend(broken) && needs_packs(point_.changed_bytes())) begin_or_resume(records);
+    layer_.had_marker = true;
+    if (!mend(broken)) begin_or_resume(records);
     point_.set_stored_bytes(store_layer(catalog_, layer_, upload_));
     finish();
     for (const PointObject& record : broken) {
@@ -174,12 +175,21 @@ class PointWriter {
   }
 
   void begin_or_resume(const std::vector<PointObject>& records) {
+    // It has nothing to resume, so an attempt that fails earlier is to leave nothing.
+    if (!needs_packs(point_.changed_bytes())) {
+      upload_.before_layer = std::bind_front(&PointWriter::put_marker, this);
+      return;
+    }
     for (const PointObject& begun : list_uploads(store_, stem_of(point_.name()))) {
       if (begun.name != upload_name(point_.name(), series_, begun.id, point_.plan())) continue;
       if (std::ranges::count(records, begun.id, &PointObject::id) != 0) continue;
       marker_ = begun.name;
       return resume(begun.id);
     }
+    put_marker();
+  }
+
+  void put_marker() {
     marker_ = upload_name(point_.name(), series_, layer_.object.id, point_.plan());
     store_.put(marker_, {});
   }
@@ -200,7 +210,7 @@ class PointWriter {
   // The layer is stored first. So whoever prunes after the base's removal sees it, or this sees
   // that removal.
   bool has_all_it_needs() const {
-    if (!marker_.empty() && !store_.get(marker_, {})) return false;
+    if (!marker_.empty() && layer_.object.packs != 0 && !store_.get(marker_, {})) return false;
     if (!has_lost_nothing_meanwhile()) return false;
     if (!base_) return true;
     const std::optional<Bytes> record = store_.get(base_->name, {});
@@ -230,7 +240,7 @@ class PointWriter {
   Layer layer_;
   const Series& series_ = layer_.object.series;
   Upload upload_;
-  std::string marker_;  // which keeps its packs from being pruned; empty if it needs none
+  std::string marker_;  // says that it is unfinished, and keeps its packs; empty if it mends
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "protocol/admin/receiving.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/os/files.h"
@@ -15,6 +16,7 @@
 #include "tools/cli/retention_options.h"
 #include "tools/restore/erasure.h"
 #include "tools/restore/one_point.h"
+#include "tools/restore/tenant.h"
 
 namespace millpond::cli {
 namespace {
@@ -117,9 +119,9 @@ void verify_bucket(Context& context, const BucketArguments& given) {
   const bucket::Selection selection = chosen_points(context, given);
   const bucket::Verified verified = open_bucket(context, given.key_files)->verify(selection);
   for (const std::string& name : verified.missing_records) {
-    complain(fmt::format(
-        "a backup has no record {}: it is under way, was interrupted, or that object is missing",
-        name));
+    const auto names_it = [&](const auto& fault) { return fault.what.contains(name); };
+    if (std::ranges::any_of(verified.faults, names_it)) continue;
+    complain(fmt::format("a backup has no record {}: it is under way, or was interrupted", name));
   }
   const Json faults = report_bucket_faults(context, verified.faults);
   if (verified.points == 0) fail_for_bucket(context, "the bucket has no restore point to verify");
@@ -147,12 +149,13 @@ void free_bucket_room(Context& context, bucket::Repository& repository) {
 // If the operator has `named` them, those that do not open go too.
 void remove_and_prune(Context& context, const BucketArguments& given,
                       bucket::Repository& repository, const restore::Listing& listing,
-                      const bucket::Points& going, const std::vector<pb::PointName>& named = {}) {
+                      const bucket::Points& going, const std::vector<pb::PointName>& named = {},
+                      const std::vector<pb::PointName>& lost = {}) {
   const std::set<uint64_t> removed = removed_disks(listing);
   if (given.dry_run) return print_points(context, going, removed);
-  const bool removes = !going.empty() || !named.empty();
+  const bool removes = !going.empty() || !named.empty() || !lost.empty();
   if (removes) context.note_effect();
-  named.empty() ? repository.remove_records(going) : repository.remove(named);
+  named.empty() ? repository.remove_records(going, lost) : repository.remove(named);
   print_points(context, going, removed);
   try {
     free_bucket_room(context, repository);
@@ -163,16 +166,17 @@ void remove_and_prune(Context& context, const BucketArguments& given,
   }
 }
 
-// By its identity, a point is found even if its record is damaged.
+// By its identity, a point is found even if its record is damaged or lost.
 std::vector<pb::PointName> points_named(bucket::Repository& repository, const meta::Path& path) {
   std::vector<pb::PointName> found = repository.names({.disk = path.disk});
+  std::ranges::move(repository.lost_names({.disk = path.disk}), back_inserter(found));
   if (found.empty()) throw Error(Code::kNotFound, "the bucket has no backup of {}", path.disk);
   if (path.snapshot.empty()) {
     std::set<uint64_t> disks;
     repository.names({.disk = path.disk, .takes = [&](const bucket::Series& each) {
                         return disks.insert(each.disk).second;
                       }});
-    if (disks.size() == 1) return found;
+    if (disks.size() <= 1) return found;
     throw Error(
         Code::kInvalid,
         "{} disks have had the name {}. Give --removed in place of --all, or name the points",
@@ -193,27 +197,63 @@ std::vector<pb::PointName> points_named(bucket::Repository& repository, const me
               path.disk, path.snapshot);
 }
 
+// What the machine's cluster has, if there is one that answers. A full bucket takes no notices.
+std::optional<pb::HeldDisks> held_here(Context& context, const std::string& tenant) {
+  pb::HeldDisksRequest question;
+  question.set_tenant(tenant);
+  try {
+    return context.call(admin::kHeldDisks, question);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+bucket::Notices all_notices(Context& context, bucket::Repository& repository) {
+  bucket::Notices notices = repository.notices();
+  if (!repository.is_full()) return notices;
+  std::set<std::string> tenants;
+  for (const bucket::SeriesState& each : repository.series(context.scope.tenant)) {
+    tenants.insert(each.series.tenant);
+  }
+  for (const std::string& tenant : tenants) {
+    const std::optional<pb::HeldDisks> here = held_here(context, tenant);
+    if (!here) break;
+    restore::add_own_notices(notices, *here);
+  }
+  return notices;
+}
+
 void remove_points_of_removed(Context& context, const BucketArguments& given) {
   std::set<std::string> names;
   for (const std::string& name : given.names) names.insert(point_path(context, name).disk);
   const auto repository = open_bucket(context, given.key_files);
-  const auto has_notice = [notices = repository->notices()](const bucket::Series& series) {
+  const bucket::Notices notices = all_notices(context, *repository);
+  const auto has_notice = [&](const bucket::Series& series) {
     return std::ranges::any_of(notices.of(series.disk), [](const auto& each) {
       return each.second.fate == bucket::Fate::kRemoved;
     });
   };
-  const auto listing = restore::Listing::read(*repository, {.takes = has_notice});
+  restore::Listing listing{.notices = notices};
+  listing.points = repository->list({.takes = has_notice}, &listing.faults);
   const std::set<uint64_t> removed = removed_disks(listing);
+  const auto is_meant = [&](const pb::PointName& point) {
+    const std::string& tenant = context.scope.tenant;
+    return names.empty() ? tenant.empty() || tenant == meta::tenant_of(point.disk())
+                         : names.contains(point.disk());
+  };
   bucket::Points going;
   for (const pb::RestorePoint& point : listing.points) {
-    const std::string& disk = point.name().disk();
-    const std::string& tenant = context.scope.tenant;
-    const bool is_meant =
-        names.empty() ? tenant.empty() || tenant == meta::tenant_of(disk) : names.contains(disk);
-    if (is_meant && removed.contains(point.disk_id())) going.push_back(point);
+    if (is_meant(point.name()) && removed.contains(point.disk_id())) going.push_back(point);
   }
   repository->spare_images(going);
-  remove_and_prune(context, given, *repository, listing, going);
+  // This command leaves them if it is interrupted in a full bucket.
+  const auto is_of_removed = [&](const bucket::Series& series) {
+    return notices.say_removed(series.disk, series.site) &&
+           restore::judge({}, notices.of(series.disk)).is_removed();
+  };
+  std::vector<pb::PointName> lost = repository->lost_names({.takes = is_of_removed});
+  std::erase_if(lost, std::not_fn(is_meant));
+  remove_and_prune(context, given, *repository, listing, going, {}, lost);
 }
 
 void remove_points(Context& context, const BucketArguments& given) {
@@ -272,12 +312,22 @@ void prune_points(Context& context, const BucketArguments& given) {
 }
 
 // A site tells the bucket of a tenant's removal within seconds.
-restore::Erasable await_erasable(bucket::Repository& repository, const std::string& tenant) {
+restore::Erasable await_erasable(Context& context, bucket::Repository& repository,
+                                 const std::string& tenant) {
   constexpr int kMostLooks = 15;
+  const auto here = repository.is_full() ? held_here(context, tenant) : std::nullopt;
   for (int looks = 1;; ++looks) {
-    restore::Erasable found =
-        restore::erasable_keys(restore::Listing::read(repository, {.tenant = tenant}),
-                               repository.series(tenant), repository.tenant_notices());
+    auto listing = restore::Listing::read(repository, {.tenant = tenant});
+    std::set<bucket::TenantNotice> former = repository.tenant_notices();
+    if (here) {
+      restore::add_own_notices(listing.notices, *here);
+      for (const pb::RestorePoint& point : listing.points) {
+        const uint64_t id = meta::first_id_of(point.tenant());
+        if (id != meta::first_id_of(here->tenant())) former.insert({tenant, here->site(), id});
+      }
+    }
+    restore::Erasable found = restore::erasable_keys(listing, repository.series(tenant), former);
+    found.numbers.merge(repository.half_erased_keys(tenant));
     if (!found.numbers.empty() || !found.lacks_notice || looks == kMostLooks) return found;
     std::this_thread::sleep_for(1s);
   }
@@ -290,7 +340,7 @@ void erase_from_bucket(Context& context, const BucketArguments& given) {
     throw Error(Code::kInvalid, "the tenant {} cannot be erased", tenant);
   }
   const auto repository = open_bucket(context, given.key_files);
-  const auto [numbers, lacks_notice] = await_erasable(*repository, tenant);
+  const auto [numbers, lacks_notice] = await_erasable(context, *repository, tenant);
   if (numbers.empty() && lacks_notice) {
     throw Error(Code::kBusy,
                 "tenant {0} has no disk in the bucket, but its site has not said that it is "

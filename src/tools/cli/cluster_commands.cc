@@ -92,6 +92,7 @@ void drain_drives(Context& context, pb::MemberRequest request) {
   for (const std::string& drive : drives) {
     request.set_name(drive);
     context.call(admin::kDrainNode, request);
+    context.note_effect();
   }
 }
 

@@ -80,6 +80,7 @@ void finish_rbd_import(Context& context, const RbdPlan& plan, const Temporary& s
   adoption.set_staged(staged.name);
   adoption.set_made_by(staged.intent);
   context.call(admin::kAdopt, adoption, "Destaging");
+  context.note_effect();
   if (plan.keeps_snapshot) return;
   pb::RemoveRequest removal;
   removal.add_names(adoption.snapshot());

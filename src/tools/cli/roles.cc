@@ -36,6 +36,7 @@
 #include "tools/offsite/backup_dispatcher.h"
 #include "tools/offsite/backup_worker.h"
 #include "tools/offsite/expiry.h"
+#include "tools/offsite/last_points.h"
 #include "tools/offsite/rewrapping.h"
 #include "tools/offsite/survey.h"
 #include "tools/offsite/verification.h"
@@ -231,7 +232,7 @@ void run_manager(Context& context, const std::string& name) {
   options.has_bucket = config.backup.has_value();
   if (config.backup) {
     for (auto* chore : {offsite::keep_expiring, offsite::keep_surveying, offsite::keep_verifying,
-                        offsite::keep_rewrapping}) {
+                        offsite::keep_rewrapping, offsite::keep_finding_last_points}) {
       options.services.emplace_back(std::bind_front(chore, *config.backup));
     }
   }

@@ -21,28 +21,35 @@ class Expiry {
       : options_(std::move(options)), parts_(parts) {}
 
   Task<> look() {
-    meta::Reader reader(parts_.commands.context.meta);
+    meta::Reader reader(meta_);
     std::vector<pb::Schedule> schedules;
     for (auto& each : co_await reader.list(meta::all_schedules())) {
       if (each.record.settings().has_keep_backups()) schedules.push_back(std::move(each.record));
     }
-    has_removed_ |= (co_await reader.get(meta::expiry_trouble_key())).has_value();
-    if (schedules.empty() && !has_removed_) co_return;
+    const bool was_owed = (co_await reader.get(meta::expiry_trouble_key())).has_value();
+    if (schedules.empty() && !was_owed) co_return;
     // Restored metadata may have a shorter retention than was last asked for.
     const auto cluster = co_await reader.get(meta::cluster_key());
     if (!cluster || cluster->record.deletion_stopped()) co_return;
     const meta::Bookmark here = co_await reader.bookmark();
     std::set<uint64_t> disks = co_await disks_concerned(reader, schedules);
+    bucket::Points going;
     if (!disks.empty()) {
-      co_await remove(std::move(schedules), std::move(disks), cluster->record.id());
+      going = co_await find_expired(std::move(schedules), std::move(disks), cluster->record.id());
+    }
+    pb::ExpiryTrouble trouble;
+    trouble.set_is_owed(true);
+    if (!going.empty()) {
+      if (!was_owed) co_await publish(meta_, meta::expiry_trouble_key(), trouble);
+      co_await remove(going);
     }
     passed_at_ = here;
-    if (!has_removed_ || env_.now() < next_pruning_) co_return;
+    if ((!was_owed && going.empty()) || env_.now() < next_pruning_) co_return;
     const Result<> pruned = co_await attempt(prune());
-    // Another command that has taken over does the work.
-    pb::ExpiryTrouble trouble;
+    // Another command that has taken over is no trouble, but it may have missed these points.
+    if (pruned) trouble.Clear();
     if (!pruned && pruned.error().code() != Code::kBusy) trouble.set_what(pruned.error().what());
-    co_await publish(parts_.commands.context.meta, meta::expiry_trouble_key(), trouble);
+    co_await publish(meta_, meta::expiry_trouble_key(), trouble);
     unwrap(pruned);
   }
 
@@ -65,7 +72,8 @@ class Expiry {
     co_return disks;
   }
 
-  Task<> remove(std::vector<pb::Schedule> schedules, std::set<uint64_t> disks, uint64_t site) {
+  Task<bucket::Points> find_expired(std::vector<pb::Schedule> schedules, std::set<uint64_t> disks,
+                                    uint64_t site) {
     const auto secrets = co_await parts_.keys.secrets_of(0);
     const auto work = [=](bucket::Repository& repository, const std::stop_token& /*stop*/) {
       repository.unlock(secrets.master);
@@ -73,13 +81,17 @@ class Expiry {
       bucket::Points going = expired_by_schedules(points, schedules, site);
       if (!going.empty()) bucket::spare_newest(going, points, repository.notices());
       repository.spare_images(going);
-      if (!going.empty()) repository.remove_records(going);
-      return going.size();
+      return going;
     };
-    const size_t removed = co_await bucket_.run(access_to(options_), work);
-    if (removed == 0) co_return;
-    has_removed_ = true;
-    spdlog::info("{} expired", count_text(removed, "restore point"));
+    co_return co_await bucket_.run(access_to(options_), work);
+  }
+
+  Task<> remove(const bucket::Points& going) {
+    const auto work = [going](bucket::Repository& repository, const std::stop_token& /*stop*/) {
+      repository.remove_records(going);
+    };
+    co_await bucket_.run(access_to(options_), work);
+    spdlog::info("{} expired", count_text(going.size(), "restore point"));
   }
 
   Task<> prune() {
@@ -90,15 +102,14 @@ class Expiry {
       return repository.prune();
     };
     const bucket::Pruned pruned = co_await bucket_.run(access_to(options_), work);
-    has_removed_ = false;
     for (const std::string& fault : pruned.faults) spdlog::warn("pruning the bucket: {}", fault);
   }
 
   const bucket::Options options_;
   manager::ServiceParts& parts_;
-  Env& env_ = parts_.commands.context.env();
+  const meta::Client meta_ = parts_.commands.context.meta;
+  Env& env_ = meta_.env;
   meta::Bookmark passed_at_;
-  bool has_removed_ = false;  // since the last pruning
   Time next_pruning_ = Time::min();
   BucketClient bucket_{env_};
 };

@@ -28,6 +28,17 @@ bool is_held_at(uint64_t site, const BucketDisk& disk) {
   return notice == disk.notices.end() || notice->second.fate == bucket::Fate::kHeld;
 }
 
+bool is_of_tenant(const BucketDisk& disk, uint64_t tenant) {
+  return std::ranges::any_of(disk.points, [&](const pb::RestorePoint& point) {
+    return meta::first_id_of(point.tenant()) == tenant;
+  });
+}
+
+bool is_lasting(const BucketDisk& disk) {
+  return disk.verdict.fate == bucket::Fate::kHeld && !disk.is_removed &&
+         !std::ranges::all_of(disk.points, is_removed_image);
+}
+
 // The point that has its name.
 const pb::RestorePoint& naming_point(const BucketDisk& disk) {
   const auto counts = [&](const pb::RestorePoint& point) {
@@ -211,13 +222,30 @@ TenantChoice choose_tenant(const Points& points, const pb::Tenant& here, Sites s
   return {id_of(*meant), is_adopted};
 }
 
-void keep_tenant(BucketDisks& disks, uint64_t id) {
-  std::erase_if(disks, [&](const auto& each) {
-    const Points& points = each.second.points;
-    return !points.empty() && std::ranges::none_of(points, [&](const pb::RestorePoint& point) {
-      return meta::first_id_of(point.tenant()) == id;
-    });
+bool has_lasting_disk(const BucketDisks& disks, uint64_t tenant) {
+  return std::ranges::any_of(disks, [&](const auto& each) {
+    return is_lasting(each.second) && is_of_tenant(each.second, tenant);
   });
+}
+
+BucketDisks keep_tenant(BucketDisks& disks, uint64_t id) {
+  BucketDisks others;
+  std::erase_if(disks, [&](const auto& each) {
+    if (each.second.points.empty() || is_of_tenant(each.second, id)) return false;
+    if (is_lasting(each.second)) others.insert(each);
+    return true;
+  });
+  return others;
+}
+
+Error is_a_namesakes(const BucketDisk& disk) {
+  const pb::PointName& point = (disk.newest ? *disk.newest : disk.points.back()).name();
+  return {
+      Code::kExists,
+      "{0}@{2:016x} is of another tenant named {1}, which was never removed, as when a recovery "
+      "has forgotten it. Restore it into a tenant of another name, by full names and with no "
+      "--tenant, or remove its points",
+      point.disk(), meta::tenant_of(point.disk()), point.identity()};
 }
 
 }  // namespace millpond::restore

@@ -65,7 +65,13 @@ struct TenantChoice {
 // record. `pinned` is an earlier choice, or zero. Throws kInvalid if an operator must choose.
 TenantChoice choose_tenant(const Points& points, const pb::Tenant& here, Sites sites,
                            uint64_t pinned = 0);
-// Keeps the disks that have a point of that tenant, or none that opens.
-void keep_tenant(BucketDisks& disks, uint64_t id);
+// Whether the tenant has a disk that was not removed. Then neither was it, though its site has
+// given its name to another: a recovery has forgotten it.
+bool has_lasting_disk(const BucketDisks& disks, uint64_t tenant);
+// Keeps the disks that have a point of that tenant, or none that opens. Gives those of the others
+// that have not been removed.
+BucketDisks keep_tenant(BucketDisks& disks, uint64_t id);
+// For one of those.
+Error is_a_namesakes(const BucketDisk& disk);
 
 }  // namespace millpond::restore

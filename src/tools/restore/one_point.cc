@@ -8,7 +8,7 @@
 namespace millpond::restore {
 namespace {
 
-// One point of each key of each site tells as much as all of them.
+// One point of each key of each site tells as much as all of them, if it opens.
 TenantChoice tenant_meant(bucket::Repository& repository, const std::string& tenant,
                           const pb::Tenant& here, Sites sites) {
   if (tenant == meta::kDefaultTenantName) return {};
@@ -16,8 +16,9 @@ TenantChoice tenant_meant(bucket::Repository& repository, const std::string& ten
   const auto is_first = [&](const bucket::Series& each) {
     return seen.emplace(each.site, each.key).second;
   };
-  return choose_tenant(Listing::read(repository, {.tenant = tenant, .takes = is_first}).points,
-                       here, sites);
+  Listing listing = Listing::read(repository, {.tenant = tenant, .takes = is_first});
+  if (!listing.faults.empty()) listing = Listing::read(repository, {.tenant = tenant});
+  return choose_tenant(listing.points, here, sites);
 }
 
 // With its points under all its names. It is empty if it has none any more.
@@ -117,7 +118,8 @@ PointMeant point_meant(bucket::Repository& repository, const meta::Path& path,
   if (meta::tenant_of(name) == tenant) {
     meant.tenant = tenant_meant(repository, tenant, here.tenant(), sites);
     BucketDisks disks = disks_in(listing, site);
-    keep_tenant(disks, meant.tenant.id);
+    const BucketDisks others = keep_tenant(disks, meant.tenant.id);
+    if (disks.empty() && !others.empty()) throw is_a_namesakes(others.begin()->second);
     std::erase_if(listing.points,
                   [&](const auto& each) { return !disks.contains(each.disk_id()); });
   }

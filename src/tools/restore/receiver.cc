@@ -17,6 +17,10 @@ constexpr size_t kMostOwnBases = 4;
 // Each note of progress is a commit, so they grow rarer as the copy goes on.
 constexpr uint64_t kLeastBetweenNotes = 32 * kMiB;
 constexpr uint64_t kMostBetweenNotes = 8 * kGiB;
+constexpr Duration kPatienceWithLosses = 2min;
+// The managers hear within this time how full the pools and logs are.
+constexpr Duration kBetweenRations = 3s;
+constexpr uint64_t kRoomForAThread = 64 * kMiB;
 
 pb::ReceivingProgressRequest progress_of(const Wanted& wanted, const pb::BeginReceivingReply& begun,
                                          uint64_t through) {
@@ -71,8 +75,42 @@ Task<> Receiver::look_at(std::set<std::string> disks) {
     }
     const pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
     for (const std::string& name : request.names()) held_[name];
-    for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
+    for (const pb::HeldDisk& disk : reply.disks()) hold(disk);
   }
+}
+
+// A follower looks again at its next pass, and a promotion cannot.
+Task<> Receiver::look_for_losses() {
+  Env& env = means_.admin.env();
+  for (const Time end = env.now() + kPatienceWithLosses;; co_await env.sleep(500ms)) {
+    const auto lost = co_await attempt(means_.admin.call(admin::kLostSnapshots, {}));
+    if (!lost && lost.error().code() == Code::kInvalid) co_return;  // a manager of 0.9.0
+    if (!lost) throw Error(lost.error());
+    lost_names_ = {lost->names().begin(), lost->names().end()};
+    if (!lost->may_be_more() || purpose_ == Purpose::kFollow) co_return;
+    if (env.now() < end) continue;
+    throw Error(Code::kBusy,
+                "it is not yet known whether the standbys have lost data: see `millpond status`, "
+                "and run this again. `backup promote --as-is` does not wait");
+  }
+}
+
+void Receiver::hold(pb::HeldDisk disk) {
+  for (int i = disk.has_standby() ? disk.snapshots_size() : 0; i-- != 0;) {
+    const pb::Snapshot& snapshot = disk.snapshots(i);
+    if (lost_names_.contains(disk.name() + "@" + snapshot.name())) {
+      lost_[snapshot.layer()] = snapshot.identity();
+    }
+    if (lost_.contains(snapshot.layer())) disk.mutable_snapshots()->DeleteSubrange(i, 1);
+  }
+  const std::string name = disk.name();
+  held_[name] = std::move(disk);
+}
+
+bool Receiver::has_lost_blocks(const pb::HeldDisk& disk) const {
+  const std::string& point = disk.standby().snapshot();
+  return !lost_.empty() && !point.empty() &&
+         std::ranges::count(disk.snapshots(), point, &pb::Snapshot::name) == 0;
 }
 
 void Receiver::forget() {
@@ -234,7 +272,7 @@ Task<> Receiver::receive_one(const Wanted& wanted) {
   pb::HeldDisksRequest request;
   request.add_names(wanted.disk);
   const pb::HeldDisks reply = co_await means_.admin.call(admin::kHeldDisks, request);
-  for (const pb::HeldDisk& disk : reply.disks()) held_[disk.name()] = disk;
+  for (const pb::HeldDisk& disk : reply.disks()) hold(disk);
 }
 
 // False if the bucket cannot give the difference from that base, or it is not offered.
@@ -264,8 +302,13 @@ Task<bool> Receiver::try_from(const Wanted& wanted, std::optional<Base> base) {
     request.set_goes_on_from(partial.identity());
   }
   for (;;) {
-    const Result<> filled = co_await attempt(fill(wanted, request, from));
-    if (filled) co_return true;
+    const Result<bool> filled = co_await attempt(fill(wanted, request, from));
+    if (filled && *filled) co_return true;
+    if (filled) {
+      request.clear_goes_on_from();
+      co_await means_.admin.env().sleep(kBetweenRations);
+      continue;
+    }
     // Another attempt would drop what has arrived, and a later point can go on from that.
     if (filled.error().code() != Code::kNotFound || !co_await has_point(wanted.point.name())) {
       throw Error(filled.error());
@@ -281,8 +324,9 @@ Task<bool> Receiver::has_point(pb::PointName point) {
                                  const std::stop_token&) { return repository->has(point); });
 }
 
-Task<> Receiver::fill(const Wanted& wanted, pb::BeginReceivingRequest request,
-                      std::optional<pb::PointName> from) {
+// False if it has used the room that it was given, and noted how far it has come.
+Task<bool> Receiver::fill(const Wanted& wanted, pb::BeginReceivingRequest request,
+                          std::optional<pb::PointName> from) {
   const pb::BeginReceivingReply begun = co_await means_.admin.call(admin::kBeginReceiving, request);
   if (request.goes_on_from() != 0) {
     pb::PointName earlier = wanted.point.name();
@@ -295,9 +339,11 @@ Task<> Receiver::fill(const Wanted& wanted, pb::BeginReceivingRequest request,
     if (begun.earlier_through() != 0) co_await note_reached(wanted, begun, *reached);
     const Result<> copied = co_await attempt(copy(wanted, begun, {from, reached}));
     if (!copied && *reached != 0) co_await attempt(note_reached(wanted, begun, *reached));
+    if (!copied && copied.error().code() == Code::kStale) co_return false;
     unwrap(copied);
   }
   co_await finish(wanted, begun.incarnation());
+  co_return true;
 }
 
 Task<> Receiver::note_reached(const Wanted& wanted, const pb::BeginReceivingReply& begun,
@@ -306,19 +352,24 @@ Task<> Receiver::note_reached(const Wanted& wanted, const pb::BeginReceivingRepl
 }
 
 Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun, Pass pass) {
-  const int threads =
-      std::min(means_.threads / static_cast<int>(slots_.held()), kMostThreadsPerDisk);
+  // What is under way as the room ends is written again.
+  const uint64_t room = begun.has_room_bytes() && pass.flushed ? begun.room_bytes() : INT64_MAX;
+  const int threads = std::min(
+      means_.threads / static_cast<int>(slots_.held()),
+      static_cast<int>(std::clamp<uint64_t>(room / kRoomForAThread, 1, kMostThreadsPerDisk)));
   return means_.blocking.run(
       [progress = progress_of(wanted, begun, 0), threads, pass = std::move(pass), uri = begun.uri(),
        point = wanted.point.name(), repository = means_.repository, total = means_.bytes,
-       remote = remote_](const std::stop_token& stop) mutable {
+       limit = *means_.bytes + room, remote = remote_](const std::stop_token& stop) mutable {
         DiskWriter writer(uri);
         std::atomic<uint64_t> written = 0;
+        std::atomic<bool> is_room_used = false;
         uint64_t next_note = kLeastBetweenNotes;
         uint64_t given = pass.flushed ? pass.flushed->load() : 0;
         bucket::Sink sink{.write = {}, .zero = {}, .threads = threads, .start = given};
         sink.write = [&](uint64_t offset, const Bytes& data) {
           if (stop.stop_requested()) throw Error(Code::kUnavailable, "interrupted");
+          if (is_room_used) throw Error(Code::kStale, "it must ask for more room");
           writer.write(offset, data);
           written += data.size();
           *total += data.size();
@@ -326,6 +377,7 @@ Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun
         sink.zero = [&](bucket::Range range) { writer.zero(range.offset, range.length); };
         sink.reached = [&](uint64_t offset) {
           given = offset;
+          is_room_used = *total >= limit;
           if (!pass.flushed || written < next_note) return;
           next_note = written + std::min<uint64_t>(written, kMostBetweenNotes);
           writer.flush();
@@ -336,7 +388,7 @@ Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun
           repository->read(point, pass.from, sink);
         } catch (const Error& error) {
           const bool is_buckets = error.code() == Code::kNotFound || error.code() == Code::kDamaged;
-          if (!pass.flushed || !is_buckets) throw;
+          if (!pass.flushed || (!is_buckets && error.code() != Code::kStale)) throw;
           writer.flush();
           *pass.flushed = given;
           throw;
@@ -354,6 +406,8 @@ Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   request.set_created(point.created());
   request.set_only_snapshot(wanted.only_snapshot);
   request.set_follows(followed_);
+  request.set_replaces_lost(std::ranges::any_of(
+      lost_, [&](const auto& each) { return each.second == point.name().identity(); }));
   const pb::HeldDisk* disk = held(wanted.disk);
   request.set_keeps_previous(disk != nullptr && images_.contains(disk->standby().identity()));
   *request.mutable_labels() = point.labels();

@@ -51,6 +51,11 @@ class Receiver {
   // These two ask the managers about what it has not asked about.
   Task<const pb::HeldDisks*> look_at_tenant(std::string tenant);
   Task<> look_at(std::set<std::string> disks);
+  // From then on it takes no snapshot of a standby for a base if that has lost blocks. Call it
+  // before `look_at`.
+  Task<> look_for_losses();
+  // Whether the point that this standby is at has.
+  bool has_lost_blocks(const pb::HeldDisk& disk) const;
   // After disks have been renamed or removed.
   void forget();
   // The name here of the disk with that first id, or nothing. It has looked at its tenant.
@@ -76,6 +81,7 @@ class Receiver {
     std::shared_ptr<std::atomic<uint64_t>> flushed{};
   };
 
+  void hold(pb::HeldDisk disk);
   Task<> add_images(std::vector<Wanted>& wanted);
   Task<Wanted> place_image(pb::RestorePoint image, const std::vector<Wanted>& wanted);
   std::optional<Base> find_image(const pb::PointName& image) const;
@@ -84,8 +90,8 @@ class Receiver {
   Task<> receive_one(const Wanted& wanted);
   Task<bool> try_from(const Wanted& wanted, std::optional<Base> base);
   Task<bool> has_point(pb::PointName point);
-  Task<> fill(const Wanted& wanted, pb::BeginReceivingRequest request,
-              std::optional<pb::PointName> from);
+  Task<bool> fill(const Wanted& wanted, pb::BeginReceivingRequest request,
+                  std::optional<pb::PointName> from);
   Task<> note_reached(const Wanted& wanted, const pb::BeginReceivingReply& begun, uint64_t offset);
   Task<> copy(const Wanted& wanted, const pb::BeginReceivingReply& begun, Pass pass);
   Task<> finish(const Wanted& wanted, uint64_t incarnation);
@@ -98,6 +104,8 @@ class Receiver {
   std::map<uint64_t, std::string> names_;        // by first id
   std::map<uint64_t, std::string> image_disks_;  // by identity
   std::set<uint64_t> images_;
+  std::set<std::string> lost_names_;
+  std::map<uint64_t, uint64_t> lost_;       // those snapshots' identities, by layer
   std::map<uint64_t, Promise<>> arrivals_;  // by identity
   std::map<std::string, Semaphore> turns_;  // by disk
   std::map<std::string, int> points_left_;  // likewise

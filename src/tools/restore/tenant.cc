@@ -113,14 +113,25 @@ Task<> TenantDisks::read(std::string tenant, uint64_t site, uint64_t pinned) {
     Listing listing = Listing::read(*repository, {.tenant = tenant});
     add_own_notices(listing.notices, here);
     count_removed_copies(listing.notices, here);
-    const TenantChoice choice = choose_tenant(listing.points, here.tenant(), sites, pinned);
     BucketDisks disks = disks_in(listing, sites.chosen);
-    keep_tenant(disks, choice.id);
+    const bool is_forgotten = pinned != 0 && former_tenants(listing.points).contains(pinned) &&
+                              has_lasting_disk(disks, pinned);
+    const TenantChoice choice = is_forgotten
+                                    ? TenantChoice{pinned}
+                                    : choose_tenant(listing.points, here.tenant(), sites, pinned);
+    BucketDisks others = keep_tenant(disks, choice.id);
+    std::set<uint64_t> holders;
+    for (const auto& [id, disk] : disks) holders.insert(disk.verdict.holder);
+    std::erase_if(others,
+                  [&](const auto& each) { return !holders.contains(each.second.verdict.holder); });
     const bool is_empty = disks.empty();
     add_standbys_without_points(disks, listing.notices, here);
-    return std::tuple(choice, std::move(disks), is_empty);
+    return std::tuple(choice, std::move(disks), std::move(others), is_empty);
   };
-  std::tie(choice_, disks_, is_empty_) = co_await means_.blocking.run(list);
+  std::tie(choice_, disks_, namesakes_, is_empty_) = co_await means_.blocking.run(list);
+  if (std::ranges::any_of(here.disks(), &pb::HeldDisk::has_standby)) {
+    co_await receiver_.look_for_losses();
+  }
   co_await look_here();
 }
 
@@ -147,7 +158,8 @@ void TenantDisks::take_removed() {
 }
 
 bool TenantDisks::has_only_removed() const {
-  return std::ranges::all_of(disks_, [](const auto& each) { return each.second.is_removed; });
+  return namesakes_.empty() &&
+         std::ranges::all_of(disks_, [](const auto& each) { return each.second.is_removed; });
 }
 
 pb::Tenant TenantDisks::settings() const {
@@ -288,8 +300,17 @@ void TenantDisks::plan(uint64_t id, const BucketDisk& disk, std::vector<Wanted>&
   }
   summary.ready.push_back(name);
   if (disk.lacks_mate) summary.without_mates.push_back(name);
-  if (here == nullptr || (here->standby().identity() != point.name().identity() &&
-                          (sites_.chosen != 0 || !is_past_newest(*here, disk)))) {
+  const bool is_at_it = here != nullptr && here->standby().identity() == point.name().identity();
+  const bool stays =
+      here != nullptr && !is_at_it && sites_.chosen == 0 && is_past_newest(*here, disk);
+  const bool is_damaged = here != nullptr && receiver_.has_lost_blocks(*here);
+  if (stays && is_damaged) {
+    summary.failures.emplace(
+        name, Error(Code::kDamaged,
+                    "it has lost blocks of a point that the bucket no longer has. Remove it to get "
+                    "the bucket's newest, or keep the rest with `millpond backup promote {}`",
+                    name));
+  } else if (!stays && (!is_at_it || is_damaged)) {
     wanted.push_back(wanted_at(sites_.own, disk, name, point, takes_over(id, disk)));
   }
 }
@@ -324,6 +345,8 @@ Task<TenantDisks::Summary> TenantDisks::receive() {
   }
   summary.takeover.set_takes_over(true);
   for (const auto& [id, disk] : disks_) add_promotion(id, disk, summary);
+  for (const auto& [id, disk] : namesakes_)
+    summary.failures.emplace(disk.name, is_a_namesakes(disk));
   co_return summary;
 }
 

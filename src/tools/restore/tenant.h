@@ -78,6 +78,7 @@ class TenantDisks {
   Sites sites_;
   TenantChoice choice_;
   BucketDisks disks_;
+  BucketDisks namesakes_;  // what its disks' sites hold of another tenant of its name
   std::set<uint64_t> revived_;
 };
 

@@ -70,8 +70,8 @@ class BucketTest : public testing::Test, public MemoryBucket {
 TEST_F(BucketTest, AnImageIsStoredOnceAndACloneCostsItsChange) {
   const Snapshot& image = add("golden", nullptr, {0, 9 * kMiB}, 10 * kMiB);
   const Cost written = cost_of([&] { add("acme:desk", &image, {kMiB, 20 * kKiB}, 10 * kMiB); });
-  EXPECT_LE(written.requests, 13);
-  EXPECT_LT(written.bytes, 21 * kKiB);
+  EXPECT_LE(written.requests, 16);
+  EXPECT_LT(written.bytes, 22 * kKiB);
   const Snapshot& clone = snapshots.back();
   EXPECT_LT(cost_of([&] { EXPECT_TRUE(restores(*open(), clone, &image)); }).bytes, 21 * kKiB);
   EXPECT_TRUE(restores(*open(), clone));
@@ -374,6 +374,39 @@ TEST_F(BucketTest, EveryDamagedOrSwappedObjectIsNamed) {
       ASSERT_TRUE(fails(Code::kDamaged, name, [&] { restores(*open(), last); }));
     }
     objects.all = sound;
+  }
+}
+
+TEST_F(BucketTest, ANewestPointThatHasLostItsRecordIsAFaultUntilItIsRemoved) {
+  for (const uint64_t bytes : {uint64_t{0}, kKiB, kMiB}) {
+    for (const bool is_merged : {false, true}) {
+      const std::string disk = fmt::format("d{}-{}", bytes, is_merged);
+      const Snapshot& first = add(disk, nullptr, {0, kMiB});
+      const Snapshot& last = add(disk, &first, {0, bytes});
+      if (is_merged) repository->remove({first.name()});
+      repository->prune();
+      const std::string record = objects.names("points/default/" + disk + "/").back();
+      objects.all.erase(record);
+      const Verified verified = open()->verify();
+      ASSERT_THAT(verified.faults, SizeIs(1)) << disk;
+      EXPECT_THAT(verified.faults[0].what, HasSubstr(record));
+      ASSERT_THAT(verified.faults[0].points, SizeIs(1));
+      EXPECT_EQ(verified.faults[0].points[0].identity(), last.name().identity());
+      repository->remove(repository->lost_names({.disk = disk}));
+      EXPECT_THAT(open()->verify().faults, IsEmpty());
+    }
+  }
+}
+
+TEST_F(BucketTest, AnInterruptedBackupIsNoFault) {
+  for (const uint64_t bytes : {kKiB, kMiB}) {
+    Snapshot snapshot("d", bytes, kMiB);
+    snapshot.change(0, bytes);
+    for (int requests = 0; !outcome_of([&] { back_up(*open(crash_after(requests)), snapshot); });
+         ++requests) {
+      ASSERT_THAT(open()->verify().faults, IsEmpty()) << requests;
+      ASSERT_THAT(open()->lost_names({}), IsEmpty());
+    }
   }
 }
 
@@ -721,23 +754,21 @@ TEST_F(BucketTest, AFullBucketShouldBeFreedOfSomeOfADisksPoints) {
   expect_to_fail("an expiry makes room", objects.bytes() < objects.quota);
 }
 
-TEST_F(BucketTest, AFullBucketShouldBeFreedByARemovalThatIsInterruptedAndRepeated) {
+TEST_F(BucketTest, AFullBucketIsFreedByARemovalThatIsInterruptedAndRepeated) {
   const Snapshot& kept = add("db", nullptr, {0, kMiB});
   const Snapshot& first = add("scratch", nullptr, {0, kMiB});
   const Snapshot& second = add("scratch", &first, {0, kMiB});
   objects.quota = 3 * kMiB / 2;
   const std::vector going{first.name(), second.name()};
   const auto before = objects.all;
-  bool is_always_freed = true;
   for (int requests = 0;; ++requests) {
     objects.all = before;
     if (outcome_of([&] { open(crash_after(requests))->remove(going); })) break;
     std::ignore = outcome_of([&] { open()->remove(going); });
     std::ignore = outcome_of([&] { open()->prune(); });
     ASSERT_TRUE(restores(*open(), kept));
-    is_always_freed &= objects.bytes() < objects.quota;
+    ASSERT_LT(objects.bytes(), objects.quota) << requests;
   }
-  expect_to_fail("the room is freed", is_always_freed);
 }
 
 TEST_F(BucketTest, NoPointIsSpoiltByAPruningBesideTheFreeingOfAFullBucket) {
