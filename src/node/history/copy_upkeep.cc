@@ -76,7 +76,8 @@ uint64_t Copy::blocks_within_reach() const {
 // Changes take their room twice at a checkpoint, and half of what is left is for those that follow.
 bool Copy::needs_checkpoint() const {
   const uint64_t room = blocks_within_reach();
-  const uint64_t fitting = (room - std::min(room, 2 * checkpoint_blocks_)) / 4;
+  const uint64_t fitting =
+      (room - std::min(room, 2 * (checkpoint_blocks_ + frames_.extent_blocks()))) / 4;
   const uint64_t most = std::min(most_change_blocks(), std::max(fitting, frames_.extent_blocks()));
   return layout_ && !is_drafting() && frames_.live().count > checkpoint_blocks_ + most;
 }
@@ -90,9 +91,9 @@ Task<> Copy::keep_room() {
   if (!layout_ && !draft_) co_return frames_.shrink_to(0);
   const uint64_t spare = most_change_blocks() / 2 + 2 * frames_.extent_blocks();
   const uint64_t live = frames_.live().count;
-  const uint64_t wanted =
-      std::max(std::max(2 * checkpoint_blocks_ + most_change_blocks(), live + live / 4) + spare,
-               layout_ ? blocks_for_more_records() : 0);
+  const uint64_t wanted = std::max(
+      {std::max(2 * checkpoint_blocks_ + most_change_blocks(), live + live / 4) + spare,
+       layout_ ? blocks_for_more_records() : 0, kExtentsSetAside * frames_.extent_blocks()});
   frames_.shrink_to(2 * wanted);
   for (;; co_await env_.sleep(kLongestRest)) {
     const Result<bool> grown =
