@@ -21,7 +21,7 @@ Each passed in its strict form, so none had hidden a bug.
 
 | Test | Why |
 |---|---|
-| `TrueRoom.APoolsIndexWaitsForAFileSystemThatCopiesOnWrite` | One of three file systems stays full, not all. In 0.8.4's form it **fails**: no index is written within its minute, since nothing is deleted until two nodes can add to their copies of the metadata. That is the copy's design. In 0.8.4 such a deletion waited for room too, one step later. All three are still full for 30 s, in which no pool may fail |
+| `TrueRoom.APoolsIndexWaitsForAFileSystemThatCopiesOnWrite` | One of three file systems stays full, not all. In 0.8.4's form it **fails**: no index is written within its minute, since nothing is deleted until two nodes can add to their copies of the metadata. That is the copy's design. In 0.8.4 such a deletion waited for room too, one step later. All three are still full for 30 s, in which no pool may fail. [Since put back](bugs/full-file-systems-stopped-the-nodes-copy.md) |
 | The tests that call `spare_metadata_copies` | Opening a disk needs writable pools. See stalled-pools-in-tests.md |
 | `test_queued_writes_land_behind_a_reader…` | For the same reason its reader reconnects while the nodes are frozen, where it first opened |
 | `FullStuckLogs.*`, which is new | It is expected to fail, and its break is gone: the logs' reserve was taken out again. See stuck-logs.md |
