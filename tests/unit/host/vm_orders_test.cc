@@ -1,10 +1,12 @@
 // What libvirt's hook and service ask of a host: VMs that start, migrate, and resume from a save.
 #include "protocol/admin/lifecycle_methods.h"
 #include "protocol/control/host_methods.h"
+#include "protocol/meta/catalog.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
 #include "unit/host/clients_site.h"
 #include "unit/host/metadata_copies.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -1018,6 +1020,16 @@ TEST_P(OnStop, ABootThatWasTakenForAResumeReadsNothing) {
   wires.pid_files[order.pid_file()] = qemu.pid;
   EXPECT_FALSE(try_open(0, "c", qemu));
   EXPECT_THAT(refusal, HasSubstr("has not been reset"));
+}
+
+TEST_P(OnStop, NorShouldOneThatHasAToken) {
+  running = {};
+  const std::string name = name_with_token(0, "c");
+  pb::VmOrder order = order_for(0, "c");
+  order.set_id(meta::parse_export_name(name).id);
+  ASSERT_TRUE(tell(0, control::kExpectVm, order)) << refusal;
+  const auto guest = try_open(0, name, newcomer({.program = "kvm", .boots = true}));
+  expect_to_fail("it reads nothing of the last run", !guest || guest->read(0) != 3);
 }
 
 TEST_P(OnStop, AnImageThatIsRemovedStaysWholeForItsResets) {
