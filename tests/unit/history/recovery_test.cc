@@ -12,6 +12,7 @@
 #include "protocol/cluster/serials.h"
 #include "protocol/meta/tenants.h"
 #include "sim/cluster/stage.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::manager {
@@ -249,6 +250,34 @@ TEST_P(ChangedHolders, ANodeThatWasRemovedWhileItRanIsNotListedAfterARecovery) {
   ASSERT_EQ(recover(), "");
   world.run_for(10s);
   EXPECT_EQ(store.records(meta::nodes()).size(), 3);
+}
+
+TEST_P(ChangedHolders, ADrainThatNoNodeHasIsNotCalledDoneAndThenLost) {
+  for (sim::Member* node : nodes()) node->process.cut_power();
+  world.run_for(5s);
+  const bool is_done = drain(a);
+  lose_etcd_and_start(nodes());
+  ASSERT_EQ(recover(), "");
+  expect_to_fail(
+      "a drain that has succeeded outlasts a recovery",
+      !is_done || std::ranges::any_of(store.records(meta::nodes()), &pb::Node::draining));
+}
+
+TEST_P(ChangedHolders, TheOldCopyOfOneOfTwoNodesIsNotTakenOnceAnotherHasStoodIn) {
+  c->process.cut_power();
+  pb::MemberRequest removal;
+  removal.set_name(c->name());
+  removal.set_force(true);
+  world.run_for(5s);
+  world.run(stage.process, stage.admin.call(admin::kRemoveNode, removal));
+  world.run_for(2s);
+  b->process.cut_power();
+  join();
+  world.run_for(10s);
+  ASSERT_TRUE(commit("late"));
+  lose_etcd_and_start({b});
+  recover();
+  expect_to_fail("a recovery is refused while two holders are silent", store.revision() == 1);
 }
 
 using Serials = ChangedHolders;
