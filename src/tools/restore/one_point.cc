@@ -48,7 +48,7 @@ pb::RestorePoint newest_with_name(bucket::Repository& repository, const Listing&
       read_disk(repository, std::ranges::max(listing.points, yields_name), here, chosen);
   if (disk.doubt) throw Error(*disk.doubt);
   if (disk.points.empty()) throw none();
-  const pb::RestorePoint head = unwrap(disk.newest);
+  pb::RestorePoint head = unwrap(disk.newest);
   if (head.name().disk() == name) return head;
   const pb::RestorePoint* last = nullptr;
   for (const pb::RestorePoint& point : disk.points) {
