@@ -457,14 +457,17 @@ TEST_P(RecordsInAFullPool, AreRefusedWhileItCanStillBeEmptied) {
   EXPECT_EQ(cluster.store().records(meta::disks()).size(), clones.size() + 3) << "all or none";
   pb::SnapshotRequest request;
   Result<pb::AdminDone> taken;
+  pb::RemoveRequest snapshots;
   for (size_t i = 0; taken && i < clones.size(); ++i) {
     request.set_snapshot(clones[i] + "@night");
     taken = try_command(admin::kCreateSnapshot, request);
+    if (taken) snapshots.add_names(request.snapshot());
   }
   ASSERT_EQ(taken ? Code{} : taken.error().code(), Code::kNoSpace);
   EXPECT_TRUE(try_open(1, clones.back()));
 
   // The worst order: these free no guests' data.
+  admin::require_success(unwrap(try_command(admin::kRemoveSnapshots, snapshots)));
   clones.pop_back();
   remove(clones);
   remove({{"big"}});
