@@ -16,6 +16,6 @@ Such a takeover now goes on waiting and asking, and only `node remove --force` t
 
 **If the operator was wrong.** The takeover records the log, its epoch, and the last record that it found. A log that comes back with a later one marks the disk as doubtful before it releases anything.
 It cannot tell an acknowledged write from one that was in flight at the cut, so a busy disk may be named in vain. An earlier design kept those records in the log, but no tool could use them.
-A node that was cut off, and has not restarted, can get the owner's release first, and then reports nothing.
+A node that was cut off, and has not restarted, can get the owner's release first, which [therefore names the skipped logs](bugs/a-skipped-log-released-its-later-writes-unreported.md).
 
 **Checked.** `FatalPowerCut.*`, `test_one_command_starts_the_site_without_a_machine`, and the simulator's `fatal_blackout`.

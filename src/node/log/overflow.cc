@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/base/probe.h"
+#include "runtime/io/task_group.h"
 
 namespace millpond::logstore {
 namespace {
@@ -13,25 +14,56 @@ constexpr size_t kMostOverflowRecords = (kBlockBytes - sizeof(Header)) / sizeof(
 constexpr uint64_t kOverflowBatchBytes = kOverflowStride / 2;
 constexpr size_t kMostOverflowBatches = kOverflowAt / kOverflowStride / 2;
 constexpr uint64_t kMostOverflowQueued = 64 * kMiB;
+constexpr Duration kBetweenReadsOfUnread = 10s;
 
 }  // namespace
 
-// A drive may give wrong bytes once. Nothing of a batch can be used without its table.
-Task<std::vector<Listing>> Overflow::read_table(uint64_t batch) {
+// The table in the last block of that part of the batch. A drive may give wrong bytes once.
+Task<std::optional<Overflow::Table>> Overflow::read_table(uint64_t batch, uint64_t offset,
+                                                          uint64_t size) {
   for (int tries = 0; tries < 2; ++tries) {
-    Result<Bytes> block = co_await attempt(pool_.read(batch, 0, kBlockBytes));
-    if (!block) break;
-    const Window window(layout_, 0, std::move(*block));
+    const Result<Bytes> part = co_await attempt(pool_.read(batch, offset, size));
+    if (!part || part->size() < kBlockBytes) break;
+    const Window window(layout_, 0, Bytes::copy(part->slice(part->size() - kBlockBytes)));
     const std::optional<Header> header = window.batch_header(0);
     if (auto listings = header ? window.batch_table(*header) : std::nullopt)
-      co_return std::move(*listings);
+      co_return Table{std::move(*listings), window.bytes()};
   }
-  spdlog::error("records that overflowed to the pool are lost: they depend on their other copy");
-  co_return {};
+  co_return std::nullopt;
+}
+
+Task<bool> Overflow::try_load(uint64_t batch) {
+  std::optional<Table> table = co_await read_table(batch, 0, kBlockBytes);
+  if (!table) {
+    table = co_await read_table(batch, kBlockBytes, kOverflowStride);
+    if (!table) co_return false;
+    probe("log.overflow_table_from_copy");
+    first_blocks_[batch] = table->block;
+  }
+  add(batch, std::move(table->listings));
+  co_return true;
 }
 
 Task<> Overflow::load() {
-  for (const uint64_t batch : pool_.batches) add(batch, co_await read_table(batch));
+  for (const uint64_t batch : pool_.batches) {
+    if (co_await try_load(batch)) continue;
+    spdlog::error("records that overflowed to the pool cannot be read: they need their other copy");
+    unread_.push_back(batch);
+  }
+}
+
+Task<> Overflow::outlast_unread(Env& env, std::function<Task<bool>()> may_be_needed) {
+  while (!unread_.empty()) {
+    co_await env.sleep(kBetweenReadsOfUnread);
+    for (const uint64_t batch : std::exchange(unread_, {})) {
+      if (!co_await try_load(batch)) unread_.push_back(batch);
+    }
+    space_.changed().notify_all();
+    const Result<bool> is_needed =
+        co_await attempt(with_timeout(env, kBetweenReadsOfUnread, may_be_needed()));
+    if (is_needed.value_or(true)) continue;
+    for (const uint64_t batch : std::exchange(unread_, {})) pool_.erase(batch);
+  }
 }
 
 void Overflow::add(uint64_t batch, std::vector<Listing> listings) {
@@ -73,7 +105,10 @@ Task<> Overflow::write(std::span<const Append> appends) {
   }
   Window window(layout_, 0, Bytes::allocate_aligned(framed_bytes(listings.size(), data_bytes)));
   window.put_batch({}, listings, data);
-  const uint64_t batch = co_await pool_.put(window.bytes(), owed_bytes);
+  Bytes image = Bytes::allocate_aligned(window.bytes().size() + kBlockBytes);
+  uint8_t* end = std::copy_n(window.bytes().data(), window.bytes().size(), image.mutable_data());
+  std::copy_n(window.bytes().data(), kBlockBytes, end);
+  const uint64_t batch = co_await pool_.put(std::move(image), owed_bytes);
   probe("log.overflowed");
   add(batch, std::move(listings));
 }
@@ -98,7 +133,13 @@ Task<> Overflow::write_batches(Writer::Report report) {
 Task<Bytes> Overflow::read(uint64_t position, uint64_t size) {
   const auto found = batches_.find(round_down(position, kOverflowStride));
   if (found == batches_.end()) throw Error(Code::kNotFound, "the records have been released");
-  co_return co_await pool_.read(found->second, position - found->first, size);
+  const auto [start, batch] = *found;
+  if (position != start || !first_blocks_.contains(batch))
+    co_return co_await pool_.read(batch, position - start, size);
+  Rope parts{first_blocks_.at(batch)};
+  if (size > kBlockBytes)
+    parts.push_back(co_await pool_.read(batch, kBlockBytes, size - kBlockBytes));
+  co_return flatten(parts);
 }
 
 // What a failure leaves comes back at the next start, and is released again.
@@ -108,6 +149,7 @@ Task<> Overflow::erase_released() {
     std::erase_if(batches_, [this](const auto& each) {
       if (space_.needs_overflow_at(each.first)) return false;
       pool_.erase(each.second);
+      first_blocks_.erase(each.second);
       return true;
     });
   }

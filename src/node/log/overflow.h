@@ -3,12 +3,14 @@
 //
 // Each batch is a run of bytes that the pool keeps whole or not at all. Its records are in the
 // index like any others, at positions past every log's end, and it is erased with the last of them.
-// A start that misses one has changed the node's boot, so owners copy its records again.
+// Its first block, which has its table, is repeated at its end. A start that can read neither has
+// changed the node's boot, so owners copy its records again. The batch is kept until then.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "node/log/writer.h"
 
@@ -38,8 +40,17 @@ class Overflow {
   Task<> write_batches(Writer::Report report);
   Task<> erase_released();
 
+  // Tries again to load the batches that the start could not, and erases them once none is needed.
+  Task<> outlast_unread(Env& env, std::function<Task<bool>()> may_be_needed);
+
  private:
-  Task<std::vector<Listing>> read_table(uint64_t batch);
+  struct Table {
+    std::vector<Listing> listings;
+    Bytes block;  // that holds it
+  };
+
+  Task<std::optional<Table>> read_table(uint64_t batch, uint64_t offset, uint64_t size);
+  Task<bool> try_load(uint64_t batch);
   Task<> write(std::span<const Append> appends);
   void add(uint64_t batch, std::vector<Listing> listings);
 
@@ -47,7 +58,9 @@ class Overflow {
   Layout layout_;  // only its secret, which outlasts a log that is replaced
   Space& space_;
   Index& index_;
-  std::map<uint64_t, uint64_t> batches_;  // the pool's name for each, by its position
+  std::map<uint64_t, uint64_t> batches_;    // the pool's name for each, by its position
+  std::map<uint64_t, Bytes> first_blocks_;  // of batches whose own is bad, by the pool's name
+  std::vector<uint64_t> unread_;
   uint64_t last_position_ = 0;
   std::deque<Append> queue_;
   uint64_t queued_bytes_ = 0;

@@ -11,6 +11,7 @@
 #include "node/log/reclaimer.h"
 #include "node/log/reservations.h"
 #include "node/log/sessions.h"
+#include "node/log/skipped.h"
 #include "node/log/suspects.h"
 #include "node/log/wiper.h"
 #include "protocol/cluster/figures.h"
@@ -164,7 +165,12 @@ Service::State::State(rpc::Network& network, Options options, std::unique_ptr<St
   router_.on(log::kRelease, [this](const ConnectionPtr& from, const pb::Release& release) {
     peers_.of(from)->bytes_since_manager = 0;
     reservations_.unreleased(peers_.of(from)->session, env_.now()) = 0;
-    if (may_release(*from, release.disk())) index_.release(release);
+    if (has_skipped_records(options_.node, index_, release)) {
+      probe("log.release_awaits_report");
+      reclaimer_.hurry(release.disk());
+    } else if (may_release(*from, release.disk())) {
+      index_.release(release);
+    }
   });
   require_grants(router_);
 }
@@ -461,6 +467,8 @@ Task<> Service::State::serve(std::unique_ptr<Listener> listener, meta::Client me
   upkeep.spawn(repairer_.run());
   upkeep.spawn(storage_->overflow.write_batches(std::bind_front(&State::answer, this)));
   upkeep.spawn(storage_->overflow.erase_released());
+  upkeep.spawn(storage_->overflow.outlast_unread(
+      env_, std::bind_front(needs_earlier_boots, meta, options_.node, options_.boot)));
   upkeep.spawn(time_drive());
   upkeep.spawn(suspects_.outlast(meta));
   router_.on(log::kFenceBefore, std::bind_front(&State::fence_when_asked, this, uncopied));

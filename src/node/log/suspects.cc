@@ -14,7 +14,27 @@ constexpr Duration kRoundPerDisk = 1ms;
 // long to show; after that it finds this node merely unsure.
 constexpr Duration kLeastWait = 1s;
 
+bool needs_earlier_boot(const pb::Disk& disk, NodeId node, const BootId& boot) {
+  return std::ranges::any_of(disk.epochs(), [&](const pb::Epoch& epoch) {
+    return std::ranges::any_of(epoch.members(), [&](const pb::Member& member) {
+      return member.node() == node && member.boot() != boot && !member.needless();
+    });
+  });
+}
+
 }  // namespace
+
+Task<bool> needs_earlier_boots(meta::Client meta, NodeId node, BootId boot) {
+  meta::Reader reader = meta::Reader::certain(meta);
+  const auto cluster = co_await reader.get(meta::cluster_key());
+  // A later state of the metadata may yet be put back.
+  if (!cluster || cluster->record.deletion_stopped()) co_return true;
+  bool is_needed = false;
+  co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
+    is_needed |= needs_earlier_boot(disk, node, boot);
+  });
+  co_return is_needed;
+}
 
 Task<> Suspects::refresh(meta::Client meta) {
   if (!writer_.damaged()) co_return;
@@ -32,13 +52,7 @@ Task<> Suspects::refresh(meta::Client meta) {
   const auto listed = co_await reader.list(meta::disks());
   disks_listed_ = listed.size();
   for (const auto& [disk, revision] : listed) {
-    for (const pb::Epoch& epoch : disk.epochs()) {
-      for (const pb::Member& member : epoch.members()) {
-        if (member.node() == node_ && member.boot() != boot_ && !member.needless()) {
-          disks.insert(disk.id());
-        }
-      }
-    }
+    if (needs_earlier_boot(disk, node_, boot_)) disks.insert(disk.id());
   }
   disks_ = std::move(disks);
 }

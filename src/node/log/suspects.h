@@ -14,6 +14,9 @@
 
 namespace millpond::logstore {
 
+// Whether any disk may still need what the node's log took before `boot`.
+Task<bool> needs_earlier_boots(meta::Client meta, NodeId node, BootId boot);
+
 class Suspects {
  public:
   Suspects(Env& env, Writer& writer, NodeId node, BootId boot)

@@ -27,6 +27,7 @@ pb::Release release_for(const pb::Disk& disk) {
   release.set_destaged(disk.destaged());
   *release.mutable_epochs() = disk.epochs();
   for (pb::Epoch& epoch : *release.mutable_epochs()) epoch.clear_members();
+  *release.mutable_skipped_logs() = disk.skipped_logs();
   return release;
 }
 

@@ -127,6 +127,35 @@ TEST_P(FatalPowerCut, ASkippedLogThatComesBackWithLaterWritesNamesTheDisk) {
   EXPECT_EQ(record().doubtful_term(), 0);
 }
 
+TEST_P(FatalPowerCut, SoDoesOneThatWasOnlyCutOff) {
+  world.run_for(1s);
+  client->write(0, 1);
+  const sim::Drive::Image old = second->log().save();
+  client->write(0, 2);
+  wires.isolate(first->process);
+  for (sim::Member* member : cluster.members()) {
+    if (member != first) member->process.cut_power();
+  }
+  client.reset();
+  second->log().restore(old);
+  for (sim::Member* member : cluster.members()) {
+    if (member != first) cluster.start(*member);
+  }
+  world.run_for(kPatience);
+  ASSERT_TRUE(start_without(*first));
+  for (sim::Member* node : nodes()) node->pool().full = true;
+  client = open(0);
+  ASSERT_EQ(client->read(0), 1);
+  world.run_for(2min);
+  ASSERT_EQ(record().destaged(), 0);
+  for (sim::Member* node : nodes()) node->pool().full = false;
+  wires.rejoin(first->process);
+  world.run_for(2s);
+  snapshot("d@s");
+  world.run_for(1min);
+  EXPECT_THAT(status(), HasSubstr("a last write may be missing from disk d"));
+}
+
 TEST_P(FatalPowerCut, SkippingALogGivesUpNoWriteThatIsKnownOf) {
   client->write(0, 1);
   const sim::Drive::Image old = second->log().save();

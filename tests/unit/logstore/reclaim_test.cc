@@ -164,6 +164,24 @@ TEST_F(ReclaimTest, RecordsThatNobodyReleasesAreFoundInTheMetadata) {
   EXPECT_THAT(names_in(survey(3)), IsEmpty());
 }
 
+TEST_F(ReclaimTest, ASkippedLogReportsItsLaterRecordsBeforeItHeedsARelease) {
+  put(meta::cluster_key().text, pb::Cluster());
+  pb::Disk disk = put_disk(1);
+  append({1, 1});
+  append({1, 2});
+  pb::SkippedLog& skipped = *disk.add_skipped_logs();
+  skipped.set_node(kNode);
+  skipped.set_epoch(epoch_id(1, 1));
+  skipped.set_last(1);
+  disk.set_term(2);
+  disk.clear_epochs();
+  put(disk);
+  release(log::release_for(disk));
+  world.run_for(10s);
+  EXPECT_EQ(store.records(meta::disks()).at(0).doubtful_term(), 2);
+  EXPECT_THAT(names_in(survey(1)), IsEmpty());
+}
+
 TEST_F(ReclaimTest, AStoreThatWentBackInTimeDeletesNoDisk) {
   pb::Cluster cluster;
   cluster.set_deletion_stopped(true);
