@@ -241,6 +241,7 @@ Task<> Drive::serve_pool(const Plan& plan, Workplace place) {
   OpenPool open{*service, listener->address(), witness, place.directory};
   const Remote<OpenPool>::Home home(plan.pool, env, open);
   co_await serve_only_copy(place.network, *listener, copy, place.directory);
+  require_own_pool(place.directory, service->id(), plan.options.name);
   // Until the witness runs, the log releases nothing, and the drive does not register.
   co_await service->join(place.directory);
   TaskGroup witnessing(env);

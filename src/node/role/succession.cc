@@ -162,16 +162,20 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
   co_return "";
 }
 
+void require_own_pool(const cluster::Directory& directory, NodeId owner, const std::string& name) {
+  if (const pb::NodeView* listed = directory.node(owner);
+      listed != nullptr && listed->node().name() != name) {
+    throw Error(Code::kExists, "this pool belongs to the node {}: start it under that name",
+                listed->node().name());
+  }
+}
+
 Task<> refuse_pool_of_another(const Surroundings& surroundings, DriveOptions parts) {
   const cluster::Directory& directory = surroundings.uplink.directory();
   if (directory.view().nodes().empty()) co_return;
   const Result<NodeId> owner =
       co_await attempt(owner_of_pool_at(surroundings.env, parts.pool_path));
-  if (const pb::NodeView* listed = directory.node(owner.value_or(0));
-      listed != nullptr && listed->node().name() != parts.name) {
-    throw Error(Code::kExists, "this pool belongs to the node {}: start it under that name",
-                listed->node().name());
-  }
+  require_own_pool(directory, owner.value_or(0), parts.name);
 }
 
 Task<> outlast_former_pool(cluster::Uplink& uplink, NodeId node) {

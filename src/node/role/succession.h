@@ -15,7 +15,9 @@ Task<std::string> obstacle_to_blank_pool(const Surroundings& surroundings, pb::N
                                          DriveOptions parts);
 
 // Throws kExists if the view lists the pool under another name. Its registration would be refused
-// too, but only after a start has written to it. Without a view, a start cannot wait to know.
+// too, but only after a start has written to it.
+void require_own_pool(const cluster::Directory& directory, NodeId owner, const std::string& name);
+// The same before the pool is opened, if there is a view by then.
 Task<> refuse_pool_of_another(const Surroundings& surroundings, DriveOptions parts);
 
 // Returns once all that the node's former pool held is known to be elsewhere.

@@ -1,4 +1,4 @@
-// A drive of another cluster, which an operator has put into a node by mistake.
+// A drive of another cluster or node, which an operator has put into a node by mistake.
 #include "node/pool/format.h"
 #include "runtime/base/checksum.h"
 #include "unit/host/site.h"
@@ -44,6 +44,22 @@ TEST_P(ForeignDrives, OneOfAnOlderFormatIsNotWritten) {
   wires.heal_all();
   await_refusal();
   EXPECT_EQ(writes(), before);
+}
+
+TEST_P(ForeignDrives, APoolOfAnotherNodeIsNotWrittenByAStartWithoutAView) {
+  first->damaged = true;  // so it may stop
+  second->process.kill();
+  create("later");
+  wires.cut_one_way(manager(), first->process);
+  restart(*first, [&] {
+    first->pool().restore(second->pool().save());
+    first->log().restore(second->log().save());
+  });
+  const uint64_t before = first->pool().counts().writes;
+  world.run_for(2s);
+  wires.heal_all();
+  await_refusal();
+  EXPECT_EQ(first->pool().counts().writes, before);
 }
 
 }  // namespace
