@@ -75,7 +75,7 @@ class PagesWithinReach final : public pool::BlockSource {
       co_return co_await std::move(read);
     }
     if (!inventory_->answered.contains(address.group)) {
-      throw Error(Code::kUnavailable, "no node of group {} answers", address.group);
+      throw Error(Code::kUnavailable, "a node of group {} does not answer", address.group);
     }
     co_return co_await with_timeout(tools_.meta.env, kPatienceIfUnlisted, std::move(read));
   }
@@ -132,11 +132,11 @@ std::optional<Fault> Examination::absence_of(const pb::Layer& layer,
                                              pool::StoredSegment segment) const {
   if (inventory_ == nullptr) return std::nullopt;
   if (!may_name(layer, segment.id)) return Fault{"is not its own"};
+  if (is_in_inventory(*inventory_, segment)) return std::nullopt;
   if (!inventory_->answered.contains(segment.group)) {
     return Fault{"is out of reach", Harm::kOutOfReach};
   }
-  if (!is_in_inventory(*inventory_, segment)) return Fault{"is missing", Harm::kLost};
-  return std::nullopt;
+  return Fault{"is missing", Harm::kLost};
 }
 
 // The sectors that `reader` takes from the block's entry in `owner`, and not from a patch.

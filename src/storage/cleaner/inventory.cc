@@ -22,12 +22,15 @@ class Listing {
     if (!listed && listed.error().reason() == Error::Reason::kNotServed) {
       listed = co_await attempt(list_by_group(node, groups));
     }
-    if (listed) inventory.answered.insert(groups.begin(), groups.end());
+    if (!listed) co_return;
+    inventory.answered.insert(groups.begin(), groups.end());
+    heard.insert(node);
   }
 
   bool is_too_long() const { return inventory.segments.size() > most_copies_; }
 
   Inventory inventory;
+  std::set<NodeId> heard;
 
  private:
   Task<> list_by_layer(NodeId node, const std::set<GroupId>& groups) {
@@ -96,8 +99,12 @@ Task<std::optional<Inventory>> take_inventory(pool::Peers& peers, std::set<NodeI
                                               LayerRanges ranges, size_t most_copies) {
   std::map<NodeId, std::set<GroupId>> kept;
   std::set<GroupId> groups;
+  std::multimap<NodeId, GroupId> members;
   for (const pb::GroupView& view : peers.directory().view().groups()) {
     groups.insert(view.group().id());
+    for (const NodeId node : view.group().nodes()) {
+      if (peers.directory().node(node) != nullptr) members.emplace(node, view.group().id());
+    }
     for (const NodeId node : pool::keepers_of(view.group(), peers.directory())) {
       if (nodes.contains(node)) kept[node].insert(view.group().id());
     }
@@ -111,6 +118,9 @@ Task<std::optional<Inventory>> take_inventory(pool::Peers& peers, std::set<NodeI
   Inventory inventory = std::move(listing.inventory);
   std::erase_if(groups, [&](GroupId id) { return inventory.answered.contains(id); });
   inventory.unanswered = std::move(groups);
+  for (const auto& [node, group] : members) {
+    if (!listing.heard.contains(node)) inventory.answered.erase(group);
+  }
   inventory.segments =
       co_await compute(peers.env(), [all = std::move(inventory.segments)]() mutable {
         std::ranges::sort(all);

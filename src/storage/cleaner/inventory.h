@@ -20,8 +20,9 @@ LayerRanges ranges_of(const std::set<LayerId>& layers);
 
 struct Inventory {
   std::vector<pool::StoredSegment> segments;  // sorted
-  std::set<GroupId> answered;                 // by at least one of its nodes
-  std::set<GroupId> unanswered;
+  std::set<GroupId> unanswered;               // by any of its nodes
+  // By some node, and by every member that has not been removed. What these lack is missing.
+  std::set<GroupId> answered;
 };
 
 std::set<NodeId> nodes_up(const cluster::Directory& directory);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/meta/keys.h"
+#include "storage/cleaner/inventory.h"
 #include "storage/pool/peers.h"
 #include "unit/host/going_back.h"
 #include "unit/host/site.h"
@@ -281,6 +282,28 @@ TEST_P(MissingSegments, ADetachSaysThatAPageOfTheMapIsOutOfReach) {
   request.add_names("d");
   EXPECT_THAT(unwrap(try_command(admin::kDetach, request)).outcomes(0).error(),
               HasSubstr("a page of its map"));
+}
+
+TEST_P(MissingSegments, AreNotLostWhileAMemberOfTheirGroupHasNotAnswered) {
+  pb::ClusterView view;
+  std::set<NodeId> asked;
+  for (const pb::Node& node : cluster.store().records(meta::nodes())) {
+    *view.add_nodes()->mutable_node() = node;
+    asked.insert(node.id());
+  }
+  const NodeId silent = asked.extract(asked.begin()).value();
+  std::set<GroupId> heard_whole;
+  for (const pb::Group& group : cluster.store().records(meta::groups())) {
+    *view.add_groups()->mutable_group() = group;
+    if (std::ranges::count(group.nodes(), silent) == 0) heard_whole.insert(group.id());
+  }
+  ASSERT_LT(heard_whole.size(), view.groups().size());
+  cluster::Directory directory;
+  directory.update(view);
+  pool::Peers peers(stage.network, directory);
+  const cleaner::Inventory inventory =
+      world.run(stage.process, cleaner::take_inventory(peers, asked, {cleaner::LayerRange()}));
+  EXPECT_EQ(inventory.answered, heard_whole);
 }
 
 }  // namespace
