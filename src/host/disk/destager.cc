@@ -239,7 +239,8 @@ Task<> Destager::run() {
       backoff.reset();
       continue;
     }
-    if (done.error().code() == Code::kStale) co_await attempt(stack_.reload(view));
+    if (done.error().code() == Code::kStale || done.error().code() == Code::kNoKey)
+      co_await attempt(stack_.reload(view));
     if (done.error().code() == Code::kDamaged && tail_.drop_spoiled_data()) {
       probe("disk.memory_spoiled");
       spdlog::error("disk {}: {}, and is read from the log instead", ownership_.record().name(),

@@ -33,7 +33,9 @@ class MixedRead {
       if (part.record.only_in_log() && !take(seq, data)) in_log[seq] = part.record.data_bytes;
     }
     if (!in_log.empty() && !co_await fetch(in_log)) co_return false;
+    is_in_gaps_ = true;
     co_await read_gaps();
+    is_in_gaps_ = false;
     for (auto& [seq, part] : parts_) {
       if (part.record.zero) {
         for (const Piece& piece : part.pieces) std::memset(place_of(piece), 0, piece.length);
@@ -49,6 +51,8 @@ class MixedRead {
   }
 
   const Bytes& result() const { return result_; }
+  // Whether run() has failed in the layers below the tail.
+  bool is_in_gaps() const { return is_in_gaps_; }
 
  private:
   struct Part {
@@ -137,6 +141,7 @@ class MixedRead {
   const Piece range_;
   std::map<Seq, Part> parts_;
   Bytes result_;
+  bool is_in_gaps_ = false;
 };
 
 // An earlier owner may have had it, though this host's view, or restored metadata, does not say so.
@@ -155,8 +160,9 @@ Task<Rope> read_mixed(const Reading& reading, Piece range) {
     const std::shared_ptr<const LayerView> view = reading.stack.view();
     MixedRead read(reading, *view, reading.tail.find(range.offset, range.length), range);
     const Result<bool> is_done = co_await attempt(read.run());
-    if (!is_done && is_done.error().code() == Code::kNoKey && !std::exchange(asked_for_key, true) &&
-        co_await obtain_second_key(reading)) {
+    // A layer's keys come with its chain, which the caller loads again.
+    if (!is_done && is_done.error().code() == Code::kNoKey && !read.is_in_gaps() &&
+        !std::exchange(asked_for_key, true) && co_await obtain_second_key(reading)) {
       continue;
     }
     if (unwrap(is_done)) co_return Rope{read.result()};

@@ -127,13 +127,14 @@ void check_snapshot(Changes& changes, const DiskChange& disk) {
 Layer with_permitted_parent(Changes& changes, Layer layer, const Layer& after) {
   if (after.parent() == layer.parent()) return layer;
   const HostCaller& host = changes.host;
-  if (host.connection.granted({Kind::kFlatten, after.parent()}) ==
-      static_cast<uint32_t>(layer.disk())) {
+  // A permit outlasts its flattening, so the commit itself must show which of the two it is.
+  const auto parent = changes.take(meta::layers() / layer.parent());
+  if (!parent && host.connection.granted({Kind::kFlatten, after.parent()}) ==
+                     static_cast<uint32_t>(layer.disk())) {
     layer.set_parent(after.parent());
     layer.clear_ancestors();
     return layer;
   }
-  const auto parent = changes.take(meta::layers() / layer.parent());
   host.require(parent && parent->before && !parent->after &&
                    host.connection.granted({Kind::kAbsorb, layer.parent()}),
                "choose a layer's parent");

@@ -144,7 +144,10 @@ void CensusTaker::put_layer(const pb::Entry& entry) {
   layer.readers += int{record.is_held()} - int{layer.record.is_held()};
   layer.record = std::move(record);
   layer.revision = entry.revision();
-  if (layer.record.is_held()) relink(layer.record.id());
+  census_.held.erase(layer.record.id());
+  if (!layer.record.is_held()) return;
+  census_.held.insert(layer.record.id());
+  relink(layer.record.id());
 }
 
 void CensusTaker::erase_layer(LayerId id) {
@@ -156,6 +159,7 @@ void CensusTaker::erase_layer(LayerId id) {
   layer->children.clear();
   relink(id);
   census_.layers.erase(id);
+  census_.held.erase(id);
 }
 
 // A layer that has absorbed this one may have taken them over already.

@@ -47,6 +47,7 @@ struct Census {
   bool deletion_stopped = false;  // the cluster's flag is set, or `broken_link` is
   std::string broken_link;        // a record that names a layer which has none, if there is one
   std::map<LayerId, Layer> layers;
+  std::set<LayerId> held;  // the copies of flattenings
   // The keys of open disks whose next destage may list a first key of `default` in their layer.
   std::set<std::string> first_key_disks;
   absl::flat_hash_map<LayerId, LayerId> absorbers;

@@ -27,29 +27,72 @@ std::vector<const Census::Layer*> attached_above(const Census& census, const Lay
 
 }  // namespace
 
-Task<> ChangeNotifier::begin_round(const Census& census,
+Task<> ChangeNotifier::begin_round(const Census& census, Time began,
+                                   std::vector<pb::Flattening> flattenings,
                                    const std::function<bool(LayerId)>& is_mine) {
   census_ = &census;
   were_silent_ = std::exchange(silent_, {});
   unheard_.clear();
+  left_.clear();
+  LayerSet copies;
+  for (const pb::Flattening& flattening : flattenings) {
+    const Census::Layer* copy = census.find(flattening.copy());
+    if (copy == nullptr) continue;
+    if (is_mine(flattening.disk())) copies.insert(flattening.copy());
+    if (copy->children.empty()) continue;
+    for (const Census::Layer* at = census.find(flattening.source());
+         at != nullptr && left_.insert(at->record.id()).second;) {
+      at = census.find(at->record.parent());
+    }
+  }
+  co_await announce_moves(began, std::move(copies));
   std::erase_if(untold_, [&](LayerId id) {
     const Census::Layer* layer = census.find(id);
     return layer == nullptr || layer->revision <= announced_ || layer->record.disk() != 0 ||
            !is_mine(id);
   });
+  auto [news, all] = news_of(untold_);
+  co_await tell_all(std::move(news), std::move(all));
+  if (unheard_.empty()) announced_ = census.revision;
+}
+
+// For each owner above those layers, and for everyone.
+std::pair<ChangeNotifier::ByHost, pb::LayersChanged> ChangeNotifier::news_of(
+    const LayerSet& layers) const {
+  const Census& census = *census_;
   ByHost news;
-  for (const Census::Layer* top : attached_above(census, untold_)) {
+  for (const Census::Layer* top : attached_above(census, layers)) {
     for (const Census::Layer* at = top; at != nullptr; at = census.find(at->record.parent())) {
-      if (!untold_.contains(at->record.id())) continue;
+      if (!layers.contains(at->record.id())) continue;
       (*news[top->owner].mutable_revisions())[at->record.id()] = at->revision;
     }
   }
   pb::LayersChanged all;
-  for (const LayerId id : untold_) {
+  for (const LayerId id : layers) {
     if (census.find(id)->in_use) (*all.mutable_revisions())[id] = census.find(id)->revision;
   }
+  return {std::move(news), std::move(all)};
+}
+
+// A writable layer was moved by its owner, and no other host reads it.
+Task<> ChangeNotifier::announce_moves(Time began, LayerSet copies) {
+  std::erase_if(moves_heard_, [&](const auto& each) { return !copies.contains(each.first); });
+  if (copies.empty()) co_return;
+  LayerSet moved;
+  for (const LayerId copy : copies) {
+    for (const LayerId child : census_->find(copy)->children) {
+      if (census_->find(child)->record.disk() == 0) moved.insert(child);
+    }
+  }
+  auto [news, all] = news_of(moved);
+  for (const auto& [key, address] : census_->hosts) {
+    if (is_dead(key.substr(meta::hosts().text.size()))) news.erase(address);
+  }
   co_await tell_all(std::move(news), std::move(all));
-  if (unheard_.empty()) announced_ = census.revision;
+  const auto is_unheard = [this](LayerId layer) { return unheard_.contains(layer); };
+  for (const LayerId copy : copies) {
+    if (std::ranges::none_of(census_->find(copy)->children, is_unheard)) moves_heard_[copy] = began;
+  }
 }
 
 Task<> ChangeNotifier::announce(LayerId layer, Revision revision) {

@@ -5,6 +5,7 @@
 
 #include "protocol/cluster/data_thread.h"
 #include "protocol/keys/ring.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/lineage.h"
 #include "runtime/io/usual_time.h"
 #include "storage/cleaner/audit.h"
@@ -123,7 +124,8 @@ struct Cleaner::State {
     if (std::exchange(revision, census.revision) != census.revision) flattener.wake();
     broken_link = census.broken_link;
     if (census.deletion_stopped) co_return false;
-    co_await executor.change_notifier().begin_round(census, is_mine);
+    co_await executor.change_notifier().begin_round(census, stocked, co_await flattenings(),
+                                                    is_mine);
 
     // Reshaping changes records, after which this census would plan work that cannot be done.
     bool collected = co_await collector.collect(segment_inventory, census, kSlice.after(survey));
@@ -136,6 +138,17 @@ struct Cleaner::State {
     const bool worked = collected || reshaped || rekeyed;
     if (worked) last_change = env.now();
     co_return worked;
+  }
+
+  // Those that have a copy. They wait for rounds, which so go on.
+  Task<std::vector<pb::Flattening>> flattenings() {
+    std::vector<pb::Flattening> all;
+    if (taker.census().held.empty()) co_return all;
+    last_change = env.now();
+    meta::Reader reader = meta::Reader::certain(tools.meta);
+    for (auto& each : co_await reader.list(meta::flattenings()))
+      all.push_back(std::move(each.record));
+    co_return all;
   }
 
   // Ends early if the pool fills quickly.

@@ -44,7 +44,8 @@ Task<bool> Flattener::work_for_a_while() {
   for (const auto& [record, revision] : all) {
     if (!is_mine_(record.disk())) continue;
     const Work& work = work_[record.disk()] = std::move(earlier[record.disk()]);
-    if (now >= work.rest_until && due.size() < kFlattenedAtOnce) due.push_back(record.disk());
+    if (now >= work.rest_until && !awaits_round(record) && due.size() < kFlattenedAtOnce)
+      due.push_back(record.disk());
   }
   std::vector<Task<>> tasks;
   tasks.reserve(due.size());
@@ -93,11 +94,15 @@ Task<bool> Flattener::step(DiskId disk, uint64_t& blocks) {
   const auto found = co_await reader.get(meta::disks() / disk);
   // A disk that is reset whenever its VM stops needs its image.
   if (!found || found->record.removed() || found->record.has_on_stop()) {
+    require_announced(flattening->record);
     co_return !co_await meta::end_flattening(meta_, *flattening);
   }
   const meta::Ties ties = co_await meta::read_ties(reader, *found);
-  if (ties.is_flat()) co_return !co_await meta::end_flattening(meta_, *flattening);
   const auto bottoms = ties.bottoms.find(flattening->record.source());
+  if (bottoms == ties.bottoms.end() && ties.under_frozen.contains(flattening->record.copy()))
+    require_announced(flattening->record);
+  work_.at(disk).moved_by = kNever;
+  if (ties.is_flat()) co_return !co_await meta::end_flattening(meta_, *flattening);
   if (bottoms == ties.bottoms.end()) {
     co_await (ties.bottoms.empty() ? clear_origins(ties) : begin_copy(reader, *flattening, ties));
     co_return true;
@@ -135,6 +140,23 @@ Task<bool> Flattener::step(DiskId disk, uint64_t& blocks) {
     co_await executor_.carry_out(bottom, order);
   }
   co_return true;
+}
+
+void Flattener::require_announced(const pb::Flattening& flattening) {
+  if (flattening.copy() == 0) return;
+  Time& moved_by = work_.at(flattening.disk()).moved_by;
+  moved_by = std::min(moved_by, meta_.env.now());
+  if (executor_.change_notifier().has_announced_moves(flattening.copy(), moved_by)) return;
+  throw Error(Code::kBusy,
+              "a host that reads the disk or one of its clones does not answer the managers, and "
+              "still needs the image");
+}
+
+// It takes no other disk's turn meanwhile.
+bool Flattener::awaits_round(const pb::Flattening& flattening) {
+  const Time moved_by = work_.at(flattening.disk()).moved_by;
+  return moved_by != kNever && meta_.env.now() < moved_by + kTroubleAfter &&
+         !executor_.change_notifier().has_announced_moves(flattening.copy(), moved_by);
 }
 
 Task<> Flattener::begin_copy(meta::Reader& reader, Record flattening,

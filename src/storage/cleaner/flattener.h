@@ -4,6 +4,7 @@
 // fills a new layer, the copy, with what shows of the source's chain through those bottoms, under
 // the disk's own key. Then it makes the copy their parent. Guests' writes, snapshots and takeovers
 // all happen above, and every layer reads as before. The cleaner merges the copy like any layer.
+// The record names the source until hosts have heard: see change_notifier.h.
 //
 // A layer that has a parent never gives up an entry. So once a pass over all blocks has left
 // nothing lacking for some bottoms, the copy will do for those for ever. What is lacking is worked
@@ -36,6 +37,7 @@ class Flattener {
   };
   struct Work {
     Pass pass;
+    Time moved_by = kNever;  // when no bottom was seen to be left for the pass's copy
     Time failing_since = kNever;
     Time rest_until = Time::min();
   };
@@ -46,6 +48,9 @@ class Flattener {
   Task<> work_on(DiskId disk, uint64_t blocks, Time deadline);
   // Takes what it copies from `blocks`. Returns whether there is more to do.
   Task<bool> step(DiskId disk, uint64_t& blocks);
+  // Throws kBusy until hosts read the copy in place of the source.
+  void require_announced(const pb::Flattening& flattening);
+  bool awaits_round(const pb::Flattening& flattening);
   Task<> begin_copy(meta::Reader& reader, Record flattening, const meta::Ties& ties) const;
   Task<> clear_origins(meta::Ties ties) const;
   Task<> note_trouble(DiskId disk, std::string trouble) const;

@@ -92,7 +92,7 @@ Task<bool> Reshaper::reshape(const Census& census, Time deadline) {
     return layer == nullptr || (layer->in_use && !layer->is_unnamed());
   });
   for (const LayerId id : nameless_) {
-    if (!is_mine_(id)) continue;
+    if (!is_mine_(id) || executor_.change_notifier().spares_shape(id)) continue;
     const Census::Layer& layer = *census.find(id);
     if (!layer.in_use) {
       unused.push_back(&layer);

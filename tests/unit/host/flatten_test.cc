@@ -1,7 +1,12 @@
 // Clones that are freed from their images while they run.
 #include "protocol/admin/flatten.h"
 
+#include <gmock/gmock.h>
+
+#include "protocol/admin/lifecycle_methods.h"
+#include "protocol/admin/tenants.h"
 #include "protocol/meta/flattening.h"
+#include "protocol/meta/keys.h"
 #include "unit/host/site.h"
 #include "unit/probe_count.h"
 
@@ -165,6 +170,117 @@ TEST_P(Flatten, ThatIsCancelledLeavesACloneAndNoCopy) {
   EXPECT_FALSE(progress().is_running() || progress().is_flat());
   EXPECT_EQ(record("c").origin(), "gold@v1");
   expect_image_from(0, *client);
+}
+
+// The copy then has two children and stays, so a merge makes it a parent once more.
+TEST_P(Flatten, LetsASnapshotBeMergedAfterwardsThoughTheDiskWasReset) {
+  snapshot("c@before");
+  ASSERT_EQ(reset_clone().error(), "");
+  const sim::Program next(wires);
+  const std::unique_ptr<Client> guest = open_as_tool(1, "c", next.name());
+  guest->write(0, 100);
+  start();
+  finish();
+  const size_t layers = final_layers().size();
+  snapshot("c@after");
+  remove_snapshot("c@after");
+  EXPECT_EQ(final_layers().size(), layers);
+  ASSERT_TRUE(guest->is_open());
+  EXPECT_EQ(guest->read(0), 100);
+}
+
+class FlattenUnderAClone : public Flatten {
+ protected:
+  FlattenUnderAClone() {
+    snapshot("c@v2");
+    make_clone("c@v2", "desk");
+    desk = open(2, "desk");
+    world.run_for(5s);
+  }
+
+  void expect_image_to_go() {
+    finish();
+    for (const pb::Layer& layer : final_layers()) {
+      EXPECT_TRUE(layer.made_for() == record("c").id() || layer.made_for() == record("desk").id());
+    }
+  }
+
+  std::unique_ptr<Client> desk;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FlattenUnderAClone, testing::Range(1, 3));
+
+TEST_P(FlattenUnderAClone, KeepsTheImageWhileItsHostReachesNoManager) {
+  wires.cut(host(2), manager());
+  start();
+  remove_image();
+  world.run_for(2min);
+  EXPECT_TRUE(progress().trouble().contains("does not answer"));
+  expect_image_from(0, *desk);
+  wires.heal_all();
+  expect_image_to_go();
+  expect_image_from(1, *desk);
+}
+
+TEST_P(FlattenUnderAClone, DoesNotWaitForADeadHost) {
+  host(2).kill();
+  start();
+  remove_image();
+  expect_image_to_go();
+}
+
+// The clone has a snapshot, so a manager gives it its new parent.
+class ErasureOfAFlattenedImage : public Site {
+ protected:
+  ErasureOfAFlattenedImage() {
+    pb::TenantRequest tenant;
+    tenant.set_name("acme");
+    command(admin::kCreateTenant, tenant);
+    create("acme:golden");
+    guest = open(1, "acme:golden");
+    guest->write(0, 7);
+    guest->say_goodbye();
+    snapshot("acme:golden@v1");
+    pb::OfferRequest offer;
+    offer.set_snapshot("acme:golden@v1");
+    offer.set_all(true);
+    command(admin::kOffer, offer);
+    make_clone("acme:golden@v1", "c");
+    snapshot("c@s");
+    guest = open(2, "c");
+  }
+
+  Result<pb::ErasureReport> erase_acme() {
+    pb::EraseTenantRequest request;
+    request.set_name("acme");
+    return try_command(admin::kEraseTenant, request);
+  }
+  void flatten(bool cancel = false) {
+    pb::FlattenRequest request;
+    request.set_cancel(cancel);
+    request.add_names("c");
+    admin::require_success(command(admin::kFlatten, request));
+  }
+
+  std::unique_ptr<Client> guest;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ErasureOfAFlattenedImage, kSeeds);
+
+// A flattening that is cancelled waits for no host.
+TEST_P(ErasureOfAFlattenedImage, ThatOvertakesTheNewsHasAReadLoadTheChainAtOnce) {
+  const auto parent_of = [this](LayerId id) {
+    const std::vector<pb::Layer> layers = cluster.store().records(meta::layers());
+    return std::ranges::find(layers, id, &pb::Layer::id)->parent();
+  };
+  const LayerId bottom = parent_of(record("c").layer());
+  const LayerId image = parent_of(bottom);
+  flatten();
+  world.run_until([&] { return parent_of(bottom) != image; });
+  flatten(/*cancel=*/true);
+  ASSERT_TRUE(erase_acme());
+  const ProbeCount reloads("disk.stale_view");
+  guest->write(1, 3);
+  EXPECT_TRUE(guest->succeeds(guest->send_read(0, 2 * kBlockBytes), 1s));
+  EXPECT_GT(reloads(), 0);
 }
 
 }  // namespace

@@ -103,7 +103,8 @@ TEST_P(MovedBlocks, ASilentHostHoldsUpOnlyOneRoundWhileRoomIsNeeded) {
   change_notifier.set_room_needed(true);
   const auto time_a_round = [&] {
     const Duration began = world.now();
-    world.run(stage.process, change_notifier.begin_round(census, [](LayerId) { return true; }));
+    world.run(stage.process,
+              change_notifier.begin_round(census, {}, {}, [](LayerId) { return true; }));
     return world.now() - began;
   };
   ASSERT_GT(time_a_round(), 1s);
