@@ -4,7 +4,6 @@
 
 #include "protocol/cluster/impairment.h"
 #include "protocol/pool/absent_keepers.h"
-#include "protocol/pool/blank_member.h"
 #include "protocol/pool/unreadable.h"
 #include "runtime/base/probe.h"
 
@@ -87,13 +86,7 @@ Task<SealedRun> CopyReader::read(Address address, uint32_t count, Purpose purpos
       continue;
     }
     const pb::Group& group = groups_.find(address.group)->group();
-    std::set<NodeId> keepers = awaited_keepers(group, peers_.directory());
-    for (const NodeId member : group.nodes()) {
-      if (is_blank_member(group, member)) keepers.insert(member);
-    }
-    for (const pb::Member& heard : group.heard()) {
-      if (peers_.directory().node(heard.node()) != nullptr) keepers.insert(heard.node());
-    }
+    const std::set<NodeId> keepers = awaited_keepers(group, peers_.directory());
     const std::string_view unless = keepers.empty() ? "" : ", unless a node that is down has it";
     const auto reason = keepers.empty() ? Error::Reason::kNone : Error::Reason::kNodeAwaited;
     // A bad copy may be all that a deletion has left, on a node that could not carry it out.
