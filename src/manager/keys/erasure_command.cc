@@ -9,6 +9,7 @@
 #include "manager/health/problems.h"
 #include "manager/keys/erasure.h"
 #include "protocol/admin/client.h"
+#include "protocol/meta/flattening.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/outcome.h"
 
@@ -92,12 +93,17 @@ Task<> survey_tenant_assets(Context& context, TenantAssets& tenant_assets) {
   std::vector<std::string> readers;
   absl::flat_hash_map<DiskId, std::string> names;
   std::set<DiskId> own;
+  // Until its flattening has ended, hosts may still read a disk through its source.
+  std::set<DiskId> leaving;
+  for (const auto& [flattening, revision] : co_await reader.list(meta::flattenings())) {
+    if (dependents.has(flattening.source())) leaving.insert(flattening.disk());
+  }
   co_await reader.scan<pb::Disk>(meta::disks(), [&](const pb::Disk& disk) {
     names[disk.id()] = disk.name();
     if (disk.removed()) return;
     if (tenant_assets.has(disk.tenant())) {
       own.insert(tenant_assets.disks.emplace_back(disk).id());
-    } else if (dependents.has(disk.layer())) {
+    } else if (dependents.has(disk.layer()) || leaving.contains(disk.id())) {
       readers.push_back(disk.name());
     }
   });

@@ -265,6 +265,26 @@ class ErasureOfAFlattenedImage : public Site {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ErasureOfAFlattenedImage, kSeeds);
 
+TEST_P(ErasureOfAFlattenedImage, LeavesItsCloneInNeedOfNoManager) {
+  flatten();
+  ASSERT_TRUE(eventually([&] { return erase_acme().has_value(); }));
+  manager().kill();
+  EXPECT_EQ(guest->read(0), 7);
+}
+
+TEST_P(ErasureOfAFlattenedImage, IsRefusedUntilTheClonesHostHasHeard) {
+  make_clone("c@s", "desk");
+  const std::unique_ptr<Client> desk = open(0, "desk");
+  wires.cut(host(0), manager());
+  flatten();
+  world.run_for(kPatience);
+  const Result<pb::ErasureReport> early = erase_acme();
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error().what(), testing::EndsWith("remove disk c"));
+  wires.heal_all();
+  EXPECT_TRUE(eventually([&] { return erase_acme().has_value(); }, 1min));
+}
+
 // A flattening that is cancelled waits for no host.
 TEST_P(ErasureOfAFlattenedImage, ThatOvertakesTheNewsHasAReadLoadTheChainAtOnce) {
   const auto parent_of = [this](LayerId id) {
