@@ -37,6 +37,7 @@ class CountingStore final : public Store {
     count(0);
     inner_->remove(name);
   }
+  bool has_kept_versions() const override { return inner_->has_kept_versions(); }
   std::vector<Listed> list(const std::string& prefix) override {
     std::vector<Listed> all = inner_->list(prefix);
     requests += 1 + all.size() / 1000;

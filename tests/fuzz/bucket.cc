@@ -22,6 +22,7 @@ struct OneName final : Store {
     return content;
   }
   void remove(const std::string& /*name*/) override {}
+  bool has_kept_versions() const override { return false; }
   std::vector<Listed> list(const std::string& prefix) override { return {{prefix + name}}; }
 
   std::string name;

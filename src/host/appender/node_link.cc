@@ -231,16 +231,8 @@ Task<> NodeLink::renew() {
     if (std::optional<pb::Mark> mark = holder->mark()) *request.add_marks() = std::move(*mark);
   }
   const Time asked = env().now();
-  const bool is_appending = line_.unanswered() > 0;
   const Lease lease = Lease::asked(asked, ++shared_.renewals);
   const pb::RenewReply reply = co_await call(request);
-  const Duration took = env().now() - asked;
-  quickest_renewal_ = std::min(quickest_renewal_, took);
-  // The loss of a node brings every host's destages.
-  if (shared_.pool_stalled_since() != kNever ||
-      !std::ranges::all_of(shared_.directory.view().nodes(), &pb::NodeView::up))
-    shared_.window.note_destage(env().now());
-  if (is_appending) shared_.window.note_renewal(env().now(), took - quickest_renewal_);
   if (!alive() || reply.boot() != boot_) shared_.news.notify_all();
   boot_ = reply.boot();
   renewing_on_ = shared_.network.connection_to(address());

@@ -124,7 +124,6 @@ class NodeLink {
   uint32_t log_id_ = 0;
   uint64_t window_ = UINT64_MAX;
   Time heard_ = Time::min();
-  Duration quickest_renewal_ = 1h;
   bool accepting_ = false;
   bool has_tenants_ = false;
   bool tried_ = false;

@@ -23,12 +23,9 @@ constexpr Duration kCongestionRemembered = 5s;
 // If the way to the logs has become longer, that is believed at 1 ms in 10 s.
 constexpr int64_t kUnqueuedRisesSlowerBy = 10'000;
 
-// What the fair queue leaves in a link, and in anything else. A drive gains by a deep queue, and a
-// link does not.
-constexpr Duration kLinkTarget = 3ms;
+// What the fair queue leaves in links and drives.
 constexpr Duration kTenantsTarget = 15ms;
-constexpr Duration kLinkRest = 30s;
-constexpr Duration kRenewalsRemembered = 500ms;
+constexpr Duration kLeastHolding = 3ms;
 
 }  // namespace
 
@@ -45,7 +42,7 @@ void Window::note_time(Time now, Duration queued, bool is_jittery) {
   is_jittery_ = is_jittery;
   queued_ = queued;
   // Whatever it keeps out of the network would queue there.
-  const bool is_holding = queue_ != nullptr && queue_->waited() > kLinkTarget;
+  const bool is_holding = queue_ != nullptr && queue_->waited() > kLeastHolding;
   if (is_holding) {
     queued_ += queue_->waited();
     congested_until_ = now + kCongestionRemembered;
@@ -56,47 +53,15 @@ void Window::note_time(Time now, Duration queued, bool is_jittery) {
   is_congested_ = is_crowded() && now < congested_until_;
 }
 
-void Window::note_renewal(Time now, Duration queued) {
-  if (now >= period_ends_) {
-    renewals_queued_ = {0s, renewals_queued_[0]};
-    period_ends_ = now + kRenewalsRemembered;
-  }
-  renewals_queued_[0] = std::max(renewals_queued_[0], queued);
-}
-
 void Window::note_tenants(Time now) { tenants_until_ = now + kCongestionRemembered; }
-
-void Window::note_destage(Time now) {
-  link_rests_until_ = std::max(link_rests_until_, now + kCongestionRemembered);
-}
 
 bool Window::steer_queue(Time now, Duration quickest, Duration mean) {
   const bool has_tenants = now < tenants_until_;
-  // Hosts with unlike targets would not share by their tenants' weights.
-  // Nor can a queue be kept as short as a link's where stalls are longer than that.
-  if (has_tenants || is_jittery_) link_rests_until_ = now + kCongestionRemembered;
-  if (has_tenants || is_jittery_ || !queue_->is_engaged()) is_link_full_ = false;
-  if ((has_shrunk_ || queue_->is_engaged()) && quickest > tolerable_wait()) {
-    is_link_full_ |= keeps_queues_short_ && now >= link_rests_until_ &&
-                     std::ranges::min(renewals_queued_) > quickest / 2;
-    if (is_link_full_ || has_tenants) queue_->engage(/*presumes_proof=*/is_link_full_);
-  }
+  if (has_tenants && has_shrunk_ && quickest > tolerable_wait()) queue_->engage();
   if (!queue_->is_engaged()) return false;
-  // Destage is taking what guests leave of the link, or the drives need more to be in flight.
-  if (is_link_full_ && queue_->has_lost_speed()) {
-    probe("appender.short_queue_given_up");
-    is_link_full_ = false;
-    link_rests_until_ = now + kLinkRest;
-  }
-  // Renewals are too few to steer by, but show how much of the wait can be the link's.
-  const Duration on_link = std::min(mean, 3 * std::ranges::max(renewals_queued_));
   const Duration in_all = mean - std::max(unqueued_ - kTenantsTarget, 0ns);
-  if (has_tenants) {
-    queue_->steer(in_all, kTenantsTarget);
-  } else {
-    queue_->steer(is_link_full_ ? on_link : 0s, kLinkTarget);
-  }
-  return is_link_full_ || has_tenants;
+  queue_->steer(has_tenants ? in_all : 0s, has_tenants ? kTenantsTarget : kLeastHolding);
+  return has_tenants;
 }
 
 void Window::note_refusal(uint64_t pending_bytes) {

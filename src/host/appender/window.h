@@ -5,12 +5,9 @@
 // each other for dead. So the window shrinks while even the quickest answers have queued. A disk
 // may always have one record out, and so one that asks for little does not wait here.
 //
-// That leaves a queue, in which all disks wait alike. Where there are tenants, or if asked to,
-// where it is in a link, the window therefore engages a fair queue, and steers that to keep it
-// shorter.
+// That leaves a queue, in which all disks wait alike. Where there are tenants, the window therefore
+// engages a fair queue, and steers that to keep it shorter.
 #pragma once
-
-#include <array>
 
 #include "runtime/base/units.h"
 
@@ -26,9 +23,6 @@ class Window {
   static constexpr Duration kCrowdedFrom = 10ms;
 
   explicit Window(admission::FairQueue* queue = nullptr) : queue_(queue) {}
-
-  // See host::Options::short_queues.
-  void keep_queues_short(bool keeps) { keeps_queues_short_ = keeps; }
 
   uint64_t bytes() const { return bytes_; }
   // A disk whose oldest record has waited this long sends no more. That stops a rush some rounds
@@ -49,12 +43,7 @@ class Window {
 
   // The last copy that a record needed, from a disk that had `pending_bytes` unacknowledged.
   void note_answer(Time now, Duration took, uint64_t pending_bytes);
-  // How long a renewal queued, on its way to or from a log that had records to answer. It waits for
-  // no drive, and not behind this host's other connections.
-  void note_renewal(Time now, Duration queued);
   void note_tenants(Time now);
-  // A segment is on its way. Those would only take what a short queue left of a link.
-  void note_destage(Time now);
   // A full log has refused a record. It keeps room for each disk's first unacknowledged one, while
   // later ones that it takes cannot be released before that one, and fill it further.
   void note_refusal(uint64_t pending_bytes);
@@ -74,12 +63,7 @@ class Window {
   Time crowded_since_ = kNever;
   Time crowded_until_ = Time::min();
 
-  bool keeps_queues_short_ = false;
   Time tenants_until_ = Time::min();
-  Time link_rests_until_ = Time::min();
-  bool is_link_full_ = false;                  // since the queue was engaged
-  std::array<Duration, 2> renewals_queued_{};  // the most in this period, and in the one before
-  Time period_ends_;
 
   bool has_shrunk_ = false;  // in the last round
   Time round_began_;

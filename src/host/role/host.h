@@ -31,10 +31,6 @@ struct Options {
   // machine's clock has stood still. Off, a cached read saves a round trip to the logs. See
   // journal/bugs/a-host-whose-clock-stood-still-reads-old-bytes.md.
   bool confirm_reads = true;
-  // On, a light disk beside a storm on full links waits 18 ms and not 130. It is off because a host
-  // cannot tell other traffic's queues from its own, and starves its disks to drain them. Turn it
-  // on only where nothing else delays the network. See journal/where-the-time-goes.md.
-  bool short_queues = false;
   std::string cache_path;  // of a file or a device for images' blocks; empty for none
   uint64_t cache_bytes = 0;
   cache::LatePlace late_cache{};

@@ -55,7 +55,6 @@ Loop::Loop(rpc::Network& network, cluster::Uplink& uplink, std::shared_ptr<Commo
       orders(context, disks, clients, attaching, exports) {
   disks.detach_unused(common_->options.unused_stay);
   context.links.set_confirms_reads(common_->options.confirm_reads);
-  context.links.window().keep_queues_short(common_->options.short_queues);
   context.links.watch_pool([this] { return context.pool.reach().can_write(); });
   if (index == 0) {
     context.cache.use_own(

@@ -23,7 +23,6 @@ constexpr Duration kOpensAfter = 3s;
 // Of the distance to the delay that it tolerates, a window goes this part in each round.
 constexpr double kWindowGain = 0.3;
 
-constexpr double kLostSpeedBelow = 0.75;
 constexpr double kLeastOfBestSpeed = 0.5;
 constexpr double kSpeedSeconds = 1.5;
 constexpr double kBestSpeedRememberedSeconds = 10;
@@ -69,7 +68,7 @@ Task<FairQueue::Place> FairQueue::Flow::enter(uint64_t bytes) {
   co_return std::move(request.place);
 }
 
-void FairQueue::engage(bool presumes_proof) {
+void FairQueue::engage() {
   if (std::exchange(is_engaged_, true)) return;
   probe("admission.fair_queue_engaged");
   virtual_at_engaging_ = virtual_at_measuring_ = virtual_now_;
@@ -78,7 +77,7 @@ void FairQueue::engage(bool presumes_proof) {
   most_in_flight_ = 0;
   delay_ = kMostDelay;
   passed_ = speed_ = best_speed_ = 0;
-  patience_.begin(presumes_proof);
+  patience_.begin();
   task_.spawn(run());
 }
 
@@ -128,10 +127,6 @@ void FairQueue::admit_waiting() {
     request.place = admit(request);
     request.admitted.notify_all();
   }
-}
-
-bool FairQueue::has_lost_speed() const {
-  return !waiting_.empty() && speed_ < kLostSpeedBelow * best_speed_;
 }
 
 void FairQueue::steer(Duration delay, Duration target) {

@@ -41,15 +41,12 @@ class FairQueue {
       : env_(env), resource_(resource), target_(target), patience_(env), task_(env) {}
 
   // It opens again once nothing has waited for some seconds.
-  // See Patience::begin.
-  void engage(bool presumes_proof = false);
+  void engage();
   bool is_engaged() const { return is_engaged_; }
   // Once for each round trip: what requests have taken, and what they may with the widest window.
   // A narrower one may take longer, and so may any until holding back has proved to help.
   // With no delay, it holds nothing back.
   void steer(Duration delay, Duration target);
-  // Whether requests wait, though far less passes than lately did.
-  bool has_lost_speed() const;
   // How long requests have lately waited here.
   Duration waited() const { return waited_; }
 

@@ -26,14 +26,13 @@ constexpr Duration kMostExcused = 400ms;  // well under a lease
 
 }  // namespace
 
-void Patience::begin(bool presumes) {
+void Patience::begin() {
   second_ = env_.unix_seconds();
   second_began_ = kNever;
   judged_at_ = env_.now();
   answers_ = {};
   has_test_ = false;
-  presumes_ = presumes;
-  is_proven_ = presumes && second_ >= doubted_until_;
+  is_proven_ = false;
   grown_ = tests_ = failures_ = 0;
 }
 
@@ -41,8 +40,8 @@ void Patience::update(Time waited_at, bool has_lost_speed) {
   const Time now = env_.now();
   if (const int64_t second = env_.unix_seconds(); std::exchange(second_, second) != second) {
     second_began_ = now;
-    has_test_ = !is_proven_ || tests_ < 3 || has_lost_speed ||
-                second % (presumes_ ? kPeriodSeconds : kProofTestedEverySeconds) == 0;
+    has_test_ =
+        !is_proven_ || tests_ < 3 || has_lost_speed || second % kProofTestedEverySeconds == 0;
   }
   if (second_began_ < judged_at_ || now - kJudgedAfter < second_began_) return;
   const bool has_held_back = waited_at > std::exchange(judged_at_, now);

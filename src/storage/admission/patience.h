@@ -17,8 +17,8 @@ class Patience {
  public:
   explicit Patience(Env& env) : env_(env) {}
 
-  // When its queue is engaged. If it `presumes` a proof, it holds back at once, and tests seldom.
-  void begin(bool presumes);
+  // When its queue is engaged.
+  void begin();
   // Call it many times a second, with when a request last waited in the queue.
   void update(Time waited_at, bool has_lost_speed);
   // From when a request was sent, as it is answered.
@@ -45,7 +45,6 @@ class Patience {
   bool has_test_ = false;  // in this second
   Time judged_at_;
   std::array<Answers, 2> answers_;  // since then, to requests of before the test and of the test
-  bool presumes_ = false;
   bool is_proven_ = false;
   int tests_ = 0;
   uint32_t grown_ = 0;  // a bit for each test, the latest lowest

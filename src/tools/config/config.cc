@@ -3,6 +3,7 @@
 #include "tools/config/etcd_room.h"
 #include "tools/config/host_sizes.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -240,7 +241,7 @@ class Loader {
     host.memory_bytes = section.size("memory", usual_memory, kMiB);
     host.commit_memory = config_.commit_memory;
     host.confirm_reads = section.flag("confirm_reads", host.confirm_reads);
-    host.short_queues = section.flag("short_queues", host.short_queues);
+    if (section.flag("short_queues", false)) spdlog::warn("`short_queues` does nothing: remove it");
     const size_t usual_loops = host::most_loops_for(os::usable_cores(), host.memory_bytes);
     host.loops.most = section.integer("loops", static_cast<int64_t>(usual_loops), 1, 64);
     if (std::getenv("MILLPOND_TEST_LOOPS") != nullptr) host.loops.spread_for_tests();

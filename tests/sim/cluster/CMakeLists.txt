@@ -23,6 +23,4 @@ else()
            COMMAND millpond_sim drill tenants-apart-shallow --misses "a tenant's 3 hogs")
   # Known issues.
   add_test(NAME drill_foreign-partly COMMAND millpond_sim drill foreign-partly --misses reads)
-  add_test(NAME drill_foreign-short-queues
-           COMMAND millpond_sim drill foreign-short-queues --misses "their p99")
 endif()

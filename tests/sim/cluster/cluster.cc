@@ -239,7 +239,6 @@ Task<> Cluster::run_role(Member& member) {
                           .cache_path = plan_.host_cache_bytes == 0 ? "" : "cache",
                           .cache_bytes = plan_.host_cache_bytes};
     options.confirm_reads = plan_.confirm_reads;
-    options.short_queues = plan_.short_queues;
     options.unused_stay = plan_.unused_stay;
     options.loops = {
         .most = 1 + plan_.more_loops, .disks = 1 + plan_.more_disks_a_loop, .calm = 1s};

@@ -396,7 +396,7 @@ void drill_shallow_links(Score& score) {
 }
 
 // There are more nodes than one log set, and their links carry `1 / load` of what two copies need.
-void drill_narrow_nodes(Score& score, double load, bool one_dies, bool short_queues = false) {
+void drill_narrow_nodes(Score& score, double load, bool one_dies) {
   constexpr int kNodes = 8;
   constexpr size_t kDisks = 96;
   constexpr size_t kLight = 16;
@@ -407,7 +407,6 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies, bool short_que
   const double carried = double{kLinkSpeed} * (kNodes - int{one_dies}) / kTwoCopies;
   Plan plan = busy_plan(kNodes, 2 * kNodes, kLogBytes);
   plan.repair_delay = 1h;
-  plan.short_queues = short_queues;
   Trial trial(score, plan, {{"desktop", kDisks, load * carried / kDisks}, {"light", kLight, 1, 2}});
   for (size_t i = 0; i < kNodes; ++i) trial.node(i).process.downlink.speed = kLinkSpeed;
   const double moves_before = moves();
@@ -425,7 +424,7 @@ void drill_narrow_nodes(Score& score, double load, bool one_dies, bool short_que
   score.at_most("disks that changed their logs or their host", moves() - moves_before,
                 one_dies ? (kDisks + kLight) / 2 : 0);
   score.at_most("p99 of light disks' writes in ms",
-                in_ms(trial.writes("light", kFrom, kTo).percentile(0.99)), short_queues ? 20 : 500);
+                in_ms(trial.writes("light", kFrom, kTo).percentile(0.99)), 500);
   score.at_most("p99 of their reads in ms",
                 in_ms(trial.reads("light", kFrom, kTo).percentile(0.99)), 500);
 }
@@ -770,7 +769,7 @@ void drill_partly_foreign_delay(Score& score) {
 
 // Each host meets another kind of delay that is not of its making, and that holding back cannot
 // shorten. So fair queues must leave its desktops as they would be without.
-void drill_foreign_delays(Score& score, bool has_tenants) {
+void drill_foreign_delays(Score& score) {
   constexpr int kNodes = 4;
   constexpr double kRate = 130;
   constexpr Duration kTo = 20s;
@@ -779,22 +778,19 @@ void drill_foreign_delays(Score& score, bool has_tenants) {
     Plan plan = busy_plan(kNodes, kTroubles.size(), kLogBytes);
     plan.host_bytes = 64 * kMiB;  // so that most reads miss the cache
     plan.repair_delay = 1h;
-    plan.short_queues = has_queues && !has_tenants;
     std::vector<Habit> habits;
     for (size_t i = 0; i < kTroubles.size(); ++i) {
       habits.push_back({.name = kTroubles[i], .disks = 4, .writes = kRate, .reads = kRate});
       habits[i].hosts = {i};
-      if (!has_queues || !has_tenants) continue;
+      if (!has_queues) continue;
       habits[i].name += ":desktop";
       habits[i].tenant_weight = 1;
     }
     Trial trial(score, plan, habits);
     for (size_t i = 0; i < kNodes; ++i) trial.node(i).pool().write_speed = kLogSpeed;
     const std::vector<Member*> hosts = trial.stage.cluster.members(Role::kHost);
-    // A host that finds jitter keeps no queue short, so that would test nothing.
-    std::optional<Jitter> jitter;
-    if (has_tenants)
-      jitter.emplace(trial.stage, score.options.seed).stalls_of(*hosts[2]) = {0.85, 3ms};
+    Jitter jitter(trial.stage, score.options.seed);
+    jitter.stalls_of(*hosts[2]) = {0.85, 3ms};
     Random random(score.options.seed);
     for (Duration at = 1s; at < kTo; at += 20ms) {
       trial.run_until(at);
@@ -859,14 +855,11 @@ Drills all_drills() {
       {"narrow-nodes-0.8", [](Score& score) { drill_narrow_nodes(score, 0.8, false); }},
       {"narrow-nodes-1.5", [](Score& score) { drill_narrow_nodes(score, 1.5, false); }},
       {"narrow-nodes-3", [](Score& score) { drill_narrow_nodes(score, 3, false); }},
-      {"narrow-nodes-short-queues",
-       [](Score& score) { drill_narrow_nodes(score, 3, false, true); }},
       {"narrow-nodes-killed", [](Score& score) { drill_narrow_nodes(score, 0.8, true); }},
       {"shallow-links", drill_shallow_links},
       {"jitter", drill_jitter},
-      {"foreign-tenants", [](Score& score) { drill_foreign_delays(score, true); }},
+      {"foreign-tenants", drill_foreign_delays},
       {"foreign-partly", drill_partly_foreign_delay},
-      {"foreign-short-queues", [](Score& score) { drill_foreign_delays(score, false); }},
       {"wrap", [](Score& score) { drill_wrapping(score, {100, 100}, 2.3, 1.5); }},
       {"wrap-narrow-links", [](Score& score) { drill_wrapping(score, {1.4, 100}, 2.3, 500); }},
       {"wrap-slow-drives",

@@ -10,7 +10,6 @@ void draw_without_advancing(Plan& plan, const Random& random) {
   plan.open_segments = Random(random).one_of({0, 0, 0, 4, 16, 64});
   plan.unused_stay = Random(random).one_of<Duration>({1min, 2s, 300ms, 300ms, 1min});
   plan.cold_after = Random(random).one_of<Duration>({1s, 48h, 1s, 4s, 48h, 1s, 48h});
-  plan.short_queues = Random(random).chance(0.5);
 }
 
 }  // namespace

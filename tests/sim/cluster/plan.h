@@ -39,7 +39,6 @@ struct Plan {
   bool keeps_rebuild_room = true;
   bool allocates_for_log = true;
   bool confirm_reads = true;
-  bool short_queues = false;
   Duration unused_stay = 1min;
   bool has_credentials = true;  // each host, in place of the cluster's key
   bool allows_all = true;       // or else a host takes only the disks that it is given

@@ -159,8 +159,10 @@ TEST(Config, HasHostsConfirmReadsByDefault) {
   EXPECT_TRUE(Draft(kFile, kSample).parse().hosts[0].confirm_reads);
 }
 
-TEST(Config, LeavesShortQueuesOffByDefault) {
-  EXPECT_FALSE(Draft(kFile, kSample).parse().hosts[0].short_queues);
+TEST(Config, StillOpensAFileThatAsksForShortQueues) {
+  Draft draft(kFile, kSample);
+  draft.set("host", "a", {"short_queues", true});
+  EXPECT_EQ(draft.parse().hosts.size(), 1);
 }
 
 TEST(Config, RefusesOpeningByNameOnlyWhereItIsOn) {

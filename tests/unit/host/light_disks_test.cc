@@ -21,8 +21,7 @@ TEST_P(LightDisks, DoNotWaitForASmallLogThatOutlastsAStall) {
 
 class LightDisksOnFullLinks : public Site {
  protected:
-  explicit LightDisksOnFullLinks(bool short_queues = false)
-      : Site(256 * kMiB, 256 * kMiB, /*confirm_reads=*/true, short_queues) {}
+  LightDisksOnFullLinks() : Site(256 * kMiB, 256 * kMiB) {}
 
   bool is_light_disk_prompt() {
     create("hog");
@@ -48,14 +47,6 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LightDisksOnFullLinks, kSeeds);
 TEST_P(LightDisksOnFullLinks, ShouldPassTheQueueInTheNetwork) {
   expect_to_fail("a light disk's write takes under 20 ms", is_light_disk_prompt());
 }
-
-class LightDisksWithShortQueues : public LightDisksOnFullLinks {
- protected:
-  LightDisksWithShortQueues() : LightDisksOnFullLinks(/*short_queues=*/true) {}
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, LightDisksWithShortQueues, kSeeds);
-
-TEST_P(LightDisksWithShortQueues, PassTheQueueInTheNetwork) { EXPECT_TRUE(is_light_disk_prompt()); }
 
 }  // namespace
 }  // namespace millpond::host

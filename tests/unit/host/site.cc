@@ -114,12 +114,8 @@ int Client::read(uint64_t block) {
   return *data.data();
 }
 
-Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads, bool short_queues)
-    : Site([&] {
-        sim::Plan plan = quiet_plan(pool_bytes, log_bytes, confirm_reads);
-        plan.short_queues = short_queues;
-        return plan;
-      }()) {}
+Site::Site(uint64_t pool_bytes, uint64_t log_bytes, bool confirm_reads)
+    : Site(quiet_plan(pool_bytes, log_bytes, confirm_reads)) {}
 
 Site::Site(Pools pools, uint64_t log_bytes)
     : Site(quiet_plan(pools.bytes, log_bytes, true, pools.keep_rebuild_room,

@@ -67,7 +67,7 @@ class Site : public testing::TestWithParam<int> {
   static constexpr uint64_t kDiskBlocks = 1024;
 
   explicit Site(uint64_t pool_bytes = 256 * kMiB, uint64_t log_bytes = 4 * kMiB,
-                bool confirm_reads = true, bool short_queues = false);
+                bool confirm_reads = true);
   // Unless told to, these keep no room back for a rebuild, like a cluster that was too full for
   // that.
   struct Pools {
