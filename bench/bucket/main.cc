@@ -38,6 +38,10 @@ class CountingStore final : public Store {
     inner_->remove(name);
   }
   bool has_kept_versions() const override { return inner_->has_kept_versions(); }
+  std::vector<Listed> list_versions(const std::string& prefix) override {
+    return inner_->list_versions(prefix);
+  }
+  void remove_version(const Listed& version) override { inner_->remove_version(version); }
   std::vector<Listed> list(const std::string& prefix) override {
     std::vector<Listed> all = inner_->list(prefix);
     requests += 1 + all.size() / 1000;

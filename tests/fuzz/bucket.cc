@@ -23,6 +23,8 @@ struct OneName final : Store {
   }
   void remove(const std::string& /*name*/) override {}
   bool has_kept_versions() const override { return false; }
+  std::vector<Listed> list_versions(const std::string& prefix) override { return list(prefix); }
+  void remove_version(const Listed& /*version*/) override {}
   std::vector<Listed> list(const std::string& prefix) override { return {{prefix + name}}; }
 
   std::string name;
