@@ -3,6 +3,7 @@
 import os
 import re
 import select
+import signal
 import socket
 import struct
 import time
@@ -196,3 +197,22 @@ def test_a_vanished_client_reconnects_without_a_manager(
         assert port.open(name).pread(len(BLOCK), 0) == BLOCK
     except nbd.Error as error:
         require(False, f"it is kept out: {error}")
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 87")
+def test_a_write_that_a_proxy_still_has_does_not_land_behind_a_reader(
+    strict: Cluster, clients: Clients
+) -> None:
+    proxy, writer = clients.socat(), nbd.NBD()
+    writer.set_export_name(strict.attach("d", "host0", "--token"))
+    writer.connect_unix(str(proxy.path))
+    writer.pwrite(BLOCK, 0)
+    os.kill(proxy.pid, signal.SIGSTOP)
+    os.waitpid(proxy.pid, os.WUNTRACED)
+    writer.aio_pwrite(b"b" * len(BLOCK), 0)
+    del writer
+    reader = strict.connect(strict.attach("d", "host0", "--token"))
+    assert reader.pread(len(BLOCK), 0) == BLOCK
+    os.kill(proxy.pid, signal.SIGCONT)
+    wait_until(lambda: "not connected" in clients_of(strict), "the end of the proxy's connection")
+    require(reader.pread(len(BLOCK), 0) == BLOCK, "a dead client's write lands under a reader")

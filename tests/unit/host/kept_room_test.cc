@@ -1,5 +1,6 @@
 // Guests cannot take the room that the rebuild of a failure domain needs.
 #include "unit/host/clone_pool.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -145,6 +146,15 @@ TEST_F(KeptRoomOfThree, OneFileSystemThatRunsShortStopsNoGuest) {
   pool.most_bytes = pool.allocated_bytes() + 24 * kMiB;
   world.run_for(10s);
   EXPECT_TRUE(fill(36 * kMiB));
+}
+
+TEST_F(KeptRoomOfThree, ShouldBeThereThoughTheFileSystemsCannotHoldThePools) {
+  for (sim::Member* node : stage.cluster.members(sim::Role::kNode))
+    node->pool().most_bytes = node->pool().allocated_bytes() + 32 * kMiB;
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  kill_fullest_node();
+  expect_to_fail("the lost machine is rebuilt", becomes_whole());
 }
 
 TEST(KeptRoomOfTwo, ASmallThirdNodeTakesNoneFromGuests) {

@@ -1,11 +1,15 @@
 // Logs are lost one after the other, while a disk cannot destage.
 #include <gmock/gmock.h>
 
+#include <ranges>
+#include <set>
+
 #include "node/log/format.h"
 #include "protocol/log/protocol.h"
 #include "protocol/meta/attachments.h"
 #include "protocol/meta/keys.h"
 #include "unit/host/site.h"
+#include "unit/known_bug.h"
 #include "unit/probe_count.h"
 
 namespace millpond::host {
@@ -141,6 +145,23 @@ TEST_P(StuckTail, IsNotCopiedIfItCanBeDestaged) {
   expect_writes_on_another_host();
 }
 
+TEST_P(StuckTail, ShouldBeCopiedToALogOutsideItsEpochWithoutTheMetadata) {
+  sim::Member& fourth = cluster.add(sim::Role::kNode);
+  for (sim::Member* node : nodes()) node->pool().full = true;
+  const Bytes stored = as_stored(0, client->read_bytes(0)).slice(0, kSectorBytes);
+  const auto has_it = [&](const sim::Member& node) {
+    return node.log().peek(0, plan.log_bytes).text().contains(stored.text());
+  };
+  world.run_for(1s);
+  cluster.store().available = false;
+  for (sim::Member* node : {first, second}) {
+    node->process.kill();
+    world.run_for(2min);
+  }
+  ASSERT_TRUE(has_it(*spare));
+  expect_to_fail("the write has two copies", has_it(fourth));
+}
+
 class FullStuckLogs : public Site {
  protected:
   static constexpr uint32_t kWriteBlocks = 32;
@@ -199,14 +220,16 @@ class FullStuckLogs : public Site {
     EXPECT_TRUE(is_all_there);
   }
 
-  // Where in its pool the spare has begun batches.
-  std::vector<uint64_t> batches_of_spare() {
+  // Where in its pool the spare has begun batches, and with `and_copies` repeated those blocks.
+  std::vector<uint64_t> batches_of_spare(bool and_copies = false) {
     const std::vector<pb::Node> all = cluster.store().records(meta::nodes());
     const logstore::Layout layout{.secret =
                                       std::ranges::find(all, spare->name(), &pb::Node::name)->id()};
     std::vector<uint64_t> offsets;
+    std::set<std::string> seen;
     for (const auto& [number, block] : spare->pool().save().blocks) {
-      if (!block.empty() && logstore::Window(layout, 0, block).batch_header(0))
+      if (!block.empty() && logstore::Window(layout, 0, block).batch_header(0) &&
+          (seen.emplace(block.text()).second || and_copies))
         offsets.push_back(number * kBlockBytes);
     }
     return offsets;
@@ -257,6 +280,37 @@ TEST_P(FullStuckLogs, KeepThoseRecordsThoughAStartsFirstReadsGoWrong) {
   world.run_for(kPatience);
   spare->pool().read_error_rate = 0;
   expect_every_write_in_the_spare();
+}
+
+TEST_P(FullStuckLogs, KeepThoseRecordsThoughTheirTablesAreBadForGood) {
+  fill_logs_and_lose_one();
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  const std::vector<uint64_t> batches = batches_of_spare();
+  spare->pool().flip_bit(batches.at(0) + 100);
+  for (const uint64_t at : batches | std::views::drop(1))
+    spare->pool().bad_blocks.insert(at / kBlockBytes);
+  restart(*spare);
+  expect_every_write_in_the_spare();
+}
+
+TEST_P(FullStuckLogs, KeepBatchesThatCannotBeReadUntilTheyCan) {
+  fill_logs_and_lose_one();
+  for (size_t i = 0; i < 3; ++i) host(i).kill();
+  for (const uint64_t at : batches_of_spare(/*and_copies=*/true))
+    spare->pool().bad_blocks.insert(at / kBlockBytes);
+  restart(*spare);
+  world.run_for(2min);
+  EXPECT_EQ(erased(), 0);
+  spare->pool().bad_blocks.clear();
+  world.run_for(1min);
+  expect_every_write_in_the_spare();
+}
+
+TEST_P(FullStuckLogs, EraseBatchesThatNeverCanOnceDisksDestage) {
+  fill_logs_and_lose_one();
+  for (const uint64_t at : batches_of_spare(/*and_copies=*/true)) spare->pool().flip_bit(at + 100);
+  restart(*spare);
+  expect_destage_to_free_the_pools();
 }
 
 TEST_P(FullStuckLogs, GiveTheRoomBackThoughBatchesHaveRottedOrCannotBeRead) {
