@@ -465,8 +465,7 @@ Task<pb::HelloReply> Manager::hello(pb::HelloRequest request) {
   if (request.want_revision()) {
     meta::Reader reader(context_.meta,
                         request.can_wait() ? meta::Urgency::kNormal : meta::Urgency::kUrgent);
-    const uint32_t calendar = (request.intent() >> 1) % meta::kCalendars;
-    reply.set_era(co_await meta::current_era(reader, calendar));
+    reply.set_era(co_await meta::current_era(reader, meta::calendar_for(request.intent())));
     reply.set_revision(reader.revision());
   }
   reply.set_clock_ns(env_.now().time_since_epoch().count());
