@@ -13,6 +13,7 @@ namespace {
 
 // NBD counts in 32 bits. A zeroing may be this long only if it asks to be fast.
 constexpr uint64_t kMostRangeBytes = 4 * kGiB - kMiB;
+constexpr int kLookForStopMs = 100;
 
 using Clock = std::chrono::steady_clock;
 
@@ -149,7 +150,8 @@ void Client::write_once(std::span<const Change> changes) {
 void Client::await(const std::vector<int64_t>& cookies) {
   for (const int64_t cookie : cookies) {
     while (checked(nbd_aio_command_completed(handle_.get(), cookie)) == 0) {
-      checked(nbd_poll(handle_.get(), -1));
+      if (stop_.stop_requested()) throw Error(Code::kIo, "interrupted");
+      checked(nbd_poll(handle_.get(), stop_.stop_possible() ? kLookForStopMs : -1));
     }
   }
 }

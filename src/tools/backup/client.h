@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,10 @@ class Client {
   // Runs `server`, which serves this one connection by socket activation. No other is made.
   explicit Client(std::vector<std::string> server);
 
+  // From then on, a read or a write that waits for the server throws, and so ends this client's
+  // use.
+  void give_up_at(std::stop_token stop) { stop_ = std::move(stop); }
+
   // Runs from `offset` on: at least one, and covering at most `length`.
   std::vector<Run> status(uint64_t offset, uint64_t length);
   // These two have the whole batch in flight together. A read fills the buffers that are there.
@@ -42,6 +47,7 @@ class Client {
   std::string uri_;
   std::vector<std::string> contexts_;
   std::function<void()> check_;
+  std::stop_token stop_;
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
 };
 

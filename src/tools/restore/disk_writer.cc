@@ -52,6 +52,7 @@ void DiskWriter::send(std::unique_lock<std::mutex>& lock) {
     if (!client) {
       const std::lock_guard one_at_a_time(connecting_);
       client = std::make_unique<backup::Client>(uri_, std::vector<std::string>{"base:allocation"});
+      client->give_up_at(stop_);
     }
     client->write(batch);
     lock.lock();

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <stop_token>
 
 #include "runtime/base/error.h"
 #include "tools/backup/client.h"
@@ -14,7 +15,9 @@ namespace millpond::restore {
 
 class DiskWriter {
  public:
-  explicit DiskWriter(std::string uri) : uri_(std::move(uri)) {}
+  // Calls that wait for the disk throw once `stop` is requested.
+  explicit DiskWriter(std::string uri, std::stop_token stop = {})
+      : uri_(std::move(uri)), stop_(std::move(stop)) {}
 
   // No two changes may overlap.
   void write(uint64_t offset, const Bytes& data);
@@ -27,6 +30,7 @@ class DiskWriter {
   void send(std::unique_lock<std::mutex>& lock);
 
   const std::string uri_;
+  const std::stop_token stop_;
   std::mutex connecting_;
   std::mutex mutex_;
   std::condition_variable batch_ended_;

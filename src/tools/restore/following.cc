@@ -7,6 +7,7 @@
 #include "manager/commands/level.h"
 #include "protocol/admin/tenants.h"
 #include "protocol/keys/keystore.h"
+#include "protocol/meta/receipts.h"
 #include "protocol/meta/standby.h"
 #include "protocol/meta/tenants.h"
 #include "runtime/base/mix.h"
@@ -21,6 +22,8 @@ namespace millpond::restore {
 namespace {
 
 constexpr rpc::Method<pb::FollowOrder, pb::FollowReport> kFollowOnce{0x0b89};
+// Likewise, to a manager.
+constexpr rpc::Method<pb::FollowOrder, pb::FollowReport> kStandIn{0x0b9e};
 
 constexpr uint64_t kFollowingWork = 440;
 constexpr int kFollowerThreads = 16;
@@ -175,8 +178,18 @@ class FollowingLeader {
   Task<> restore(pb::RestoreJob job) {
     pb::FollowOrder order;
     order.set_tenant(std::string(meta::tenant_of(job.name())));
-    *order.mutable_restore() = std::move(job);
-    co_await have_done(std::move(order));
+    *order.mutable_restore() = job;
+    if (co_await has_finished(job)) co_return;
+    const Result<pb::FollowReport> done = co_await attempt(have_done(std::move(order)));
+    // The last commit of an earlier attempt may have been on its way.
+    if (!done && !co_await has_finished(job)) throw Error(done.error());
+  }
+
+  // For the hosts that may not have the bucket's secret.
+  Task<pb::FollowReport> stand_in(pb::FollowOrder order) {
+    const std::optional<pb::Host> host = own_host();
+    if (!host) throw no_own_host();
+    co_return co_await while_up(*host, follower_.pass(host->name(), std::move(order)));
   }
 
   Task<> run() {
@@ -202,6 +215,11 @@ class FollowingLeader {
   }
 
  private:
+  Task<bool> has_finished(pb::RestoreJob job) {
+    meta::Reader reader(context_.meta);
+    co_return (co_await reader.get(meta::receipt(finishing_intent(job)))).has_value();
+  }
+
   Task<std::set<std::string>> wrap_masters(google::protobuf::RepeatedPtrField<std::string> plain) {
     const packing::Secret own = (co_await parts_.keys.secrets_of(0)).master;
     std::set<std::string> masters;
@@ -238,12 +256,16 @@ class FollowingLeader {
     }
   }
 
-  std::string own_host() const {
+  std::optional<pb::Host> own_host() const {
     for (const pb::Host* host : context_.hosts.serving()) {
-      if (std::ranges::count(own_hosts_, host->name()) != 0) return host->name();
+      if (std::ranges::count(own_hosts_, host->name()) != 0) return *host;
     }
-    throw Error(Code::kUnavailable, "no host is up on the machine of manager {}: run one there",
-                parts_.peers.self().address);
+    return std::nullopt;
+  }
+
+  Error no_own_host() const {
+    return {Code::kUnavailable, "no host is up on the machine of manager {}: run one there",
+            parts_.peers.self().address};
   }
 
   Task<pb::FollowReport> pass(std::string tenant) {
@@ -280,21 +302,49 @@ class FollowingLeader {
       hosts = offsite::hosts_for_bucket(context_);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): this manager stands in
     }
-    if (hosts.empty()) co_return co_await follower_.pass(own_host(), std::move(order));
+    if (hosts.empty()) {
+      co_return co_await (own_host() ? stand_in(std::move(order)) : ask_others(std::move(order)));
+    }
     // Every manager chooses the same host, which remembers the points that it has read.
     const auto rank = [&](const std::string& host) {
       return mix(std::hash<std::string>()(host), std::hash<std::string>()(order.tenant()));
     };
     const pb::Host host = *context_.roster.host(std::ranges::max(hosts, {}, rank));
+    co_return co_await while_up(
+        host, context_.network.peer(host.address()).call(kFollowOnce, order, kLongestPass));
+  }
+
+  // Only a manager's own machine has a socket that it can open.
+  Task<pb::FollowReport> ask_others(pb::FollowOrder order) {
+    Result<pb::FollowReport> report = std::unexpected(no_own_host());
+    for (const manager::Peers::Peer& peer : parts_.peers.all()) {
+      if (&peer == &parts_.peers.self() || !peer.up) continue;
+      auto answer = co_await attempt(while_alive(
+          context_.network.peer(peer.address).call(kStandIn, order, kLongestPass),
+          [&peer] { return peer.up; }, "manager " + peer.address));
+      // One of 0.9.0 does not know the method.
+      if (!answer && answer.error().code() == Code::kInvalid) continue;
+      report = std::move(answer);
+      if (report || report.error().code() != Code::kUnavailable) break;
+    }
+    co_return unwrap(std::move(report));
+  }
+
+  Task<pb::FollowReport> while_up(const pb::Host& host, Task<pb::FollowReport> work) {
+    const auto is_up = [this, session = host.session()] {
+      return !context_.hosts.is_silent(session) && context_.liveness.host_up(session);
+    };
+    return while_alive(std::move(work), is_up, "host " + host.name());
+  }
+
+  Task<pb::FollowReport> while_alive(Task<pb::FollowReport> work, std::function<bool()> is_alive,
+                                     std::string worker) {
     const Promise<pb::FollowReport> report;
     TaskGroup call(env_);
-    call.spawn(relay(context_.network.peer(host.address()).call(kFollowOnce, order, kLongestPass),
-                     report));
+    call.spawn(relay(std::move(work), report));
     while (!report.is_ready()) {
       co_await attempt(report.get(env_.now() + kBetweenLooks));
-      if (context_.hosts.is_silent(host.session()) || !context_.liveness.host_up(host.session())) {
-        report.fail(Error(Code::kUnavailable, "host {} has stopped answering", host.name()));
-      }
+      if (!is_alive()) report.fail(Error(Code::kUnavailable, "{} has stopped answering", worker));
     }
     co_return co_await report.get();
   }
@@ -346,6 +396,7 @@ Task<> lead_following(std::optional<bucket::Options> options, std::vector<std::s
   const auto leader = std::make_shared<FollowingLeader>(std::move(options), std::move(hosts),
                                                         std::move(managers), parts);
   parts.commands.router.on(kJoinBucket, std::bind_front(&FollowingLeader::join, leader));
+  parts.commands.router.on(kStandIn, std::bind_front(&FollowingLeader::stand_in, leader));
   parts.commands.on(kFollow, follow);
   parts.commands.on(kStopFollowing, stop_following);
   parts.commands.on(kForgetFollowing, forget_following);

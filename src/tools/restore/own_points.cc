@@ -1,6 +1,7 @@
 #include "tools/restore/own_points.h"
 
 #include "protocol/meta/tenants.h"
+#include "runtime/base/mix.h"
 #include "tools/restore/one_point.h"
 
 namespace millpond::restore {
@@ -40,14 +41,14 @@ pb::PointList list_own_points(bucket::Repository& repository, const pb::Tenant& 
   return list;
 }
 
+uint64_t finishing_intent(const pb::RestoreJob& job) { return mix(job.intent(), 1) | 1; }
+
 Task<> restore_own_point(const Means& means, pb::RestoreJob job) {
   Receiver receiver(means, Receiver::Purpose::kOneDisk);
   const std::set names{job.name()};
   co_await receiver.look_at(names);
   if (const pb::HeldDisk* held = receiver.held(job.name())) {
-    const bool has_it =
-        std::ranges::count(held->snapshots(), job.point().identity(), &pb::Snapshot::identity) != 0;
-    if (has_it && !held->has_standby()) co_return;  // only the answer was lost
+    if (held->incarnation() == finishing_intent(job)) co_return;  // only the answer was lost
     if (!held->has_standby() || !held->standby().snapshot().empty()) {
       throw meta::disk_exists(job.name());
     }
@@ -64,6 +65,7 @@ Task<> restore_own_point(const Means& means, pb::RestoreJob job) {
   std::vector<Wanted> wanted;
   wanted.push_back(co_await means.blocking.run(find));
   wanted[0].tenant_number = job.tenant_number();
+  wanted[0].finishing_intent = finishing_intent(job);
   for (const auto& [disk, error] : co_await receiver.receive(wanted)) throw Error(error);
 }
 

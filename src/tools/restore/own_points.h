@@ -12,5 +12,7 @@ pb::PointList list_own_points(bucket::Repository& repository, const pb::Tenant& 
 
 // One attempt. It goes on from where another was cut short.
 Task<> restore_own_point(const Means& means, pb::RestoreJob job);
+// Of the command that finishes the job, in whichever attempt. Its receipt shows that one has.
+uint64_t finishing_intent(const pb::RestoreJob& job);
 
 }  // namespace millpond::restore

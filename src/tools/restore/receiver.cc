@@ -361,7 +361,7 @@ Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun
       [progress = progress_of(wanted, begun, 0), threads, pass = std::move(pass), uri = begun.uri(),
        point = wanted.point.name(), repository = means_.repository, total = means_.bytes,
        limit = *means_.bytes + room, remote = remote_](const std::stop_token& stop) mutable {
-        DiskWriter writer(uri);
+        DiskWriter writer(uri, stop);
         std::atomic<uint64_t> written = 0;
         std::atomic<bool> is_room_used = false;
         uint64_t next_note = kLeastBetweenNotes;
@@ -400,6 +400,7 @@ Task<> Receiver::copy(const Wanted& wanted, const pb::BeginReceivingReply& begun
 Task<> Receiver::finish(const Wanted& wanted, uint64_t incarnation) {
   const pb::RestorePoint& point = wanted.point;
   pb::FinishReceivingRequest request;
+  request.mutable_intent()->set_id(wanted.finishing_intent);
   request.set_name(wanted.disk);
   request.set_incarnation(incarnation);
   request.set_snapshot(point.snapshot());

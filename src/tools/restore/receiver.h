@@ -35,6 +35,7 @@ struct Wanted {
   std::optional<uint32_t> tenant_number{};  // as in BeginReceivingRequest
   bool takes_over = false;                  // as in PromoteRequest
   meta::Ancestry ancestry{};                // that the disk gets besides the point's
+  uint64_t finishing_intent = 0;            // of its last command; zero for a random one
 };
 
 class Receiver {
