@@ -18,4 +18,8 @@ void keep_asking(int socket);
 // times in vain. While a window stays full, TCP comes to ask only every two minutes.
 Task<> until_silent(Scheduler& scheduler, int socket, Duration limit = kLongestSilence);
 
+// For a connection that has been reset: whether that was the first answer after TCP had asked in
+// vain, as from a machine that has rebooted. A peer that closes sends its reset unasked.
+bool was_silent_until_reset(int socket);
+
 }  // namespace millpond::os

@@ -75,7 +75,8 @@ class Socket::Handle final : public Stream {
 
   bool lost_peer() const override {
     const int error = socket_->error_;
-    return error != 0 && error != ECONNRESET && error != EPIPE;
+    if (error != ECONNRESET && error != EPIPE) return error != 0;
+    return route_ != Route::kUnix && was_silent_until_reset(fd());
   }
   bool is_local() const override { return route_ != Route::kRemoteTcp; }
   Peer peer() const override { return peer_of(fd()); }
