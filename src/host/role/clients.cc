@@ -204,6 +204,10 @@ void Clients::tidy(pb::Disk& disk) const {
 
 OwnedDisks::Edit Clients::tidying(OwnedDisks::Edit edit) const {
   return [this, edit = std::move(edit)](pb::Disk& disk) {
+    if (const auto here = present_.find(disk.id()); here != present_.end()) {
+      for (const auto& presence : here->second)
+        presence->may_be_committed |= presence->uses.empty();
+    }
     tidy(disk);
     edit(disk);
   };
@@ -222,6 +226,18 @@ bool Clients::is_parting(DiskId disk, const pb::Client& client) const {
 
 Task<> Clients::outlast_parting(DiskId disk, pb::Client client) {
   while (is_parting(disk, client)) co_await changed_.wait();
+}
+
+void Clients::take_parting_back(const pb::Disk& disk, const Caller& caller) try {
+  const std::shared_ptr<Presence> presence = find(disk.id(), find_for(disk, caller).client());
+  if (!presence || !presence->uses.empty() || !presence->is_lost || presence->is_unsure ||
+      presence->may_be_committed) {
+    return;
+  }
+  probe("host.parting_taken_back");
+  presence->outcome = Outcome::kStays;
+  forget(disk.id(), presence);
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): its opening will be refused
 }
 
 void Clients::check_may_connect(const pb::Disk& disk, const pb::Attachment& attachment) const {
@@ -250,6 +266,15 @@ Task<> Clients::commit_parting(DiskId disk, std::shared_ptr<Presence> presence) 
       prefer_lone_client(record, *last);
     }
   });
+  // A commit that waited for the metadata would keep a client out that is back before it.
+  for (Backoff backoff(10ms, 2s); presence->is_lost && !presence->may_be_committed;) {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    const bool answers = (co_await attempt(reader.get(meta::disks() / disk))).has_value();
+    if (!answers) co_await backoff.wait(context_.env);
+    if (presence->outcome == Outcome::kStays && find(disk, presence->client) != presence) co_return;
+    if (answers) break;
+  }
+  presence->may_be_committed = true;
   for (Backoff backoff(10ms, 2s);
        !co_await attempt(disks_.edit(disk, edit, presence->is_unsure));) {
     co_await backoff.wait(context_.env);

@@ -83,6 +83,8 @@ class Clients {
   // then.
   bool is_parting(DiskId disk, const pb::Client& client) const;
   Task<> outlast_parting(DiskId disk, pb::Client client);
+  // For a client that had vanished and is back, unless a commit may have said that it had.
+  void take_parting_back(const pb::Disk& disk, const Caller& caller);
   // Throws kBusy if the attachment takes no further connection.
   void check_may_connect(const pb::Disk& disk, const pb::Attachment& attachment) const;
 
@@ -113,6 +115,7 @@ class Clients {
     pb::Client client;
     Places::Ref ref;
     std::list<Use*> uses{};
+    bool may_be_committed = false;  // its parting
   };
 
   std::shared_ptr<Presence> find(DiskId disk, const pb::Client& client) const;

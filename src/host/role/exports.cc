@@ -273,6 +273,7 @@ Task<std::shared_ptr<Clients::Use>> Exports::begin_use(const Caller& caller, Fou
   for (Backoff backoff(5ms, 500ms);;) {
     std::optional<Found> recalled = recall_disk_for(caller);
     seen = recalled ? std::move(*recalled) : co_await find_disk_for(caller);
+    if (seen.from_memory) clients_.take_parting_back(seen.record, caller);
     if (seen.from_memory && !opens_from_memory(seen.record, caller)) {
       probe("host.newcomer_waited_for_metadata");
       seen = co_await find_disk(caller.name.path.disk, /*or_from_memory=*/false);
@@ -335,7 +336,7 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
     if (!record || !meta::is_pending(*record, own.migration())) {
       throw Error(Code::kStale, "the migration has changed");
     }
-    co_return std::make_unique<Visit>(network_, context_.meta, disks_, *record, use,
+    co_return std::make_unique<Visit>(network_, uplink_, disks_, *record, use,
                                       std::bind_front(&Exports::serve, this, use));
   }
   pb::AttachOrder order;

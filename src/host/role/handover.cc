@@ -1,5 +1,7 @@
 #include "host/role/handover.h"
 
+#include "host/role/errands.h"
+#include "protocol/cluster/level.h"
 #include "protocol/control/host_methods.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/vms.h"
@@ -25,15 +27,16 @@ Task<std::string> address_of(meta::Client meta, std::string host) {
   co_return found->record.address();
 }
 
-Task<> require_unused(rpc::Network& network, meta::Client meta, std::string host,
+Task<> require_unused(rpc::Network& network, cluster::Uplink& uplink, std::string host,
                       pb::UnusedOrder order) {
-  const std::string address = co_await address_of(meta, std::move(host));
-  co_await network.peer(address).call(control::kRequireUnused, std::move(order), kDetachTimeout);
+  const std::string address = co_await address_of(uplink.meta(), std::move(host));
+  Messenger messenger(network, uplink);
+  co_await messenger.call(address, control::kRequireUnused, std::move(order), kDetachTimeout);
 }
 
-Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& disk,
+Task<> order_detach(rpc::Network& network, cluster::Uplink& uplink, const pb::Disk& disk,
                     const pb::AttachOrder& wanted, Asking& asking) {
-  const std::string address = co_await address_of(meta, disk.owner());
+  const std::string address = co_await address_of(uplink.meta(), disk.owner());
   pb::DetachOrder order;
   order.set_disk(disk.id());
   order.set_migration(wanted.migration());
@@ -43,9 +46,11 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   order.set_term(disk.term());
   order.set_withdrawals(disk.withdrawals());
   ++asking.unanswered;
+  Messenger messenger(network, uplink);
   const Result<pb::Done> answer =
-      co_await attempt(network.peer(address).call(control::kDetach, order, kDetachTimeout));
-  if (answer || answer.error().code() != Code::kUnavailable) --asking.unanswered;
+      co_await attempt(messenger.call(address, control::kDetach, order, kDetachTimeout));
+  if ((answer || answer.error().code() != Code::kUnavailable) && !messenger.has_tried_errand())
+    --asking.unanswered;
   // Giving way has changed the record, so a claim by the one that was read before would lose.
   if (!answer && answer.error().code() == Code::kNoSpace && wanted.migration() != 0) {
     asking.gave_way = disk.owner_session();
@@ -58,17 +63,21 @@ Task<> order_detach(rpc::Network& network, meta::Client meta, const pb::Disk& di
   unwrap(answer);
 }
 
-Task<> order_handover(rpc::Network& network, meta::Client meta, std::string host,
+Task<> order_handover(rpc::Network& network, cluster::Uplink& uplink, std::string host,
                       pb::DetachOrder order, bool& has_answered) {
-  const std::string address = co_await address_of(meta, std::move(host));
-  co_await network.peer(address).call(control::kHandOverVm, order, kDetachTimeout);
+  const std::string address = co_await address_of(uplink.meta(), std::move(host));
+  Messenger messenger(network, uplink);
+  co_await messenger.call(address, control::kHandOverVm, order, kDetachTimeout);
   has_answered = true;
 }
 
 // In place of a source's host that is silent, or of 0.9.0. Its writes end as each disk is taken.
-Task<> move_unaided(meta::Client meta, std::vector<meta::Versioned<pb::Disk>> disks) {
-  for (auto& [disk, revision] : disks) meta::finish_migration(disk, disk.migration().id(), {});
-  const Result<bool> done = co_await attempt(meta::commit_together(meta, std::move(disks)));
+Task<> move_unaided(cluster::Uplink& uplink, std::vector<meta::Versioned<pb::Disk>> disks) {
+  for (auto& [disk, revision] : disks)
+    meta::finish_migration(disk, disk.migration().id(), {},
+                           uplink.directory().view().level() >= cluster::kRecordedFactsLevel);
+  const Result<bool> done =
+      co_await attempt(meta::commit_together(uplink.meta(), std::move(disks)));
   if (!done && done.error().code() != Code::kUndecided) throw Error(done.error());
   if (done && *done) probe("host.took_vm_unaided");
 }
@@ -144,7 +153,7 @@ Task<Handover> ask_for(rpc::Network& network, cluster::Uplink& uplink, pb::Disk 
   const Promise<Handover> outcome;
   TaskGroup requesters(network.env());
   if (wanted.migration() != 0) requesters.spawn(give_up_when(asking.unwanted, outcome));
-  const auto ask = [&] { return order_detach(network, uplink.meta(), disk, wanted, asking); };
+  const auto ask = [&] { return order_detach(network, uplink, disk, wanted, asking); };
   requesters.spawn(keep_asking(network.env(), disk.name(), disk.owner(), ask, outcome));
   requesters.spawn(watch_for_silence(network.env(), uplink, disk.owner_session(), outcome));
   co_return co_await outcome.get();
@@ -155,7 +164,7 @@ Task<std::set<std::string>> ask_about_clients(rpc::Network& network, cluster::Up
                                               pb::UnusedOrder order) {
   order.set_disk(disk.id());
   for (const std::string& host : hosts) {
-    const auto ask = [&] { return require_unused(network, uplink.meta(), host, order); };
+    const auto ask = [&] { return require_unused(network, uplink, host, order); };
     if (co_await ask_host(network, uplink, disk, host, ask) == Handover::kReleased) {
       throw Error(Code::kStale, "the attachments on {} have changed", host);
     }
@@ -179,15 +188,13 @@ Task<> ask_for_vm(rpc::Network& network, cluster::Uplink& uplink, DiskId disk, u
       if (movers.size() < 2) co_return;
       if (unwanted.is_ready()) throw client_has_left();
       if (has_answered || is_silent) {
-        co_await move_unaided(uplink.meta(), std::move(movers));
+        co_await move_unaided(uplink, std::move(movers));
         continue;
       }
       source = meta::find_writer(seen->record);
     }
     const std::string& host = source->client().host();
-    const auto ask = [&] {
-      return order_handover(network, uplink.meta(), host, order, has_answered);
-    };
+    const auto ask = [&] { return order_handover(network, uplink, host, order, has_answered); };
     is_silent = co_await ask_host(network, uplink, seen->record, host, ask) == Handover::kSilent;
   }
 }

@@ -102,6 +102,13 @@ bool ends_at_a_write(const pb::Disk& disk, const pb::Attachment& other) {
   return meta::state_of(disk, other) == pb::Attachment::IDLE && other.migration() == 0;
 }
 
+// One that has come and vanished may be running its VM, so only its source may write beside it.
+// That is a firm writer already, or opens as one.
+bool ends_at_a_first_write(const pb::Disk& disk, const pb::Attachment& other) {
+  return ends_at_a_write(disk, other) ||
+         (meta::state_of(disk, other) == pb::Attachment::IDLE && other.is_lost());
+}
+
 // Whether `other` is in use, and by neither the client of `own` nor its migration's destination.
 bool is_anothers(const pb::Disk& disk, const pb::Attachment& own, const pb::Attachment& other) {
   const bool follows_it = other.state() == pb::Attachment::NEXT && other.has_stamp() &&
@@ -357,7 +364,7 @@ bool is_writer(const pb::Disk& disk, const pb::Attachment& attachment, Seq last)
          (find_firm_writer(disk, last) == &attachment ||
           (find_overlay(disk, attachment) == nullptr &&
            std::ranges::none_of(disk.attachments(),
-                                std::bind_front(ends_at_a_write, std::cref(disk)))));
+                                std::bind_front(ends_at_a_first_write, std::cref(disk)))));
 }
 
 const pb::Attachment* find_overlay(const pb::Disk& disk, const pb::Attachment& attachment) {
@@ -382,6 +389,7 @@ bool may_become_writer(const pb::Attachment& attachment, Seq last) {
 }
 
 void make_writer(pb::Disk& disk, const pb::Client& client, Seq last) {
+  meta::end_attachments(disk, std::bind_front(ends_at_a_first_write, std::cref(disk)), last);
   displace_others(disk, client, last);
   meta::find_attachment(disk, client)->clear_unwritten_at();
 }

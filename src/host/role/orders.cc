@@ -132,7 +132,15 @@ Task<pb::Done> Orders::require_unused(pb::UnusedOrder order) {
   co_return {};
 }
 
-Task<pb::Done> Orders::disconnect(pb::RefreshOrder order) {
+Task<pb::Done> Orders::disconnect(pb::DisconnectOrder order) {
+  if (order.has_era()) {
+    meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
+    co_await meta::check_era(reader, meta::Era({order.era(), ""}));
+  }
+  if (order.has_until_ns() && (order.session() != context_.session ||
+                               context_.env.now() > Time(Duration(order.until_ns())))) {
+    throw Error(Code::kStale, "the order to disconnect has lapsed");
+  }
   co_await clients_.disconnect(order.disk());
   co_return {};
 }

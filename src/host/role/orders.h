@@ -19,7 +19,7 @@ class Orders {
   Task<pb::Done> renew_acceptance(pb::RefreshOrder order);
   Task<pb::Done> detach(pb::DetachOrder order);
   Task<pb::Done> require_unused(pb::UnusedOrder order);
-  Task<pb::Done> disconnect(pb::RefreshOrder order);
+  Task<pb::Done> disconnect(pb::DisconnectOrder order);
   Task<pb::Done> confirm_vm(pb::VmOrder order);
   Task<pb::Done> vouch_for_vm(pb::VmOrder order);
   Task<pb::Done> release_vm(pb::VmOrder order);

@@ -33,9 +33,7 @@ class Destinations {
       throw Error(Code::kStale, "the disk is not attached here");
     const pb::Disk& disk = found->record;
     if (!meta::admits(disk, migration)) throw meta::migration_over(disk);
-    const pb::Attachment* destination = meta::find_destination(disk, migration);
-    if ((destination != nullptr ? destination->client().host() : disk.migration().to()) !=
-        host.host) {
+    if (meta::host_of_destination(disk, migration) != host.host) {
       throw rpc::forbid(host, "use a migration to another host");
     }
     if (known_.size() == kMostRemembered) known_.clear();

@@ -6,6 +6,7 @@
 #include "host/disk/obstacles.h"
 #include "host/disk/recopying.h"
 #include "host/role/opening.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/strikes.h"
@@ -251,7 +252,8 @@ Task<std::shared_ptr<OwnedDisk>> OwnedDisks::take_by_migration(DiskId disk, uint
     if (const pb::Attachment* source = meta::find_resumable_source(record, migration)) {
       throw source_is_silent(source->client().host());
     }
-    meta::finish_migration(record, migration, last_record(record));
+    meta::finish_migration(record, migration, last_record(record),
+                           context_.directory.view().level() >= cluster::kRecordedFactsLevel);
   };
   pb::AttachOrder order;
   order.set_disk(disk);
@@ -334,7 +336,8 @@ Task<> OwnedDisks::commit_giving_way(std::shared_ptr<OwnedDisk> owned,
   };
   co_await disk.amend([&](pb::Disk& record) {
     meta::check_not_withdrawn(record, withdrawals_of(order));
-    meta::finish_migration(record, order.migration(), disk.numbered());
+    meta::finish_migration(record, order.migration(), disk.numbered(),
+                           context_.directory.view().level() >= cluster::kRecordedFactsLevel);
   });
   if (owned->serving()) co_return owned->enter(OwnedDisk::State::kYielding);
   co_await owned->until_serving_or_over();

@@ -3,6 +3,7 @@
 #include "host/role/opening.h"
 #include "host/role/owned_disks.h"
 #include "protocol/cluster/level.h"
+#include "protocol/meta/given.h"
 #include "runtime/base/probe.h"
 #include "runtime/io/backoff.h"
 
@@ -72,9 +73,12 @@ Task<> Readers::Use::open() {
   if (!is_recorded_) throw Error(Code::kNotFound, "snapshot {} has been removed", name_.second);
 }
 
-// A process's connection can seem lost only if this host has failed.
+// A process's connection can seem lost only if this host has failed. A remote or proxied reader's
+// may have been closed by something on the way.
 void Readers::Use::note_parting(nbd::Parting parting) {
+  const bool is_relayed = !attachment_.route().empty() || is_known_proxy(attachment_.program());
   may_return_ = parting == nbd::Parting::kCutOff ||
+                (parting == nbd::Parting::kHungUp && is_relayed) ||
                 (parting == nbd::Parting::kLost && attachment_.client().has_process());
 }
 
@@ -133,7 +137,11 @@ Task<Readers::Attachments> Readers::commit(Name name) {
     if (changes_list) {
       auto& hosts = *snapshot->record.mutable_read_on();
       erase_all(hosts, [&](const std::string& host) { return host == context_.host; });
-      if (!was_listed) *hosts.Add() = context_.host;
+      if (!was_listed) {
+        *hosts.Add() = context_.host;
+        if (context_.directory.view().level() >= cluster::kRecordedFactsLevel)
+          meta::give(snapshot->record, context_.host);
+      }
       transaction.expect(key, snapshot->revision);
       transaction.put(key, snapshot->record);
     }

@@ -1,5 +1,8 @@
 #include "host/role/visit.h"
 
+#include <algorithm>
+#include <array>
+
 #include "host/appender/appender.h"
 #include "host/role/handover.h"
 #include "protocol/meta/migration.h"
@@ -16,12 +19,21 @@ constexpr Duration kMostPause = 200ms;
 constexpr Duration kConfirmationPatience = 10s;
 constexpr Duration kSourceRemembered = 3 * kLookAgainAfter;
 
+// No owner denies a read: that is a failed handshake. Nor does a read need room: that is the
+// disk's opening, for which the owner's own clients would wait too, as for a key.
+bool may_serve_later(const Error& error) {
+  constexpr std::array kPassing{Code::kStale,  Code::kUnavailable, Code::kUndecided,
+                                Code::kDenied, Code::kNoKey,       Code::kNoSpace};
+  return std::ranges::count(kPassing, error.code()) != 0;
+}
+
 }  // namespace
 
-Visit::Visit(rpc::Network& network, meta::Client meta, OwnedDisks& disks, const pb::Disk& disk,
-             std::shared_ptr<Clients::Use> use, Serve serve)
+Visit::Visit(rpc::Network& network, cluster::Uplink& uplink, OwnedDisks& disks,
+             const pb::Disk& disk, std::shared_ptr<Clients::Use> use, Serve serve)
     : network_(network),
-      meta_(meta),
+      meta_(uplink.meta()),
+      messenger_(network, uplink),
       disks_(disks),
       disk_(disk.id()),
       migration_(disk.migration().id()),
@@ -56,7 +68,7 @@ Task<Result<Reply>> Visit::call_while_owner(rpc::Method<pb::VisitOrder, Reply> m
   std::optional<Result<Reply>> reply;
   Condition answered;
   TaskGroup call(env);
-  call.spawn(deliver(network_.peer(asked).call(method, order, Duration::max()), reply, answered));
+  call.spawn(deliver(messenger_.call(asked, method, order, Duration::max()), reply, answered));
   while (!reply && !co_await answered.wait_until(env.now() + kLookAgainAfter)) {
     const Result<std::string> owner =
         co_await attempt(with_timeout(env, kLookAgainAfter, find_owner()));
@@ -80,12 +92,7 @@ Task<Reply> Visit::ask_owner(rpc::Method<pb::VisitOrder, Reply> method, uint64_t
     if (owner_.empty()) owner_ = co_await find_owner();
     if (!owner_.empty()) {
       Result<Reply> reply = co_await call_while_owner(method, order);
-      const Code code = reply ? Code{} : reply.error().code();
-      // No owner denies a read: that is a failed handshake.
-      if (code != Code::kStale && code != Code::kUnavailable && code != Code::kUndecided &&
-          code != Code::kDenied) {
-        co_return unwrap(std::move(reply));
-      }
+      if (reply || !may_serve_later(reply.error())) co_return unwrap(std::move(reply));
       probe("host.visitor_lost_owner");
       owner_.clear();
     }

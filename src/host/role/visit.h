@@ -9,6 +9,7 @@
 
 #include "host/nbd/export.h"
 #include "host/role/clients.h"
+#include "host/role/errands.h"
 #include "protocol/control/host_methods.h"
 
 namespace millpond::host {
@@ -18,7 +19,7 @@ class Visit : public nbd::Export {
   // Gives an ordinary connection to the disk, once that is here.
   using Serve = std::function<Task<std::unique_ptr<nbd::Export>>(std::shared_ptr<OwnedDisk>)>;
 
-  Visit(rpc::Network& network, meta::Client meta, OwnedDisks& disks, const pb::Disk& disk,
+  Visit(rpc::Network& network, cluster::Uplink& uplink, OwnedDisks& disks, const pb::Disk& disk,
         std::shared_ptr<Clients::Use> use, Serve serve);
 
   nbd::ExportInfo info() const override { return info_; }
@@ -58,6 +59,7 @@ class Visit : public nbd::Export {
 
   rpc::Network& network_;
   const meta::Client meta_;
+  Messenger messenger_;
   OwnedDisks& disks_;
   const DiskId disk_;
   const uint64_t migration_;

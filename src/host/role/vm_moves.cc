@@ -1,5 +1,6 @@
 #include "host/role/vm_moves.h"
 
+#include "protocol/cluster/level.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/vms.h"
 #include "runtime/base/probe.h"
@@ -86,7 +87,8 @@ Task<bool> VmMoves::try_to_decide(Move& move) {
   for (VersionedDisk& disk : disks) {
     pb::Disk& record = disk.record;
     if (moves) {
-      meta::finish_migration(record, record.migration().id(), last[record.id()]);
+      meta::finish_migration(record, record.migration().id(), last[record.id()],
+                             context.directory.view().level() >= cluster::kRecordedFactsLevel);
     } else if (record.id() == move.disk || awaits(destination, disk)) {
       meta::call_off(record, record.migration().id());
     }

@@ -97,25 +97,41 @@ void take_own_records(Changes& changes) {
   }
 }
 
-// A host speaks only of its own readers, and has none of what it cannot read.
-Task<> check_readers(HostCaller& host, const pb::Snapshot& before, const pb::Snapshot& after,
+// To have had its layer is not enough, since another host may have gone on filling that.
+Task<bool> may_read_snapshot(HostCaller& host, const pb::Snapshot& snapshot, KeyRights& keys) {
+  if (meta::is_given(snapshot, host.name())) co_return true;
+  meta::Reader reader = host.reader();
+  const auto disk = co_await reader.get(meta::disks() / snapshot.disk());
+  if (disk && co_await host.is_given(disk->record)) co_return true;
+  co_return co_await keys.has_child_of(host, snapshot.layer());
+}
+
+// A host speaks only of its own readers, and has none of what it cannot read. What it has read
+// stays given to it, which this notes in `before`.
+Task<> check_readers(HostCaller& host, pb::Snapshot& before, const pb::Snapshot& after,
                      KeyRights& keys) {
   std::multiset<std::string> old(before.read_on().begin(), before.read_on().end());
   std::multiset<std::string> now(after.read_on().begin(), after.read_on().end());
   const size_t was_listed = old.erase(host.name());
   const size_t is_listed = now.erase(host.name());
   host.require(old == now && is_listed <= 1, "speak for another host's readers");
-  if (is_listed > was_listed && !co_await keys.has_layer(host, before.layer()))
-    throw Error(Code::kNotGiven, "{} has not been given that snapshot", host.name());
+  if (is_listed <= was_listed) co_return;
+  if (!co_await may_read_snapshot(host, before, keys)) {
+    throw Error(
+        Code::kNotGiven,
+        "{0} has not been given that snapshot. Run `millpond disk attach --host {0}` for it",
+        host.name());
+  }
+  if (after.given_to_size() > before.given_to_size()) meta::give(before, host.name());
 }
 
 // Any host may void a save, since the disk may have left it by then. Only one that has the disk may
 // vouch for a save, and none may list another VM.
 Task<> check_snapshot(Changes& changes, meta::Key<pb::Snapshot> key, KeyRights& keys) {
   HostCaller& host = changes.host;
-  const auto [before, after] = changes.take_edit(key);
-  changes.require_set_by<Setter::kGivenHost>(before, after);
+  auto [before, after] = changes.take_edit(key);
   co_await check_readers(host, before, after, keys);
+  changes.require_set_by<Setter::kGivenHost>(before, after);
   bool vouches = false;
   for (const pb::Process& vm : after.stopped_vms()) {
     const auto old = std::ranges::find_if(before.stopped_vms(),
@@ -154,10 +170,21 @@ void check_audit_entries(Changes& changes, const rpc::Handshake& handshake) {
   }
 }
 
+// A disk that was given for its plain name goes on to where a migration takes it.
+void check_gift(const HostCaller& host, const DiskChange& disk) {
+  const std::string& given_to = disk.after.given_to();
+  host.require(
+      given_to == disk.before.given_to() || (!disk.before.given_to().empty() && !given_to.empty() &&
+                                             given_to == disk.before.migration().to() &&
+                                             given_to == disk.after.migration().moved_to()),
+      "change Disk.given_to");
+}
+
 Task<std::vector<DiskChange>> check_all(Changes& changes, const CommitContext& context) {
   std::vector<DiskChange> disks;
   for (const std::string& key : changes.keys_under(meta::disks().text))
     disks.push_back(co_await check_disk(changes, {key}));
+  for (const DiskChange& disk : disks) check_gift(changes.host, disk);
   if (!disks.empty()) check_audit_entries(changes, context.handshake);
   for (const std::string& key : changes.keys_under(meta::all_snapshots().text))
     co_await check_snapshot(changes, {key}, context.keys);

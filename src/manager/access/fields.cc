@@ -14,7 +14,8 @@ struct Fields {
 };
 
 constexpr auto kFields = std::to_array<Fields>({
-    {"Disk", Setter::kGivenHost, "attachments migration withdrawals stopped_vms inherited_stamps"},
+    {"Disk", Setter::kGivenHost,
+     "attachments migration withdrawals stopped_vms inherited_stamps given_to"},
     {"Disk", Setter::kOwner,
      "term owner owner_session layer cuts destaged epochs loss loss_facts obstacle doubtful_term "
      "skipped_logs "
@@ -22,7 +23,7 @@ constexpr auto kFields = std::to_array<Fields>({
      "snapshots_taken"},
     {"Disk", Setter::kManager,
      "id name size origin origin_layer origin_disk created limits intent made_temporary removed "
-     "given_to withheld given_up_nodes is_protected trashed on_stop labels standby ancestry "
+     "withheld given_up_nodes is_protected trashed on_stop labels standby ancestry "
      "first_id"},
 
     {"DiskRef", Setter::kOwner, "strikes taken_at"},

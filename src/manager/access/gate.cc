@@ -1,8 +1,10 @@
 #include "manager/access/gate.h"
 
+#include "manager/access/errands.h"
 #include "manager/access/reads.h"
 #include "protocol/admin/methods.h"
 #include "protocol/cluster/methods.h"
+#include "protocol/control/host_methods.h"
 #include "protocol/meta/casualties.h"
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/cuts.h"
@@ -12,15 +14,22 @@
 namespace millpond::access {
 namespace {
 
-// Of the disks that had these names at `revision`. Returns that, or the present one for zero.
+// Of the disks and snapshots that had these names at `revision`. Returns that, or the present one
+// for zero.
 Task<Revision> require_given(HostCaller& host, Revision revision,
                              const google::protobuf::RepeatedPtrField<std::string>& names) {
   meta::Reader then = host.reader(revision);
   meta::Reader now = host.reader();
   for (const std::string& name : names) {
-    const DiskId id = (co_await meta::find_disk(then, meta::parse_path(name).disk)).record.id();
+    const meta::Path path = meta::parse_path(name);
+    const DiskId id = (co_await meta::find_disk(then, path.disk)).record.id();
     const auto disk = co_await now.get(meta::disks() / id);
-    if (!disk || !co_await host.is_given(disk->record)) throw meta::not_given(name, host.name());
+    if (disk && co_await host.is_given(disk->record)) continue;
+    if (!path.snapshot.empty()) {
+      const auto snapshot = co_await then.get(meta::snapshots(id) / path.snapshot);
+      if (snapshot && meta::is_given(snapshot->record, host.name())) continue;
+    }
+    throw meta::not_given(name, host.name());
   }
   co_return then.revision();
 }
@@ -60,6 +69,8 @@ Gate::Gate(rpc::Network& network, manager::WatchedStore& store, manager::Roster&
   router.for_hosts(admin::kVmStopped,
                    std::bind_front(&Gate::report_stops, this, std::cref(router)));
   router.for_hosts(admin::kAttach, std::bind_front(&Gate::attach, this, std::cref(router)));
+  router.on(control::kRunErrand, std::bind_front(run_errand, std::ref(network), std::cref(roster)));
+  router.for_hosts(control::kRunErrand, std::bind_front(&Gate::pass_on, this, std::ref(network)));
   tasks_.spawn(follow_revocations());
 }
 
@@ -138,6 +149,8 @@ Task<pb::NeededCuts> Gate::count_needed_cuts(pb::Disk disk) {
 Task<Rope> Gate::report_stops(const rpc::Router& router, rpc::Connection& from,
                               pb::VmStoppedRequest request) {
   HostCaller host = admit(from);
+  for (const std::string& name : request.names())
+    host.require(!name.contains('@'), "report the stop of a snapshot");
   pb::Intent intent;
   intent.set_id(meta::new_id(meta_.env));
   intent.set_revision(co_await require_given(host, request.intent().revision(), request.names()));
@@ -160,6 +173,13 @@ Task<Rope> Gate::attach(const rpc::Router& router, rpc::Connection& from,
   intent.clear_source();
   intent.clear_requester();
   co_return co_await router.calls.at(admin::kAttach.id)(flatten(rpc::encode(request)));
+}
+
+Task<pb::ErrandAnswer> Gate::pass_on(rpc::Network& network, rpc::Connection& from,
+                                     pb::Errand errand) {
+  HostCaller host = admit(from);
+  co_await check_errand(host, errand);
+  co_return co_await run_errand(network, roster_, std::move(errand));
 }
 
 Task<pb::PulseReply> Gate::pulse(rpc::Connection& from, pb::Pulse pulse) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "manager/access/commits.h"
+#include "manager/access/errands.h"
 #include "manager/membership/roster.h"
 #include "protocol/admin/admin.pb.h"
 #include "protocol/admin/lifecycle_methods.h"
@@ -36,6 +37,7 @@ class Gate {
   Task<Rope> report_stops(const rpc::Router& router, rpc::Connection& from,
                           pb::VmStoppedRequest request);
   Task<Rope> attach(const rpc::Router& router, rpc::Connection& from, pb::AttachRequest request);
+  Task<pb::ErrandAnswer> pass_on(rpc::Network& network, rpc::Connection& from, pb::Errand errand);
   Task<> follow_revocations();
 
   rpc::Trust& trust_;

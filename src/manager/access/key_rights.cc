@@ -6,6 +6,7 @@ namespace millpond::access {
 
 void KeyRights::note(Known& known, const pb::Layer& layer) {
   known.owners.insert(layer.id());
+  known.parents.insert(layer.parent());
   if (layer.disk() != 0) known.owners.insert(layer.disk());
   for (const pb::KeyName& key : layer.keys()) known.owners.insert(key.owner());
 }
@@ -72,6 +73,14 @@ Task<std::vector<bool>> KeyRights::may_have(HostCaller& host, const pb::KeyNames
     verdicts[i] = known_[host.name()].owners.contains(owners[i]) || co_await host.is_allowed_all();
   }
   co_return verdicts;
+}
+
+Task<bool> KeyRights::has_child_of(HostCaller& host, LayerId layer) {
+  const Known& known = known_[host.name()];
+  for (const bool afresh : {false, true}) {
+    if (!known.parents.contains(layer)) co_await walk_chains(host, afresh);
+  }
+  co_return known.parents.contains(layer) || co_await host.is_allowed_all();
 }
 
 Task<bool> KeyRights::has_layer(HostCaller& host, LayerId layer) {

@@ -21,12 +21,15 @@ class KeyRights {
   Task<std::vector<bool>> may_have(HostCaller& host, const pb::KeyNames& names);
   // Whether the layer is on one of those chains.
   Task<bool> has_layer(HostCaller& host, LayerId layer);
+  // Whether it is, and not just as the top: the host has then had it with its final contents.
+  Task<bool> has_child_of(HostCaller& host, LayerId layer);
   // Saves a takeover the reading of its chain.
   void note_owned(const HostCaller& host, const pb::Disk& disk, const pb::Layer& filling);
 
  private:
   struct Known {
     absl::flat_hash_set<uint64_t> owners;  // of keys: disks and layers
+    absl::flat_hash_set<LayerId> parents;
     absl::flat_hash_set<LayerId> walked;
   };
 

@@ -6,6 +6,7 @@
 
 #include "manager/access/grants.h"
 #include "protocol/cluster/usage.h"
+#include "protocol/meta/given.h"
 #include "protocol/meta/readers.h"
 #include "protocol/meta/receipts.h"
 #include "protocol/meta/stopped_vms.h"
@@ -111,8 +112,7 @@ Task<std::vector<bool>> screen_snapshots(HostCaller& host, const pb::KeyRange& r
     if (disk) given[disk->record.id()] = co_await host.is_given(disk->record);
   }
   for (size_t i = 0; i < snapshots.size(); ++i) {
-    const bool is_given =
-        given[snapshots[i].disk()] || std::ranges::count(snapshots[i].given_to(), host.name()) != 0;
+    const bool is_given = given[snapshots[i].disk()] || meta::is_given(snapshots[i], host.name());
     if (is_one && is_given) host.connection.vouch({Kind::kChain, 0, snapshots[i].layer()});
     stay[i] = is_one || is_given;
   }

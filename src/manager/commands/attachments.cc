@@ -7,6 +7,7 @@
 #include "protocol/admin/attaching.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/catalog.h"
+#include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/readers.h"
 #include "protocol/meta/standby.h"
@@ -193,13 +194,20 @@ Task<bool> try_finish_attach(Context& context, const pb::AttachRequest& request,
   });
 }
 
+// A host may ask for a snapshot that it had when the command began, and must not get a namesake.
 Task<bool> try_give_snapshot(Context& context, meta::Versioned<pb::Snapshot> present,
-                             const pb::Host& host) {
+                             const pb::Host& host, Revision began) {
   pb::Snapshot& snapshot = present.record;
   if (!must_be_given(context, host) || std::ranges::count(snapshot.given_to(), host.name()) != 0)
     co_return true;
-  snapshot.add_given_to(host.name());
   const meta::Key<pb::Snapshot> key = meta::snapshots(snapshot.disk()) / snapshot.name();
+  if (present.revision > began) {
+    meta::Reader then(context.meta, meta::Urgency::kUrgent, began);
+    const auto meant = co_await then.get(key);
+    if (meant && meta::id_of(meant->record) != meta::id_of(snapshot))
+      throw Error(Code::kNotFound, "snapshot {} has been removed meanwhile", snapshot.name());
+  }
+  meta::give(snapshot, host.name());
   meta::Transaction transaction(context.meta, meta::Urgency::kUrgent);
   transaction.expect(key, present.revision);
   transaction.put(key, snapshot);
@@ -249,7 +257,8 @@ Task<bool> try_attach(Context& context, const pb::AttachRequest& request, Wanted
   // Any host that has been given a snapshot serves it when it is opened.
   if (!wanted.snapshot.empty()) {
     const auto snapshot = co_await meta::find_snapshot(reader, disk, wanted.snapshot);
-    if (!co_await try_give_snapshot(context, snapshot, host)) co_return false;
+    if (!co_await try_give_snapshot(context, snapshot, host, request.intent().revision()))
+      co_return false;
     give_directions(outcome, host,
                     meta::with_token(outcome.name(),
                                      token_for(context, request, wanted.named, snapshot.record)));
@@ -345,9 +354,16 @@ Task<bool> try_detach(Context& context, pb::Disk seen, bool force, pb::Outcome& 
   });
 }
 
-Task<> disconnect_if_up(Context& context, std::string host, pb::RefreshOrder order) {
-  co_await attempt(
-      with_timeout(context.env(), 1s, context.hosts.order(host, control::kDisconnect, order)));
+// The command does not fail with it, and so ends no era: the order must lapse by itself.
+Task<> disconnect_if_up(Context& context, std::string host, pb::DisconnectOrder order) {
+  constexpr Duration kPatience = 1s;
+  const Time deadline = context.env().now() + kPatience;
+  const std::optional<int64_t> until = context.hosts.on_clock_of(host, deadline);
+  if (!until) co_return;
+  order.set_session(context.roster.host(host)->session());
+  order.set_until_ns(*until);
+  co_await attempt(with_timeout(context.env(), kPatience,
+                                context.hosts.order(host, control::kDisconnect, order)));
 }
 
 Task<bool> try_disconnect(Context& context, pb::Disk seen) {
@@ -357,11 +373,14 @@ Task<bool> try_disconnect(Context& context, pb::Disk seen) {
   for (const pb::Attachment& attachment : disk.attachments()) {
     if (meta::is_in_use(disk, attachment)) hosts.insert(attachment.client().host());
   }
-  pb::RefreshOrder order;
+  pb::DisconnectOrder order;
   order.set_disk(disk.id());
+  if (context.attempt.era) order.set_era(context.attempt.era->number);
   for (const std::string& host : hosts) {
-    co_await context.hosts.order(host, control::kDisconnect, order);
+    co_await await_order(context, host, context.hosts.order(host, control::kDisconnect, order),
+                         Effect::kPreparatory);
   }
+  order.clear_era();
   // A connection can outlast its attachment, as a migration's source does.
   std::vector<Task<>> others;
   for (const auto& [host, record] : context.roster.records().hosts) {

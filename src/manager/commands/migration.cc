@@ -4,6 +4,7 @@
 
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "protocol/cluster/level.h"
 #include "protocol/meta/vms.h"
 #include "runtime/base/outcome.h"
 
@@ -51,8 +52,9 @@ Task<meta::Versioned<pb::Disk>> finish_if_moved(Context& context, pb::Disk seen)
       co_return present;
     }
   }
-  co_await try_change(context, present, [migration = next->migration()](pb::Disk& disk) {
-    meta::finish_migration(disk, migration, std::nullopt);
+  co_await try_change(context, present, [&, migration = next->migration()](pb::Disk& disk) {
+    meta::finish_migration(disk, migration, std::nullopt,
+                           context.overview.level() >= cluster::kRecordedFactsLevel);
   });
   throw Error(Code::kStale, "the last migration has been finished");
 }
@@ -187,7 +189,9 @@ Task<bool> try_migrate(Context& context, const pb::MigrateRequest& request, pb::
         disk.name(), next->client().host());
   }
   if (!is_done) begin(context.env(), disk, request, host.name(), companions);
-  if (!disk.given_to().empty()) disk.set_given_to(host.name());
+  // A host of 0.9.0 would not do it as the disk moves.
+  if (!disk.given_to().empty() && context.overview.level() < cluster::kRecordedFactsLevel)
+    disk.set_given_to(host.name());
   const pb::Attachment* destination = meta::find_destination(disk, disk.migration().id());
   if (destination == nullptr) throw left_open(meta::migration_over(disk));
   give_directions(outcome, host, meta::export_name(disk, *destination));

@@ -31,7 +31,7 @@ inline constexpr rpc::Method<pb::UnusedOrder, pb::Done> kRequireUnused{
 inline constexpr rpc::Method<pb::ClientsQuery, pb::Whereabouts> kFindClients{
     0x0521, rpc::kToHosts | rpc::kFromCheckedHosts};
 // Returns once the disk has no connection from before. Its clients keep their attachments.
-inline constexpr rpc::Method<pb::RefreshOrder, pb::Done> kDisconnect{0x0522, rpc::kToHosts};
+inline constexpr rpc::Method<pb::DisconnectOrder, pb::Done> kDisconnect{0x0522, rpc::kToHosts};
 // From a VM's own machine, before its process starts or plugs the disk. It may be repeated. Throws
 // kBusy if the disk is in use, and kExists if it has changed since the VM that is to be resumed.
 inline constexpr rpc::Method<pb::VmOrder, pb::VmAttached> kAttachVm{0x0523, rpc::kToHosts};
@@ -65,5 +65,9 @@ inline constexpr rpc::Method<pb::VisitOrder, pb::VisitRuns> kVisitAllocation{
     0x0511, rpc::kToHosts | rpc::kFromCheckedHosts};
 // Throws kStale once the owner has stopped waiting for the step.
 inline constexpr rpc::Method<pb::CutOrder, pb::CutReply> kCut{0x0512, rpc::kToHosts};
+
+// To a manager, which passes it on.
+inline constexpr rpc::Method<pb::Errand, pb::ErrandAnswer> kRunErrand{0x0514,
+                                                                      rpc::kFromCheckedHosts};
 
 }  // namespace millpond::control

@@ -1,5 +1,7 @@
 #include "protocol/meta/given.h"
 
+#include <algorithm>
+
 #include "protocol/meta/attachments.h"
 #include "runtime/base/probe.h"
 
@@ -12,6 +14,15 @@ std::set<std::string> hosts_given(const pb::Disk& disk) {
   }
   hosts.erase("");
   return hosts;
+}
+
+bool is_given(const pb::Snapshot& snapshot, const std::string& host) {
+  return std::ranges::count(snapshot.given_to(), host) != 0 ||
+         std::ranges::count(snapshot.read_on(), host) != 0;
+}
+
+void give(pb::Snapshot& snapshot, const std::string& host) {
+  if (std::ranges::count(snapshot.given_to(), host) == 0) snapshot.add_given_to(host);
 }
 
 Error not_given(const std::string& disk, const std::string& host) {

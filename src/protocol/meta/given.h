@@ -1,4 +1,5 @@
-// Which hosts a disk's record gives it to. docs/security.md has the other ways to be given one.
+// Which hosts a disk's or a snapshot's record gives it to. docs/security.md has the other ways to
+// be given one.
 #pragma once
 
 #include <set>
@@ -10,6 +11,9 @@
 namespace millpond::meta {
 
 std::set<std::string> hosts_given(const pb::Disk& disk);
+bool is_given(const pb::Snapshot& snapshot, const std::string& host);
+// Until it is removed, wherever its disk goes.
+void give(pb::Snapshot& snapshot, const std::string& host);
 Error not_given(const std::string& disk, const std::string& host);
 
 }  // namespace millpond::meta

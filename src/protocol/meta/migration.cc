@@ -30,6 +30,11 @@ bool admits(const pb::Disk& disk, uint64_t migration) {
   return is_pending(disk, migration) || find_destination(disk, migration) != nullptr;
 }
 
+const std::string& host_of_destination(const pb::Disk& disk, uint64_t migration) {
+  const pb::Attachment* destination = find_destination(disk, migration);
+  return destination != nullptr ? destination->client().host() : disk.migration().to();
+}
+
 // A writer follows the writer. One that came by name may not have shown itself yet.
 bool may_be_source(const pb::Attachment& active, const pb::Attachment& next) {
   return next.role() == pb::Attachment::READER || active.role() == pb::Attachment::WRITER ||
@@ -98,7 +103,7 @@ void cancel_migration(pb::Disk& disk) {
   disk.mutable_migration()->clear_moved_to();
 }
 
-void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last) {
+void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last, bool moves_gift) {
   const pb::Attachment* found = find_destination(disk, migration);
   if (found == nullptr || !is_in_use(disk, *found)) throw migration_over(disk);
   if (is_active(disk, *found)) return;
@@ -107,6 +112,7 @@ void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last) {
       disk, [&](const pb::Attachment& other) { return !is_same(other.client(), client); }, last);
   disk.mutable_migration()->clear_to();
   disk.mutable_migration()->set_moved_to(client.host());
+  if (moves_gift && !disk.given_to().empty()) disk.set_given_to(client.host());
   pb::Attachment& next = *find_attachment(disk, client);
   next.set_state(pb::Attachment::ACTIVE);
   next.clear_unconfirmed();

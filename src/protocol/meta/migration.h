@@ -48,8 +48,11 @@ inline void call_off(pb::Disk& disk, uint64_t migration) {
   if (is_pending(disk, migration)) cancel_migration(disk);
 }
 // Makes the destination active, unless it is already, and ends all other attachments. Throws
-// migration_over if there is none.
-void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last);
+// migration_over if there is none. With `moves_gift`, the disk's `given_to` follows it, which a
+// manager of 0.9.0 would not let a host write.
+void finish_migration(pb::Disk& disk, uint64_t migration, LastRecord last, bool moves_gift);
+// Of a migration that the disk admits.
+const std::string& host_of_destination(const pb::Disk& disk, uint64_t migration);
 
 inline Error migration_over(const pb::Disk& disk) {
   return {Code::kBusy, "the migration of disk {} has been cancelled, or is over", disk.name()};

@@ -77,6 +77,14 @@ class Credentials : public Site {
     method.hosts |= rpc::kWithPermits;
     return world.run(copy, attempt(network.peer(address).call(method, std::move(request), 5s)));
   }
+  template <class Order>
+  Result<pb::ErrandAnswer> send_errand(uint16_t method, const Order& order) {
+    pb::Errand errand;
+    errand.set_address("host0:1");
+    errand.set_method(method);
+    errand.set_order(std::string(flatten(rpc::encode(order)).text()));
+    return ask(kManager, control::kRunErrand, errand);
+  }
   template <class T>
   static std::string why(const Result<T>& result) {
     return result ? "it was done" : result.error().what();
@@ -629,6 +637,23 @@ TEST_P(Credentials, AHostCannotUseAnothersMigration) {
   visit.set_migration(record().migration().id());
   visit.set_length(kBlockBytes);
   EXPECT_TRUE(says(ask("host0:1", control::kVisitRead, visit), "a migration to another host"));
+  EXPECT_TRUE(says(send_errand(control::kVisitRead.id, visit), "a migration to another host"));
+}
+
+TEST_P(Credentials, AManagerPassesOnNoOrderThatAHostCouldNotGive) {
+  pb::DetachOrder order;
+  order.set_disk(record().id());
+  order.set_force(true);
+  EXPECT_TRUE(says(send_errand(control::kDetach.id, order), "take a disk by force"));
+  EXPECT_TRUE(says(send_errand(control::kDisconnect.id, order), "have that order passed on"));
+  EXPECT_EQ(client->read(0), 7);
+}
+
+TEST_P(Credentials, AHostCannotGiveItselfADiskForGood) {
+  const Edit keep = [](pb::Disk& disk, pb::Layer&, pb::CommitRequest&) {
+    disk.set_given_to(disk.given_to().empty() ? "host2" : "");
+  };
+  EXPECT_TRUE(says(commit("own", keep), "Disk.given_to"));
 }
 
 TEST_P(Credentials, ALogAsksForAGrant) {

@@ -192,9 +192,21 @@ TEST_P(LateOrders, SoDoesOneThatIsUndone) {
   EXPECT_TRUE(try_open(0));
 }
 
+TEST_P(LateOrders, AManagerPassesOneOnBetweenHostsThatAreCutApart) {
+  wires.cut(host(0), host(1));
+  attach(1);
+  const pb::Disk moved = record();
+  EXPECT_EQ(moved.owner(), host(1).name());
+  wires.heal_all();
+  world.run_for(1min);
+  EXPECT_EQ(record().term(), moved.term());
+  EXPECT_EQ(open(1)->read(0), 1);
+}
+
 TEST_P(LateOrders, ARefusedAttachDetachesNothing) {
   const pb::Disk before = record();
   wires.cut(host(0), host(1));
+  wires.cut(host(0), manager());
   EXPECT_THAT(command(admin::kAttach, attach_request()).outcomes(0).error(),
               HasSubstr("does not answer"));
   const ProbeCount dropped("host.withdrawn_request_dropped");
@@ -207,6 +219,7 @@ TEST_P(LateOrders, ARefusedAttachDetachesNothing) {
 TEST_P(LateOrders, NorDoesARefusedOpen) {
   const pb::Disk before = record();
   wires.cut(host(0), host(1));
+  wires.cut(host(0), manager());
   EXPECT_FALSE(try_open(1));
   world.run_for(kPatience);
   const ProbeCount dropped("host.withdrawn_request_dropped");

@@ -1,12 +1,10 @@
-"""Open bugs in what a host with a credential is given. Each test ends with what should hold."""
+"""What a host with a credential is given, and for how long."""
 
 import nbd
-import pytest
 
 from cluster import Cluster
 from test_hosts_alone import machine_of
 from test_map import needs_devices, unmap_all
-from test_restore import OpenBug, require
 
 BLOCK = b"x" * 4096
 
@@ -36,17 +34,30 @@ def serves(cluster: Cluster, host: str, export: str) -> bool:
 
 
 @needs_devices
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 70")
 def test_a_cancelled_migration_leaves_the_disk_given_to_its_source(strict: Cluster) -> None:
     strict.cli("disk", "attach", "d", "--host", "host0", "--libvirt")
     strict.cli("disk", "migrate", "d", "--to", "host1")
     strict.cli("disk", "migrate", "d", "--cancel")
     strict.cli("disk", "detach", "d")
-    require(not maps(strict, "host1", "d"), "the destination still opens the disk")
-    require(maps(strict, "host0", "d"), "the source is refused the disk")
+    assert not maps(strict, "host1", "d"), "the destination still opens the disk"
+    assert maps(strict, "host0", "d"), "the source is refused the disk"
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 71")
+@needs_devices
+def test_a_finished_migration_gives_the_disk_to_its_destination(strict: Cluster) -> None:
+    strict.cli("disk", "attach", "d", "--host", "host0", "--libvirt")
+    source = strict.connect(strict.attach("d", "host0", "--qemu"))
+    source.pwrite(BLOCK, 0)
+    name = strict.json("disk", "migrate", "d", "--to", "host1")[0]["export"]
+    moved = strict.connect(name, "host1")
+    source.shutdown()
+    moved.pwrite(BLOCK, 0)
+    moved.shutdown()
+    strict.cli("disk", "detach", "d")
+    strict.write("d", 0, BLOCK, "host0")  # which ends the destination's attachment
+    assert maps(strict, "host1", "d")
+
+
 def test_a_snapshots_reader_outlasts_restarts_after_its_disk_has_left(strict: Cluster) -> None:
     strict.write("d", 0, BLOCK, "host1")
     export = snapshot_for_any_host(strict)
@@ -56,22 +67,20 @@ def test_a_snapshots_reader_outlasts_restarts_after_its_disk_has_left(strict: Cl
     strict.start("manager0")
     strict.wait_for_health("ok")
     strict.restart_host("host1")
-    require(serves(strict, "host1", export), "the reader cannot reconnect")
+    assert serves(strict, "host1", export), "the reader cannot reconnect"
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 72")
 def test_a_former_host_is_refused_a_later_snapshot(strict: Cluster) -> None:
     strict.write("d", 0, b"o" * len(BLOCK), "host1")
     strict.cli("disk", "detach", "d", "--force")
     strict.write("d", 0, BLOCK, "host0")
     export = snapshot_for_any_host(strict)
     assert serves(strict, "host0", export)
-    require(not serves(strict, "host1", export), "it reads what was written after it lost the disk")
+    assert not serves(strict, "host1", export), "it reads what was written after it lost the disk"
 
 
 @needs_devices
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 73")
 def test_a_host_maps_a_snapshot_that_it_was_given(strict: Cluster) -> None:
     strict.cli("snapshot", "create", "d@s")
     strict.cli("disk", "attach", "d@s", "--host", "host1")
-    require(maps(strict, "host1", "d@s"), "it is told to run the command that has been run")
+    assert maps(strict, "host1", "d@s"), "it is told to run the command that has been run"
