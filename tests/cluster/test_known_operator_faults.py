@@ -9,6 +9,7 @@ from collections.abc import Callable
 from signal import SIGHUP, SIGTERM
 from typing import Any
 
+import nbd
 import pytest
 
 from api import Api, Refused
@@ -25,6 +26,22 @@ BLOCK = b"a" * 4096
 
 def problem(cluster: Cluster, code: str) -> Any:
     return next((each for each in cluster.status()["problems"] if each["code"] == code), None)
+
+
+def traffic_with_manager(cluster: Cluster, way: str) -> int:
+    """The bytes that are `acked` or `received` on the connections that host0 has made to it."""
+    port = cluster.settings()["manager"]["manager0"]["address"].rsplit(":")[-1]
+    pid = cluster.processes()["host0"]["pid"]
+    listed = run("ss", "--tcp", "--info", "--processes", "--oneline", f"dport = :{port}").stdout
+    return sum(map(int, re.findall(rf"pid={pid},.* bytes_{way}:(\d+)", listed)))
+
+
+@pytest.fixture
+def with_image(make_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = make_cluster(hosts=1)
+    cluster.create("golden", "1M")
+    cluster.cli("snapshot", "create", "golden@v1")
+    return cluster
 
 
 @pytest.mark.xfail(strict=False, raises=OpenBug, reason="known issue 144")
@@ -197,28 +214,38 @@ def test_a_replacement_keeps_the_mode_of_the_configuration(
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 95")
-def test_a_host_shows_a_new_manager_nothing_of_removed_disks(
-    make_cluster: Callable[..., Cluster]
-) -> None:
-    cluster = make_cluster(hosts=1)
-    cluster.create("golden", "1M")
-    cluster.cli("snapshot", "create", "golden@v1")
+def test_a_host_shows_a_new_manager_nothing_of_removed_disks(with_image: Cluster) -> None:
+    cluster = with_image
     desks = cluster.cli("clone", "golden@v1", "desk", "--count", 300).stdout.split()
     cluster.cli("disk", "attach", *desks, "--host", "host0")
     cluster.cli("disk", "rm", *desks)
-    port = cluster.settings()["manager"]["manager0"]["address"].rsplit(":")[-1]
 
     def sent_to_a_new_manager() -> int:
         cluster.kill("manager0")
         cluster.start("manager0")
         cluster.wait_for_health("ok")
         cluster.write("golden", 0, BLOCK)
-        pid = cluster.processes()["host0"]["pid"]
-        listed = run("ss", "--tcp", "--info", "--processes", "--oneline", f"dport = :{port}").stdout
-        return sum(map(int, re.findall(rf"pid={pid},.* bytes_acked:(\d+)", listed)))
+        return traffic_with_manager(cluster, "acked")
 
     old = sent_to_a_new_manager()
     cluster.restart_host()
     new = sent_to_a_new_manager()
     assert new > 0
     require(old < new + 32 * len(desks), f"it sends {old} bytes, and {new} once it has restarted")
+
+
+@pytest.mark.xfail(strict=False, raises=OpenBug, reason="known issue 94")
+def test_a_removed_snapshot_is_refused_with_no_look_at_the_others(with_image: Cluster) -> None:
+    """Not strict: a connection that is dialled again loses its count."""
+    cluster, others = with_image, 1000
+    cluster.cli("clone", "golden@v1", "desk", "--count", others)
+    cluster.cli("snapshot", "create-each", "night", "--prefix", "desk-")
+    cluster.cli("host", "allow", "host0", "desk-*")  # A manager reads the rest too, but sends none.
+    cluster.cli("snapshot", "create", "golden@tools")
+    export = cluster.attach("golden@tools")
+    cluster.cli("snapshot", "rm", "golden@tools", "--force")
+    before = traffic_with_manager(cluster, "received")
+    with pytest.raises(nbd.Error):
+        cluster.connect(export)
+    cost = traffic_with_manager(cluster, "received") - before
+    require(cost < 20 * others, f"one refusal reads {cost} bytes")
