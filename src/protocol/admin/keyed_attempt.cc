@@ -74,7 +74,8 @@ Task<pb::KeyedCall> KeyedAttempt::finish(uint32_t status, std::string body) {
   ending.mutable_call()->set_status(status);
   ending.mutable_call()->set_body(std::move(body));
   if (began_.has_turn()) *ending.mutable_turn() = began_.turn();
-  seen_ = co_await client_->call(kEndKeyedCall, std::move(ending));
+  // A manager of 0.9.0 would store it all the same.
+  if (!is_overtaken()) seen_ = co_await client_->call(kEndKeyedCall, std::move(ending));
   for (const Time deadline = env.now() + kWaitForAnswer; seen_.call().status() == 0;) {
     if (env.now() >= deadline) throw left_to_repeat(Code::kUnavailable);
     co_await env.sleep(kLookEvery);
@@ -94,6 +95,11 @@ bool KeyedAttempt::has_turn() const {
          (!seen_.has_turn() || seen_.turn().attempt() == request_.call().intent());
 }
 
+// A repeat that began at such a manager was given no turn, so only an answer stops it.
+bool KeyedAttempt::is_overtaken() const {
+  return began_.has_turn() || !intent().is_repeat() ? !has_turn() : seen_.call().status() != 0;
+}
+
 Task<> KeyedAttempt::look() { seen_ = co_await client_->call(kBeginKeyedCall, request_); }
 
 Task<> KeyedAttempt::pass_turn(pb::KeyedTurn next) {
@@ -107,7 +113,7 @@ Task<> KeyedAttempt::pass_turn(pb::KeyedTurn next) {
 Task<> KeyedAttempt::require_turn_in(int64_t era) {
   if (meta::revision_of(era) <= std::max(began_.revision(), began_.turn_revision())) co_return;
   co_await look();
-  if (!has_turn()) throw left_to_repeat(Code::kBusy);
+  if (is_overtaken()) throw left_to_repeat(Code::kBusy);
 }
 
 }  // namespace millpond::admin

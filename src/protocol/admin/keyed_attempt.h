@@ -39,6 +39,7 @@ class KeyedAttempt {
 
  private:
   bool has_turn() const;
+  bool is_overtaken() const;
   Task<> look();
   Task<> pass_turn(pb::KeyedTurn next);
   Task<> require_turn_in(int64_t era);

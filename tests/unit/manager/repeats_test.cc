@@ -253,6 +253,85 @@ TEST_F(Repeats, LetALongCallEndThoughTheyKeepComing) {
   EXPECT_EQ(world.run(process("first"), answers.back().get()), "done by first");
 }
 
+// A client turns to whichever manager answers first, and one of 0.9.0 knows no turns.
+class RepeatsInAnUpgrade : public Repeats {
+ protected:
+  void SetUp() override {
+    Repeats::SetUp();
+    process("any").spawn(serve_as_either());
+    network_.emplace(process("portal").env(), handshake_);
+    client_.emplace(*network_, std::vector<std::string>{"any:1"});
+  }
+
+  template <class Method>
+  Task<pb::KeyedCallReply> pass_on(rpc::Network& network, Method method,
+                                   pb::KeyedCallRequest request) {
+    if (reaches_old) request.clear_turn();
+    pb::KeyedCallReply reply = co_await network.peer("m0:1").call(method, request, 10s);
+    if (reaches_old) reply.clear_turn();
+    co_return reply;
+  }
+  Task<> serve_as_either() {
+    rpc::Network network(process("any").env(), handshake_);
+    rpc::Router router;
+    router.on(admin::kHello, [](const pb::HelloRequest& /*hello*/) -> Task<pb::HelloReply> {
+      co_return pb::HelloReply();
+    });
+    for (const auto& method : {admin::kBeginKeyedCall, admin::kEndKeyedCall}) {
+      router.on(method, [&, method](pb::KeyedCallRequest request) {
+        return pass_on(network, method, std::move(request));
+      });
+    }
+    const rpc::Server server(network, network.env().listen("any:1"), router);
+    co_await network.env().sleep_until(kNever);
+  }
+
+  KeyedAttempt begun() {
+    pb::KeyedCallRequest request;
+    request.set_key("k");
+    request.mutable_call()->set_digest("digest");
+    KeyedAttempt own(*client_, request);
+    EXPECT_EQ(world.run(process("portal"), own.begin()), KeyedAttempt::Start::kHasTurn);
+    return own;
+  }
+  bool may_use_new_era(KeyedAttempt& own) {
+    const admin::Client::EraCheck check = own.era_check();
+    return world.run(process("portal"), attempt(check(store.revision() + 1))).has_value();
+  }
+  // Zero if the call has no answer.
+  uint32_t status_after(KeyedAttempt& own, uint32_t status) {
+    const auto stored = world.run(process("portal"), attempt(own.finish(status, "")));
+    return stored ? stored->status() : 0;
+  }
+
+  bool reaches_old = false;
+
+ private:
+  std::optional<rpc::Network> network_;
+  std::optional<admin::Client> client_;
+};
+
+TEST_F(RepeatsInAnUpgrade, GoOnUntilThereIsAnAnswerIfTheyGotNoTurn) {
+  begun();
+  reaches_old = true;
+  KeyedAttempt repeat = begun();
+  KeyedAttempt late = begun();
+  reaches_old = false;
+  EXPECT_TRUE(may_use_new_era(repeat));
+  EXPECT_EQ(status_after(repeat, 200), 200U);
+  EXPECT_FALSE(may_use_new_era(late));
+}
+
+TEST_F(RepeatsInAnUpgrade, GetNoAnswerFromAnAttemptThatHasLostItsTurn) {
+  KeyedAttempt first = begun();
+  KeyedAttempt repeat = begun();
+  ASSERT_FALSE(may_use_new_era(first));
+  reaches_old = true;
+  EXPECT_EQ(status_after(first, 409), 0U);
+  reaches_old = false;
+  EXPECT_EQ(status_after(repeat, 200), 200U);
+}
+
 TEST_F(Repeats, GetAnAnswerThatIsLongerThanACommit) {
   const KeyedWork removal = work_of(admin::kRemoveDisks, about<pb::RemoveRequest>("d"));
   const std::string refusal = answer_to("k", removal, "", 3 * kMiB);
