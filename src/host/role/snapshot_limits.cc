@@ -15,8 +15,10 @@ Task<> SnapshotLimits::Allowance::refresh() {
 
 Task<std::shared_ptr<SnapshotLimits::Allowance>> SnapshotLimits::of(DiskId disk,
                                                                     std::string tenant) {
-  std::erase_if(allowances_, [](const auto& each) { return each.second.expired(); });
-  std::shared_ptr<Allowance> allowance = allowances_[disk].lock();
+  std::erase_if(allowances_, [](const auto& each) {
+    return each.second.use_count() == 1 && !each.second->limiter().owes();
+  });
+  std::shared_ptr<Allowance> allowance = allowances_[disk];
   if (!allowance) allowance = std::make_shared<Allowance>(meta_, std::move(tenant));
   allowances_[disk] = allowance;
   co_await allowance->refresh();

@@ -1,5 +1,5 @@
 // Holds the readers of snapshots to their tenant's limits for a disk. All connections to one disk's
-// snapshots share one allowance. Owned by the loop.
+// snapshots share one allowance, which outlasts them until it owes nothing. Owned by the loop.
 #pragma once
 
 #include <map>
@@ -35,7 +35,7 @@ class SnapshotLimits {
 
  private:
   meta::Client meta_;
-  std::map<DiskId, std::weak_ptr<Allowance>> allowances_;
+  std::map<DiskId, std::shared_ptr<Allowance>> allowances_;
 };
 
 }  // namespace millpond::host

@@ -28,10 +28,15 @@ void Limiter::set_limits(uint64_t operations_per_second, uint64_t bytes_per_seco
   changed_.notify_all();
 }
 
+bool Limiter::owes() {
+  refill();
+  return operations_.balance < 0 || bytes_.balance < 0;
+}
+
 Task<> Limiter::pass(Direction direction, uint64_t operations, uint64_t bytes) {
   const Semaphore::Permit first_in_queue = co_await queues_[direction].acquire();
   const Semaphore::Permit turn = co_await turn_.acquire();
-  for (refill(); operations_.balance < 0 || bytes_.balance < 0; refill()) {
+  while (owes()) {
     const std::chrono::duration<double> wait(
         std::max(operations_.seconds_owed(), bytes_.seconds_owed()));
     co_await changed_.wait_until(env_.now() +

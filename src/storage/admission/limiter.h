@@ -23,6 +23,8 @@ class Limiter {
 
   // Whether pass() would neither wait nor count anything.
   bool is_free() const { return operations_.speed == 0 && bytes_.speed == 0; }
+  // Whether requests that have passed are still to be paid for.
+  bool owes();
   Task<> pass(Direction direction, uint64_t operations, uint64_t bytes);
 
  private:
