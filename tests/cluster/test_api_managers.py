@@ -8,6 +8,7 @@ from typing import Callable
 import pytest
 from api import Api, Refused
 from cluster import MIB, Cluster, run, wait_until
+from test_restore import OpenBug, require
 
 
 def test_a_key_outlasts_the_manager_that_was_carrying_it_out(
@@ -143,3 +144,19 @@ def test_an_operator_s_own_certificate(cluster: Cluster) -> None:
     cluster.kill("manager0")
     key.write_bytes((cluster.dir / "certs/client.key").read_bytes())
     assert "must be a certificate and its key" in cluster.refused("manager")
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 100")
+def test_a_repeated_creation_does_not_answer_with_a_namesake(cluster: Cluster) -> None:
+    api = Api.operator(cluster)
+    call = {"name": "d", "size": MIB, "key": "k"}
+    nodes = cluster.processes("node")
+    cluster.freeze(*nodes)
+    with pytest.raises(Refused):
+        api.post("disks", **call)
+    cluster.thaw(*nodes)
+    cluster.wait_for_member("node0", up=True)
+    made = api.get("disks/d")["id"]
+    api.post("disks/d/rename", name="e")
+    api.post("disks", name="d", size=2 * MIB)
+    require(api.post("disks", **call)["id"] == made, "the answer describes another disk")
