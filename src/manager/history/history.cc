@@ -308,7 +308,7 @@ Task<> History::drop_old_copies() {
     std::optional<pb::Sight> sight = parts_.store.sight();
     if (nodes.empty() || !sight || !has(*sight)) continue;
     const Roster::Records& records = parts_.roster.records();
-    if (records.leap != sight->leap() || !records.cluster.passed_over().empty()) continue;
+    if (records.leap != sight->leap() || spares_copies(records.cluster)) continue;
     const pb::Node& node = nodes[turn % nodes.size()];
     if (holders_.contains(node.boot()) || !parts_.liveness.node_up(node.boot())) continue;
     co_await attempt(parts_.network.peer(node.pool_address(), cluster::kQuietLane)
@@ -322,7 +322,7 @@ Task<> History::find_later_copies() {
     std::vector<std::string> names;
     std::vector<Task<Result<pb::HistoryState>>> calls;
     for (const pb::Node& node : records.nodes) {
-      if (records.cluster.passed_over().empty()) break;
+      if (!spares_copies(records.cluster)) break;
       names.push_back(node.name());
       calls.push_back(attempt(parts_.network.peer(node.pool_address(), cluster::kQuietLane)
                                   .call(cluster::kDescribeHistory, {}, kBetweenSearches)));
@@ -338,7 +338,7 @@ Task<> History::find_later_copies() {
 
 void History::describe(pb::ClusterStatus& status) const {
   const pb::Cluster& cluster = parts_.roster.records().cluster;
-  if (!with_later_copies_.empty() && !cluster.passed_over().empty()) {
+  if (!with_later_copies_.empty() && spares_copies(cluster)) {
     add(status, "later-copy", pb::Problem::DEGRADED,
         "a later copy of the metadata is on " + names_text("node", with_later_copies_),
         "the forced recovery went without it",

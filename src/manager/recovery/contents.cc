@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/store/rebased_store.h"
+#include "manager/store/voters.h"
 #include "protocol/cluster/serials.h"
 #include "protocol/meta/keys.h"
 #include "protocol/meta/tenants.h"
@@ -65,6 +66,7 @@ void Contents::end_access(uint32_t leap) {
 }
 
 void Contents::pass_over(const pb::PassedOver& span) {
+  if (!spares_copies(cluster)) cluster.clear_passed_over();
   *cluster.add_passed_over() = span;
   cluster.clear_voters();
   cluster.clear_written_off();

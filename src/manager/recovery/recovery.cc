@@ -9,6 +9,7 @@
 #include "manager/recovery/copies.h"
 #include "manager/recovery/filling.h"
 #include "manager/store/leap.h"
+#include "manager/store/voters.h"
 #include "protocol/cluster/history.h"
 #include "protocol/meta/audit.h"
 #include "protocol/meta/catalog.h"
@@ -278,7 +279,7 @@ Task<> Recovery::require_need(Run& run) {
 Task<bool> Recovery::finds_later_copy(Run& run) {
   meta::Reader reader({env_, store_, kEtcdPatience}, meta::Urgency::kUrgent);
   const auto cluster = co_await reader.get(meta::cluster_key());
-  if (!cluster || cluster->record.passed_over().empty()) co_return false;
+  if (!cluster || !spares_copies(cluster->record)) co_return false;
   co_await run.copies.survey(0);
   co_return run.copies.has_gone_forward();
 }
@@ -310,7 +311,8 @@ Task<> Recovery::refill(Run& run) {
   const uint32_t leap = leap_after(
       env_,
       std::max({run.copies.last_leap(), run.filling.last_leap(), store_.last_leap(),
-                run.contents().standing.sight().leap(), last_leap_in(run.contents().entries)}));
+                run.contents().standing.sight().leap(), last_leap_in(run.contents().entries)}),
+      run.copies.unheard(run.contents()).may_hide_changes);
   co_await confirm(run);
   co_await run.filling.begin(run.request.id(), leap);
   run.has_changed_etcd = true;

@@ -12,7 +12,11 @@ namespace {
 
 // Releases before 0.4.0 leapt by up to this, and kept no record of it.
 constexpr uint32_t kUnrecordedLeap = 9;
+constexpr uint32_t kLeastLeap = 2;
 constexpr uint32_t kLeapSpread = 8;
+constexpr uint32_t kMissedLeaps = 3 * (kLeastLeap + kLeapSpread - 1);
+// Half of those that a term has room for. The rest are kept for plain leaps.
+constexpr uint32_t kLeapsToSpare = (UINT32_MAX >> meta::kLeapShift) / 2;
 constexpr size_t kRecordsPerCommit = 100;
 constexpr size_t kParallelLeaps = 8;
 
@@ -96,8 +100,9 @@ uint32_t last_leap_in(std::span<const pb::Entry> entries) {
   return last;
 }
 
-uint32_t leap_after(Env& env, uint32_t last) {
-  return std::max(last, kUnrecordedLeap) + 2 + env.random() % kLeapSpread;
+uint32_t leap_after(Env& env, uint32_t last, bool may_have_missed_some) {
+  const uint32_t missed = may_have_missed_some && last < kLeapsToSpare ? kMissedLeaps : 0;
+  return std::max(last, kUnrecordedLeap) + missed + kLeastLeap + env.random() % kLeapSpread;
 }
 
 Task<> leap_counters(meta::Client meta, meta::Versioned<pb::Lineage> lineage) {

@@ -14,7 +14,9 @@ namespace millpond::manager {
 // That any counter among the records shows.
 uint32_t last_leap_in(std::span<const pb::Entry> entries);
 // It is partly random, in case the same state is recovered twice and no node remembers the first.
-uint32_t leap_after(Env& env, uint32_t last);
+// Where nodes that may have later copies are silent, it also clears three leaps that only they
+// know.
+uint32_t leap_after(Env& env, uint32_t last, bool may_have_missed_some);
 
 // Makes the leap that `lineage` records. Any number of managers may do so at once: no counter
 // leaps twice, and nothing is changed once that record has. Throws kUnavailable if it has.

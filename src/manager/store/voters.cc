@@ -82,7 +82,12 @@ std::set<NodeId> members_of(std::span<const meta::Versioned<pb::Group>> groups) 
   return members;
 }
 
+bool spares_copies(const pb::Cluster& cluster) {
+  return cluster.deletion_stopped() && !cluster.passed_over().empty();
+}
+
 const pb::PassedOver* passed_over(const pb::Cluster& cluster, const pb::Sight& copy) {
+  if (!spares_copies(cluster)) return nullptr;
   for (const pb::PassedOver& span : cluster.passed_over()) {
     if (std::pair(copy.leap(), copy.revision()) > std::pair(span.leap(), span.revision()) &&
         copy.leap() < span.before_leap()) {

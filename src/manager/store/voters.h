@@ -36,6 +36,8 @@ bool review_voters(pb::Cluster& cluster, std::span<const pb::Node> nodes,
 
 std::set<NodeId> members_of(std::span<const meta::Versioned<pb::Group>> groups);
 
+// From a forced recovery until `resume-deletion`. Release 0.9.0 leaves `passed_over` set then.
+bool spares_copies(const pb::Cluster& cluster);
 // Null unless a copy in that state may have changes that a forced recovery went without. Nothing
 // destroys such a copy but `resume-deletion`.
 const pb::PassedOver* passed_over(const pb::Cluster& cluster, const pb::Sight& copy);

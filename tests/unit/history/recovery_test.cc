@@ -106,6 +106,25 @@ class ChangedHolders : public testing::TestWithParam<int> {
     ASSERT_TRUE(commit("late"));
     lose_etcd_and_start({c});
   }
+  // As that, but `a` and `b` have been through so many recoveries too. Returns their leap.
+  uint32_t leave_a_copy_from_before(int recoveries) {
+    c->process.cut_power();
+    for (int i = 0; i < recoveries; ++i) {
+      lose_etcd_and_start({a, b});
+      EXPECT_EQ(recover(), "");
+    }
+    const uint32_t unseen = leap();
+    lose_etcd_and_start({c});
+    return unseen;
+  }
+  uint32_t leap() {
+    return store.records(meta::Prefix<pb::Lineage>{meta::lineage_key().text}).at(0).leap();
+  }
+  bool is_revoked(uint64_t serial) {
+    return std::ranges::any_of(record().revocations(), [&](const pb::Revocation& each) {
+      return serial <= each.through();
+    });
+  }
 
   sim::World world;
   const sim::Plan plan = three_nodes();
@@ -216,6 +235,61 @@ TEST_P(ChangedHolders, ALaterCopyIsGivenUpWhenDeletionResumes) {
   EXPECT_FALSE(has("late"));
 }
 
+TEST_P(ChangedHolders, ALaterCopyIsGivenUpThoughAnOlderManagerHasResumedDeletion) {
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  // Release 0.9.0 keeps the fields that it does not know.
+  pb::Cluster resumed = record();
+  resumed.clear_deletion_stopped();
+  pb::CommitRequest request;
+  pb::Entry& put = *request.add_puts();
+  put.set_key(meta::cluster_key().text);
+  put.set_value(meta::encode_value(1, resumed));
+  std::ignore = call(cluster::kCommit, request);
+  ASSERT_FALSE(record().deletion_stopped());
+  start({a, b});
+  world.run_for(5s);
+  EXPECT_FALSE(reports("later-copy"));
+  EXPECT_TRUE(commit("afterwards"));
+}
+
+TEST_P(ChangedHolders, AForcedRecoveryGoesPastThoseThatItsCopyHasMissed) {
+  const uint32_t unseen = leave_a_copy_from_before(/*recoveries=*/3);
+  ASSERT_EQ(recover(/*force=*/true), "");
+  EXPECT_TRUE(is_revoked(cluster::first_serial(unseen) + 1));
+  start({a, b});
+  world.run_for(5s);
+  ASSERT_GT(leap(), unseen);
+  EXPECT_TRUE(reports("later-copy"));
+  world.run(stage.process, stage.admin.call(admin::kResumeDeletion, {}));
+  EXPECT_TRUE(commit("afterwards"));
+}
+
+TEST_P(ChangedHolders, AForcedRecoveryShouldGoPastTheForcedOnesThatItsCopyHasMissed) {
+  c->process.cut_power();
+  b->process.cut_power();
+  for (int i = 0; i < 2; ++i) {
+    lose_etcd_and_start({a});
+    ASSERT_EQ(recover(/*force=*/true), "");
+  }
+  const uint64_t serial = cluster::present_serial(record(), leap(), 0);
+  lose_etcd_and_start({c});
+  ASSERT_EQ(recover(/*force=*/true), "");
+  expect_to_fail("every earlier credential has ended", is_revoked(serial));
+}
+
+TEST_P(ChangedHolders, CredentialsThatARunningNodeHoldsRevokedShouldStaySo) {
+  const uint64_t serial = cluster::present_serial(record(), leap(), 0);
+  leave_an_old_copy();
+  ASSERT_EQ(recover(/*force=*/true), "");
+  world.run_for(5s);
+  ASSERT_TRUE(is_revoked(serial));
+  store.wipe();
+  start({a, b});
+  ASSERT_EQ(recover(), "");
+  expect_to_fail("the metadata agrees with that node", is_revoked(serial));
+}
+
 TEST_P(ChangedHolders, AForcedRecoveryEndsEveryOffer) {
   const std::string offer = (meta::offers() / uint64_t{1}).text;
   ASSERT_TRUE(commit(offer));
@@ -286,14 +360,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Serials, testing::Values(1));
 TEST_P(Serials, AreRevokedAndGivenAgainWhateverTheClocksSay) {
   const uint64_t now = stage.env.unix_seconds() * 1'000'000;
   const uint64_t next_year = now + 24h * 365 / 1us;
-  const auto is_revoked = [&](uint64_t serial) {
-    return std::ranges::any_of(record().revocations(), [&](const pb::Revocation& each) {
-      return serial <= each.through();
-    });
-  };
   const auto invite = [&](uint64_t clock) {
-    const auto lineage = store.records(meta::Prefix<pb::Lineage>{meta::lineage_key().text}).at(0);
-    return cluster::present_serial(record(), lineage.leap(), clock);
+    return cluster::present_serial(record(), leap(), clock);
   };
   for (const auto& [inviter, revoker] : {std::pair{next_year, now}, {now, next_year}, {now, now}}) {
     const uint64_t serial = invite(inviter);
