@@ -14,7 +14,7 @@ from guest import Guest, advance, finish, start_guests
 from ports import free_ports
 from recovery import (awaits_recovery, back_up, go_back_to, lose_all_metadata,
                       recover_with_restarts, start_but_hosts, start_with_new_credentials)
-from test_upgrade import old, sizes  # noqa: F401
+from test_upgrade import old, release, sizes  # noqa: F401
 
 
 def test_nothing_is_lost_with_every_member_of_etcd_and_a_node(
