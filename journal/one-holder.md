@@ -23,3 +23,5 @@ The site that has taken over no longer prefers its own history when it restores:
 
 A takeover counts once its notice is in the bucket, which takes seconds. `promote --as-is` and `promote DISK` read no bucket, so they can tie with a takeover that has no point yet. Readers then ask.
 That random test does not run the managers' transactions or the receiver. `test_random_sites.py` does, on two real sites, with no images or wrong clocks.
+
+A VM's disk that is taken over at its whole instant leaves the lost site's later point uncovered, so readers ask. Putting that point in the takeover's ancestry would end that, but a returning site would then take it for sent, and name no unsent writes. It needs a field of its own.

@@ -286,6 +286,26 @@ def test_erasure_destroys_earlier_versions_or_says_that_they_are_left(
     assert len(left) == 3  # the later tenant's key, record and layer
 
 
+def test_erasure_spares_the_versions_of_what_somebody_else_has_deleted(
+    make_cluster: Callable[..., Cluster], s3_server: Server
+) -> None:
+    def versions() -> set[str]:
+        listing = s3_server.request("GET", f"/{bucket.name}?versions=")[1].decode()
+        return set(re.findall(r"<Version><Key>([^<]*)", listing))
+
+    bucket = s3_server.new_bucket("x-amz-bucket-object-lock-enabled: true")
+    site = site_with(make_cluster, bucket)
+    site.cli("tenant", "create", "acme")
+    site.create("acme:db", MIB)
+    site.cli("backup", "create", "acme:db")
+    site.down()
+    names = {name for name in bucket.objects() if "/acme/" in name}
+    for name in names:
+        bucket.delete(name)
+    site.cli("backup", "erase", "acme", status=1)
+    assert names and names <= versions()
+
+
 def test_a_full_bucket_is_freed_of_a_tenant_that_is_then_erased(
     make_cluster: Callable[..., Cluster], bucket: Bucket
 ) -> None:

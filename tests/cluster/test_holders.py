@@ -39,6 +39,17 @@ def test_a_standby_follows_where_there_was_a_rehearsal(pair: Pair) -> None:
     second.cli("backup", "create", "tried:db")
 
 
+def test_a_finished_rehearsal_removes_nothing_beside_a_disk_that_was_taken_over(pair: Pair) -> None:
+    new_tenant(pair, "beside")
+    data = {name: pair.add(f"beside:{name}") for name in ("db", "moved")}
+    pair.second.cli("backup", "restore", "beside:moved", *pair.key)
+    pair.second.cli("backup", "promote", "beside:moved")
+    pair.restore("beside")
+    pair.second.cli("disk", "rm", "beside:db")
+    pair.restore("beside", "--take-over")
+    assert pair.contents("beside") == data
+
+
 def test_a_promotion_by_mistake_is_undone_by_a_demotion(pair: Pair) -> None:
     second = pair.second
     new_tenant(pair, "oops")

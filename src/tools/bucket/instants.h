@@ -1,5 +1,6 @@
 // A schedule takes a VM's disks at one instant, and their points become whole one by one. Each
-// names the others, its *mates*. An instant is whole once the bucket has all of them.
+// names the others, its *mates*. An instant is whole once the bucket has all of them. A run in
+// which the VM was off names none, and is an instant of the disks that it last ran with.
 #pragma once
 
 #include <map>

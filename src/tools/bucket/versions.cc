@@ -46,6 +46,22 @@ void remove_versions(Store& store, const std::vector<Listed>& versions) {
               count_text(kept, "earlier version"), why);
 }
 
+// An erasure buries each record before it deletes it. So somebody else has deleted the others.
+std::set<uint64_t> keys_of_unburied_records(Store& store, const std::string& tenant) {
+  std::vector<Listed> versions = versions_under(store, "points/" + tenant + "/");
+  std::erase_if(versions, [](const Listed& each) { return each.is_deletion; });
+  const std::vector<PointObject> records = records_among(versions);
+  std::set<std::string> buried;
+  for (const PointObject& each : records) {
+    if (!each.is_whole()) buried.insert(each.name);
+  }
+  std::set<uint64_t> numbers;
+  for (const PointObject& each : records) {
+    if (!buried.contains(each.name)) numbers.insert(each.series.key);
+  }
+  return numbers;
+}
+
 }  // namespace
 
 std::set<uint64_t> keys_left_as_versions(Store& store, const std::string& tenant) {
@@ -55,11 +71,14 @@ std::set<uint64_t> keys_left_as_versions(Store& store, const std::string& tenant
   }
   for (const KeyObject& each : list_keys(store, tenant + "/")) numbers.erase(each.number);
   for (const PointObject& each : list_records(store, tenant + "/")) numbers.erase(each.series.key);
+  if (numbers.empty()) return numbers;
+  for (const uint64_t number : keys_of_unburied_records(store, tenant)) numbers.erase(number);
   return numbers;
 }
 
 void destroy_versions(Store& store, const std::string& tenant, const std::set<uint64_t>& numbers) {
   std::vector<Listed> contents;
+  std::vector<Listed> tombstones;
   std::vector<Listed> deletions;
   std::vector<Listed> deletions_of_keys;
   for (const std::string_view kind : {"keys", "points", "layers", "packs", "uploads"}) {
@@ -67,12 +86,14 @@ void destroy_versions(Store& store, const std::string& tenant, const std::set<ui
       const std::optional<uint64_t> number = key_number_in(each.name);
       if (!number || !numbers.contains(*number)) continue;
       std::vector<Listed>& hiding = kind == "keys" ? deletions_of_keys : deletions;
-      (each.is_deletion ? hiding : contents).push_back(std::move(each));
+      const bool is_burial = kind == "points" && !PointObject{each, {}}.is_whole();
+      (each.is_deletion ? hiding : is_burial ? tombstones : contents).push_back(std::move(each));
     }
   }
   // Without its deletion, a version that stays would be current again. Those of the keys go last,
-  // since a repetition looks for them.
+  // and no tombstone before its record, since a repetition looks for them.
   remove_versions(store, contents);
+  remove_versions(store, tombstones);
   remove_versions(store, deletions);
   remove_versions(store, deletions_of_keys);
 }

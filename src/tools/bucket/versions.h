@@ -9,7 +9,8 @@
 namespace millpond::bucket {
 
 // The numbers of the tenant's keys of which only such versions are left, and under which the bucket
-// has no record. None if the server does not list versions.
+// has no record, nor a version of one that was never removed. None if the server does not list
+// versions.
 std::set<uint64_t> keys_left_as_versions(Store& store, const std::string& tenant);
 
 // Destroys every version of those keys, and of what they open. All that has been removed through

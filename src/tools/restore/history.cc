@@ -65,25 +65,42 @@ void give_names(BucketDisks& disks) {
   }
 }
 
-// A disk that has been taken over is at the point that its holder chose.
+bool is_held_as_written_at(uint64_t site, const BucketDisk& disk) {
+  return disk.verdict.holder == site && site_of(&*disk.newest) == site;
+}
+
+// Unless one of them has a later point that was not taken with its VM, which is never passed over.
+bool go_back_to(const std::vector<const pb::RestorePoint*>& instant, BucketDisks& disks) {
+  const auto is_movable = [&](const pb::RestorePoint* point) {
+    return is_held_as_written_at(site_of(point), disks.at(point->disk_id()));
+  };
+  const auto is_overtaken = [&](const pb::RestorePoint* point) {
+    const pb::RestorePoint& head = disks.at(point->disk_id()).verdict.head.value();
+    return is_movable(point) && head.mates().empty() && !covers(*point, head);
+  };
+  if (instant.empty() || std::ranges::any_of(instant, is_overtaken)) return false;
+  for (const pb::RestorePoint* point : instant) {
+    BucketDisk& disk = disks.at(point->disk_id());
+    if (is_movable(point) && covers(*disk.newest, *point)) disk.newest = *point;
+  }
+  return true;
+}
+
+// A disk that has been taken over is at the point that its holder chose, and its mates wait for it.
 void align_instants(BucketDisks& disks) {
   std::map<uint64_t, bucket::PointsByDisk> by_site;
   for (const auto& [id, disk] : disks) {
-    if (!disk.newest || disk.is_removed || site_of(&*disk.newest) != disk.verdict.holder) continue;
+    if (!disk.newest || disk.is_removed) continue;
     for (const pb::RestorePoint& point : disk.points) {
-      if (site_of(&point) == disk.verdict.holder && covers(*disk.newest, point)) {
-        by_site[disk.verdict.holder][id].push_back(&point);
-      }
+      if (covers(*disk.newest, point)) by_site[site_of(&point)][id].push_back(&point);
     }
   }
   for (const auto& [site, all] : by_site) {
     for (const auto& [id, points] : all) {
-      if (!bucket::awaits_mate(disks.at(id).verdict.head.value(), all)) continue;
-      const auto instant = bucket::newest_whole_instant(id, all);
-      disks.at(id).lacks_mate = instant.empty();
-      for (const pb::RestorePoint* point : instant) {
-        BucketDisk& mate = disks.at(point->disk_id());
-        if (!mate.newest->mates().empty() && covers(*mate.newest, *point)) mate.newest = *point;
+      BucketDisk& disk = disks.at(id);
+      if (is_held_as_written_at(site, disk) &&
+          bucket::awaits_mate(disk.verdict.head.value(), all)) {
+        disk.lacks_mate = !go_back_to(bucket::newest_whole_instant(id, all), disks);
       }
     }
   }

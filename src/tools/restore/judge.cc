@@ -60,8 +60,9 @@ class Judge {
 
   bool is_withdrawn(const pb::RestorePoint& point) const {
     const bucket::Notice* notice = notice_at(writer_of(point));
+    // A site that holds that generation again has recovered its metadata from before.
     return point.took_over() && generation_of(point) != 0 && notice != nullptr &&
-           !notice->took_over && notice->generation >= generation_of(point);
+           !notice->took_over && is_left_behind(point);
   }
 
   // Otherwise it may be a copy's, which 0.9.0 backed up too.
@@ -172,6 +173,13 @@ class Judge {
     if (const pb::RestorePoint* head = head_at(site)) verdict_.head = *head;
   }
 
+  // 0.9.0 and `promote --as-is` do not see a takeover that has left no point, so a site may have
+  // succeeded the holder with a lower generation.
+  bool may_be_successors(const pb::RestorePoint& point) const {
+    return verdict_.head && covers(point, *verdict_.head) &&
+           (verdict_.fate == Fate::kGivenUp || writer_of(point) != writer_of(*verdict_.head));
+  }
+
   void find_rivals() {
     const uint64_t holder = verdict_.holder;
     const uint32_t generation = claims_.at(holder).generation;
@@ -186,8 +194,8 @@ class Judge {
       const bool is_covered = verdict_.head ? covers(*verdict_.head, point)
                                             : is_earlier && said != nullptr &&
                                                   point.position().number() <= said->taken_at;
-      const bool has_yielded =
-          is_withdrawn(point) || (is_earlier && is_left_behind(point) && !is_guessed_);
+      const bool has_yielded = is_withdrawn(point) || (is_earlier && is_left_behind(point) &&
+                                                       !is_guessed_ && !may_be_successors(point));
       const bool is_own = writer_of(point) == holder && generation_of(point) <= generation;
       if (!is_covered && !has_yielded && !is_own) verdict_.rivals.insert(writer_of(point));
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/commands/sites.h"
 #include "protocol/admin/methods.h"
 #include "protocol/meta/tenants.h"
 #include "tools/offsite/removal_notes.h"
@@ -22,8 +23,8 @@ Error name_is_taken(const BucketDisk& disk) {
       disk.name, disk.newest->name().disk(), disk.newest->snapshot()};
 }
 
-// Beside disks that it had restored earlier and still has, a site's removal of a copy holds for its
-// own restores, and for all once it takes over. When those are gone, that was a rehearsal.
+// Beside copies that it had restored earlier and still has, a site's removal of a copy holds for
+// its own restores, and for all once it takes over. When those are gone, that was a rehearsal.
 void count_removed_copies(bucket::Notices& notices, const pb::HeldDisks& here) {
   std::set<uint64_t> ordinary;
   for (const pb::HeldDisk& disk : here.disks()) {
@@ -31,7 +32,8 @@ void count_removed_copies(bucket::Notices& notices, const pb::HeldDisks& here) {
   }
   int64_t restored_at = INT64_MAX;
   for (const pb::DiskNotice& each : here.notices()) {
-    if (each.fate() == pb::DiskNotice::HELD && ordinary.contains(each.first_id())) {
+    if (each.fate() == pb::DiskNotice::HELD && manager::is_of_copy(each) &&
+        ordinary.contains(each.first_id())) {
       restored_at = std::min(restored_at, each.order());
     }
   }

@@ -5,6 +5,7 @@
 
 #include "tools/bucket/expiry.h"
 #include "tools/restore/erasure.h"
+#include "unit/known_bug.h"
 
 namespace millpond::restore {
 namespace {
@@ -59,6 +60,14 @@ TEST(History, GoesByAncestryAndNotByClocks) {
             "b2");
 }
 
+TEST(History, OrdersThePointsOfOneSecondThoughSomeHaveNoNumber) {
+  Points points{point(kA, 5), point(kA, 5), point(kA, 5), point(kA, 4)};
+  for (pb::RestorePoint& each : points) each.mutable_position()->clear_number();
+  points[1].mutable_position()->set_number(1);
+  points[1].set_snapshot("numbered");
+  EXPECT_EQ(newest(points), "numbered");
+}
+
 TEST(History, GoesByTheSnapshotsNumbersIfAClockHasGoneBack) {
   Points points{point(kA, 9), point(kA, 5)};
   points[1].mutable_position()->set_number(10);
@@ -108,6 +117,36 @@ TEST(History, KeepsADiskThatASiteHasTakenOverAndNotYetBackedUp) {
   EXPECT_EQ(newest(points, notices({taken})), "asks");
   EXPECT_EQ(newest({points[1]}, notices({notice(kA, kGivenUp), taken})), "asks");
   EXPECT_EQ(newest({points[1]}, notices({notice(kA, kGivenUp), taken}), kA), "a7");
+}
+
+TEST(History, AsksAboutASuccessorThatDidNotSeeTheLastTakeover) {
+  Points points{point(kA, 5), point(kA, 7)};
+  const bucket::Notices back =
+      notices({notice(kA, kGivenUp), taking(points[0], notice(kB, kGivenUp, 1))});
+  EXPECT_EQ(newest(points, back), "asks");
+  EXPECT_EQ(newest(points, back, kA), "a7");
+  points[1] = point(kC, 6, ancestry_after(points[0]));
+  for (const bucket::Fate fate : {kHeld, kGivenUp}) {
+    const bucket::Notices said = notices(
+        {taking(points[0], notice(kA, fate, 2)), taking(points[0], notice(kC, kGivenUp, 1))});
+    EXPECT_EQ(newest(points, said), "asks");
+    EXPECT_EQ(newest(points, said, kC), "c6");
+  }
+}
+
+TEST(History, ShouldGoOnWithAnEarlierVersionThatHasTakenADiskBack) {
+  const Points points{point(kA, 5), point(kA, 7)};
+  const bucket::Notices said =
+      notices({notice(kA, kHeld), taking(points[0], notice(kB, kGivenUp, 1))});
+  ASSERT_EQ(newest(points, said, kA), "a7");
+  expect_to_fail("no site needs to be chosen", newest(points, said) == "a7");
+}
+
+TEST(History, HeedsASiteThatARecoveryHasTakenToBeforeItsWithdrawal) {
+  const Points points{point(kA, 5), point(kB, 6, ancestry_after(point(kA, 5)))};
+  EXPECT_EQ(newest(points, notices({notice(kB, kGivenUp, 1)})), "a5");
+  EXPECT_EQ(newest(points, notices({notice(kB, kHeld, 2)})), "a5") << "a later copy";
+  EXPECT_EQ(newest(points, notices({notice(kB, kHeld, 1)})), "b6");
 }
 
 TEST(History, HeedsNoNoticeOfACopy) {
@@ -181,12 +220,62 @@ pb::RestorePoint of_run(int64_t run, uint64_t disk) {
   return made;
 }
 
-TEST(History, GivesAVmItsNewestWholeInstant) {
-  const auto runs = [](const Listing& listing) {
+// Without a schedule, it is an operator's backup.
+pb::RestorePoint of_run_while_off(int64_t run, uint64_t disk, const char* schedule = "gold") {
+  pb::RestorePoint made = of_run(run, disk);
+  made.clear_mates();
+  made.set_schedule(schedule);
+  return made;
+}
+
+std::string runs(const Listing& listing) {
+  std::string text;
+  for (const auto& [id, disk] : disks_in(listing)) {
+    text += disk.newest.value().snapshot() + (disk.lacks_mate ? "!" : "");
+  }
+  return text;
+}
+
+TEST(History, TakesARunInWhichAVmWasOffForAnInstant) {
+  Listing listing{{of_run(1, 1), of_run(1, 2), of_run_while_off(2, 1), of_run_while_off(2, 2)}};
+  pb::Retention keep;
+  keep.set_last(1);
+  const auto expired = [&] {
+    Points going = bucket::expired_points(listing.points, keep);
+    bucket::spare_newest(going, listing.points, {});
     std::string text;
-    for (const auto& [id, disk] : disks_in(listing)) text += disk.newest.value().snapshot();
+    for (const pb::RestorePoint& each : going) text += each.snapshot();
     return text;
   };
+  EXPECT_EQ(expired(), "a1a1");
+  listing.points.push_back(of_run(3, 1));
+  EXPECT_EQ(runs(listing), "a2a2");
+  EXPECT_EQ(expired(), "a1a1");
+}
+
+TEST(History, TakesNoDiskBackToAnInstantThatItsMateDoesNotGet) {
+  EXPECT_EQ(runs({{of_run(1, 1), of_run(1, 2), of_run_while_off(2, 2, ""), of_run(3, 1)}}),
+            "a3!a2");
+}
+
+TEST(History, KeepsAVmsInstantOnceOneOfItsDisksHasBeenTakenOver) {
+  Listing listing{{of_run(1, 1), of_run(1, 2), of_run(2, 1)}};
+  listing.notices = notices({taking(listing.points[1], notice(kB, kHeld, 1, 2))});
+  EXPECT_EQ(runs(listing), "a1a1");
+  listing.points.push_back(named(point(kB, 6, ancestry_after(listing.points[1])), "data", 2));
+  EXPECT_EQ(runs(listing), "a1b6");
+}
+
+TEST(History, ShouldSeeNoForkInThePointThatATakeoverHasHeldBack) {
+  Listing listing{{of_run(1, 1), of_run(1, 2), of_run(2, 1)}};
+  ASSERT_EQ(runs(listing), "a1a1");
+  listing.notices = notices({taking(listing.points[0], notice(kB, kHeld, 1, 1)),
+                             taking(listing.points[1], notice(kB, kHeld, 1, 2))});
+  expect_to_fail("no site needs to be chosen",
+                 disks_in(listing).begin()->second.newest.has_value());
+}
+
+TEST(History, GivesAVmItsNewestWholeInstant) {
   Listing listing{{of_run(1, 1), of_run(1, 2), of_run(2, 1)}};
   EXPECT_EQ(runs(listing), "a1a1");
   pb::Retention keep;
