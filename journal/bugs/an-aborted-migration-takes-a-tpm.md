@@ -18,7 +18,7 @@ Making and removing a device now also take a lock, without which parallel clones
 | Let the source take the disk back | Its swtpm has the old layout in memory, and an attachment that has ended must never return |
 | Refuse live migration with a TPM | Every Windows 11 VM has one |
 
-**Cost.** What a guest writes to its TPM between its resumption and the next look, about 0.1 s, is answered before it is durable. It is lost if that machine dies within the same moment.
+**Cost.** What a guest writes to its TPM between its resumption and the next look, about 0.1 s, is answered before it is durable. It is lost if that machine dies within the same moment. [A later fix](a-tpms-write-is-answered-before-it-is-durable.md) ended that.
 None of this has run under Proxmox's own `qm`.
 
-**Tests.** `test_a_destinations_tpm_takes_its_disk_only_once_its_vm_runs` and `test_a_device_goes_with_a_destination_that_nobody_clears_up`, in `tests/cluster/test_proxmox.py`.
+**Tests.** `test_a_destinations_tpm_takes_its_disk_once_its_vm_runs_and_before_it_answers_the_guest` and `test_a_device_goes_with_a_destination_that_nobody_clears_up`, in `tests/cluster/test_proxmox.py`.

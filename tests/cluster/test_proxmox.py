@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import socket
 import subprocess
 from pathlib import Path
@@ -10,11 +11,12 @@ from typing import Any, Iterator
 
 import pytest
 
-from clients import Clients, Qemu
+from clients import Clients, Process, Qemu
 from cluster import KIB, MIB, MILLPOND, PATIENCE, Cluster, run, wait_until
 from conftest import SMALL
 from platforms import HERE, PLATFORMS, TENANT, Refused, Service, admit_platform
 from test_map import mapped, needs_devices, unmap_all, write
+from test_restore import OpenBug, require
 
 pytestmark = needs_devices
 
@@ -256,33 +258,84 @@ def test_a_tpm_keeps_its_state_from_node_to_node(site: Site) -> None:
     assert mapped(site.cluster) == {}
 
 
-def test_a_destinations_tpm_takes_its_disk_only_once_its_vm_runs(site: Site) -> None:
-    def load_state() -> tuple[Task, Qemu, str]:
-        b = site.task("host1", PVE_MIGRATED_FROM="host0")
-        b("activate_volume", volume)
-        device = b.outside(b("map_volume", volume))
-        vm = b.run(350, "-S")
-        write(device, b"loaded")
-        assert Path(device).read_bytes().startswith(b"loaded")
-        return b, vm, device
+def start_with_tpm(task: Task, vmid: int, volume: str, *options: str) -> tuple[Qemu, Process, str]:
+    task("activate_volume", volume)
+    device = task.outside(task("map_volume", volume))
+    control = task.site.clients.beside_sockets(f"tpm{task.node}")
+    control.unlink(missing_ok=True)
+    flags = ["--tpmstate", f"backend-uri=file://{device}", "--ctrl", f"type=unixio,path={control}"]
+    tpm = task.site.clients.keep(Process("swtpm", "socket", "--tpm2", *flags))
+    with socket.socket(socket.AF_UNIX) as link:
+        wait_until(lambda: link.connect_ex(str(control)) == 0, "swtpm's socket")
+    options += ("-chardev", f"socket,id=c,path={control}", "-tpmdev", "emulator,id=t,chardev=c")
+    return task.run(vmid, "-device", "tpm-tis,tpmdev=t", *options), tpm, device
 
+
+def load_destination(
+    site: Site, source: Qemu, vmid: int, volume: str
+) -> tuple[Task, Qemu, Process, str]:
+    b = site.task("host1", PVE_MIGRATED_FROM="host0")
+    address = f"unix:{site.clients.beside_sockets('memory')}"
+    vm, tpm, device = start_with_tpm(b, vmid, volume, "-S", "-incoming", address)
+    source.command("migrate", uri=address)
+    wait_until(lambda: vm.command("query-status")["status"] == "paused", "the loading")
+    wait_until(lambda: source.migration() == "completed", "the migration's end")
+    assert site.cluster.owner(f"{TENANT}:{volume}") == "host0"
+    return b, vm, tpm, device
+
+
+def test_a_destinations_tpm_takes_its_disk_once_its_vm_runs_and_before_it_answers_the_guest(
+    site: Site,
+) -> None:
+    for vmid, is_watched in ((350, True), (351, False)):
+        a = site.task()
+        volume = a.alloc(vmid)
+        disk = f"{TENANT}:{volume}"
+        source, own_tpm, own_device = start_with_tpm(a, vmid, volume)
+
+        b, vm, tpm, _ = load_destination(site, source, vmid, volume)
+        vm.quit()
+        tpm.kill()
+        b("deactivate_volume", volume)
+        source.command("cont")
+        write(own_device, Path(own_device).read_bytes()[:4096])
+
+        b, vm, tpm, device = load_destination(site, source, vmid, volume)
+        loaded = Path(device).read_bytes()
+        with socket.socket(socket.AF_UNIX) as monitor:  # it serves one client at a time
+            if not is_watched:
+                monitor.connect(str(site.folder / f"host1/{vmid}.qmp"))
+                monitor.recv(1)
+            vm.command("cont")
+            if is_watched:
+                wait_until(lambda: site.cluster.owner(disk) == "host1", "the TPM's move")
+            write(device, loaded[:4096])
+            assert site.cluster.owner(disk) == "host1"
+        for process in (vm, tpm, source, own_tpm):
+            process.kill()
+        stored = Path(device).read_bytes()
+        for task in (a, b):
+            task("deactivate_volume", volume)
+        assert any(stored) and site.cluster.read(disk) == stored
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 155")
+def test_a_destination_whose_watcher_is_killed_leaves_the_source_its_tpm(site: Site) -> None:
     a = site.task()
-    volume = a.alloc(350)
-    a("activate_volume", volume)
-    source = a.outside(a("map_volume", volume))
-
-    b, vm, _ = load_state()
-    vm.kill()
-    b("deactivate_volume", volume)
-    write(source, b"stayed")
-
-    b, vm, device = load_state()
-    vm.command("cont")
-    wait_until(lambda: site.cluster.owner(f"{TENANT}:{volume}") == "host1", "the TPM's move")
-    vm.quit()
+    volume = a.alloc(360)
+    source, own_tpm, _ = start_with_tpm(a, 360, volume)
+    b, vm, tpm, device = load_destination(site, source, 360, volume)
+    starter = b.service.process.pid
+    (watcher,) = Path(f"/proc/{starter}/task/{starter}/children").read_text().split()
+    os.kill(int(watcher), signal.SIGKILL)
+    wait_until(lambda: not Path(f"/proc/{watcher}/exe").exists(), "the watcher's end")
+    run("dd", f"if={device}", "iflag=direct", "bs=4k", "count=1", "of=/dev/null")
+    owner = site.cluster.owner(f"{TENANT}:{volume}")
+    for process in (vm, tpm, source, own_tpm):
+        process.kill()
     for task in (a, b):
         task("deactivate_volume", volume)
-    assert site.cluster.read(f"{TENANT}:{volume}").startswith(b"loaded")
+    require(owner == "host0", "a VM that has never run has taken the disk")
 
 
 def test_a_device_goes_with_a_destination_that_nobody_clears_up(site: Site) -> None:

@@ -24,7 +24,7 @@ sub is_mapped ($self) {
 
 # Calls $attach for a URI, unless the last one still serves. For a migration's destination, give its
 # `vmid`: the device then goes if that VM never runs. Until it does, one that `holds_writes` keeps
-# them in memory, since the first would take the disk from the source.
+# those of its loading in memory, since the first would take the disk from the source.
 sub map_with ($self, $attach, %incoming) {
     my $lock = $self->_lock();
     my $uri = $self->_noted_uri();
@@ -34,7 +34,11 @@ sub map_with ($self, $attach, %incoming) {
         $uri = $attach->();
         PVE::Tools::file_set_contents($self->_note(), $uri);
         my $watcher = $incoming{vmid} && $self->_watch($incoming{vmid}, $uri);
-        my @hold = $watcher && $incoming{holds_writes} ? ('--hold-writes-for', $watcher) : ();
+        my @hold;
+        if ($watcher && $incoming{holds_writes}) {
+            my $pid_file = Millpond::Watcher::pid_file_of($incoming{vmid});
+            @hold = ('--hold-writes-for', $watcher, '--vm-pid-file', $pid_file);
+        }
         $device = _disk_command('map', $uri, @hold);
     }
     my $new = "$self->{link}~$$";

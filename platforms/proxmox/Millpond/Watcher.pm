@@ -32,6 +32,13 @@ sub start ($vmid, $is_mapped, $unmap) {
     return POSIX::_exit($is_done ? 0 : 1);
 }
 
+# Proxmox has had two names for that function.
+sub pid_file_of ($vmid) {
+    require PVE::QemuServer::Helpers;
+    my ($find) = map { PVE::QemuServer::Helpers->can($_) // () } qw(vm_pidfile_name pidfile_name);
+    return $find->($vmid);
+}
+
 sub _has_arrived ($vmid) {
     return eval { PVE::QemuServer::Monitor::mon_cmd($vmid, 'query-status')->{running} };
 }

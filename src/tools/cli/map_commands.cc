@@ -15,7 +15,7 @@ struct MapArguments {
   std::string operand;
   std::string host;
   bool force = false;
-  pid_t holder = 0;
+  device::Arrival arrival;
 };
 
 Json mapping_json(const device::Mapping& mapping) {
@@ -56,13 +56,13 @@ device::Mapping map_operand(Context& context, const MapArguments& arguments) {
   if (is_uri(arguments.operand)) {
     const admin::NbdAddress address = admin::parse_nbd_uri(arguments.operand);
     return device::map(
-        mapped_name(address.name), address.socket, [&] { return address.name; }, arguments.holder);
+        mapped_name(address.name), address.socket, [&] { return address.name; }, arguments.arrival);
   }
   const host::Options& host = host_for_mapping(context.config(), arguments.host);
   const std::string name = mapped_name(context.scope.full(arguments.operand));
   return device::map(
       name, host.socket, [&] { return attach_for_mapping(context, arguments.operand, host.name); },
-      arguments.holder);
+      arguments.arrival);
 }
 
 void unmap_operand(Context& context, const MapArguments& arguments) {
@@ -122,7 +122,8 @@ void add_map_commands(CLI::App& family, Context& context) {
   map.add_option("--host", arguments.host, "By default the one named as this machine is")
       ->type_name("HOST");
   // For the Proxmox plugin alone.
-  map.add_option("--hold-writes-for", arguments.holder)->group("");
+  map.add_option("--hold-writes-for", arguments.arrival.watcher)->group("");
+  map.add_option("--vm-pid-file", arguments.arrival.pid_file)->group("");
   add_json(map, context);
   map.callback([&] {
     const device::Mapping mapping = map_operand(context, arguments);

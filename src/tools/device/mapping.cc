@@ -179,7 +179,7 @@ void require_root() {
 }
 
 Mapping map(const std::string& name, const std::string& socket,
-            const std::function<std::string()>& attach, pid_t holder) {
+            const std::function<std::string()>& attach, const Arrival& arrival) {
   Mapping mapping{.name = name, .socket = fs::weakly_canonical(fs::absolute(socket))};
   std::string export_name;
   if (name.contains('@')) {
@@ -200,7 +200,7 @@ Mapping map(const std::string& name, const std::string& socket,
   remove_file(mapping);
   os::create_private_directories(file_of(mapping).parent_path());
   if (export_name.empty()) export_name = attach();
-  const Served served = start_server({export_name, mapping.socket}, file_of(mapping), holder,
+  const Served served = start_server({export_name, mapping.socket}, file_of(mapping), arrival,
                                      [&] { Locks(mapping).take_for_server(); });
   show_size_to_kernel(mapping);
   mapping.device = add_loop_device(served);

@@ -3,12 +3,10 @@
 // kernel's list of loop devices is the only record, and cannot be out of date. These calls block.
 #pragma once
 
-#include <sys/types.h>
-
 #include <string>
 #include <vector>
 
-#include "tools/device/link.h"
+#include "tools/device/held_writes.h"
 
 namespace millpond::device {
 
@@ -30,9 +28,9 @@ void require_root();
 // If the disk has a mapping that works, returns that one, at the size that it last saw. Only
 // otherwise does it call `attach`, for the name of an export at `socket`. A mapped disk keeps its
 // name, but a snapshot may lose it to another, so for a snapshot `attach` is always called.
-// A new mapping keeps its writes in memory while the process `holder` lives: see held_writes.h.
+// `arrival` is for a new mapping of a migration's destination.
 Mapping map(const std::string& name, const std::string& socket,
-            const std::function<std::string()>& attach, pid_t holder = 0);
+            const std::function<std::string()>& attach, const Arrival& arrival = {});
 // Returns once its writes are durable and its process has ended. Throws kBusy if the device is
 // mounted, or open: then it goes once it is closed. With `force` its requests fail from now on.
 void unmap(const Mapping& mapping, bool force);

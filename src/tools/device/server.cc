@@ -41,11 +41,11 @@ void leave_parent(int socket) {
   std::ofstream("/proc/self/oom_score_adj") << -1000;
 }
 
-void serve(const Export& from, const std::filesystem::path& path, pid_t holder) {
+void serve(const Export& from, const std::filesystem::path& path, const Arrival& arrival) {
   Link link(from);
   close(os::must(open(path.c_str(), O_CREAT | O_CLOEXEC, 0600), "create", path.native()));
   const absl::Cleanup removal = [&] { unlink(path.c_str()); };
-  HeldWrites way_in(link, holder);
+  HeldWrites way_in(link, arrival);
   FuseFile file(link, way_in, path);
   tell_parent(link.is_read_only() ? kServesReadOnly : kServesDisk);
   while (!file.is_closed()) {
@@ -72,7 +72,7 @@ void give_own_scope(pid_t pid) try {
 
 }  // namespace
 
-Served start_server(const Export& from, const std::filesystem::path& path, pid_t holder,
+Served start_server(const Export& from, const std::filesystem::path& path, const Arrival& arrival,
                     const std::function<void()>& prepare) {
   std::array<int, 2> ends{};
   os::must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make", "a socket");
@@ -82,7 +82,7 @@ Served start_server(const Export& from, const std::filesystem::path& path, pid_t
     leave_parent(ends[1]);
     try {
       prepare();
-      serve(from, path, holder);
+      serve(from, path, arrival);
     } catch (const std::exception& error) {
       tell_parent(error.what());
     }

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "runtime/os/descriptor.h"
-#include "tools/device/link.h"
+#include "tools/device/held_writes.h"
 
 namespace millpond::device {
 
@@ -15,8 +15,8 @@ struct Served {
 };
 
 // Leaves a process behind that serves `from` as the new file `path`, and first calls `prepare`
-// there. Call it while this process has one thread. `holder` is the process of HeldWrites.
-Served start_server(const Export& from, const std::filesystem::path& path, pid_t holder,
+// there. Call it while this process has one thread.
+Served start_server(const Export& from, const std::filesystem::path& path, const Arrival& arrival,
                     const std::function<void()>& prepare);
 
 }  // namespace millpond::device

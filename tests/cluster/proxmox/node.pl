@@ -66,8 +66,12 @@ package PVE::QemuServer::Monitor {
 }
 
 package PVE::QemuServer::Helpers {
+    sub vm_pidfile_name ($vmid) {
+        return "/run/millpond-pve/$vmid.pid";
+    }
+
     sub vm_running_locally ($vmid) {
-        my ($pid) = (PVE::Tools::file_read_firstline("/run/millpond-pve/$vmid.pid") // q{}) =~ /(\d+)/;
+        my ($pid) = (PVE::Tools::file_read_firstline(vm_pidfile_name($vmid)) // q{}) =~ /(\d+)/;
         return $pid && -e "/proc/$pid/exe";
     }
 }
