@@ -7,11 +7,13 @@ from pathlib import Path
 
 import pytest
 
+from clients import Clients
 from cluster import MIB, PATIENCE, Cluster
 from conftest import SMALL
 from libvirt_machine import Machine, create_guest, device_xml, domain_xml, made_to_pause
 from test_libvirt import boot
 from test_map import map_disk, needs_devices, opened, unmap_all
+from test_restore import OpenBug, require
 
 
 def machine_of(cluster: Cluster, host: str) -> Cluster:
@@ -91,3 +93,23 @@ def test_its_vm_migrates_away_while_its_host_is_down(tmp_path: Path) -> None:
             b.wait_for_work()
     finally:
         cluster.destroy()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a libvirt with hooks needs root")
+@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 156")
+def test_its_vm_with_a_token_of_another_host_takes_its_next_image(
+    strict: Cluster, tmp_path: Path
+) -> None:
+    create_guest(strict, "golden", tmp_path)
+    for version in ("v1", "v2"):
+        strict.cli("snapshot", "create", f"golden@{version}")
+    strict.cli("clone", "golden@v1", "desk")
+    strict.cli("disk", "on-stop", "desk", "--to", "golden@v2")
+    xml = strict.cli("disk", "attach", "desk", "--host", "host1", "--libvirt", "--token").stdout
+    a = Machine(machine_of(strict, "host0"), "host0", tmp_path / "host0")
+    with Clients(strict) as clients, a.running():
+        proxy = clients.socat(to="host1", forks=True)
+        xml = domain_xml(xml.replace(strict.socket("host1"), str(proxy.path)))
+        for _ in range(2):
+            boot((a, a), xml, tmp_path)
+    require(strict.json("disk", "info", "desk")["parent"] == "golden@v2", "it has its old image")

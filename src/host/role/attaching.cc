@@ -8,6 +8,7 @@
 #include "protocol/meta/given.h"
 #include "protocol/meta/migration.h"
 #include "protocol/meta/stopped_vms.h"
+#include "protocol/meta/vms.h"
 #include "runtime/base/outcome.h"
 #include "runtime/base/probe.h"
 
@@ -270,8 +271,40 @@ Task<pb::Done> Attaching::end_vm(pb::VmOrder order) {
   co_return {};
 }
 
+// Nothing shows the crash of a VM behind a proxy or a network, but that it boots with its token
+// again. Without a reset it would take that over as it is. A QEMU that its host sees must have
+// exited.
+Task<> Attaching::free_token(pb::Disk disk, const pb::VmOrder& order, const Arrival& arrival) {
+  const pb::Attachment* own = find_in_use(disk, context_.host, order);
+  if (own == nullptr) co_return;
+  pb::ClientsQuery query;
+  pb::ClientsQuery::Entry& entry = *query.add_entries();
+  entry.set_disk(disk.id());
+  *entry.mutable_client() = own->client();
+  const pb::Whereabouts found =
+      co_await find_clients_on(network_, context_.meta, own->client().host(), query);
+  const bool has_crashed = meta::is_hidden(*own) && found.answers_size() == 1 &&
+                           found.answers(0) != pb::Whereabouts::CONNECTED;
+  const auto let_go = [=, this, client = own->client()](pb::Disk& record) {
+    check_in_time(arrival);
+    pb::Attachment* token = meta::find_attachment(record, client);
+    if (has_crashed && token != nullptr && meta::is_active(record, *token) &&
+        clients_.whereabouts(record.id(), client) != pb::Whereabouts::CONNECTED) {
+      meta::make_idle(record, *token, disks_.last_record(record));
+    }
+  };
+  const Places::Ref ref = disks_.ref(disk.id());
+  co_await disks_.edit(disk.id(), clients_.tidying(let_go), true);
+}
+
 // A stop may go unreported, as when the VM's machine dies. And a boot gives up the last run's save.
 Task<> Attaching::end_last_run(const pb::VmOrder& order, const Arrival& arrival) {
+  // First, since a manager takes a run that is listed after the report for a later one.
+  if (!order.id().empty()) {
+    const pb::Disk seen = co_await read_disk(context_.meta, order.name());
+    if (!is_due_at_boot(seen, order)) co_return;
+    co_await free_token(seen, order, arrival);
+  }
   meta::Reader reader(context_.meta, meta::Urgency::kUrgent);
   const pb::Disk disk = (co_await meta::find_disk(reader, order.name())).record;
   if (!is_due_at_boot(disk, order)) co_return;

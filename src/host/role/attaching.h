@@ -42,6 +42,7 @@ class Attaching {
                                      const Arrival& arrival);
   Task<> make_next(pb::Disk disk, const pb::VmOrder& order, pb::Attachment attachment,
                    const Arrival& arrival);
+  Task<> free_token(pb::Disk disk, const pb::VmOrder& order, const Arrival& arrival);
   Task<> end_last_run(const pb::VmOrder& order, const Arrival& arrival);
   Task<> report_stop(const pb::VmOrder& order, Revision revision);
   Task<> try_release_vm(pb::VmOrder order);

@@ -1012,6 +1012,31 @@ TEST_P(OnStop, AVmWithATokenIsResetAtEachBootAndKeepsItsToken) {
   }
 }
 
+TEST_P(OnStop, AVmWithATokenBootsAfterACrashButNotBesideItself) {
+  stop(0);
+  const std::string name = name_with_token(0, "c");
+  for (int boot = 0; boot < 6; ++boot) {
+    const bool is_proxied = boot < 3;
+    const size_t machine = boot < 2 ? 1 : 0;
+    pb::VmOrder order = booting(machine);
+    order.set_id(meta::parse_export_name(name).id);
+    ASSERT_TRUE(tell(machine, control::kExpectVm, order)) << refusal;
+    Process qemu = start({.program = is_proxied ? "socat" : "kvm"});
+    auto guest = open(0, name, qemu->name());
+    EXPECT_EQ(guest->read(0), 1);
+    guest->write(0, 3);
+    EXPECT_FALSE(tell(machine, control::kExpectVm, order));
+    EXPECT_EQ(guest->read(0), 3);
+    if (!is_proxied) {
+      restart_host(0, 5s);
+      EXPECT_FALSE(tell(machine, control::kExpectVm, order));
+    }
+    guest.reset();
+    qemu = {};
+    world.run_for(1s);
+  }
+}
+
 TEST_P(OnStop, ABootThatWasTakenForAResumeReadsNothing) {
   running = {};
   const pb::VmOrder order = order_for(0, "c");
