@@ -7,7 +7,7 @@
 **Cause.** The service began a freeze for every order. libvirtd waits for an agent without end, on one of 20 workers, and goes on waiting when `virsh` is killed. A resume or a thaw needs a worker too.
 
 **Fix.** Eight guests of a machine are frozen at a time. Each keeps its place, from the freeze to the thaw, until its agent has answered: `virsh` is no longer killed, so no wait goes uncounted and no second thaw is sent meanwhile.
-Thaws of marks that were left over have four more places. A guest that gets no place in 25 s is taken unfrozen, with the warning.
+Thaws of marks that were left over had four more places, [which were too few](hung-agents-keep-other-guests-frozen.md). A guest that gets no place in 25 s is taken unfrozen, with the warning.
 
 **Rejected.** `virsh guest-agent-timeout`: it would change the VM for other programs, and a freeze that has timed out can still take effect.
 

@@ -1,6 +1,7 @@
 """Schedules that freeze guests, under the real libvirt. These guests have no agent, so a script in
 the place of `virsh` answers for one, and passes all else on."""
 
+import contextlib
 import itertools
 import re
 from pathlib import Path
@@ -23,6 +24,11 @@ AGENT = """#!/bin/sh
 case "$2" in domfsfreeze | domfsthaw) ;; *) exec /usr/bin/virsh "$@" ;; esac
 echo "$2 $(millpond snapshot ls {disk} | grep -c cold-)" >> {folder}/agent.log
 while [ "$2" = domfsfreeze ] && [ -e {folder}/hang ]; do sleep 0.1; done
+"""
+GATHERING_AGENT = """#!/bin/sh
+[ "$2" = domfsthaw ] || exec /usr/bin/virsh "$@"
+echo "$3" >> {folder}/agent.log
+until [ "$(wc -l < {folder}/agent.log)" -ge {count} ]; do sleep 0.1; done
 """
 
 
@@ -86,18 +92,28 @@ def test_the_snapshot_is_taken_while_the_guest_is_frozen_or_status_says_that_it_
     assert runs.agent_log() == ["domfsfreeze 1", "domfsthaw 2"]
 
 
-def test_guests_that_are_slow_to_freeze_leave_libvirt_most_of_its_workers(
-    shared_cluster: Cluster, machines: Machines, runs: Runs
-) -> None:
-    a, names = machines[0], [f"slow{number}" for number in range(9)]
-    create_guest(shared_cluster, "slow", runs.folder)
-    shared_cluster.cli("snapshot", "create", "slow@new")
+@contextlib.contextmanager
+def more_guests(runs: Runs, machine: Machine, image: str, count: int) -> Iterator[list[str]]:
+    names = [f"{image}{number}" for number in range(count)]
+    create_guest(runs.cluster, image, runs.folder)
+    runs.cluster.cli("snapshot", "create", f"{image}@new")
     try:
         for name in names:
-            shared_cluster.cli("clone", "slow@new", name)
-            xml = domain_xml(device_xml(shared_cluster, name)).replace(">vm<", f">{name}<")
-            (runs.folder / "slow.xml").write_text(re.sub("<uuid>.*</uuid>", "", xml))
-            a.virsh("create", "--paused", runs.folder / "slow.xml")
+            runs.cluster.cli("clone", f"{image}@new", name)
+            xml = domain_xml(device_xml(runs.cluster, name)).replace(">vm<", f">{name}<")
+            (runs.folder / "more.xml").write_text(re.sub("<uuid>.*</uuid>", "", xml))
+            machine.virsh("create", "--paused", runs.folder / "more.xml")
+        yield names
+    finally:
+        for name in names:
+            machine.virsh("destroy", name, status=None)
+
+
+def test_guests_that_are_slow_to_freeze_leave_libvirt_most_of_its_workers(
+    machines: Machines, runs: Runs
+) -> None:
+    a = machines[0]
+    with more_guests(runs, a, "slow", 9):
         runs.give_agent(a)
         (hang := runs.folder / "hang").touch()
         runs.begin()
@@ -107,9 +123,21 @@ def test_guests_that_are_slow_to_freeze_leave_libvirt_most_of_its_workers(
         wait_until(lambda: len(runs.agent_log()) == 2 * 10, "the thaws")
         steps = [1 if line.startswith("domfsfreeze") else -1 for line in runs.agent_log()]
         assert max(itertools.accumulate(steps)) == 8
-    finally:
+
+
+def test_no_late_thaw_waits_for_the_hung_agents_of_the_services_last_run(
+    machines: Machines, runs: Runs
+) -> None:
+    a = machines[0]
+    # No thaw is answered until all have begun.
+    (a.root / "virsh").write_text(GATHERING_AGENT.format(folder=runs.folder, count=8))
+    (a.root / "virsh").chmod(0o755)
+    with more_guests(runs, a, "left", 8) as names, a.frozen_service():
         for name in names:
-            a.virsh("destroy", name, status=None)
+            mark = ("--live", "--key", "freeze", "--set", "<frozen/>")
+            a.virsh("metadata", name, "urn:millpond:freeze", *mark)
+        a.millpond("libvirt", "thaw")
+        assert [name for name in names if "urn:millpond:freeze" in a.virsh("dumpxml", name)] == []
 
 
 @pytest.mark.parametrize("lost", ["manager", "service", "service and machine"])

@@ -17,11 +17,17 @@ namespace millpond::libvirt {
 namespace {
 
 // libvirtd waits for an agent without end, on one of its 20 workers. The agent of a paused guest
-// answers only after a resume, which needs a worker too. So agents get 12 of them at most.
+// answers only after a resume, which needs a worker too. So agents get 12 of them at most. Late
+// thaws may have all of those, so that none waits behind the hung agents of the service's last run.
+constexpr int kAgentsAtOnce = 12;
 constexpr int kFreezesAtOnce = 8;
-constexpr int kLateThawsAtOnce = 4;
 // A manager must still be waiting when the guest is frozen.
 constexpr Duration kPatienceWithOtherGuests = control::kPatienceWithAgent - 10s;
+
+std::counting_semaphore<>& libvirts_workers() {
+  static std::counting_semaphore<> workers(kAgentsAtOnce);
+  return workers;
+}
 
 // One thread at a time freezes or thaws a VM.
 class FreezeTurn {
@@ -87,11 +93,14 @@ void freeze_while(const pb::Process& process, const std::stop_token& stop,
   static std::counting_semaphore<> places(kFreezesAtOnce);
   const Domain vm = domain_of_process(process);
   const FreezeTurn turn(vm.name, control::kLongestFreeze);  // two schedules may have one time
-  if (!places.try_acquire_for(kPatienceWithOtherGuests)) {
-    throw Error(Code::kBusy, "the agents of {} other guests on its machine have yet to answer",
-                kFreezesAtOnce);
-  }
-  const absl::Cleanup leave = [] { places.release(); };
+  const auto deadline = std::chrono::steady_clock::now() + kPatienceWithOtherGuests;
+  const auto enter = [deadline](std::counting_semaphore<>& limit) {
+    if (!limit.try_acquire_until(deadline))
+      throw Error(Code::kBusy, "the agents of other guests on its machine have yet to answer");
+    return absl::Cleanup([&limit] { limit.release(); });
+  };
+  const auto place = enter(places);
+  const auto worker = enter(libvirts_workers());
   const Status status = find_running(vm.name).value_or(Status());
   if (status.job != Job::kNone) throw Error(Code::kBusy, "libvirt is moving or saving its VM");
   if (status.domain.may_be_frozen) throw Error(Code::kBusy, "its guest has yet to be thawed");
@@ -179,9 +188,8 @@ void thaw_if_left_frozen(const std::string& vm) {
   } catch (const Error&) {
     return;
   }
-  static std::counting_semaphore<> places(kLateThawsAtOnce);
-  places.acquire();
-  const absl::Cleanup leave = [] { places.release(); };
+  libvirts_workers().acquire();
+  const absl::Cleanup leave = [] { libvirts_workers().release(); };
   const std::optional<Status> status = find_running(vm);
   if (!status || !status->domain.may_be_frozen) return;
   ask({"domfsthaw", status->domain.uuid});
