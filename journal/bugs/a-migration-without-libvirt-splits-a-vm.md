@@ -20,3 +20,6 @@ same destination has opened. If that host is silent, or runs 0.9.0, the destinat
 If the source's host runs 0.9.0 or is cut off, a resumed source can write the other disks until the destination has taken each, about a second later.
 
 **Tests.** `MigratingWholeVms` and `OtherVms` in `tests/unit/host/whole_vms_test.cc`.
+
+`MigratingWholeVms` first gave a cancel 20 s, even while three in ten of the store's replies were lost at 2 s each. An independent check, by a model, ran that fault 207 times: 8 took longer, up to 46 s, and all answered rightly.
+So that limit was wrong for that fault, which now lasts until the cancel has answered, for two minutes at most. The other faults keep 20 s.

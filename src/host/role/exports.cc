@@ -341,6 +341,9 @@ Task<std::unique_ptr<nbd::Export>> Exports::open_disk(const Caller& caller) {
   }
   pb::AttachOrder order;
   order.set_disk(disk.id());
+  // It may have moved with its VM's other disks, unknown to an owner that still serves the source.
+  if (disk.migration().moved_to() == context_.host && own.migration() == disk.migration().id())
+    order.set_migration(own.migration());
   const std::shared_ptr<OwnedDisk> owned =
       co_await disks_.attach(order, {.edit = open, .aim = OwnedDisks::Wish::kOpen});
   if (seen.revision > owned->disk->revision()) {

@@ -112,15 +112,16 @@ class BulkSnapshot {
   }
 
   // To the job of its VM's other disks, if there is one. A failover may have left each with another
-  // owner. A process that hides several VMs gets one instant for all of them.
+  // owner. A process that hides several VMs gets one instant for all of each tenant's.
   void add_with_its_vm(pb::Disk disk, pb::Outcome& outcome) {
     const pb::Attachment* writer = meta::find_writer(disk);
     if (writer == nullptr || meta::vm_of(*writer).pid() == 0)
       return add(std::move(disk), true, outcome);
     const pb::Process& vm = meta::vm_of(*writer);
     Queue& own = queues_[writer->client().host()];
+    const std::string tenant(meta::is_hidden(*writer) ? meta::tenant_of(disk.name()) : "");
     const auto [place, is_first] =
-        places_.try_emplace({vm.boot(), vm.pid(), vm.started()}, &own, own.jobs.size());
+        places_.try_emplace({vm.boot(), vm.pid(), vm.started(), tenant}, &own, own.jobs.size());
     if (is_first) {
       ++jobs_;
       own.jobs.push_back({.is_new = true});
@@ -274,7 +275,8 @@ class BulkSnapshot {
   const bool freezes_;
   std::map<std::string, Queue> queues_;
   // Of each VM's job.
-  std::map<std::tuple<std::string, uint32_t, uint64_t>, std::pair<Queue*, size_t>> places_;
+  std::map<std::tuple<std::string, uint32_t, uint64_t, std::string>, std::pair<Queue*, size_t>>
+      places_;
   size_t jobs_ = 0;
   Semaphore in_flight_{kSnapshotsInFlight};
   Time next_turn_{};

@@ -1,7 +1,10 @@
 // The rule of protocol/meta/vms.h, for VMs of three disks of which one is idle. The seed chooses
 // how the VM is attached, the commands, the faults and their moments.
 #include "protocol/admin/schedules.h"
+#include "protocol/admin/tenants.h"
+#include "protocol/meta/migration.h"
 #include "unit/host/clients_site.h"
+#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -93,6 +96,43 @@ TEST_P(ScheduledWholeVms, EverySetIsOneInstant) {
   EXPECT_LE(ahead, 1);
 }
 
+// Three VMs of two tenants are behind one proxy, and one has no room for another snapshot.
+class ScheduledHiddenVms : public WholeVms {
+ protected:
+  ScheduledHiddenVms() {
+    pb::TenantRequest tenant;
+    tenant.set_name("acme");
+    tenant.mutable_quota()->set_snapshots_per_disk(1);
+    command(admin::kCreateTenant, tenant);
+    for (const char* disk : {"acme:full", "acme:other", "own"}) {
+      create(disk);
+      drives.push_back(open(0, name_with_token(0, disk), proxy->name()));
+    }
+    snapshot("acme:full@s");
+    pb::CreateScheduleRequest request;
+    request.mutable_settings()->set_schedule("night");
+    request.mutable_settings()->set_period_minutes(1);
+    request.mutable_settings()->mutable_keep()->set_last(1);
+    command(admin::kCreateSchedule, request);
+    world.run_for(90s);
+  }
+  bool has_snapshot(const char* disk) {
+    pb::DiskInfoRequest listing;
+    listing.set_name(disk);
+    return command(admin::kListSnapshots, listing).snapshots_size() != 0;
+  }
+
+  Process proxy = start({.program = "ssh"});
+  std::vector<std::unique_ptr<Client>> drives;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ScheduledHiddenVms, testing::Values(1));
+
+TEST_P(ScheduledHiddenVms, ADiskThatFailsStopsNoOtherTenants) { EXPECT_TRUE(has_snapshot("own")); }
+
+TEST_P(ScheduledHiddenVms, NorShouldItStopAnotherVmOfItsTenant) {
+  expect_to_fail("the other VM has its snapshot", has_snapshot("acme:other"));
+}
+
 class MigratingWholeVms : public WholeVms {
  protected:
   Side prepare(const char* program, bool in_one_command) {
@@ -147,11 +187,9 @@ TEST_P(MigratingWholeVms, OneProcessHasAllThree) {
     restart_host(0, fault == 2 ? 0s : 10s);
   }
   const bool has_written = next.drives[0]->succeeds(first);
-  // Each lost reply costs the command seconds, so it is sure to end only once the fault has.
-  const auto has_ended = [&] { return !cancels || said; };
-  eventually(has_ended);
+  // It must end while the fault lasts, though each lost reply costs it 2 s.
+  ASSERT_TRUE(eventually([&] { return !cancels || said; }, fault == 1 ? 2min : kPatience));
   cluster.store().lost_reply_rate = 0;
-  ASSERT_TRUE(eventually(has_ended));
 
   const int sources = disks_of(source);
   const int nexts = disks_of(next);
@@ -177,6 +215,23 @@ TEST_P(OtherVms, StayThoughOneCommandHasNamedTheirDisksToo) {
   open(1, outcomes.outcomes(0).export_name(), newcomer())->write(0, 3);
   EXPECT_EQ(disks_of(source), 3);
   EXPECT_EQ(run(admin::kMigrate, {}, "root"), "");
+}
+
+class WholeVmsMovedUnaided : public MigratingWholeVms {};
+INSTANTIATE_TEST_SUITE_P(Seeds, WholeVmsMovedUnaided, testing::Range(1, 4));
+
+// The commit is the destination's, in place of a source's host of 0.9.0, which hears nothing of it.
+TEST_P(WholeVmsMovedUnaided, ADriveThatReconnectsTakesItsDiskFromTheSource) {
+  Side source = boot(any_kind(), "kvm");
+  Side next = prepare("kvm", true);
+  restart_host(1, 0s);
+  pb::Disk moved = record("data");
+  meta::finish_migration(moved, moved.migration().id(), {}, false);
+  meta::Transaction transaction({stage.env, cluster.store()});
+  transaction.put(meta::disks() / moved.id(), moved);
+  ASSERT_TRUE(world.run(stage.process, transaction.commit()));
+  EXPECT_TRUE(writes(next, 1, 7)) << refusal;
+  EXPECT_FALSE(writes(source, 1, 8));
 }
 
 }  // namespace
