@@ -48,10 +48,6 @@ void Waits::close_period() {
   estimate();
 }
 
-void Waits::close_period_if_any_ended() {
-  if (ended_ > 0 || is_idle()) close_period();
-}
-
 // Too few periods can confirm that a drive is as slow as it was, but not that it has become slow.
 void Waits::estimate() {
   std::vector<Duration> means;

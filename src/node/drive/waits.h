@@ -29,8 +29,6 @@ class Waits {
 
   // To be called once a second.
   void close_period();
-  // In its place, where one operation is to count once however long it takes.
-  void close_period_if_any_ended();
   // The median of the last few periods' means, so that one hiccup does not show. Zero if unknown.
   Duration typical() const { return typical_; }
 

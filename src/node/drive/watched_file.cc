@@ -168,7 +168,7 @@ Task<> WatchedFile::keep_time() {
   for (;;) {
     co_await env_.sleep(kTrialInterval);
     writes_.close_period();
-    real_writes_.close_period_if_any_ended();
+    real_writes_.close_period();
     found_ = std::max(found_, writes_.typical());
     segments_.close_period();
   }

@@ -41,19 +41,6 @@ TEST_F(WaitsTest, ASlowDriveThatIsTriedAgainIsKnownAfterOnePeriod) {
   EXPECT_EQ(waits.typical(), 900ms);
 }
 
-TEST_F(WaitsTest, OneOperationThatHangsCanCountAsOneHiccup) {
-  work(5, 1ms);
-  {
-    const Waits::Timing timing(waits);
-    for (int i = 0; i < 8; ++i) {
-      world.run_for(1s);
-      waits.close_period_if_any_ended();
-    }
-  }
-  rest(1);
-  EXPECT_EQ(waits.typical(), 1ms);
-}
-
 TEST_F(WaitsTest, AHiccupAfterARestDoesNotShow) {
   work(5, 1ms);
   rest(40);
