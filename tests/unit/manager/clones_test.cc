@@ -236,7 +236,7 @@ TEST_F(Making, ReceiptsAreErasedInTime) {
 }
 
 // Whether the snapshots are as an earlier release took them.
-class Origins : public Making, public testing::WithParamInterface<bool> {
+class RolledBackClones : public Making, public testing::WithParamInterface<bool> {
  protected:
   void clone(const std::string& image, const std::string& name) {
     auto request = about<pb::CloneRequest>(name);
@@ -258,9 +258,9 @@ class Origins : public Making, public testing::WithParamInterface<bool> {
     ask(admin::kRollback, about<pb::SnapshotRequest>(path));
   }
 };
-INSTANTIATE_TEST_SUITE_P(Releases, Origins, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Releases, RolledBackClones, testing::Bool());
 
-TEST_P(Origins, ADiskThatIsRolledBackPastAResetIsNoCloneAgain) {
+TEST_P(RolledBackClones, ADiskThatIsRolledBackPastAResetIsNoCloneAgain) {
   create("accounts");
   snapshot("accounts@v1");
   ASSERT_EQ(reset("accounts", "golden@v1"), "");
@@ -268,7 +268,7 @@ TEST_P(Origins, ADiskThatIsRolledBackPastAResetIsNoCloneAgain) {
   EXPECT_THAT(reset("accounts"), testing::HasSubstr("is not a clone"));
 }
 
-TEST_P(Origins, ACloneThatIsRolledBackPastAResetNeverGetsTheLaterImage) {
+TEST_P(RolledBackClones, ACloneThatIsRolledBackPastAResetNeverGetsTheLaterImage) {
   snapshot("golden@v2");
   clone("golden@v2", "desk");
   snapshot("desk@v1");
@@ -278,7 +278,7 @@ TEST_P(Origins, ACloneThatIsRolledBackPastAResetNeverGetsTheLaterImage) {
   EXPECT_EQ(disk("desk").origin(), GetParam() ? "" : "golden@v2");
 }
 
-TEST_P(Origins, ACloneThatIsOnlyRolledBackKeepsItsImage) {
+TEST_P(RolledBackClones, ACloneThatIsOnlyRolledBackKeepsItsImage) {
   clone("golden@v1", "desk");
   snapshot("desk@v1");
   snapshot("desk@v2");
