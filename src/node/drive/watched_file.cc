@@ -58,7 +58,9 @@ Task<> WatchedFile::timed(Task<> operation) {
     Result<> result = co_await attempt(std::move(operation));
     refused_ = !result && result.error().code() != Code::kNoSpace;
     unwrap(std::move(result));
-    while (trying_ > 0) co_await tried_.wait();
+    // A trial that begins from now on cannot have taken this one's error.
+    const uint64_t later = next_trial_;
+    while (!trying_.empty() && *trying_.begin() < later) co_await tried_.wait();
   }
   if (!failure_.empty()) throw Error(Code::kIo, "{}", failure_);
 }
@@ -101,9 +103,10 @@ Task<bool> WatchedFile::works_again() {
 
 Task<bool> WatchedFile::write_on_trial(uint64_t block, Bytes bytes) {
   const Waits::Timing timing(writes_);
-  ++trying_;
-  const absl::Cleanup tried = [this] {
-    --trying_;
+  const uint64_t trial = next_trial_++;
+  trying_.insert(trial);
+  const absl::Cleanup tried = [this, trial] {
+    trying_.erase(trial);
     tried_.notify_all();
   };
   const Result<> result =

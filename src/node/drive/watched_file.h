@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "node/drive/waits.h"
@@ -100,7 +101,8 @@ class WatchedFile final : public File {
   Waits segments_;
   bool written_ = false;  // by its owner, since the last trial was due
   bool refused_ = false;  // the owner's last write failed, and the owner decides what that means
-  int trying_ = 0;
+  uint64_t next_trial_ = 0;
+  std::set<uint64_t> trying_;  // the trials that are under way
   Condition tried_;
   uint32_t failed_reads_ = 0;  // in a row
   std::string failure_;
