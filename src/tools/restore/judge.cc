@@ -177,7 +177,8 @@ class Judge {
   // succeeded the holder with a lower generation.
   bool may_be_successors(const pb::RestorePoint& point) const {
     return verdict_.head && covers(point, *verdict_.head) &&
-           (verdict_.fate == Fate::kGivenUp || writer_of(point) != writer_of(*verdict_.head));
+           (verdict_.fate == Fate::kGivenUp || !point.took_over() ||
+            writer_of(point) != writer_of(*verdict_.head));
   }
 
   void find_rivals() {

@@ -134,6 +134,21 @@ TEST(History, AsksAboutASuccessorThatDidNotSeeTheLastTakeover) {
   }
 }
 
+TEST(History, AsksAboutAnEarlierVersionThatMayHaveSucceededALostSite) {
+  Points points{point(kA, 5), point(kA, 7)};
+  points[1].set_took_over(false);
+  EXPECT_EQ(
+      newest(points, notices({notice(kA, kGivenUp), taking(points[0], notice(kB, kHeld, 1))})),
+      "asks");
+}
+
+TEST(History, ShouldNotPassOverASuccessorThatTookAnOlderPoint) {
+  const Points points{point(kA, 4), point(kA, 5), point(kC, 6, ancestry_after(point(kA, 4)))};
+  const bucket::Notices said = notices(
+      {taking(points[1], notice(kA, kGivenUp, 2)), taking(points[0], notice(kC, kGivenUp, 1))});
+  expect_to_fail("it is taken, or the reader asks", newest(points, said) != "a5");
+}
+
 TEST(History, ShouldGoOnWithAnEarlierVersionThatHasTakenADiskBack) {
   const Points points{point(kA, 5), point(kA, 7)};
   const bucket::Notices said =
