@@ -71,7 +71,7 @@ TEST_F(BucketTest, AnImageIsStoredOnceAndACloneCostsItsChange) {
   const Snapshot& image = add("golden", nullptr, {0, 9 * kMiB}, 10 * kMiB);
   const Cost written = cost_of([&] { add("acme:desk", &image, {kMiB, 20 * kKiB}, 10 * kMiB); });
   EXPECT_LE(written.requests, 16);
-  EXPECT_LT(written.bytes, 22 * kKiB);
+  EXPECT_LT(written.bytes, 21 * kKiB + 256);
   const Snapshot& clone = snapshots.back();
   EXPECT_LT(cost_of([&] { EXPECT_TRUE(restores(*open(), clone, &image)); }).bytes, 21 * kKiB);
   EXPECT_TRUE(restores(*open(), clone));
