@@ -49,7 +49,6 @@ Task<Ties> read_ties(Reader& reader, Versioned<pb::Disk> disk) {
   }
   for (const LayerId id : own) {
     const LayerId parent = at(id).parent();
-    if (at(id).disk() == 0) ties.under_frozen.insert(parent);
     if (parent != 0 && !own.contains(parent)) ties.bottoms[parent].push_back(at(id));
   }
   for (const auto& [source, bottoms] : ties.bottoms) {

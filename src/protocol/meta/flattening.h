@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "protocol/meta/client.h"
 #include "protocol/meta/flattening.pb.h"
@@ -20,7 +19,6 @@ struct Ties {
   // The layers of the disk and of its snapshots whose parents are another disk's, by parent.
   std::map<LayerId, std::vector<pb::Layer>> bottoms = {};
   std::map<LayerId, uint64_t> blocks_under = {};  // at most, in each of those parents' chains
-  std::set<LayerId> under_frozen = {};  // the parents of those of its layers that are frozen
 };
 
 Task<Ties> read_ties(Reader& reader, Versioned<pb::Disk> disk);

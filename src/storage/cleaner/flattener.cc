@@ -99,8 +99,8 @@ Task<bool> Flattener::step(DiskId disk, uint64_t& blocks) {
   }
   const meta::Ties ties = co_await meta::read_ties(reader, *found);
   const auto bottoms = ties.bottoms.find(flattening->record.source());
-  if (bottoms == ties.bottoms.end() && ties.under_frozen.contains(flattening->record.copy()))
-    require_announced(flattening->record);
+  // Layers that the disk no longer has may lie on the copy too, under clones. Only a census knows.
+  if (bottoms == ties.bottoms.end()) require_announced(flattening->record);
   work_.at(disk).moved_by = kNever;
   if (ties.is_flat()) co_return !co_await meta::end_flattening(meta_, *flattening);
   if (bottoms == ties.bottoms.end()) {

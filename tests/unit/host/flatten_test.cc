@@ -63,9 +63,10 @@ class Flatten : public Site {
     removal.set_skip_trash(true);
     admin::require_success(command(admin::kRemoveDisks, removal));
   }
-  pb::Outcome reset_clone() {
+  pb::Outcome reset_clone(const std::string& to = "") {
     client.reset();
     pb::ResetRequest request;
+    request.set_snapshot(to);
     request.add_names("c");
     request.set_force(true);
     return command(admin::kReset, request).outcomes(0);
@@ -219,6 +220,20 @@ TEST_P(FlattenUnderAClone, KeepsTheImageWhileItsHostReachesNoManager) {
   wires.heal_all();
   expect_image_to_go();
   expect_image_from(1, *desk);
+}
+
+TEST_P(FlattenUnderAClone, KeepsItThoughTheDiskLeavesTheMovedLayerMeanwhile) {
+  snapshot("d@other");
+  wires.cut(host(2), manager());
+  start();
+  ASSERT_TRUE(eventually([&] { return progress().trouble().contains("does not answer"); }, 2min));
+  remove_snapshot("c@v2");
+  ASSERT_EQ(reset_clone("d@other").error(), "");
+  remove_image();
+  world.run_for(2min);
+  expect_image_from(0, *desk);
+  wires.heal_all();
+  finish();
 }
 
 TEST_P(FlattenUnderAClone, DoesNotWaitForADeadHost) {
