@@ -142,11 +142,8 @@ std::optional<Warmer::Job> Warmer::choose() const {
 Task<> Warmer::do_job(Job job) {
   Image& image = *job.image;
   // Smaller steps hold the thread for less long.
+  const uint64_t most = library_.network.extras().ahead(busy_ ? kUsualStep / 2 : kUsualStep);
   const bool rationed = busy_ && env_.now() >= image.urged_until;
-  const bool yields = !busy_ && image.clones > 0 && env_.now() >= image.urged_until;
-  const uint64_t most = library_.network.extras().ahead(yields  ? busy_step_
-                                                        : busy_ ? kUsualStep / 2
-                                                                : kUsualStep);
   const uint64_t fetched = rationed ? std::max(image.allowance.left(), kShortestStep) : most;
   if (most == 0) {
     co_await env_.sleep(kSampleTime);
@@ -186,12 +183,6 @@ Task<> Warmer::do_job(Job job) {
   // It leaves the nodes idle for as long again, and for longer if they are slow. So too the thread
   // and the file, while guests are busy.
   const Duration took = now - start;
-  if (yields && fetch_counts->fetched > 0) {
-    busy_step_ = std::clamp<uint64_t>(
-        took > kSlowStep ? busy_step_ / 2
-                         : busy_step_ + (2 * fetch_counts->fetched >= busy_step_ ? 1 : 0),
-        4, kUsualStep / 2);
-  }
   int rests = took > kSlowStep ? 3 : 1;
   if (busy_ && fetch_counts->stored > 0) rests *= 4;
   if (!busy_ && fetch_counts->fetched == 0) rests = 0;

@@ -47,7 +47,6 @@ class Warmer {
   uint64_t losses_ = 0;
   Penalty file_failures_{1s, 10min};
   std::string file_failure_;
-  uint64_t busy_step_ = 128;
 };
 
 }  // namespace millpond::cache
