@@ -73,3 +73,14 @@ Keeping 30% while a log is over two thirds full gained 0.1 to 0.4 points on thre
 
 **`rack-0.4`.** On seed 2, guests wait 104 ms before the fault too. In each of the four moments that I traced, most hosts asked the same nodes for 25 to 50 KB each within a few ms, apparently a new part of the image's boot set.
 Having hosts look for parts at random intervals (591d1194) moved seed 2 from 106 ms to 92, and seed 1 from 98 to 104. So that is not enough, and was not kept. Fetching ahead would have to yield to delay, as a trickle does.
+
+## `rack-0.4` again
+
+Unrelated changes moved seed 1 to 111 ms, and a [fix to trial writes](bugs/later-trials-held-up-a-finished-write.md) then moved it to 92. So it still passes by luck. The slow seconds come about every 11 s, before the fault too.
+
+| Trial | The longest wait, ms |
+|---|---|
+| A busy host halves its step of fetching ahead after a slow one (bc407e15) | 111, 95, 116 and 119 on seeds 1, 2, 3 and 6. Seed 1 did not change at all: a host with four desktops does not count as busy |
+| The same for a host that has guests and is not busy (6edb7e43) | 69, 54, 88, 93, 141 and 55 on seeds 1, 2, 3, 6, 7 and 8 |
+
+The second points at the cause, but one seed still misses, and its cost to a real storm's hits was not timed. Neither is kept.

@@ -29,3 +29,8 @@ The last two rows are also on top of the changes for jitter. With the change to 
 - **`tenants-reading`** uses 98% of the links on 11 seeds of 12. On the other, one node of three served no read at all. It seems that every draw of a group for the image had left that node out.
 - **`overload-packed`** gives 92.4 to 94.0% on seven seeds, against 93.1%, and misses on four. The cause was not found.
 - **`LightDisksOnFullLinks`:** on one seed a write of 58 KB to the pool was in the way. On the other, the hog's first destage came before the fair queue had begun.
+
+## A slow drive's name, not traced
+
+`Health.IsNotOkTheMomentThatADriveHangsOrFails` failed on two seeds of three in builds between e4504025 and 6c3cfe30 or so: 15 s after a hang, the node was still called slow. It then passed on 40 seeds.
+My guess was that one hung write counts in each of its eight seconds. e8da6a5f counted it once. I could not stage the failure again, with or without that, so it is reverted.

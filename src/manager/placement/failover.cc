@@ -203,7 +203,10 @@ Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::st
   const Time now = meta_.env.now();
   for (auto& [host, loss] : losses_) {
     Time& until = loss.others_first_until;
-    if (until != kNever) until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
+    // A trickle cannot renew a hold that has run out, or the next look could take the rest of
+    // another manager's burst for a flow.
+    if (until == kNever || (until <= now && credit < kRetryInterval)) continue;
+    until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
   }
 }
 
