@@ -32,5 +32,5 @@ The last two rows are also on top of the changes for jitter. With the change to 
 
 ## A slow drive's name, not traced
 
-`Health.IsNotOkTheMomentThatADriveHangsOrFails` failed on two seeds of three in builds between e4504025 and 6c3cfe30 or so: 15 s after a hang, the node was still called slow. It then passed on 40 seeds.
+`Health.IsNotOkTheMomentThatADriveHangsOrFails` failed on two seeds of three in three builds made soon after e4504025: 15 s after a hang, the node was still called slow. It then passed on 40 seeds.
 My guess was that one hung write counts in each of its eight seconds. e8da6a5f counted it once. I could not stage the failure again, with or without that, so it is reverted.
