@@ -1,1 +1,2 @@
 millpond_test(history sim_cluster)
+millpond_split_test(history 4)
