@@ -1,9 +1,7 @@
 #include "manager/etcd/comparison.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -220,8 +218,6 @@ Task<std::optional<Comparison::Split>> Comparison::check_database(Member member)
                                                             kImageTimeout, Sending::kRepeatable);
   const auto find = [bytes = std::make_shared<std::string>(std::move(reply)),
                      prefix = options_.prefix] {
-    // The allocator would keep what these copies of the database took, for good.
-    const absl::Cleanup give_back = [] { malloc_trim(0); };
     wire::Image image;
     image.ParseFromString(std::exchange(*bytes, {}));
     return check_last_changes(absl::StrJoin(image.parts(), ""), prefix);

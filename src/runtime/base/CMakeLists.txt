@@ -1,2 +1,2 @@
 millpond_library(runtime_base absl::btree absl::flat_hash_map absl::inlined_vector fmt::fmt
-                 spdlog::spdlog PkgConfig::isal Threads::Threads)
+                 spdlog::spdlog PkgConfig::isal Threads::Threads heap::allocator)

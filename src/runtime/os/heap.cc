@@ -1,6 +1,6 @@
 #include "runtime/os/heap.h"
 
-#include <malloc.h>
+#include <gperftools/malloc_extension.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -13,17 +13,64 @@ namespace {
 
 constexpr ptrdiff_t kStepBytes = 4 * kMiB;
 constexpr uintptr_t kHugePageBytes = 2 * kMiB;
-constexpr int kLargestKept = 32 * kMiB;
+constexpr ptrdiff_t kHugeStepBytes = 16 * kMiB;
+// The buffers of one burst of large transfers, which the next would otherwise fault in again.
+constexpr size_t kKeptBytes = 32 * kMiB;
+constexpr Duration kExcessKeptFor = 2s;
+// On average, since the allocator gives back whole runs of pages.
+constexpr size_t kGivenBackAtOnce = 4 * kMiB;
+constexpr Duration kGivenBackEvery = 100ms;
+// Of all threads together.
+constexpr size_t kThreadCacheBytes = 16 * kMiB;
 // Each call holds up the loop's own changes to the address space, and whoever wakes on its core.
 constexpr ptrdiff_t kTouchedAtOnce = 64 * kKiB;
 
 std::atomic<bool> huge_pages = false;
+std::atomic<size_t> step_bytes = kStepBytes;
+std::atomic<size_t> committed_bytes = 0;
+
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+// They have allocators of their own.
+void tune_allocator() {}
+bool has_excess() { return false; }
+void give_back() {}
+#else
+class Steps final : public SysAllocator {
+ public:
+  void* Alloc(size_t size, size_t* given, size_t alignment) override {
+    // It is the allocator's own books that cannot use more than they ask for.
+    return system_->Alloc(given == nullptr ? size : std::max(size, step_bytes.load()), given,
+                          alignment);
+  }
+
+ private:
+  SysAllocator* const system_ = MallocExtension::instance()->GetSystemAllocator();
+};
+
+void tune_allocator() {
+  static auto* const steps = new Steps;  // for good, since threads allocate while a process ends
+  MallocExtension& allocator = *MallocExtension::instance();
+  allocator.SetSystemAllocator(steps);
+  // By itself it gives back a share of all that is freed, however soon that is wanted again.
+  allocator.SetMemoryReleaseRate(0);
+  allocator.SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", kThreadCacheBytes);
+}
+
+// What is given back may be of the committed part, so there must be plenty beside that.
+bool has_excess() {
+  size_t unused = 0;
+  MallocExtension::instance()->GetNumericProperty("tcmalloc.pageheap_free_bytes", &unused);
+  return unused > kKeptBytes + 2 * committed_bytes;
+}
+
+void give_back() { MallocExtension::instance()->ReleaseToSystem(kGivenBackAtOnce); }
+#endif
 
 uint8_t* program_break() { return static_cast<uint8_t*>(sbrk(0)); }
 
 uint8_t* page_of(uint8_t* at) { return at - reinterpret_cast<uintptr_t>(at) % getpagesize(); }
 
-// Only a hint, and harmless if the heap has shrunk meanwhile.
+// Only a hint.
 void touch(uint8_t* from, const uint8_t* to, const std::atomic<bool>& stopping) {
   for (from = page_of(from); from < to && !stopping; from += kTouchedAtOnce) {
     madvise(from, std::min(kTouchedAtOnce, to - from), MADV_POPULATE_WRITE);
@@ -49,23 +96,21 @@ void commit_step(uint8_t* start) {
 }  // namespace
 
 Heap::Heap(Scheduler& scheduler)
-    : small_until_(program_break() + 2 * kStepBytes),
-      touched_until_(small_until_),
-      tasks_(scheduler) {
-  mallopt(M_TOP_PAD, kStepBytes);
-  // Left to itself, glibc gives the buffers of large transfers back to the kernel after each burst,
-  // and the next burst faults every page in again.
-  mallopt(M_MMAP_THRESHOLD, kLargestKept);
-  mallopt(M_TRIM_THRESHOLD, kLargestKept);
+    : touched_until_(program_break() + 2 * kStepBytes), tasks_(scheduler) {
+  tune_allocator();
 }
 
-void Heap::watch() {
+void Heap::watch(Time now) {
+  if (now >= next_giving_back_) {
+    next_giving_back_ = now + kGivenBackEvery;
+    excess_since_ = has_excess() ? std::min(excess_since_, now) : kNever;
+    if (excess_since_ <= now - kExcessKeptFor) give_back();
+  }
   uint8_t* const end = program_break();
-  touched_until_ = std::min(touched_until_, std::max(end, small_until_));
   if (end <= touched_until_) return;
   if (huge_pages) {
     // The end of each step is used in small pages.
-    mallopt(M_TOP_PAD, kLargestKept / 2);
+    step_bytes = kHugeStepBytes;
     uint8_t* const from = page_of(std::exchange(touched_until_, end));
     madvise(from, end - from, MADV_HUGEPAGE);
   } else if (tasks_.empty()) {
@@ -81,11 +126,8 @@ Task<> Heap::touch_top() {
 
 void prefer_huge_pages() { huge_pages = true; }
 
-void share_one_heap() { mallopt(M_ARENA_MAX, 1); }
-
 Task<> commit_heap(Env& env, uint64_t bytes) {
-  bytes = std::min(bytes, kGiB);  // the allocator's settings are ints
-  mallopt(M_TRIM_THRESHOLD, static_cast<int>(bytes + kLargestKept));
+  committed_bytes = bytes = std::min(bytes, kGiB);
   std::vector<Bytes> steps(bytes / kStepBytes);
   std::vector<uint8_t*> starts;
   starts.reserve(steps.size());

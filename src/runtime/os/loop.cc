@@ -82,7 +82,7 @@ void Loop::drive(const std::function<Task<>(Env&)>& main, const Doorbell* stop) 
     for (Time due = kNever;;) {
       const Time woken = now();
       if (due < woken) waits().note({.queue = Queue::kWaking, .began = due, .ended = woken});
-      if (heap) heap->watch();
+      if (heap) heap->watch(woken);
       run();
       if (outcome.ended) break;
       const Time done = now();

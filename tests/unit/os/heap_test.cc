@@ -1,4 +1,4 @@
-// The pages of a committed heap.
+// The pages of the heap.
 #include "runtime/os/heap.h"
 
 #include <gtest/gtest.h>
@@ -37,6 +37,24 @@ TEST(HeapDeathTest, OnceCommittedAsksForHugePages) {
   if (!std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled")) GTEST_SKIP();
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // which starts the program anew
   EXPECT_EXIT(commit_and_allocate(), testing::ExitedWithCode(0), "");
+}
+
+// Small objects, of which one near the top of the heap stays.
+Task<> rise_and_fall(Env& env) {
+  const uint64_t before = resident_bytes_of(getpid());
+  std::vector<std::string> peak(96 * kKiB, std::string(kKiB, 'x'));
+  const std::string stays = std::move(peak.back());
+  const uint64_t most = resident_bytes_of(getpid());
+  if (most < before + 64 * kMiB) _exit(2);
+  peak.clear();
+  for (const Time deadline = env.now() + 60s; env.now() < deadline; co_await env.sleep(10ms)) {
+    if (resident_bytes_of(getpid()) < most - 16 * kMiB) _exit(0);
+  }
+}
+
+TEST(HeapDeathTest, GivesBackWhatAPeakHasLeft) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(run(rise_and_fall), testing::ExitedWithCode(0), "");
 }
 #endif
 
