@@ -9,7 +9,9 @@ import nbd
 import pytest
 
 from cluster import KIB, MIB, Cluster, assert_same, wait_until
+from test_drives import is_up, name_drive
 from test_repair import keep_no_room_back
+from test_replace_drive import folder
 
 SIZE = 256 * MIB
 
@@ -91,3 +93,22 @@ def test_an_import_of_a_backup_says_that_the_pool_is_full(
     cluster.cli("snapshot", "create", "d@s")
     cluster.cli("disk", "export-diff", "d@s", tmp_path / "backup")
     assert "the pool is full" in cluster.refused("disk", "import-diff", "copy", tmp_path / "backup")
+
+
+def test_a_full_pool_says_which_domains_need_a_drive(make_cluster: Callable[..., Cluster]) -> None:
+    def add_drive(node: str) -> None:
+        name_drive(cluster, node, "1", folder(cluster, f"added-to-{node}"))
+        wait_until(lambda: is_up(cluster, f"{node}.1"), "the drive")
+
+    def advice() -> set[str]:
+        codes, problems = ("pool-nearly-full", "pool-full"), cluster.status()["problems"]
+        return {each["action"].split(", or ")[-1] for each in problems if each["code"] in codes}
+
+    cluster = make_cluster(log_size="8M", pool_size="64M", hosts=1)
+    add_drive("node0")
+    cluster.create("d", SIZE)
+    fill(cluster, "d", 256 * KIB, 256 * KIB)
+    assert wait_until(advice, "a warning") == {"add drives to each of failure domains node1, node2"}
+    for node in ("node1", "node2"):
+        add_drive(node)
+    wait_until(lambda: not advice(), "the end of the warnings")

@@ -4,6 +4,7 @@
 
 #include "manager/health/growth.h"
 #include "manager/health/problems.h"
+#include "manager/health/unusable_room.h"
 #include "runtime/base/wording.h"
 
 namespace millpond::manager {
@@ -57,7 +58,8 @@ Task<> Forecast::keep_history(std::function<bool()> leads) {
   }
 }
 
-void judge_capacity(pb::ClusterStatus& status, const Forecast::Basis& basis) {
+void judge_capacity(pb::ClusterStatus& status, const pb::ClusterView& view,
+                    const Forecast::Basis& basis) {
   const cleaner::Contents& now = basis.contents;
   pb::Capacity& capacity = *status.mutable_capacity();
   pb::Contents& contents = *capacity.mutable_contents();
@@ -82,7 +84,7 @@ void judge_capacity(pb::ClusterStatus& status, const Forecast::Basis& basis) {
       "the pool will be full in " + count_text(static_cast<uint64_t>(capacity.days_left()), "day"),
       fmt::format("its data grows by {} a day, and {} is left",
                   human_size(static_cast<uint64_t>(growth)), human_size(left)),
-      "add drives");
+      advice_on_drives(view));
 }
 
 }  // namespace millpond::manager

@@ -37,6 +37,7 @@ class Forecast {
 };
 
 // After the status has its `writable_bytes`.
-void judge_capacity(pb::ClusterStatus& status, const Forecast::Basis& basis);
+void judge_capacity(pb::ClusterStatus& status, const pb::ClusterView& view,
+                    const Forecast::Basis& basis);
 
 }  // namespace millpond::manager

@@ -184,7 +184,7 @@ Task<pb::ClusterStatus> Status::report(bool even_without_members) {
     judge_storage(status, view, context_.liveness.last_pool_reports(), diagnoses,
                   context_.overview.has_been_refusing());
     losses_.judge(status);
-    if (basis) judge_capacity(status, *basis);
+    if (basis) judge_capacity(status, view, *basis);
   }
   if (status.deletion_stopped()) {
     add(status, "deletion-stopped", Problem::DEGRADED, "nothing is being deleted from the pool",

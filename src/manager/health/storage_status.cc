@@ -146,31 +146,30 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Di
   if (!room) return;
   const int64_t slack = room->slack();
   status.set_writable_bytes(std::max<int64_t>(slack, 0));
-  std::string remedy =
-      "remove disks or snapshots, purge any trash, trim from the guests, or add a node";
-  if (const UnusableRoom unusable = unusable_room_in(view); unusable.bytes > 0) {
-    remedy += " outside " + names_text("failure domain", unusable.domains);
-  }
+  const auto remedy = [&] {
+    return "remove disks or snapshots, purge any trash, trim from the guests, or " +
+           advice_on_drives(view);
+  };
   if (admission::is_full(view)) {
     add(status, "pool-full", Problem::DEGRADED,
         has_been_refusing ? "writes are refused" : "writes are waiting for room",
-        "the pool is full", remedy);
+        "the pool is full", remedy());
     return;
   }
   if (room->is_spent()) {
     add(status, "room-out-of-reach", Problem::DEGRADED, "writes are waiting for room",
-        "the pool has no room left without the nodes that are out of reach", remedy);
+        "the pool has no room left without the nodes that are out of reach", remedy());
     return;
   }
   if (slack <= 0) {
     add(status, "pool-full", Problem::DEGRADED, "writes are waiting for destage",
-        "the rest of the pool is kept for what is in the logs", remedy);
+        "the rest of the pool is kept for what is in the logs", remedy());
     return;
   }
   const auto little = static_cast<int64_t>(room->capacity / 100 * kWarnBelowPercent);
   if (slack < little) {
     add(status, "pool-nearly-full", Problem::WARNING, "the pool is nearly full",
-        fmt::format("writes will be refused after {} more", human_size(slack)), remedy);
+        fmt::format("writes will be refused after {} more", human_size(slack)), remedy());
   }
   // So close to the end, the warning says more than which stop would bring it on.
   if (slack < little / 4) return;
@@ -182,7 +181,7 @@ void judge_room(pb::ClusterStatus& status, const pb::ClusterView& view, const Di
     add(status, "no-spare-room", Problem::DEGRADED, "no further node may stop",
         fmt::format("the others have room for {} of writes",
                     human_size(std::max<int64_t>(*left, 0))),
-        any_confined ? "make room on the file systems that are full" : remedy);
+        any_confined ? "make room on the file systems that are full" : remedy());
   }
 }
 

@@ -1,5 +1,5 @@
 // Pool room that no copy can use, since its failure domain takes one copy at most, and the other
-// domains are too small for the rest.
+// domains are too small for the rest. And where more would be of use.
 #pragma once
 
 #include <string>
@@ -15,5 +15,9 @@ struct UnusableRoom {
 };
 
 UnusableRoom unusable_room_in(const pb::ClusterView& view);
+
+// "add drives to ...", with the fewest failure domains whose growth gives guests room. What one
+// domain gains alone may be unusable, or all be kept back for its own rebuild.
+std::string advice_on_drives(const pb::ClusterView& view);
 
 }  // namespace millpond::manager

@@ -49,7 +49,7 @@ TEST(UnequalDomains, StatusCountsNoRoomThatNoCopyCanUse) {
   pool.world.run_for(30s);
   const pb::ClusterStatus full = pool.status();
   EXPECT_GT(full.pool().used_bytes(), full.pool().capacity_bytes() * 2 / 3);
-  EXPECT_THAT(full.DebugString(), HasSubstr("guests, or add a node outside failure domain node0"));
+  EXPECT_THAT(full.DebugString(), HasSubstr("guests, or add drives to failure domain node2"));
 }
 
 TEST(UnequalDomains, AnImageIsNotWrittenAgainForAThirdCopyThatCannotFit) {
