@@ -14,7 +14,7 @@ the larger of the two counts.
 **Cost.** `status` shows a smaller capacity than the configured one where that was never true. Pools on one file system each count
 all of its free space, so they see the end coming late.
 
-**Test.** `TrueRoom.ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems`. The simulator's drives can now have a limit.
+**Test.** `TrueRoomToItsEnd.ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems`. The simulator's drives can now have a limit.
 
 ## Another file could still take the reserve at a stroke
 

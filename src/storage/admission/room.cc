@@ -96,10 +96,23 @@ std::vector<pool::Takers> after_worst_losses(const pool::Takers& takers, uint32_
   return cases;
 }
 
-// One file system that is short of room must not stop the guests that the other pools can serve.
 uint64_t fillable_by_size(const pb::NodeView& node) {
   return pool::fill_limit(std::max(node.pool_size_bytes(), node.pool_capacity_bytes()),
                           pool::Purpose::kDestage);
+}
+
+// What each pool can hold of a rebuild: no more than its file system can give it. But one machine
+// whose file systems run short must not stop the guests that the others can serve, so the one that
+// lacks most counts by its pools' sizes.
+auto holdable_among(const pool::Takers& takers) {
+  std::map<std::string_view, uint64_t> lacking;
+  for (const pb::NodeView* node : takers) {
+    lacking[process_of(node->node())] += fillable_by_size(*node) - fillable_on(*node);
+  }
+  const auto most = std::ranges::max_element(lacking, {}, [](auto& each) { return each.second; });
+  return [shortest = most == lacking.end() ? "" : most->first](const pb::NodeView& node) {
+    return process_of(node.node()) == shortest ? fillable_by_size(node) : fillable_on(node);
+  };
 }
 
 // The limit that keeps nothing back.
@@ -110,10 +123,10 @@ uint64_t whole_pool(const pool::Takers& takers, uint32_t copies) {
 // The most that can be rebuilt after the loss of any one machine. One without which there are too
 // few failure domains counts as leaving `if_irreplaceable`.
 uint64_t rebuildable(const pool::Takers& takers, uint32_t copies, uint64_t if_irreplaceable) {
+  const auto holdable = holdable_among(takers);
   uint64_t least = whole_pool(takers, copies);
-  for (const pool::Takers& others : after_worst_losses(takers, copies, fillable_by_size)) {
-    least = std::min(least,
-                     pool::placeable(others, copies, fillable_by_size).value_or(if_irreplaceable));
+  for (const pool::Takers& others : after_worst_losses(takers, copies, holdable)) {
+    least = std::min(least, pool::placeable(others, copies, holdable).value_or(if_irreplaceable));
   }
   return least;
 }
@@ -126,8 +139,9 @@ uint64_t rebuildable_domain(const pb::ClusterView& view, const pool::Takers& tak
   for (const pb::NodeView& node : view.nodes()) {
     if (!node.node().draining()) domains.insert(node.node().domain());
   }
+  const auto holdable = holdable_among(takers);
   pool::DomainRooms sizes;
-  for (const pb::NodeView* node : takers) sizes[node->node().domain()] += fillable_by_size(*node);
+  for (const pb::NodeView* node : takers) sizes[node->node().domain()] += holdable(*node);
   if (domains.size() <= view.copies() || sizes.empty()) return of_machine;
   sizes.erase(std::ranges::max_element(sizes, {}, [](const auto& each) { return each.second; }));
   return std::min(of_machine, pool::placeable(sizes, view.copies()).value_or(if_irreplaceable));

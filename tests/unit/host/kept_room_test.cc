@@ -1,6 +1,5 @@
 // Guests cannot take the room that the rebuild of a failure domain needs.
 #include "unit/host/clone_pool.h"
-#include "unit/known_bug.h"
 
 namespace millpond::host {
 namespace {
@@ -90,6 +89,15 @@ TEST_F(KeptRoomOfRacks, APoolThatIsTooFullForThatStillKeepsAMachinesAndRefusesNo
 class KeptRoomOfThree : public testing::Test, protected FillablePool {
  protected:
   KeptRoomOfThree() : FillablePool({.nodes = 3, .hosts = 1, .pool_bytes = 64 * kMiB}) {}
+
+  // Those of the first few nodes can hold half of their pools, and have been measured.
+  void shorten_file_systems(size_t count) {
+    for (size_t i = 0; i < count; ++i)
+      nodes[i]->pool().most_bytes = nodes[i]->pool().allocated_bytes() + 32 * kMiB;
+    world.run_for(3s);
+  }
+
+  const std::vector<sim::Member*> nodes = stage.cluster.members(sim::Role::kNode);
 };
 
 TEST_F(KeptRoomOfThree, IsNotTakenWhileANodeIsAwayThoughTheManagerNeverKnewItsSize) {
@@ -146,15 +154,32 @@ TEST_F(KeptRoomOfThree, OneFileSystemThatRunsShortStopsNoGuest) {
   pool.most_bytes = pool.allocated_bytes() + 24 * kMiB;
   world.run_for(10s);
   EXPECT_TRUE(fill(36 * kMiB));
+  world.run_for(30s);
+  EXPECT_THAT(problems(), HasSubstr("its copies could not all be rebuilt"));
 }
 
-TEST_F(KeptRoomOfThree, ShouldBeThereThoughTheFileSystemsCannotHoldThePools) {
-  for (sim::Member* node : stage.cluster.members(sim::Role::kNode))
-    node->pool().most_bytes = node->pool().allocated_bytes() + 32 * kMiB;
+TEST_F(KeptRoomOfThree, IsThereThoughTheFileSystemsCannotHoldThePools) {
+  shorten_file_systems(3);
   ASSERT_FALSE(fill());
   world.run_for(30s);
   kill_fullest_node();
-  expect_to_fail("the lost machine is rebuilt", becomes_whole());
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+TEST_F(KeptRoomOfThree, IsThereThoughTwoFileSystemsCannotHoldTheirPools) {
+  shorten_file_systems(2);
+  ASSERT_FALSE(fill());
+  world.run_for(30s);
+  nodes[2]->process.kill();
+  EXPECT_TRUE(becomes_whole()) << problems();
+}
+
+TEST_F(KeptRoomOfThree, GuestsGetTheRoomThatTheFileSystemsRegain) {
+  shorten_file_systems(3);
+  ASSERT_FALSE(fill());
+  for (sim::Member* node : nodes) node->pool().most_bytes = UINT64_MAX;
+  world.run_for(10s);
+  EXPECT_TRUE(fill(40 * kMiB));
 }
 
 TEST(KeptRoomOfTwo, ASmallThirdNodeTakesNoneFromGuests) {

@@ -15,7 +15,8 @@ class TrueRoom : public Site {
   static constexpr uint64_t kBlocks = 1 << 20;
   static constexpr uint32_t kStep = 64;
 
-  TrueRoom() : Site(128 * kMiB) {
+  explicit TrueRoom(bool keeps_rebuild_room = true)
+      : Site(Pools{.bytes = 128 * kMiB, .keep_rebuild_room = keeps_rebuild_room}) {
     create("big", kBlocks);
     big = open(0, "big");
   }
@@ -210,7 +211,14 @@ TEST_P(TrueRoom, HealthIsNotOkIfAStopWouldLeaveOnlyTheGapsInAFullFileSystem) {
   EXPECT_EQ(status().health(), "ok");
 }
 
-TEST_P(TrueRoom, ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems) {
+// Room that was kept back would stop guests short of the file systems' end.
+class TrueRoomToItsEnd : public TrueRoom {
+ protected:
+  TrueRoomToItsEnd() : TrueRoom(/*keeps_rebuild_room=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TrueRoomToItsEnd, testing::Values(1));
+
+TEST_P(TrueRoomToItsEnd, ASnapshotIsFreedAfterGuestsHaveFilledTheFileSystems) {
   for (sim::Member* node : nodes()) leave_room(*node, 32 * kMiB);
   fill(12 * kMiB / kBlockBytes);
   snapshot("big@s");
