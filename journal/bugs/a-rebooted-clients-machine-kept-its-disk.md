@@ -8,6 +8,6 @@
 
 **Fix.** A reset that is the first answer after two seconds of silence, in which TCP has asked in vain, counts as a vanishing. A process that is killed sends its reset unasked.
 
-**Cost.** A firewall that forgets an idle connection and resets it makes the client idle. It then gets back in unless another has written.
+**Cost.** A firewall that reset an idle connection made the client idle, until [a later fix](a-firewalls-reset-freed-a-living-clients-disk.md).
 
 **Tests.** `test_a_remote_client_lets_go_when_its_machine_reboots`.

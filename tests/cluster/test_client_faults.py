@@ -11,7 +11,7 @@ from typing import Callable
 import nbd
 import pytest
 
-from clients import Clients, Port
+from clients import Clients, Port, is_removable
 from cluster import Cluster, run, wait_until
 from test_health import own_network  # noqa: F401
 from test_remote_clients import vanish_before_a_reply
@@ -134,6 +134,26 @@ def test_a_remote_client_lets_go_when_its_machine_reboots(
     wait_until(lambda: "not connected" in clients_of(cluster), "the connection's end")
     removal = cluster.cli("disk", "rm", "d", status=None)
     assert removal.returncode == 0, removal.stderr
+
+
+@pytest.mark.usefixtures("own_network")
+@pytest.mark.parametrize("resetter", ["firewall", "rebooted machine"])
+def test_an_idle_client_lets_go_at_a_reset_only_if_it_had_fallen_silent(
+    make_cluster: Callable[..., Cluster], resetter: str
+) -> None:
+    cluster = make_cluster(hosts=1)
+    cluster.create("d", "1M")
+    port = Port(cluster)
+    client = port.open(port.uri(port.named("d")))
+    client.pwrite(BLOCK, 0)
+    hosts_end = ["ss", "--tcp", "--options", "state", "established", f"sport = :{port.number}"]
+    wait_until(lambda: "keepalive" in run(*hosts_end).stdout, "an idle connection")
+    questions = f"ip t in tcp sport {port.number}"
+    if resetter == "rebooted machine":
+        run("nft", f"add rule {questions} counter drop")
+        wait_until(lambda: "packets 0 " not in run("nft", "list chain ip t in").stdout, "a probe")
+    run("nft", f"insert rule {questions} reject with tcp reset")
+    assert is_removable(cluster) == (resetter == "rebooted machine")
 
 
 def test_a_destinations_read_waits_while_the_owner_lacks_the_key(

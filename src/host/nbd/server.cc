@@ -87,6 +87,7 @@ Task<> Server::accept_strangers(std::unique_ptr<Listener> listener) {
 Task<> Server::secure(std::unique_ptr<Stream> stream) {
   const uint32_t flags =
       co_await demand_tls({server_state_.scheduler, *stream, server_state_.limits.patience});
+  stream->watch_closely();
   admit(co_await start_tls_(std::move(stream)), Remote{flags});
 }
 

@@ -66,7 +66,9 @@ class Stream {
   // whether the peer's machine has accepted all that was sent.
   virtual bool ping() { return false; }
   virtual bool is_all_delivered() const { return true; }
-  // Whether it has ended because the peer, which may well be alive, is out of reach.
+  // Whether it has ended because the peer, which may well be alive, is out of reach. A reset
+  // shows that only if the peer has missed a question, so the first has it asked often.
+  virtual void watch_closely() {}
   virtual bool lost_peer() const { return false; }
   // Whether the peer is on this machine.
   virtual bool is_local() const = 0;

@@ -73,6 +73,9 @@ class Socket::Handle final : public Stream {
     socket.drained_.notify_all();
   }
 
+  void watch_closely() override {
+    if (route_ != Route::kUnix) keep_asking_often(fd());
+  }
   bool lost_peer() const override {
     const int error = socket_->error_;
     if (error != ECONNRESET && error != EPIPE) return error != 0;
