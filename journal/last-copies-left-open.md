@@ -29,11 +29,17 @@ Asking every log would make each takeover after a loss wait for the whole site. 
 
 A drive that was really replaced looks the same, and that is the usual case. Nothing that an operator can do ends the second wait, so a block that rots before a rebuild would hang its guest for good.
 A cure needs a record in the group that a pool was replaced unasked, a problem in `status`, and a `node replace` that clears it on a running node.
+A missing mount now goes unnoticed only if the drive has no note of it: [bind mounts are noted too](bugs/a-node-ran-without-its-bind-mount.md).
 Keeping the blank pool out until its partners have been read whole would leave every replacement on one copy for that long.
 
-## A rebuild's room on file systems that are too small (known issue 89)
+## A desktop with a token boots unreset (known issue 98)
 
-Pools are sparse, and a node reports a smaller capacity only once its file system has run short. By then guests have the room. Counting from that capacity would come too late, and would let one such file system
-stop guests that the others can serve. A cure must know beforehand what each file system can still hold, or allocate the pool whole. Nothing was built.
+A host refuses such a boot by QEMU's arguments, which it cannot see behind a proxy or TCP, where tokens are used. For a QEMU on its own socket it would need a recorded word from the hook
+that memory is expected: plain QEMU may boot on a disk that awaits its reset. Nothing was built.
+
+## Smaller things
 
 A manager's start still begins `repair_delay` anew. A recorded time would go by clocks, and would start rebuilding at once after a power cut.
+
+A TPM's writes are answered from memory while QEMU's first thread sleeps in `recvmsg`. Reads are not: each goes to the disk's owner, and only the mapping's own held sectors are laid over the answer.
+By reading, no guest's command can be under way meanwhile, since QEMU finishes those before it resets or saves its TPM. That was not staged.

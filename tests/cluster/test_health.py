@@ -157,6 +157,36 @@ def test_a_node_waits_for_its_log_until_told_that_it_was_replaced(cluster: Clust
     cluster.wait_for_health("ok")
 
 
+def test_a_node_waits_for_a_bind_mount_but_not_for_a_sandbox(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    def start_with(source: str) -> None:
+        script = f'mount --bind "$0/{source}" "$0/node0" && exec "$1" dev start "$0" node0'
+        run("unshare", "--mount", "sh", "-c", script, cluster.dir, cluster.program, env=cluster.env)
+        cluster.wait_for_health("ok")
+
+    if run("unshare", "--mount", "true", status=None).returncode != 0:
+        pytest.skip("only root may mount")
+    cluster = make_cluster(hosts=1, log_size="8M")
+    cluster.kill("node0")
+    start_with("node0")
+    cluster.kill("node0")
+    cluster.start("node0")
+    cluster.wait_for_health("ok")
+
+    cluster.kill("node0")
+    (own := cluster.dir / "node0").rename(cluster.dir / "elsewhere")
+    own.mkdir()
+    start_with("elsewhere")
+    cluster.kill("node0")
+    cluster.cli("dev", "start", cluster.dir, "node0", status=None)
+    wait_until(lambda: any(own.iterdir()) or "is not mounted" in cluster.log("node0"), "its start")
+    assert not any(own.iterdir())
+    if cluster.processes()["node0"]["pid"]:
+        cluster.kill("node0")
+    start_with("elsewhere")
+
+
 @pytest.mark.parametrize("mounted", [["log"], ["log", "pool"]], ids="-".join)
 def test_a_node_makes_no_log_where_a_mount_would_hide_it(
     volume: Path, make_cluster: Callable[..., Cluster], mounted: list[str]

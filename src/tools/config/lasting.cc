@@ -1,5 +1,7 @@
 #include "tools/config/lasting.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -7,6 +9,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -22,6 +25,8 @@ using Folders = std::initializer_list<const char*>;
 const Folders kTemporary{"/tmp", "/var/tmp"};
 const Folders kHomes{"/home", "/root", "/run/user"};
 const Folders kReadOnly{"/usr", "/boot", "/efi", "/etc"};
+// Begins a note's line that names a bind mount. 0.9.0, which sees none, passes over such a line.
+constexpr std::string_view kBindMark = "bind ";
 
 // Follows links as far as they lead, even to what does not exist yet.
 Path resolved(const Path& path) {
@@ -54,6 +59,24 @@ Path mount_point_of(const Path& path) {
     point = point.parent_path();
   }
   return point;
+}
+
+bool is_mounted_on(const Path& folder) {
+  struct statx found{};
+  return statx(AT_FDCWD, folder.c_str(), 0, 0, &found) == 0 &&
+         (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+// A listing gives what lies under a mount. A service's sandbox mounts folders on themselves.
+bool hides_another_folder(const Path& folder) {
+  struct stat shown{};
+  if (!is_mounted_on(folder) || stat(folder.c_str(), &shown) != 0) return false;
+  const std::unique_ptr<DIR, int (*)(DIR*)> above(opendir(folder.parent_path().c_str()), closedir);
+  if (!above) return false;
+  while (const dirent* entry = readdir(above.get())) {  // NOLINT(concurrency-mt-unsafe): our own
+    if (folder.filename() == entry->d_name) return entry->d_ino != shown.st_ino;
+  }
+  return false;
 }
 
 // A link counts both where it is and where it leads.
@@ -126,8 +149,11 @@ void require_lasting(const Path& path, const Path& config_file) {
 void require_mounted(const Path& path, const Path& note) {
   std::error_code ignored;
   if (is_block_file(path, ignored)) return;
-  for (const std::string& former : mounts_noted_in(note)) {
-    if (!is_within(resolved(path), former) || is_within(mount_point_of(path), former)) continue;
+  for (const std::string& line : mounts_noted_in(note)) {
+    const bool is_bind = line.starts_with(kBindMark);
+    const std::string former = line.substr(is_bind ? kBindMark.size() : 0);
+    if (!is_within(resolved(path), former)) continue;
+    if (is_bind ? is_mounted_on(former) : is_within(mount_point_of(path), former)) continue;
     throw Error(Code::kUnavailable,
                 "{} was on a file system at {}, which is not mounted: mount it, or a new one in "
                 "its place. If it is "
@@ -144,6 +170,11 @@ void note_mounts(const std::vector<Path>& paths, const Path& note) {
     if (is_block_file(path, ignored)) continue;
     const Path point = mount_point_of(path);
     if (!is_within(resolved(note), point)) now.insert(point.string());
+    for (Path folder = resolved(path).parent_path();
+         !is_within(point, folder) && !is_within(resolved(note), folder);
+         folder = folder.parent_path()) {
+      if (hides_another_folder(folder)) now.insert(std::string(kBindMark) + folder.string());
+    }
   }
   if (now == mounts_noted_in(note)) return;
   for (const Path& path : paths) require_mounted(path, note);
