@@ -168,3 +168,13 @@ def test_another_machine_may_have_a_failed_drive_at_the_same_path(
             finally:
                 command.kill()
                 cluster.down()
+
+
+def test_the_configuration_keeps_its_mode_and_owner(cluster: Cluster) -> None:
+    cluster.config.chmod(0o640)
+    if os.geteuid() == 0:
+        os.chown(cluster.config, 1234, 4321)
+    before = cluster.config.stat()
+    cluster.cli("node", "replace-drive", "node0.1", folder(cluster, "new"), *SIZES)
+    after = cluster.config.stat()
+    assert (after.st_mode, after.st_uid, after.st_gid) == (0o100640, before.st_uid, before.st_gid)

@@ -4,7 +4,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <sstream>
 
@@ -12,6 +14,9 @@
 
 namespace millpond::config {
 namespace {
+
+// The file holds no secret.
+constexpr mode_t kForAllToRead = S_IRUSR | S_IRGRP | S_IROTH;
 
 namespace fs = std::filesystem;
 
@@ -135,8 +140,14 @@ void Draft::save(const Examined& examined) const {
   const fs::path next = file_.string() + ".new";
   fs::remove(next);
   os::write_private_file(next, text());
-  // It holds no secret.
-  fs::permissions(next, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  struct stat former{};
+  if (stat(file_.c_str(), &former) == 0) {
+    // Only root may give a file away. Anybody else's must stay readable to the roles.
+    if (chown(next.c_str(), former.st_uid, former.st_gid) != 0) former.st_mode |= kForAllToRead;
+  } else {
+    former.st_mode = S_IWUSR | kForAllToRead;
+  }
+  fs::permissions(next, static_cast<fs::perms>(former.st_mode) & fs::perms::all);
   os::sync_file(next);
   fs::rename(next, file_);
   os::sync_parent(file_);
