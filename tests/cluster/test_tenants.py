@@ -10,7 +10,8 @@ from typing import Any, Callable
 from urllib.request import urlopen
 
 import nbd
-from cluster import Cluster, wait_until
+from cluster import Cluster, run, wait_until
+from test_schedules import FAKETIME
 from watching import setting
 
 MIB = 1 << 20
@@ -296,3 +297,18 @@ def test_a_tenants_audit_log_names_no_other_tenant(shared_cluster: Cluster) -> N
     log = vendor.cli("audit")
     assert "image offer" in log
     assert customer.name not in log
+
+
+def test_a_host_whose_clock_was_ahead_has_its_busy_disks_listed(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(hosts=1)
+    for days in (1, 2, 3, 4, 0):
+        cluster.kill("host0", number=SIGTERM)  # It stores its counts as it stops.
+        ahead = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": f"+{days}d", "DONT_FAKE_MONOTONIC": "1"}
+        run(cluster.program, "dev", "start", cluster.dir, "host0", env=cluster.env | ahead)
+        cluster.wait_for_member("host0", up=True)
+        cluster.create(f"d{days}", "1M")
+        cluster.write(f"d{days}", 0, b"a" * 4096)
+    busiest = ("disk", "busiest", "--for", "1h")
+    wait_until(lambda: "d0" in [each["name"] for each in cluster.json(*busiest)["disks"]], "d0")

@@ -43,7 +43,11 @@ Task<> UsageKeeper::flush() {
 
 void UsageKeeper::note(int64_t period, const pb::DiskIo& disk) {
   cluster::add_io(periods_[period][{disk.tenant(), disk.name()}], disk.io());
-  if (periods_.size() > kPeriodsKept) periods_.erase(periods_.begin());
+  if (periods_.size() <= kPeriodsKept) return;
+  // Those of a clock that was ahead must not push out the present one.
+  const auto latest = std::prev(periods_.end());
+  const bool is_ahead = latest->first > cluster::busy_period_of(meta_.env.unix_seconds());
+  periods_.erase(is_ahead ? latest : periods_.begin());
 }
 
 pb::HostUsage UsageKeeper::added_to(const pb::HostUsage& stored) {
