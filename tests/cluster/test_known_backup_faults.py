@@ -65,7 +65,9 @@ def test_an_erasure_says_how_to_go_on_if_the_site_was_lost_before_it_could_repor
         relay.denials["PUT"] = "AccessDenied"
         site.cli("tenant", "rm", "acme", "--erase")
         site.kill_all()
-        relay.denials.clear()
+        # The relay goes on refusing, since the report may still be on its way there.
+        site.config.write_text(site.config.read_text().split("[backup]")[0])
+        bucket.configure(site.config)
         result = site.cli("backup", "erase", "acme", status=None)
     require(result.returncode == 0 or "backup rm" in result.stderr, result.stderr)
 

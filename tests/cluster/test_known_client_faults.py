@@ -6,7 +6,7 @@ import signal
 import nbd
 import pytest
 
-from clients import Clients, Port
+from clients import Clients, Port, Proxy
 from cluster import Cluster, wait_until
 from test_client_faults import BLOCK, clients_of
 from test_restore import OpenBug, require
@@ -29,7 +29,11 @@ def test_a_remote_reader_does_not_pass_for_one_that_has_yet_to_reconnect(strict:
 def test_a_write_that_a_proxy_still_has_does_not_land_behind_a_reader(
     strict: Cluster, clients: Clients
 ) -> None:
-    proxy, writer = clients.socat(), nbd.NBD()
+    # It does not pass the hang-up on, which could overtake a write that has to wait. It ends when
+    # it cannot deliver the answer.
+    path, target = clients.beside_sockets("proxy"), f"UNIX-CONNECT:{strict.socket()},shut-none"
+    proxy = clients.keep(Proxy(path, "socat", "-t", 600, f"UNIX-LISTEN:{path}", target))
+    writer = nbd.NBD()
     writer.set_export_name(strict.attach("d", "host0", "--token"))
     writer.connect_unix(str(proxy.path))
     writer.pwrite(BLOCK, 0)

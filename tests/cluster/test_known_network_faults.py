@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import pytest
 
-from cluster import KIB, Cluster, run, wait_until
+from cluster import KIB, PATIENCE, Cluster, run, wait_until
 from test_health import node, own_network  # noqa: F401
 from test_restore import OpenBug, require
 
@@ -151,4 +151,4 @@ def test_a_host_that_reaches_no_manager_is_not_called_stopped(
         problems = str(cluster.status()["problems"])
         return "the owner has stopped" in problems and "link-cut" not in problems
 
-    require(not comes_soon(is_called_stopped, 30), "it is, though it runs")
+    require(not comes_soon(is_called_stopped, PATIENCE), "it is, though it runs")

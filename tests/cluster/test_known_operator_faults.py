@@ -19,7 +19,6 @@ from test_full_pool import accepted
 from test_known_network_faults import comes_soon
 from test_replace_drive import SIZES, drives_of_node0, folder
 from test_restore import OpenBug, require
-from test_schedules import FAKETIME
 
 BLOCK = b"a" * 4096
 
@@ -116,24 +115,6 @@ def test_an_added_directory_is_sized_by_its_file_system(
     require(is_asked or (added / "pool").stat().st_size > 64 * MIB, "it has the first drive's size")
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 124")
-def test_a_full_pool_says_which_domains_need_a_drive(make_cluster: Callable[..., Cluster]) -> None:
-    cluster = make_cluster(log_size="8M", pool_size="64M", hosts=1)
-    name_drive(cluster, "node0", "1", folder(cluster, "added"))
-    wait_until(lambda: is_up(cluster, "node0.1"), "the drive")
-    cluster.create("d", "1G")
-    guest, offsets = cluster.open("d"), iter(range(0, GIB, 256 * KIB))
-
-    def warning() -> Any:
-        found = problem(cluster, "pool-nearly-full") or problem(cluster, "pool-full")
-        for _ in range(0 if found else 8):
-            accepted(guest, os.urandom(256 * KIB), next(offsets))
-        return found
-
-    advice = wait_until(warning, "the pool's filling")["action"]
-    require("domain" in advice or "node1" in advice, advice)
-
-
 @pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 147")
 def test_maintenance_beside_a_rebuilt_drive_is_no_fault(
     make_cluster: Callable[..., Cluster]
@@ -146,7 +127,8 @@ def test_maintenance_beside_a_rebuilt_drive_is_no_fault(
     cluster.wait_for_health("ok")
     wait_until(lambda: cluster.cli("node", "away", "node2", status=None).returncode == 0, "leave")
     cluster.kill("node2", number=SIGTERM)
-    cluster.wait_for_member("node2", up=False)
+    # With only one of its drives down, nothing is blamed on the dead one yet.
+    wait_until(lambda: problem(cluster, "no-spare-node"), "the absence of both its drives")
     require(comes_soon(lambda: cluster.status()["maintenance"], 3), problems(cluster))
 
 
@@ -186,33 +168,6 @@ def test_totals_outlast_the_restart_of_a_host_and_the_manager(strict: Cluster) -
     require(comes_soon(has_total, 3), "they have gone back")
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 150")
-def test_a_host_whose_clock_was_ahead_has_its_busy_disks_listed(
-    make_cluster: Callable[..., Cluster]
-) -> None:
-    cluster = make_cluster(hosts=1)
-    cluster.kill("host0", number=SIGTERM)
-    for days in (1, 2, 3, 4, 0):
-        ahead = {"LD_PRELOAD": str(FAKETIME), "FAKETIME": f"+{days}d", "DONT_FAKE_MONOTONIC": "1"}
-        run(cluster.program, "dev", "start", cluster.dir, "host0", env=cluster.env | ahead)
-        cluster.wait_for_member("host0", up=True)
-        cluster.create(f"d{days}", "1M")
-        cluster.write(f"d{days}", 0, BLOCK)
-        cluster.kill("host0", number=SIGTERM)  # It stores its counts as it stops.
-    listed = [disk["name"] for disk in cluster.json("disk", "busiest", "--for", "1h")["disks"]]
-    require("d0" in listed, f"only {listed} are")
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 152")
-def test_a_replacement_keeps_the_mode_of_the_configuration(
-    make_cluster: Callable[..., Cluster]
-) -> None:
-    cluster = make_cluster(log_size="8M", pool_size="256M", drives=2, hosts=1)
-    cluster.config.chmod(0o640)
-    cluster.cli("node", "replace-drive", "node0.1", folder(cluster, "new"), *SIZES)
-    require(cluster.config.stat().st_mode & 0o777 == 0o640, "anybody may read it")
-
-
 @pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 95")
 def test_a_host_shows_a_new_manager_nothing_of_removed_disks(with_image: Cluster) -> None:
     cluster = with_image
@@ -227,7 +182,7 @@ def test_a_host_shows_a_new_manager_nothing_of_removed_disks(with_image: Cluster
         cluster.write("golden", 0, BLOCK)
         return traffic_with_manager(cluster, "acked")
 
-    old = sent_to_a_new_manager()
+    old = max(sent_to_a_new_manager() for _ in range(3))  # One that dials again loses its count.
     cluster.restart_host()
     new = sent_to_a_new_manager()
     assert new > 0

@@ -328,7 +328,8 @@ def test_a_destination_whose_watcher_is_killed_leaves_the_source_its_tpm(site: S
     starter = b.service.process.pid
     (watcher,) = Path(f"/proc/{starter}/task/{starter}/children").read_text().split()
     os.kill(int(watcher), signal.SIGKILL)
-    wait_until(lambda: not Path(f"/proc/{watcher}/exe").exists(), "the watcher's end")
+    # The mapping goes by its state. A process that is ending loses its `exe` earlier.
+    wait_until(lambda: "zombie" in Path(f"/proc/{watcher}/status").read_text(), "the watcher's end")
     run("dd", f"if={device}", "iflag=direct", "bs=4k", "count=1", "of=/dev/null")
     owner = site.cluster.owner(f"{TENANT}:{volume}")
     for process in (vm, tpm, source, own_tpm):
