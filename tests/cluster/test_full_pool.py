@@ -108,7 +108,10 @@ def test_a_full_pool_says_which_domains_need_a_drive(make_cluster: Callable[...,
     add_drive("node0")
     cluster.create("d", SIZE)
     fill(cluster, "d", 256 * KIB, 256 * KIB)
-    assert wait_until(advice, "a warning") == {"add drives to each of failure domains node1, node2"}
+    assert wait_until(advice, "a warning") == {
+        "add drives to each of failure domains node1, node2, "
+        "since room is kept back to rebuild the largest"
+    }
     for node in ("node1", "node2"):
         add_drive(node)
     wait_until(lambda: not advice(), "the end of the warnings")

@@ -43,6 +43,8 @@ std::string advice_on_drives(const pb::ClusterView& view) {
   std::ranges::stable_sort(sizes, {}, [](const auto& each) { return each.second; });
   pb::ClusterView trial = view;
   const uint64_t before = settled_capacity(trial);
+  const bool keeps_room = admission::Room::of(view).value_or(admission::Room()).kept_back > 0;
+  const std::string why = keeps_room ? ", since room is kept back to rebuild the largest" : "";
   std::vector<std::string> needy;
   // The smallest grow in turn, by the size of the very smallest. Equal pools differ a little.
   for (const auto& [domain, size] : sizes) {
@@ -53,9 +55,9 @@ std::string advice_on_drives(const pb::ClusterView& view) {
     if (settled_capacity(trial) < before + step / (uint64_t{2} * view.copies())) continue;
     std::ranges::sort(needy);
     return (needy.size() == 1 ? "add drives to " : "add drives to each of ") +
-           names_text("failure domain", needy);
+           names_text("failure domain", needy) + why;
   }
-  return "add drives to every failure domain";
+  return "add drives to every failure domain" + why;
 }
 
 UnusableRoom unusable_room_in(const pb::ClusterView& view) {
