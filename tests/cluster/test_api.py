@@ -576,3 +576,13 @@ def test_a_tenant_is_not_told_of_the_providers_bucket(api: Api) -> None:
 def test_every_route_has_been_seen_to_succeed(pond: Cluster) -> None:
     """It comes last, and needs the whole file to have run."""
     assert set(OPERATIONS) - SUCCEEDED == set()
+
+
+def test_a_dead_host_fails_only_its_own_item_of_a_bulk_attach(strict: Cluster) -> None:
+    api = Api.operator(strict)
+    strict.create("e", "1M")
+    strict.kill("host1")
+    strict.wait_for_member("host1", up=False)
+    answer = api.post("bulk/attach", names=["d", "e"], hosts=["host0", "host1"])
+    assert answer["failed"] == 1
+    assert "uri" in answer["items"][0] and answer["items"][1]["error"]["code"] == "unavailable"

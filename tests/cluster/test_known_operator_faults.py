@@ -12,7 +12,6 @@ from typing import Any
 import nbd
 import pytest
 
-from api import Api, Refused
 from cluster import GIB, KIB, MIB, PATIENCE, Cluster, run, wait_until
 from test_drives import is_up, name_drive, problems
 from test_full_pool import accepted
@@ -65,20 +64,6 @@ def test_a_replacement_that_has_begun_does_not_exit_with_1(
         finally:
             command.kill()
     require(command.returncode != 1, said)
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 145")
-def test_a_dead_host_fails_only_its_own_item_of_a_bulk_attach(strict: Cluster) -> None:
-    api = Api.operator(strict)
-    strict.create("e", "1M")
-    strict.kill("host1")
-    strict.wait_for_member("host1", up=False)
-    try:
-        answer = api.post("bulk/attach", names=["d", "e"], hosts=["host0", "host1"])
-    except Refused as refusal:
-        assert refusal.code == "unavailable"
-        raise OpenBug("the disk of the sound host gets no name") from refusal
-    assert answer["failed"] == 1
 
 
 @pytest.mark.xfail(strict=False, raises=OpenBug, reason="known issue 146")

@@ -22,22 +22,6 @@ Task<> note_sign_of_life(Context& context, std::string host, Promise<> alive) {
   if (co_await attempt(context.hosts.ask(host, control::kFindClients, {}))) alive.set();
 }
 
-Task<> await_verdict(Context& context, std::string host) {
-  if (context.roster.host(host) == nullptr) co_return;
-  const SessionId session = context.roster.host(host)->session();
-  Env& env = context.env();
-  const Time began = env.now();
-  const Promise<> alive;
-  TaskGroup question(env);
-  question.spawn(note_sign_of_life(context, host, alive));
-  while (!context.hosts.is_silent(session) && env.now() < began + kVerdictPatience) {
-    if (co_await attempt(alive.get(env.now() + kBetweenLooksAtAHost))) break;
-    // It may be out of only this manager's reach.
-    const uint32_t copies = context.roster.records().cluster.copies();
-    if (context.liveness.is_loud(session, copies, kSilence - (env.now() - began))) break;
-  }
-}
-
 Task<std::vector<pb::Excerpt>> read_excerpts(Context& context, std::span<const Move> moves) {
   meta::Reader reader(context.meta, meta::Urgency::kUrgent);
   // Once etcd has named the revision, the records come from memory.
@@ -68,6 +52,28 @@ Task<std::vector<pb::Excerpt>> read_excerpts(Context& context, std::span<const M
 
 }  // namespace
 
+bool is_in_touch(const Context& context, const std::string& host) {
+  const pb::Host* record = context.roster.host(host);
+  return record != nullptr && context.liveness.host_up(record->session()) &&
+         !context.hosts.is_silent(record->session());
+}
+
+Task<> await_verdict(Context& context, std::string host) {
+  if (context.roster.host(host) == nullptr) co_return;
+  const SessionId session = context.roster.host(host)->session();
+  Env& env = context.env();
+  const Time began = env.now();
+  const Promise<> alive;
+  TaskGroup question(env);
+  question.spawn(note_sign_of_life(context, host, alive));
+  while (!context.hosts.is_silent(session) && env.now() < began + kVerdictPatience) {
+    if (co_await attempt(alive.get(env.now() + kBetweenLooksAtAHost))) break;
+    // It may be out of only this manager's reach.
+    const uint32_t copies = context.roster.records().cluster.copies();
+    if (context.liveness.is_loud(session, copies, kSilence - (env.now() - began))) break;
+  }
+}
+
 std::set<std::string> hosts_of_clients(const pb::Disk& disk, const std::string& but) {
   std::set<std::string> hosts;
   for (const pb::Attachment& each : disk.attachments()) {
@@ -79,7 +85,12 @@ std::set<std::string> hosts_of_clients(const pb::Disk& disk, const std::string& 
 
 Task<> await_verdicts(Context& context, std::span<const Move> moves) {
   std::set<std::string> hosts;
-  for (const Move& move : moves) hosts.merge(hosts_left_by(move.disk, move.to));
+  for (const Move& move : moves) {
+    std::set<std::string> left = hosts_left_by(move.disk, move.to);
+    // It may have been lost with those. If not, its order finds a connection ready.
+    if (!left.empty() && moves.size() > 1) hosts.insert(move.to);
+    hosts.merge(left);
+  }
   std::vector<Task<>> waits;
   waits.reserve(hosts.size());
   for (const std::string& host : hosts) waits.push_back(await_verdict(context, host));

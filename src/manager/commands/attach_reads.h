@@ -15,8 +15,13 @@ struct Move {
   std::string to;  // empty if that has yet to be chosen
 };
 
-// Returns once each host that has one of the disks, or a client of it, has shown itself alive or is
-// silent. It gives up on one that does neither in the time that a verdict takes.
+// Whether it reports to this manager, and is not silent.
+bool is_in_touch(const Context& context, const std::string& host);
+
+// Returns once the host has shown itself alive or is silent. It gives up on one that does neither
+// in the time that a verdict takes.
+Task<> await_verdict(Context& context, std::string host);
+// For each host that has one of the disks, or a client of it, and that which is to take it then.
 Task<> await_verdicts(Context& context, std::span<const Move> moves);
 
 // For each, the present records that the command and the host would read. That is only a saving:

@@ -3,6 +3,7 @@
 #include "manager/commands/attach_reads.h"
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
+#include "manager/commands/lost_hosts.h"
 #include "manager/commands/orders.h"
 #include "protocol/admin/attaching.h"
 #include "protocol/cluster/level.h"
@@ -19,9 +20,7 @@ namespace {
 bool is_served(const Context& context, const pb::Disk& disk) {
   // An owner that this manager has yet to hear may have a client.
   if (!context.liveness.settled()) return !disk.owner().empty();
-  const pb::Host* owner = context.roster.host(disk.owner());
-  return owner != nullptr && context.liveness.host_up(owner->session()) &&
-         !context.hosts.is_silent(owner->session());
+  return is_in_touch(context, disk.owner());
 }
 
 // Whether it may stay where it is, if the operator names no host.
@@ -44,11 +43,8 @@ struct Wanted {
 // The host of the disk's active clients, if that is up. A failover may have taken the disk away.
 std::string clients_host(const Context& context, const pb::Disk& disk) {
   for (const pb::Attachment& attachment : disk.attachments()) {
-    const pb::Host* host = context.roster.host(attachment.client().host());
-    if (meta::is_active(disk, attachment) && host != nullptr &&
-        context.liveness.host_up(host->session()) && !context.hosts.is_silent(host->session())) {
-      return host->name();
-    }
+    const std::string& host = attachment.client().host();
+    if (meta::is_active(disk, attachment) && is_in_touch(context, host)) return host;
   }
   return "";
 }
@@ -369,10 +365,7 @@ Task<> disconnect_if_up(Context& context, std::string host, pb::DisconnectOrder 
 Task<bool> try_disconnect(Context& context, pb::Disk seen) {
   meta::Reader reader(context.meta);
   const pb::Disk disk = (co_await reread(reader, seen)).record;
-  std::set<std::string> hosts;
-  for (const pb::Attachment& attachment : disk.attachments()) {
-    if (meta::is_in_use(disk, attachment)) hosts.insert(attachment.client().host());
-  }
+  const std::set<std::string> hosts = hosts_of_clients(disk, "");
   pb::DisconnectOrder order;
   order.set_disk(disk.id());
   if (context.attempt.era) order.set_era(context.attempt.era->number);
@@ -468,12 +461,17 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
   }
   co_await prepare(context, request, all);
 
-  const auto work = [&](size_t i, pb::Outcome& outcome) {
-    return converge(context, [&, i](bool& begun) {
-      return try_attach(context, request, all[i], outcome, begun);
+  LostHosts lost(context);
+  for (const Wanted& wanted : all) lost.add_name({wanted.named});
+  const auto work = [&](size_t i, pb::Outcome& outcome) -> Task<> {
+    co_await converge(context, [&, i](bool& begun) {
+      return lost.excuse(i, try_attach(context, request, all[i], outcome, begun), outcome, begun);
     });
   };
-  co_return co_await for_each_name(context, to_vector(request.names()), work, kConcurrentTakeovers);
+  pb::Outcomes outcomes =
+      co_await for_each_name(context, to_vector(request.names()), work, kConcurrentTakeovers);
+  co_await lost.void_orders();
+  co_return outcomes;
 }
 
 Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
@@ -489,9 +487,17 @@ Task<pb::Outcomes> detach(Context& context, pb::DetachRequest request) {
 Task<pb::Outcomes> disconnect(Context& context, pb::DetachRequest request) {
   const std::vector names = to_vector(request.names());
   const auto disks = co_await resolve_all(context, request.intent(), names);
-  co_return co_await for_each_name(context, names, [&](size_t i, pb::Outcome&) {
-    return converge(context, [&, i] { return try_disconnect(context, unwrap(disks[i])); });
-  });
+  LostHosts lost(context);
+  for (const Result<pb::Disk>& disk : disks)
+    lost.add_name(disk ? hosts_of_clients(*disk, "") : std::set<std::string>());
+  pb::Outcomes outcomes =
+      co_await for_each_name(context, names, [&](size_t i, pb::Outcome& outcome) {
+        return converge(context, [&, i](bool& begun) {
+          return lost.excuse(i, try_disconnect(context, unwrap(disks[i])), outcome, begun);
+        });
+      });
+  co_await lost.void_orders();
+  co_return outcomes;
 }
 
 Task<pb::AdminDone> accept_loss(Context& context, pb::AcceptLossRequest request) {

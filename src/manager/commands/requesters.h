@@ -22,6 +22,8 @@ class Requesters {
 
     // For an attempt that leaves an order unanswered, which only the end of its era makes void.
     void outlast_attempt();
+    // For one that must answer all the same.
+    Task<> end_era() const { return requesters_.end_era(era_); }
     Task<> confirm() const { return requesters_.confirm(requester_); }
     Time last_heard() const { return requesters_.last_heard(requester_); }
 

@@ -230,6 +230,56 @@ TEST_P(AttachAfterALoss, MovesEachDiskOnceHoweverSlowTheMetadataIs) {
   for (const pb::Disk& disk : rack.disks()) EXPECT_EQ(disk.term(), term + 1);
 }
 
+// The platform has not noticed that the last one's new host is gone too.
+TEST_P(AttachAfterALoss, FailsOnlyTheNameWhoseHostIsLostToo) {
+  DoomedRack rack(GetParam(), 5);
+  pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
+  request.set_hosts(4, "host5");
+  rack.cut_power(0s);
+  pb::Outcomes attached = rack.command(admin::kAttach, request);
+  EXPECT_LT(rack.world.now() - rack.lost_at, 2200ms);
+  EXPECT_THAT(attached.outcomes(4).error(), HasSubstr("host5 is down"));
+  attached.mutable_outcomes()->RemoveLast();
+  for (const auto& client : rack.start(attached)) EXPECT_EQ(client->read(0), 1);
+  EXPECT_LT(rack.time_until_all_have_moved(), 3s);
+}
+
+class ACommandForSeveralHosts : public testing::TestWithParam<int> {
+ protected:
+  sim::Process& host(size_t number) {
+    return rack.stage.cluster.members(sim::Role::kHost)[number]->process;
+  }
+
+  DoomedRack rack{GetParam(), 2};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ACommandForSeveralHosts, kSeeds);
+
+TEST_P(ACommandForSeveralHosts, LeavesNoOrderThatAPausedOneCouldObeyLater) {
+  pb::AttachRequest request;
+  for (const auto& [name, to] : {std::pair("desk0", "host1"), {"gold", "host5"}}) {
+    request.add_names(name);
+    request.add_hosts(to);
+  }
+  host(5).pause();
+  const pb::Outcomes attached = rack.command(admin::kAttach, request);
+  EXPECT_EQ(attached.outcomes(0).error(), "");
+  EXPECT_THAT(attached.outcomes(1).error(), HasSubstr("host5 is down"));
+  host(5).resume();
+  rack.world.run_for(3s);
+  for (const pb::Disk& disk : rack.store.records(meta::disks()))
+    EXPECT_TRUE(disk.name() != "gold" || disk.attachments().empty());
+}
+
+TEST_P(ACommandForSeveralHosts, DisconnectsTheClientsOfThoseThatAreUp) {
+  pb::DetachRequest request;
+  request.add_names("desk0");
+  request.add_names("desk1");
+  host(1).kill();
+  const pb::Outcomes outcomes = rack.command(admin::kDisconnect, request);
+  EXPECT_THAT(outcomes.outcomes(0).error(), HasSubstr("host1 is down"));
+  EXPECT_EQ(outcomes.outcomes(1).error(), "");
+}
+
 TEST_P(AttachAfterALoss, ThatIsLateFindsEachDiskOnItsHost) {
   DoomedRack rack(GetParam(), 12);
   const pb::AttachRequest request = rack.attach_on(DoomedRack::kOthers);
