@@ -1,5 +1,8 @@
 // Where disks are served.
 
+#include <absl/cleanup/cleanup.h>
+
+#include "manager/commands/attach_notices.h"
 #include "manager/commands/attach_reads.h"
 #include "manager/commands/clients.h"
 #include "manager/commands/commands.h"
@@ -297,7 +300,8 @@ Task<bool> plan(Context& context, std::vector<Wanted>& all) {
 }
 
 // All that a lost rack's disks have in common is done once.
-Task<> prepare(Context& context, const pb::AttachRequest& request, std::vector<Wanted>& all) {
+Task<> prepare(Context& context, const pb::AttachRequest& request, std::vector<Wanted>& all,
+               AttachNotices& notices) {
   std::vector<Wanted*> disks;
   std::vector<Move> moves;
   for (Wanted& wanted : all) {
@@ -307,8 +311,13 @@ Task<> prepare(Context& context, const pb::AttachRequest& request, std::vector<W
   }
   if (!request.force()) co_await await_verdicts(context, moves);
   co_await converge(context, [&] { return plan(context, all); });
-  for (size_t i = 0; i < moves.size(); ++i)
+  for (size_t i = 0; i < moves.size(); ++i) {
     moves[i].to = settled_host(context, *disks[i], moves[i].disk);
+    if (admin::only_prints(request)) continue;
+    notices.add(disks[i] - all.data(), moves[i].disk,
+                moves[i].to.empty() ? disks[i]->planned : moves[i].to);
+  }
+  notices.give();
   std::vector<pb::Excerpt> records = co_await read_for_attaches(context, moves);
   for (size_t i = 0; i < moves.size(); ++i) disks[i]->records = std::move(records[i]);
 }
@@ -459,11 +468,14 @@ Task<pb::Outcomes> attach(Context& context, pb::AttachRequest request) {
     if (all[i].seen) all[i].seen = std::move(disks[i]);
     all[i].named = admin::host_for(request, static_cast<int>(i));
   }
-  co_await prepare(context, request, all);
+  AttachNotices notices(context);
+  co_await prepare(context, request, all, notices);
+  notices.keep_giving();
 
   LostHosts lost(context);
   for (const Wanted& wanted : all) lost.add_name({wanted.named});
   const auto work = [&](size_t i, pb::Outcome& outcome) -> Task<> {
+    const absl::Cleanup finished = [&] { notices.finish(i); };
     co_await converge(context, [&, i](bool& begun) {
       return lost.excuse(i, try_attach(context, request, all[i], outcome, begun), outcome, begun);
     });

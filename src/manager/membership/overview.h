@@ -28,6 +28,7 @@ class Overview {
 
   // For this manager's own background work.
   cluster::Directory& directory() { return directory_; }
+  const Peers& peers() const { return peers_; }
   // Whether it hears enough nodes to be believed about those that it does not hear.
   bool informed() const { return informed_; }
   uint32_t nodes_heard() const { return nodes_heard_; }

@@ -199,13 +199,12 @@ Task<> Failover::count_departures(meta::Reader reader, const std::vector<std::st
           kCreditForADisk * std::clamp<int64_t>(loss.departed, 0, std::max<int64_t>(earlier, 1));
     }
   }
-  if (credit == 0s) co_return;
+  // Less would not last until the next look. It is a trickle, or the end of another's burst.
+  if (credit < kRetryInterval) co_return;
   const Time now = meta_.env.now();
   for (auto& [host, loss] : losses_) {
     Time& until = loss.others_first_until;
-    // A trickle cannot renew a hold that has run out, or the next look could take the rest of
-    // another manager's burst for a flow.
-    if (until == kNever || (until <= now && credit < kRetryInterval)) continue;
+    if (until == kNever) continue;
     until = std::min(std::max(until, now) + credit, now + kCommandsFirstFor);
   }
 }
@@ -259,6 +258,11 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
     };
     losses_.at(hosts[i]).is_seen_to =
         !all[i]->share.empty() && std::ranges::all_of(all[i]->share, is_seen_to);
+    const auto is_under_way = [this](const auto& disk) {
+      return announcements.is_under_way(disk.record, meta_.env.now());
+    };
+    // The command may yet give up.
+    if (std::ranges::any_of(all[i]->share, is_under_way)) losses_.at(hosts[i]).pause = {};
     for (const auto& entry : all[i]->owned) {
       const auto found = moves_.find(entry.record.disk());
       if (found == moves_.end() || !found->second.is_news) continue;
@@ -271,6 +275,7 @@ Task<std::set<std::string>> Failover::evacuate(std::vector<std::string> hosts) {
 
 bool Failover::is_left_to_command(const pb::Disk& disk) const {
   const Time now = meta_.env.now();
+  if (announcements.is_under_way(disk, now)) return true;
   return now < losses_.at(disk.owner()).others_first_until && announcements.will_move(disk, now);
 }
 

@@ -17,8 +17,9 @@ namespace millpond::manager {
 // moves of a disk, and can hold back one whose hosts keep dying of it. The count and the hold are
 // in the owner's list too, for whichever manager comes after it. The hosts that are lost together
 // are read together, so that a rack costs few requests to etcd. A disk that a command is about to
-// attach is left to that for a moment, and for as long as the lost disks keep leaving. After that
-// it goes to the command's host, or it would move twice.
+// attach is left to that for a moment, for as long as the lost disks keep leaving, and for as long
+// as a manager says that it is taking it. After that it goes to the command's host, or it would
+// move twice.
 class Failover {
  public:
   Failover(meta::Client meta, const Roster& roster, const Liveness& liveness, Hosts& hosts,

@@ -230,6 +230,30 @@ TEST_P(AttachAfterALoss, MovesEachDiskOnceHoweverSlowTheMetadataIs) {
   for (const pb::Disk& disk : rack.disks()) EXPECT_EQ(disk.term(), term + 1);
 }
 
+TEST_P(AttachAfterALoss, IsNotOvertakenWhileAManagerGetsOnWithIt) {
+  DoomedRack rack(GetParam(), 24);
+  rack.store.time_for_a_commit = 200ms;
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(0s);
+  admin::require_success(rack.command(admin::kAttach, rack.attach_on(DoomedRack::kOthers)));
+  EXPECT_GT(rack.world.now() - rack.lost_at, 6s);
+  EXPECT_EQ(failovers(), 0);
+}
+
+TEST_P(AttachAfterALoss, IsOvertakenOnceItsOrdersAreStuck) {
+  constexpr size_t kDisks = 6;
+  DoomedRack rack(GetParam(), kDisks);
+  rack.store.time_for_a_commit = 1min;
+  const ProbeCount failovers("manager.failover");
+  rack.cut_power(0s);
+  const Promise<pb::Outcomes> never;
+  TaskGroup stuck(rack.stage.env);
+  stuck.spawn(
+      relay(rack.stage.admin.call(admin::kAttach, rack.attach_on(DoomedRack::kOthers)), never));
+  rack.world.run_for(5500ms);
+  EXPECT_GE(failovers(), kDisks);
+}
+
 // The platform has not noticed that the last one's new host is gone too.
 TEST_P(AttachAfterALoss, FailsOnlyTheNameWhoseHostIsLostToo) {
   DoomedRack rack(GetParam(), 5);
