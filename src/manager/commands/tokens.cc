@@ -88,8 +88,10 @@ Task<pb::AdminDone> remove_token(Context& context, pb::TokenRequest request) {
 Task<pb::TokenList> list_tokens(Context& context, pb::TokenQuery query) {
   // A plain read could give a token that has been revoked. The call that waits for one may be
   // the attach of a lost rack's disks, just when the survivors' commits queue.
-  meta::Reader reader = meta::Reader::certain(
-      context.meta, query.name().empty() ? meta::Urgency::kNormal : meta::Urgency::kUrgent);
+  const auto urgency = query.name().empty() ? meta::Urgency::kNormal : meta::Urgency::kUrgent;
+  meta::Reader reader = query.from_memory()
+                            ? meta::Reader(context.meta, urgency, context.roster.records().revision)
+                            : meta::Reader::certain(context.meta, urgency);
   std::vector<meta::Versioned<pb::Token>> found;
   if (query.name().empty()) {
     found = co_await reader.list(query.has_tenant()

@@ -15,13 +15,20 @@ constexpr absl::string_view kScheme = "Bearer ";
 
 }  // namespace
 
-std::optional<pb::Token> Authenticator::last_token_of(const Request& request) const {
-  if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) return std::nullopt;
-  const auto known = look_ups_.find(admin::sha256(request.authorization.substr(kScheme.size())));
-  if (known == look_ups_.end() || !known->second.valid) return std::nullopt;
-  const pb::Token& token = *known->second.valid;
-  if (token.expires() != 0 && token.expires() <= env_.unix_seconds()) return std::nullopt;
-  return token;
+Task<std::optional<pb::Token>> Authenticator::last_token_of(const Request& request) {
+  if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) co_return std::nullopt;
+  const std::string text = request.authorization.substr(kScheme.size());
+  const auto known = look_ups_.find(admin::sha256(text));
+  if (known == look_ups_.end() || known->second.is_wrong) co_return std::nullopt;
+  std::optional<pb::Token> token = known->second.valid;
+  if (std::optional<pb::TokenQuery> query = admin::query_for_token(text); query && !token) {
+    query->set_from_memory(true);
+    const pb::TokenList found = co_await client_.call(admin::kListTokens, *query);
+    if (!found.tokens().empty() && admin::is_text_of(found.tokens(0), text))
+      token = found.tokens(0);
+  }
+  if (token && token->expires() != 0 && token->expires() <= env_.unix_seconds()) token.reset();
+  co_return token;
 }
 
 Task<pb::Token> Authenticator::token_of(const Request& request) {

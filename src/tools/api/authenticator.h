@@ -19,9 +19,9 @@ class Authenticator {
 
   // Throws a Refusal, or kUnavailable.
   Task<pb::Token> token_of(const Request& request);
-  // As it was when last found valid, unless it has since expired or been refused. It may have been
-  // revoked, so it must open nothing.
-  std::optional<pb::Token> last_token_of(const Request& request) const;
+  // As it was when last found valid, or else as a manager remembers it, unless it has expired. This
+  // does not wait for etcd. The token may have been revoked, so it must open nothing.
+  Task<std::optional<pb::Token>> last_token_of(const Request& request);
 
  private:
   struct LookUp {

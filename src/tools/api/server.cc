@@ -139,12 +139,15 @@ class Server {
     }
   }
 
-  Task<> announce_early(const Request& request, pb::Token token) try {
+  Task<> announce_if_slow(const Request& request) try {
+    co_await env_.sleep(kUsualLookUp);
     auto [route, variables] = find_route(request);
     if (route->announce == nullptr) co_return;
-    authorise(token, *route, variables);
+    const std::optional<pb::Token> token = co_await authenticator_.last_token_of(request);
+    if (!token) co_return;
+    authorise(*token, *route, variables);
     for (const auto& [name, value] : variables) meta::check_name(value);
-    Call call(cluster_, *route, request, std::move(variables), token);
+    Call call(cluster_, *route, request, std::move(variables), *token);
     co_await route->announce(call);
   } catch (const Refusal&) {  // NOLINT(bugprone-empty-catch): the call itself is refused
   }
@@ -153,13 +156,8 @@ class Server {
   // same election, and the failover must have heard of an attach by its end.
   Task<pb::Token> authenticate(const Request& request) {
     TaskGroup tasks(env_);
-    tasks.spawn(announce_if_slow(request));
+    tasks.spawn(despite_errors(announce_if_slow(request)));
     co_return co_await authenticator_.token_of(request);
-  }
-  Task<> announce_if_slow(const Request& request) {
-    co_await env_.sleep(kUsualLookUp);
-    if (const std::optional<pb::Token> token = authenticator_.last_token_of(request))
-      co_await despite_errors(announce_early(request, *token));
   }
 
   Task<Response> admit(const Request& request) {

@@ -41,6 +41,23 @@ TEST_F(ApiCalls, HaveTheirTokenLookedUpAheadOfOrdinaryCommits) {
   EXPECT_FALSE(ordinary.is_ready());
 }
 
+TEST_F(ApiCalls, FindTheirTokenInMemoryDuringAnElection) {
+  pb::TokenRequest request;
+  request.mutable_token()->set_name("platform");
+  request.mutable_token()->set_role(pb::Token::USER);
+  const std::string text = admin::issue_token(*request.mutable_token());
+  ask(admin::kCreateToken, request);
+  world.run_for(3s);
+  store.leaderless_until = world.now() + 1min;
+  world.run_for(1500ms);
+  pb::TokenQuery query = admin::query_for_token(text).value();
+  query.set_from_memory(true);
+  const pb::TokenList found = ask(admin::kListTokens, query);
+  EXPECT_LT(world.now(), store.leaderless_until);
+  ASSERT_EQ(found.tokens_size(), 1);
+  EXPECT_TRUE(admin::is_text_of(found.tokens(0), text));
+}
+
 TEST_F(ApiCalls, KeepTheirFirstAnswerUnlessARefusalIsOvertakenByASuccess) {
   pb::KeyedCallRequest request;
   request.set_key("k");
