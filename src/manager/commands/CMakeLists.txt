@@ -1,1 +1,2 @@
-millpond_library(manager_commands manager_placement manager_repair protocol_admin protocol_log storage_cleaner)
+millpond_library(manager_commands manager_placement manager_repair protocol_admin protocol_log storage_cleaner
+                 PkgConfig::packing_libraries)

@@ -1,6 +1,8 @@
 // Idempotency keys: see protocol/admin/keyed_attempt.h. Their records are receipts, and are erased
 // as those are. Each commit may be applied late or twice with no harm, so none needs a
 // meta::Transaction, or a ticket.
+#include <zstd.h>
+
 #include "manager/commands/tokens.h"
 #include "protocol/cluster/level.h"
 #include "protocol/meta/receipts.h"
@@ -9,7 +11,28 @@
 namespace millpond::manager {
 namespace {
 
+// A lost rack's desktops wait until the answer to their attach is in etcd and on the nodes.
+constexpr size_t kLongAnswerBytes = 32 * kKiB;
 constexpr size_t kAnswerPieceBytes = 512 * kKiB;  // a commit takes at most 1 MiB
+constexpr size_t kMostAnswerBytes = kGiB;
+
+std::string compressed_answer(const std::string& body) {
+  std::string frame(ZSTD_compressBound(body.size()), '\0');
+  const size_t size = ZSTD_compress(frame.data(), frame.size(), body.data(), body.size(), 1);
+  CHECK(ZSTD_isError(size) == 0);
+  frame.resize(size);
+  return frame;
+}
+
+std::string answer_in(const std::string& frame) {
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  std::string body(size <= kMostAnswerBytes ? size : 0, '\0');
+  if (size > kMostAnswerBytes ||
+      ZSTD_decompress(body.data(), body.size(), frame.data(), frame.size()) != size) {
+    throw Error(Code::kDamaged, "the stored answer to this call is damaged");
+  }
+  return body;
+}
 
 meta::Key<pb::KeyedCall> key_of_call(const pb::KeyedCallRequest& request) {
   return {fmt::format("{}key/{}", meta::kReceipts, request.key())};
@@ -89,6 +112,7 @@ Task<KeyState> read_key_state(Context& context, const pb::KeyedCallRequest& requ
     if (!piece) throw Error(Code::kStale, "the answer to this call is no longer kept");
     call.mutable_body()->append(piece->record.body());
   }
+  if (call.pieces() != 0) call.set_body(answer_in(call.body()));
   co_return state;
 }
 
@@ -129,20 +153,23 @@ Task<bool> try_pass_turn(Context& context, const pb::KeyedCallRequest& request, 
 Task<bool> try_store_answer(Context& context, const pb::KeyedCallRequest& request,
                             KeyState& state) {
   pb::KeyedCall call = request.call();
-  const std::string& body = request.call().body();
-  if (body.size() > kAnswerPieceBytes && context.overview.level() >= cluster::kRecordedFactsLevel) {
+  std::string frame;
+  if (call.body().size() > kLongAnswerBytes &&
+      context.overview.level() >= cluster::kRecordedFactsLevel) {
+    frame = compressed_answer(call.body());
     call.clear_body();
-    call.set_pieces(ceil_div(body.size(), kAnswerPieceBytes));
+    call.set_pieces(ceil_div(frame.size(), kAnswerPieceBytes));
     call.set_pieces_id(meta::new_id(context.env()));
   }
-  for (size_t i = 0; i < call.pieces(); ++i) {
-    pb::KeyedCall piece;
-    piece.set_body(body.substr(i * kAnswerPieceBytes, kAnswerPieceBytes));
-    KeyCommit commit = commit_unless_changed(request, state);
-    commit.put(key_of_piece(request, call.pieces_id(), i), piece);
-    if (co_await commit.send(context) == 0) co_return false;
-  }
+  // The last piece goes with the call's own record.
   KeyCommit commit = commit_unless_changed(request, state);
+  for (size_t i = 0; i < call.pieces(); ++i) {
+    if (i > 0 && co_await commit.send(context) == 0) co_return false;
+    pb::KeyedCall piece;
+    piece.set_body(frame.substr(i * kAnswerPieceBytes, kAnswerPieceBytes));
+    commit = commit_unless_changed(request, state);
+    commit.put(key_of_piece(request, call.pieces_id(), i), piece);
+  }
   commit.put(key_of_call(request), call);
   *state.reply.mutable_call() = request.call();
   state.reply.set_revision(co_await commit.send(context));

@@ -58,6 +58,29 @@ TEST_F(ApiCalls, FindTheirTokenInMemoryDuringAnElection) {
   EXPECT_TRUE(admin::is_text_of(found.tokens(0), text));
 }
 
+TEST_F(ApiCalls, StoreALongAnswerInFewCommits) {
+  std::string noise(1200 * kKiB, 0);
+  std::ranges::generate(noise,
+                        [this] { return static_cast<char>(world.random().between(0, 255)); });
+  for (const auto& [body, expected] : {std::pair(std::string(2 * kMiB, 'a'), 1), {noise, 3}}) {
+    pb::KeyedCallRequest request;
+    request.set_key(std::to_string(expected));
+    request.mutable_call()->set_intent(1);
+    ask(admin::kBeginKeyedCall, request);
+    pb::KeyedCallRequest ending = request;
+    ending.mutable_call()->set_status(200);
+    ending.mutable_call()->set_body(body);
+    int commits = 0;
+    store.on_commit = [&](const pb::CommitRequest& commit) {
+      commits += !commit.puts().empty() && commit.puts(0).key().starts_with("receipt/key/");
+    };
+    ask(admin::kEndKeyedCall, ending);
+    store.on_commit = nullptr;
+    EXPECT_EQ(commits, expected);
+    EXPECT_TRUE(ask(admin::kBeginKeyedCall, request).call().body() == body);
+  }
+}
+
 TEST_F(ApiCalls, KeepTheirFirstAnswerUnlessARefusalIsOvertakenByASuccess) {
   pb::KeyedCallRequest request;
   request.set_key("k");
