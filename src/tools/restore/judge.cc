@@ -173,10 +173,31 @@ class Judge {
     if (const pb::RestorePoint* head = head_at(site)) verdict_.head = *head;
   }
 
-  // 0.9.0 and `promote --as-is` do not see a takeover that has left no point, so a site may have
-  // succeeded the holder with a lower generation.
+  // Whether another site has held the disk in that point's generation.
+  bool was_tied(const pb::RestorePoint& point) const {
+    const auto is_level = [&](uint64_t site, uint32_t generation) {
+      return site != writer_of(point) && generation == generation_of(point);
+    };
+    const auto has_level_place = [&](const pb::RestorePoint& other) {
+      return is_holders(other) && std::ranges::any_of(ancestry_after(other), [&](const auto& each) {
+               return is_level(each.site(), each.generation());
+             });
+    };
+    return std::ranges::any_of(history_, has_level_place) ||
+           std::ranges::any_of(claims_, [&](const auto& each) {
+             return is_level(each.first, each.second.generation);
+           });
+  }
+
+  // 0.9.0 and `promote --as-is` see only the takeovers that their standby's point comes of. So a
+  // site may have succeeded the holder with a lower generation: if the holder has left no point, or
+  // if that site has missed another's takeover.
   bool may_be_successors(const pb::RestorePoint& point) const {
-    return verdict_.head && covers(point, *verdict_.head) &&
+    const bool is_kept = notice_at(writer_of(point))->fate != Fate::kRemoved;
+    if (is_kept && was_tied(point)) return true;
+    const uint32_t generation = claims_.at(verdict_.holder).generation;
+    const bool is_unseen = is_kept && !has_written(verdict_.holder, generation);
+    return verdict_.head && (is_unseen || covers(point, *verdict_.head)) &&
            (verdict_.fate == Fate::kGivenUp || !point.took_over() ||
             writer_of(point) != writer_of(*verdict_.head));
   }
@@ -195,10 +216,11 @@ class Judge {
       const bool is_covered = verdict_.head ? covers(*verdict_.head, point)
                                             : is_earlier && said != nullptr &&
                                                   point.position().number() <= said->taken_at;
+      const bool is_own = writer_of(point) == holder && generation_of(point) <= generation;
+      if (is_covered || is_own) continue;
       const bool has_yielded = is_withdrawn(point) || (is_earlier && is_left_behind(point) &&
                                                        !is_guessed_ && !may_be_successors(point));
-      const bool is_own = writer_of(point) == holder && generation_of(point) <= generation;
-      if (!is_covered && !has_yielded && !is_own) verdict_.rivals.insert(writer_of(point));
+      if (!has_yielded) verdict_.rivals.insert(writer_of(point));
     }
   }
 

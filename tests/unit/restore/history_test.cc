@@ -142,11 +142,37 @@ TEST(History, AsksAboutAnEarlierVersionThatMayHaveSucceededALostSite) {
       "asks");
 }
 
-TEST(History, ShouldNotPassOverASuccessorThatTookAnOlderPoint) {
+TEST(History, DoesNotPassOverASuccessorThatTookAnOlderPoint) {
   const Points points{point(kA, 4), point(kA, 5), point(kC, 6, ancestry_after(point(kA, 4)))};
   const bucket::Notices said = notices(
       {taking(points[1], notice(kA, kGivenUp, 2)), taking(points[0], notice(kC, kGivenUp, 1))});
-  expect_to_fail("it is taken, or the reader asks", newest(points, said) != "a5");
+  EXPECT_EQ(newest(points, said), "asks");
+  EXPECT_EQ(newest(points, said, kC), "c6");
+  const Points later{points[0], point(kB, 5, ancestry_after(points[0])), points[2]};
+  const bucket::Notices lost =
+      notices({taking(later[1], notice(kA, kHeld, 2)), taking(points[0], notice(kC, kGivenUp, 1))});
+  EXPECT_EQ(newest(later, lost), "asks");
+}
+
+TEST(History, NorOneWhoseStandbyHadMissedTwoTakeovers) {
+  const pb::RestorePoint stale = point(kA, 4);
+  const pb::RestorePoint away = point(kB, 6, ancestry_after(stale));
+  const Points points{point(kA, 8, ancestry_after(away)), point(kC, 9, ancestry_after(stale))};
+  for (const bucket::Fate fate : {kHeld, kGivenUp}) {
+    const bucket::Notices said =
+        notices({taking(away, notice(kA, fate, 2)), taking(stale, notice(kC, kGivenUp, 1))});
+    EXPECT_EQ(newest(points, said), "asks");
+    EXPECT_EQ(newest(points, said, kC), "c9");
+  }
+}
+
+TEST(History, ShouldNotPassOverOneThatHadMissedThreeWhosePointsAreGone) {
+  const pb::RestorePoint stale = point(kA, 4);
+  const pb::RestorePoint back = point(kA, 7, ancestry_after(point(kB, 6, ancestry_after(stale))));
+  const Points points{point(kB, 8, ancestry_after(back)), point(kC, 9, ancestry_after(stale))};
+  const bucket::Notices said =
+      notices({taking(back, notice(kB, kHeld, 3)), taking(stale, notice(kC, kGivenUp, 1))});
+  expect_to_fail("it is taken, or the reader asks", newest(points, said) != "b8");
 }
 
 TEST(History, ShouldGoOnWithAnEarlierVersionThatHasTakenADiskBack) {
