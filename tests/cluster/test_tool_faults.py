@@ -118,6 +118,28 @@ def test_a_standby_that_has_lost_blocks_is_mended_before_it_is_promoted(
     assert second.read("d") == first.read("d")
 
 
+def test_so_is_one_that_is_promoted_by_name(
+    make_site: MakeSite, bucket: Bucket, tmp_path: Path
+) -> None:
+    first, second = followed_sites(make_site, 4 * MIB)
+    contents = first.read("d")
+    file = recovery.back_up(second, tmp_path / "metadata")
+    write_and_send(first, second, 12 * KIB, 4 * MIB - 24 * KIB)
+    wait_until(lambda: second.json("check")["read_bytes"] < 9 * MIB, "the cleaner")
+    # Without its points the follower mends nothing, and a promotion only ends the following.
+    points = {name: bucket.get(name) for name in bucket.objects("points/")}
+    for name in points:
+        bucket.delete(name)
+    recovery.go_back_to(second, file)
+    assert "d@" in second.cli("check", status=1).stdout
+    second.cli("resume-deletion")
+    second.cli("backup", "promote", status=3)
+    for name, record in points.items():
+        bucket.put(name, record)
+    second.cli("backup", "promote", "d")
+    assert second.read("d") == contents
+
+
 def test_a_standby_that_does_not_fit_leaves_room_for_guests(
     make_cluster: Callable[..., Cluster], make_site: MakeSite, bucket: Bucket
 ) -> None:

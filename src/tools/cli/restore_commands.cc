@@ -25,6 +25,7 @@ using restore::Receiver;
 using restore::TenantDisks;
 
 constexpr int kRestoreThreads = 64;
+constexpr Duration kLongestStall = 30s;
 
 struct RestoreArguments {
   std::string point;
@@ -165,6 +166,27 @@ class Restoration {
                wanted.disk);
   }
 
+  Task<> find_damaged(std::set<std::string> standbys, std::set<std::string>& damaged) {
+    Receiver receiver(means_, Receiver::Purpose::kOneDisk);
+    damaged = co_await damaged_among(std::move(standbys), receiver);
+  }
+
+  // A follower may be doing the same, and then takes the disk from this command.
+  Task<> mend(std::string standby) {
+    if (co_await attempt(mend_once(standby))) co_return;
+    co_await until_nothing_arrives(standby);
+    co_await mend_once(std::move(standby));
+  }
+
+  Task<> mend_once(std::string standby) {
+    Receiver receiver(means_, Receiver::Purpose::kOneDisk);
+    const std::set names{standby};
+    if ((co_await damaged_among(names, receiver)).empty()) co_return;
+    if (co_await receiver.mend_and_promote(standby)) co_return;
+    complain(fmt::format("warning: {} has lost blocks of a point that the bucket no longer has",
+                         standby));
+  }
+
   Task<> restore_tenant(std::string tenant, TenantSource source) {
     TenantDisks disks(means_, Receiver::Purpose::kRestore);
     if (arguments_.take_over || !arguments_.all) disks.take_over();
@@ -235,6 +257,29 @@ class Restoration {
   }
 
  private:
+  Task<> until_nothing_arrives(std::string standby) {
+    pb::HeldDisksRequest question;
+    question.add_names(standby);
+    Env& env = admin_.env();
+    uint64_t through = 0;
+    for (Time moved = env.now(); env.now() < moved + kLongestStall; co_await env.sleep(500ms)) {
+      const pb::HeldDisks held = co_await admin_.call(admin::kHeldDisks, question);
+      if (held.disks().empty() || !held.disks(0).standby().has_receiving()) co_return;
+      const uint64_t reached = held.disks(0).standby().receiving().through();
+      if (std::exchange(through, reached) != reached) moved = env.now();
+    }
+  }
+
+  static Task<std::set<std::string>> damaged_among(std::set<std::string> names,
+                                                   Receiver& receiver) {
+    co_await receiver.look_for_losses();
+    co_await receiver.look_at(names);
+    std::erase_if(names, [&](const std::string& name) {
+      return receiver.held(name) == nullptr || !receiver.has_lost_blocks(*receiver.held(name));
+    });
+    co_return names;
+  }
+
   // False for a tenant that is not here, and has only removed disks, unless it was named. Its quota
   // comes last, since it may have more than that allows.
   Task<bool> prepare(TenantDisks& disks, std::string tenant, TenantSource source) {
@@ -408,6 +453,31 @@ Task<> promote_as_they_are(Context& context, std::vector<std::string> names, adm
   fmt::print(stderr, "Promoted {}.\n", count_text(promoted, "disk"));
 }
 
+// Gives those that may be promoted. The bucket is read only for one that has lost blocks.
+std::vector<std::string> mend_named(Context& context, const RestoreArguments& arguments) {
+  std::vector<std::string> names = arguments.names;
+  std::set<std::string> full;
+  for (const std::string& name : names) full.insert(context.scope.full(name));
+  std::set<std::string> damaged;
+  run_restoration(context, arguments, {}, "", [&](Restoration& restoration) {
+    return restoration.find_damaged(full, damaged);
+  });
+  for (const std::string& disk : damaged) {
+    try {
+      run_restoration(context, arguments, open_for_restore(context, arguments.key_files),
+                      local_host(context),
+                      [&](Restoration& restoration) { return restoration.mend(disk); });
+    } catch (const Error& error) {
+      context.report_failure(
+          disk, fmt::format("it has lost blocks, and was not fetched anew ({}). Run this again, or "
+                            "add --as-is to keep the rest",
+                            error.what()));
+      std::erase_if(names, [&](const auto& name) { return context.scope.full(name) == disk; });
+    }
+  }
+  return names;
+}
+
 void run_promote(Context& context, const RestoreArguments& arguments) {
   const bool catches_up = arguments.names.empty() && !arguments.as_is;
   // A command that cannot catch up leaves the following as it is.
@@ -426,8 +496,9 @@ void run_promote(Context& context, const RestoreArguments& arguments) {
     }
   }
   if (!catches_up) {
-    return context.ask("Promoting",
-                       std::bind_front(promote_as_they_are, std::ref(context), arguments.names));
+    const std::vector names = arguments.as_is ? arguments.names : mend_named(context, arguments);
+    if (!arguments.as_is && names.empty()) return;
+    return context.ask("Promoting", std::bind_front(promote_as_they_are, std::ref(context), names));
   }
   run_restoration(
       context, arguments, bucket, host,
@@ -474,7 +545,8 @@ void add_restore_commands(CLI::App& family, Context& context) {
   CLI::App& promote = add_command(family, "promote",
                                   "Stop following, catch up, and let guests use the standby disks",
                                   {"backup promote"});
-  promote.add_option("DISK", arguments.names, "Only these, as they are. The others follow on");
+  promote.add_option("DISK", arguments.names,
+                     "Only these, at their present points. The others follow on");
   promote.add_flag("--as-is", arguments.as_is, "Do not read the bucket");
   add_source_options(promote, arguments);
   promote.callback([&] { run_promote(context, arguments); });

@@ -113,6 +113,20 @@ bool Receiver::has_lost_blocks(const pb::HeldDisk& disk) const {
          std::ranges::count(disk.snapshots(), point, &pb::Snapshot::name) == 0;
 }
 
+Task<bool> Receiver::mend_and_promote(std::string disk) {
+  pb::PointName name;
+  name.set_disk(disk);
+  name.set_identity(held(disk)->standby().identity());
+  const auto find = [repository = means_.repository, name](const std::stop_token&) {
+    return find_in_bucket(*repository, name);
+  };
+  const std::optional<pb::RestorePoint> point = co_await means_.blocking.run(find);
+  if (!point) co_return false;
+  const std::vector<Wanted> wanted{{.disk = disk, .point = *point, .takes_over = true}};
+  for (const auto& [failed, error] : co_await receive(wanted)) throw Error(error);
+  co_return true;
+}
+
 void Receiver::forget() {
   held_.clear();
   tenants_.clear();

@@ -57,6 +57,8 @@ class Receiver {
   Task<> look_for_losses();
   // Whether the point that this standby is at has.
   bool has_lost_blocks(const pb::HeldDisk& disk) const;
+  // Fetches that point anew, and takes the disk over. False if the bucket no longer has the point.
+  Task<bool> mend_and_promote(std::string disk);
   // After disks have been renamed or removed.
   void forget();
   // The name here of the disk with that first id, or nothing. It has looked at its tenant.
