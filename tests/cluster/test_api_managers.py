@@ -8,7 +8,6 @@ from typing import Callable
 import pytest
 from api import Api, Refused
 from cluster import MIB, Cluster, run, wait_until
-from test_restore import OpenBug, require
 
 
 def test_a_key_outlasts_the_manager_that_was_carrying_it_out(
@@ -146,7 +145,6 @@ def test_an_operator_s_own_certificate(cluster: Cluster) -> None:
     assert "must be a certificate and its key" in cluster.refused("manager")
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBug, reason="known issue 100")
 def test_a_repeated_creation_does_not_answer_with_a_namesake(cluster: Cluster) -> None:
     api = Api.operator(cluster)
     call = {"name": "d", "size": MIB, "key": "k"}
@@ -159,4 +157,16 @@ def test_a_repeated_creation_does_not_answer_with_a_namesake(cluster: Cluster) -
     made = api.get("disks/d")["id"]
     api.post("disks/d/rename", name="e")
     api.post("disks", name="d", size=2 * MIB)
-    require(api.post("disks", **call)["id"] == made, "the answer describes another disk")
+    answer = api.post("disks", **call)
+    assert (answer["id"], answer["name"], answer["size"]) == (made, "d", MIB)
+
+    cluster.freeze(*nodes)
+    with pytest.raises(Refused):
+        api.post("disks/e/snapshots", name="s", key="l")
+    cluster.thaw(*nodes)
+    cluster.wait_for_member("node0", up=True)
+    wait_until(lambda: api.get("disks/e/snapshots")["items"], "the snapshot")
+    api.call("DELETE", "disks/e/snapshots/s")
+    api.post("disks/e/resize", size=3 * MIB)
+    api.post("disks/e/snapshots", name="s")
+    assert api.post("disks/e/snapshots", name="s", key="l")["size"] == MIB

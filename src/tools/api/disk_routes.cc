@@ -7,6 +7,7 @@
 #include "protocol/meta/catalog.h"
 #include "protocol/meta/tenants.h"
 #include "tools/api/call.h"
+#include "tools/api/made.h"
 #include "tools/monitor/history_json.h"
 
 namespace millpond::api {
@@ -99,8 +100,9 @@ Task<Json> create_disk(Call& call) {
   request.set_name(call.own_name("name"));
   request.set_size(round_up(call.number("size"), kSectorBytes));
   *request.mutable_labels() = call.labels("labels");
+  choose_intent(call);
   co_await call.ask(admin::kCreateDisk, request);
-  co_return co_await find_disk(call, call.text("name"));
+  co_return disk_json(call, co_await made_disk(call, request.name()));
 }
 
 Task<Json> remove_disks(Call& call) {

@@ -2,6 +2,7 @@
 #include "protocol/admin/bulk.h"
 #include "protocol/meta/catalog.h"
 #include "tools/api/call.h"
+#include "tools/api/made.h"
 
 namespace millpond::api {
 namespace {
@@ -62,8 +63,9 @@ pb::SnapshotRequest snapshot_in(const Call& call, std::string_view field) {
 }
 
 Task<Json> create_snapshot(Call& call) {
+  choose_intent(call);
   co_await call.ask(admin::kCreateSnapshot, snapshot_in(call, "name"));
-  co_return co_await find_snapshot(call, call.text("name"));
+  co_return snapshot_json(call, co_await made_snapshot(call, call.text("name")));
 }
 
 Task<Json> roll_back(Call& call) {
